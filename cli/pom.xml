@@ -1,0 +1,38 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.halvern</groupId>
+    <artifactId>halvern</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>halvern-cli</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.halvern</groupId>
+      <artifactId>halvern-site</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.halvern</groupId>
+      <artifactId>halvern-gateway</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.halvern</groupId>
+      <artifactId>halvern-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.halvern</groupId>
+      <artifactId>halvern-bench</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.halvern</groupId>
+      <artifactId>halvern-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.halvern</groupId>
+    <artifactId>halvern</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>halvern-gateway</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.halvern</groupId>
+      <artifactId>halvern-ledger</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.halvern</groupId>
+      <artifactId>halvern-match</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.halvern</groupId>
+      <artifactId>halvern-language</artifactId>
+    </dependency>
+  </dependencies>
+</project>

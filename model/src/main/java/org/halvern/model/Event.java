@@ -1,0 +1,38 @@
+package org.halvern.model;
+
+/**
+ * One revision of an event, with its text already trimmed. Equal records have the same content.
+ *
+ * @param deleted whether this revision retracts the event; its other content is then blank
+ * @param time seconds since 1970-01-01T00:00:00Z
+ * @param value a finite number, or NaN for none
+ * @param unit empty for none
+ */
+public record Event(
+    String id,
+    long revision,
+    boolean deleted,
+    String patient,
+    String code,
+    long time,
+    double value,
+    String unit) {
+
+  public Event {
+    value += 0.0; // -0.0 compares equal to 0.0, so it is the same content.
+  }
+
+  public static Event retraction(String id, long revision) {
+    return new Event(id, revision, true, "", "", 0, Double.NaN, "");
+  }
+
+  public boolean hasValue() {
+    return !Double.isNaN(value);
+  }
+
+  /** Says nothing of the patient, so that an event cannot leak into a log. */
+  @Override
+  public String toString() {
+    return "Event[revision " + revision + "]";
+  }
+}

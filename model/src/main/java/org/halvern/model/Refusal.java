@@ -1,0 +1,54 @@
+package org.halvern.model;
+
+import org.jspecify.annotations.Nullable;
+
+/** A request that is not carried out. Its message is for the user, and is never logged. */
+public class Refusal extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  /** Why, with the HTTP status that says so. */
+  public enum Kind {
+    BAD_INPUT(400),
+    UNAUTHENTICATED(401),
+    FORBIDDEN(403),
+    NOT_FOUND(404),
+    CONFLICT(409),
+    EXPIRED(410),
+    TOO_LARGE(413),
+    UNAVAILABLE(503);
+
+    private final int httpStatus;
+
+    Kind(int httpStatus) {
+      this.httpStatus = httpStatus;
+    }
+
+    public int httpStatus() {
+      return httpStatus;
+    }
+  }
+
+  /** A place in the user's text, counted from 1. */
+  public record Place(long line, int column) {}
+
+  private final Kind kind;
+  private final transient @Nullable Place place;
+
+  public Refusal(Kind kind, String message) {
+    this(kind, message, null);
+  }
+
+  public Refusal(Kind kind, String message, @Nullable Place place) {
+    super(message);
+    this.kind = kind;
+    this.place = place;
+  }
+
+  public Kind kind() {
+    return kind;
+  }
+
+  public @Nullable Place place() {
+    return place;
+  }
+}

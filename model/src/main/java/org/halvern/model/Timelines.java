@@ -1,0 +1,43 @@
+package org.halvern.model;
+
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.Map;
+import java.util.Set;
+import org.halvern.model.query.Selector;
+
+/**
+ * One site's live events at one version, by local patient number. Safe for many threads. Selectors
+ * given to it hold no {@link Selector.Under}; the same instance returns in each round of a query.
+ */
+public interface Timelines {
+  /** Resolves a selector's codes once, for use on any range of patients and by many threads. */
+  Selection select(Selector selector);
+
+  /** Whether some live event has this {@link Selector.Code} or {@link Selector.Prefix}. */
+  boolean hasEvents(Selector.Named code);
+
+  /** For each code that {@code code} names, the units ("" for none) of its live, valued events. */
+  Map<String, Set<String>> units(Selector.Named code);
+
+  /** The events that one selector accepts. Ranges of patients include from and exclude to. */
+  interface Selection {
+    /** Roughly how many events that is, for sizing work. Cheap. */
+    long estimatedEvents();
+
+    /**
+     * Sets bit p for each patient p of the range who has such an event. A few others may be set too
+     * (a retracted event, say), but value filters are applied. {@code fromPatient} is a multiple of
+     * 64, and no word outside the range is written.
+     */
+    void markPatients(int fromPatient, int toPatient, long[] bits);
+
+    /** A cursor for one thread, which will read about {@code expectedPatients} of the range. */
+    Cursor cursor(int fromPatient, int toPatient, int expectedPatients);
+  }
+
+  /** Reads patients in increasing order, each at most once. */
+  interface Cursor {
+    /** Replaces the contents of {@code instants} with the patient's, increasing and distinct. */
+    void read(int patient, LongArrayList instants);
+  }
+}

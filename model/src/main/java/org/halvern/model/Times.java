@@ -1,0 +1,21 @@
+package org.halvern.model;
+
+/** The limits of event time, in seconds since 1970-01-01T00:00:00Z. */
+public final class Times {
+  public static final long SECONDS_PER_DAY = 86_400;
+
+  /** 0001-01-01T00:00:00Z. */
+  public static final long EARLIEST = -62_135_596_800L;
+
+  /** 9999-12-31T23:59:59Z. */
+  public static final long LATEST = 253_402_300_799L;
+
+  /** Longer than any duration or distance, yet small enough that sums of it cannot overflow. */
+  public static final long FOREVER = 1L << 40;
+
+  private Times() {}
+
+  public static long startOfDay(long time) {
+    return time - Math.floorMod(time, SECONDS_PER_DAY);
+  }
+}

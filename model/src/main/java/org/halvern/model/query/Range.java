@@ -1,0 +1,7 @@
+package org.halvern.model.query;
+
+/**
+ * A signed distance in seconds, both ends included. An open end is plus or minus {@link
+ * org.halvern.model.Times#FOREVER}. {@code WITHIN 0 DAYS} is the empty range (1, 0).
+ */
+public record Range(long min, long max) {}

@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.halvern</groupId>
+    <artifactId>halvern</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>halvern-replication</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.halvern</groupId>
+      <artifactId>halvern-node</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-metrics-default</artifactId>
+    </dependency>
+  </dependencies>
+</project>

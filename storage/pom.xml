@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.halvern</groupId>
+    <artifactId>halvern</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>halvern-storage</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.halvern</groupId>
+      <artifactId>halvern-model</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.github.ben-manes.caffeine</groupId>
+      <artifactId>caffeine</artifactId>
+    </dependency>
+  </dependencies>
+</project>

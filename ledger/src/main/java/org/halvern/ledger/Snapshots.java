@@ -1,0 +1,25 @@
+package org.halvern.ledger;
+
+import com.google.common.collect.ImmutableSet;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.halvern.model.Snapshot;
+
+/** Where queries and exports get their snapshot. */
+public interface Snapshots {
+  /**
+   * A snapshot asked for by id.
+   *
+   * @param retiredSites those of its sites that were retired later; they count as missing
+   */
+  record Found(Snapshot snapshot, ImmutableSet<String> retiredSites) {}
+
+  /**
+   * A snapshot that holds every write acknowledged before this call. Concurrent callers share a
+   * barrier write, but never one that was sent before they called.
+   */
+  CompletableFuture<Snapshot> newest(Duration timeout);
+
+  /** Fails with {@code NOT_FOUND} for an id that was never issued, or else with {@code EXPIRED}. */
+  CompletableFuture<Found> find(String id, Duration timeout);
+}

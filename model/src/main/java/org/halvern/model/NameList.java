@@ -1,0 +1,79 @@
+package org.halvern.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.Objects;
+
+/**
+ * An append-only list of texts that costs their UTF-8 bytes plus four each, with no object per
+ * text. One thread may append while any number read.
+ */
+public final class NameList {
+  private static final int BLOCK_BITS = 10;
+  private static final int BLOCK_NAMES = 1 << BLOCK_BITS;
+
+  private static final class Block {
+    final int[] starts = new int[BLOCK_NAMES + 1];
+    volatile byte[] bytes = new byte[BLOCK_NAMES];
+  }
+
+  private volatile Block[] blocks = new Block[1];
+  private volatile int size;
+
+  public int size() {
+    return size;
+  }
+
+  /** Appends a name and returns its number. */
+  public int add(byte[] utf8, int offset, int length) {
+    int number = size;
+    int slot = number % BLOCK_NAMES;
+    if (slot == 0) {
+      startBlock(number >>> BLOCK_BITS);
+    }
+    Block block = blocks[number >>> BLOCK_BITS];
+    int start = block.starts[slot];
+    int end = Math.addExact(start, length);
+    if (slot == BLOCK_NAMES - 1) {
+      block.bytes = Arrays.copyOf(block.bytes, end);
+    } else if (end > block.bytes.length) {
+      block.bytes = Arrays.copyOf(block.bytes, Math.multiplyExact(end, 2));
+    }
+    System.arraycopy(utf8, offset, block.bytes, start, length);
+    block.starts[slot + 1] = end;
+    size = Math.incrementExact(number);
+    return number;
+  }
+
+  public String get(int number) {
+    Block block = blockOf(number);
+    int start = block.starts[number % BLOCK_NAMES];
+    return new String(block.bytes, start, block.starts[number % BLOCK_NAMES + 1] - start, UTF_8);
+  }
+
+  /** A copy of the name's bytes. */
+  public byte[] utf8(int number) {
+    Block block = blockOf(number);
+    int slot = number % BLOCK_NAMES;
+    return Arrays.copyOfRange(block.bytes, block.starts[slot], block.starts[slot + 1]);
+  }
+
+  boolean matches(int number, byte[] utf8, int offset, int length) {
+    Block block = blockOf(number);
+    int slot = number % BLOCK_NAMES;
+    return Arrays.equals(
+        block.bytes, block.starts[slot], block.starts[slot + 1], utf8, offset, offset + length);
+  }
+
+  private Block blockOf(int number) {
+    Objects.checkIndex(number, size);
+    return blocks[number >>> BLOCK_BITS];
+  }
+
+  private void startBlock(int index) {
+    Block[] grown = index < blocks.length ? blocks : Arrays.copyOf(blocks, index * 2);
+    grown[index] = new Block();
+    blocks = grown;
+  }
+}

@@ -1,0 +1,32 @@
+package org.halvern.storage;
+
+/** What a batch did. It depends only on the batches before it, so every replica agrees. */
+public sealed interface Outcome {
+  /**
+   * The batch took effect.
+   *
+   * @param stored how many events were new; the rest were repeats or lower revisions
+   */
+  record Applied(long stored) implements Outcome {}
+
+  /**
+   * Nothing was stored, because this id and revision already stand for other content. Of several
+   * conflicts in a bulk load, replicas may name different ones.
+   */
+  record Conflict(String id, long revision) implements Outcome {
+    /** For the writer, never for a log. */
+    public String message() {
+      return "event \""
+          + id
+          + "\" already has revision "
+          + revision
+          + " with other content; "
+          + "send the change with a higher revision";
+    }
+
+    @Override
+    public String toString() {
+      return "Conflict[revision " + revision + "]";
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package org.halvern.replication;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
+/**
+ * One member of a replicated group; {@code Replicas} makes one. It repairs itself in the
+ * background.
+ *
+ * <p>Methods block, and suit virtual threads. They fail with a {@code Refusal} of kind {@code
+ * UNAVAILABLE} unless they say otherwise.
+ */
+public interface Replica extends AutoCloseable {
+  /** Larger data goes in attachments. */
+  int MAX_COMMAND_BYTES = 128 << 20;
+
+  int MAX_RESULT_BYTES = 8 << 20;
+
+  /** Starts in the background: the first call to the state is {@link ReplicatedState#restore}. */
+  void start();
+
+  /**
+   * Commits a command through the leader, wherever that is, and waits through elections. After a
+   * refusal the command may or may not be committed, and after success it may be committed twice.
+   * This replica may not have applied it yet: see {@link #await}.
+   *
+   * <p>This is also the only way to learn the group's newest state. A leader may have been deposed
+   * without knowing it, so propose a no-op and read at its mark.
+   */
+  default Applied propose(byte[] command, Duration timeout) {
+    return propose(command, List.of(), timeout);
+  }
+
+  /**
+   * Commits a command with files of any size. No replica stores the entry before it has synced the
+   * files. Other proposals go on while they are copied.
+   *
+   * @param attachments files that never change again; the caller may delete them afterwards
+   */
+  Applied propose(byte[] command, List<Path> attachments, Duration timeout);
+
+  /** The last entry applied here. */
+  Mark applied();
+
+  /**
+   * Returns once this replica is serving and has applied {@code mark}, which some replica must once
+   * have applied. It needs no leader if the entry is in this replica's log. It refuses at once if
+   * the replica is not serving or holds another history.
+   */
+  void await(Mark mark, Duration timeout);
+
+  /** The hash at any applied position, however old; empty for a later position. */
+  OptionalLong hashAt(long position);
+
+  /** Whether this replica has applied {@code mark}. */
+  default boolean holds(Mark mark) {
+    return hashAt(mark.position()).equals(OptionalLong.of(mark.hash()));
+  }
+
+  /**
+   * Whether this replica believes that it leads, has applied all earlier entries and holds the
+   * witness's floor. For a moment two replicas may both believe so.
+   */
+  boolean isLeader();
+
+  /** Whether the state may be read. */
+  boolean isServing();
+
+  ReplicaStatus status();
+
+  /** Calls {@code listener} on each change of {@link #isLeader}, in order. It must not block. */
+  void onLeadership(Consumer<Boolean> listener);
+
+  /** Asks for a checkpoint soon, for instance to let go of files that compaction replaced. */
+  void requestCheckpoint();
+
+  /**
+   * Writes a checkpoint of everything applied so far into the new folder {@code backup}, for {@code
+   * Replicas.restoreBackup}.
+   */
+  Mark backUp(Path backup);
+
+  /**
+   * Says that the state found its own files corrupt. The replica stops serving and repairs itself.
+   */
+  void reportDamage(String what);
+
+  /**
+   * Says that the witness disagreed with this replica's history. The replica asks for the floor
+   * again, and stands aside if it does not hold it.
+   */
+  void recheckFloor();
+
+  /** Hands over the leadership, if it has it, and stops. */
+  @Override
+  void close();
+}

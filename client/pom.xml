@@ -17,5 +17,9 @@
       <groupId>org.halvern</groupId>
       <artifactId>halvern-formats</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
   </dependencies>
 </project>

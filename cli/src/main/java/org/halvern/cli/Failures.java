@@ -1,0 +1,64 @@
+package org.halvern.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import org.halvern.model.Refusal;
+import picocli.CommandLine;
+
+/** Turns what a command throws into a message and an exit code. Only a bug shows a stack trace. */
+final class Failures {
+  private Failures() {}
+
+  static int badUsage(CommandLine.ParameterException failure, String[] unusedArgs) {
+    CommandLine command = failure.getCommandLine();
+    PrintWriter err = command.getErr();
+    if (command.getParent() == null && command.getParseResult().originalArgs().isEmpty()) {
+      command.usage(err);
+      return Exit.BAD_INPUT;
+    }
+    err.println("halvern: " + failure.getMessage());
+    CommandLine.UnmatchedArgumentException.printSuggestions(failure, err);
+    err.println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+    return Exit.BAD_INPUT;
+  }
+
+  static int report(Throwable failure, PrintWriter err) {
+    boolean wrapper =
+        failure instanceof UncheckedIOException
+            || failure instanceof ExecutionException
+            || failure instanceof CompletionException;
+    if (wrapper && failure.getCause() != null) {
+      return report(failure.getCause(), err);
+    }
+    switch (failure) {
+      case Refusal refusal -> {
+        err.println("halvern: " + refusal.getMessage());
+        return exitCode(refusal);
+      }
+      case NoSuchFileException missing -> {
+        err.println("halvern: " + missing.getFile() + ": no such file");
+        return Exit.BAD_INPUT;
+      }
+      case AccessDeniedException denied ->
+          err.println("halvern: " + denied.getFile() + ": permission denied");
+      case IOException io -> err.println("halvern: " + io.getMessage());
+      default -> {
+        err.println("halvern: internal error");
+        failure.printStackTrace(err);
+      }
+    }
+    return Exit.FAILED;
+  }
+
+  static int exitCode(Refusal refusal) {
+    return switch (refusal.kind()) {
+      case BAD_INPUT, TOO_LARGE -> Exit.BAD_INPUT;
+      case UNAUTHENTICATED, FORBIDDEN, NOT_FOUND, CONFLICT, EXPIRED, UNAVAILABLE -> Exit.FAILED;
+    };
+  }
+}

@@ -1,0 +1,70 @@
+package org.halvern.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedWriter;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.OutputStreamWriter;
+import java.io.PrintWriter;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The program's entry point. */
+@Command(
+    name = "halvern",
+    description = "Exact temporal patient cohorts over histories scattered across hospitals.",
+    scope = CommandLine.ScopeType.INHERIT,
+    mixinStandardHelpOptions = true,
+    versionProvider = Halvern.Version.class,
+    sortOptions = false,
+    usageHelpAutoWidth = true,
+    synopsisSubcommandLabel = "COMMAND",
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {
+      "0:done",
+      "1:failed or refused, or verify found a difference",
+      "2:bad usage, query or file",
+      "3:incomplete: some sites are missing"
+    },
+    subcommands = {
+      CommandLine.HelpCommand.class,
+    })
+public final class Halvern {
+  private Halvern() {}
+
+  public static void main(String[] args) {
+    // Not System.out, which would hide a full disk from checkError().
+    var out = new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), UTF_8);
+    var err = new PrintWriter(System.err, true, UTF_8);
+    System.exit(run(new PrintWriter(new BufferedWriter(out, 1 << 16), true), err, args));
+  }
+
+  /** Runs one command, and returns its exit code. */
+  public static int run(PrintWriter out, PrintWriter err, String... args) {
+    int exitCode =
+        new CommandLine(new Halvern())
+            .setOut(out)
+            .setErr(err)
+            .setExpandAtFiles(false)
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setParameterExceptionHandler(Failures::badUsage)
+            .setExecutionExceptionHandler((failure, _, _) -> Failures.report(failure, err))
+            .execute(args);
+    if (out.checkError() && exitCode == Exit.DONE) {
+      err.println("halvern: could not write all of the output");
+      exitCode = Exit.FAILED;
+    }
+    err.flush();
+    return exitCode;
+  }
+
+  static final class Version implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = Halvern.class.getPackage().getImplementationVersion();
+      return new String[] {"halvern " + Objects.requireNonNullElse(version, "(unpackaged)")};
+    }
+  }
+}

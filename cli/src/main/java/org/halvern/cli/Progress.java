@@ -1,0 +1,83 @@
+package org.halvern.cli;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import me.tongfei.progressbar.DelegatingProgressBarConsumer;
+import me.tongfei.progressbar.ProgressBar;
+import me.tongfei.progressbar.ProgressBarBuilder;
+import me.tongfei.progressbar.ProgressBarStyle;
+
+/**
+ * A progress bar on standard error, which appears only once the work has proved long. Off a
+ * terminal it is a line every ten seconds. Thread-safe.
+ */
+public final class Progress implements AutoCloseable {
+  /** A total that is not known. */
+  public static final long UNKNOWN = -1;
+
+  /** Set by the launcher, since Java cannot ask this of standard error. */
+  private static final boolean TERMINAL = Boolean.getBoolean("halvern.terminal");
+
+  private static final Duration PERIOD = Duration.ofMillis(TERMINAL ? 400 : 10_000);
+  private static final int WIDTH = 79;
+
+  private final AtomicLong done = new AtomicLong();
+  private final Thread painter;
+
+  private Progress(PrintWriter err, String task, long total, Consumer<ProgressBarBuilder> unit) {
+    painter = Thread.ofPlatform().daemon().unstarted(() -> paint(err, task, total, unit));
+    painter.start();
+  }
+
+  /** Counts things, such as nodes or events. */
+  public static Progress of(PrintWriter err, String task, long total) {
+    return new Progress(err, task, total, _ -> {});
+  }
+
+  public static Progress ofBytes(PrintWriter err, String task, long totalBytes) {
+    return new Progress(err, task, totalBytes, bar -> bar.setUnit(" MB", 1_000_000));
+  }
+
+  /** Adds to what is done; a negative amount takes back work that must be repeated. */
+  public void add(long amount) {
+    done.addAndGet(amount);
+  }
+
+  private void paint(PrintWriter err, String task, long total, Consumer<ProgressBarBuilder> unit) {
+    ProgressBar bar = null;
+    try {
+      Thread.sleep(PERIOD);
+      Consumer<String> show =
+          TERMINAL ? line -> err.append('\r').append(line).flush() : err::println;
+      ProgressBarBuilder builder =
+          new ProgressBarBuilder()
+              .setTaskName(task)
+              .setInitialMax(total)
+              .startsFrom(0, PERIOD)
+              .setStyle(ProgressBarStyle.ASCII)
+              .continuousUpdate()
+              .setUpdateIntervalMillis((int) PERIOD.toMillis())
+              .setConsumer(new DelegatingProgressBarConsumer(show, WIDTH));
+      unit.accept(builder);
+      bar = builder.build();
+      while (true) {
+        bar.stepTo(done.get());
+        Thread.sleep(100);
+      }
+    } catch (InterruptedException closed) {
+      if (bar != null) {
+        bar.stepTo(done.get()).close();
+        err.append(TERMINAL ? "\n" : "").flush();
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    painter.interrupt();
+    Uninterruptibles.joinUninterruptibly(painter);
+  }
+}

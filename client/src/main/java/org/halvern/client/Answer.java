@@ -1,0 +1,78 @@
+package org.halvern.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ImmutableSortedMap;
+import java.util.List;
+import java.util.SortedMap;
+import org.halvern.model.Refusal;
+
+/** A gateway's answer. An incomplete one has no count, so it cannot be taken for a cohort. */
+public sealed interface Answer {
+  /** The HTTP body, with any fields that have no method here. */
+  JsonNode body();
+
+  /** The exact cohort. */
+  record Complete(JsonNode body) implements Answer {
+    public long count() {
+      return body.required("count").asLong();
+    }
+
+    /** In no set order. The request must have asked for them. */
+    public List<String> members() {
+      return Json.strings(body.required("members"));
+    }
+  }
+
+  /** What is known without some sites. */
+  record Incomplete(JsonNode body) implements Answer {
+    public List<String> missingSites() {
+      return Json.strings(body.required("missingSites"));
+    }
+
+    public long certainCount() {
+      return body.required("certainCount").asLong();
+    }
+
+    /** In no set order. The request must have asked for members. */
+    public List<String> certainMembers() {
+      return Json.strings(body.required("certainMembers"));
+    }
+
+    public long undeterminedCount() {
+      return body.required("undeterminedCount").asLong();
+    }
+  }
+
+  /** This answer if it is complete; a refusal that names the missing sites if not. */
+  default Complete requireComplete() {
+    return switch (this) {
+      case Complete complete -> complete;
+      case Incomplete incomplete ->
+          throw new Refusal(
+              Refusal.Kind.UNAVAILABLE,
+              "the answer is incomplete without " + String.join(", ", incomplete.missingSites()));
+    };
+  }
+
+  default String snapshotId() {
+    return body().required("snapshot").required("id").asText();
+  }
+
+  /** The version of every site in the snapshot. */
+  default SortedMap<String, Long> versions() {
+    var versions = ImmutableSortedMap.<String, Long>naturalOrder();
+    for (var site : body().required("snapshot").required("versions").properties()) {
+      versions.put(site.getKey(), site.getValue().asLong());
+    }
+    return versions.buildOrThrow();
+  }
+
+  default List<String> unmatchedCodes() {
+    return Json.strings(body().path("unmatchedCodes"));
+  }
+
+  /** {@code millis}, {@code rounds}, {@code summaryBytes}; empty where the answer has none. */
+  default JsonNode stats() {
+    return body().path("stats");
+  }
+}

@@ -1,0 +1,175 @@
+package org.halvern.client;
+
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.halvern.model.Refusal;
+
+/**
+ * Nodes that can stand in for each other: a site's replicas, or the gateways. Requests go to them
+ * in turn, passing over any that failed lately. Thread-safe.
+ */
+final class Failover {
+  private static final Duration AVOID_FAILED_FOR = Duration.ofSeconds(10);
+  private static final long FIRST_PAUSE_MILLIS = 50;
+  private static final long LONGEST_PAUSE_MILLIS = 1000;
+
+  /** One try at one node. It is tried again after an I/O error or an UNAVAILABLE refusal. */
+  interface Attempt<T> {
+    T at(URI node) throws IOException, InterruptedException;
+  }
+
+  private final String description;
+  private final List<URI> nodes;
+  private final HttpClient http;
+  private final AtomicInteger turn = new AtomicInteger(ThreadLocalRandom.current().nextInt(1024));
+  private final Map<URI, Long> failedAtNanos = new ConcurrentHashMap<>();
+
+  Failover(String description, List<URI> nodes, HttpClient http) {
+    this.description = description;
+    this.nodes = List.copyOf(nodes);
+    this.http = http;
+  }
+
+  /**
+   * Repeats an attempt until it has a final outcome. Gives up once every node has been tried and
+   * {@code patience} has passed since the first failure.
+   */
+  <T> T call(Duration patience, Attempt<T> attempt) {
+    try {
+      return repeat(patience, attempt);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "interrupted while waiting for " + description);
+    }
+  }
+
+  private <T> T repeat(Duration patience, Attempt<T> attempt) throws InterruptedException {
+    if (nodes.isEmpty()) {
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "no address is known for " + description);
+    }
+    long firstFailureNanos = 0;
+    long pauseMillis = FIRST_PAUSE_MILLIS;
+    Refusal reason = null;
+    int index = firstChoice();
+    for (int tries = 1; ; tries++, index = (index + 1) % nodes.size()) {
+      URI node = nodes.get(index);
+      String unreachable = "";
+      try {
+        T result = attempt.at(node);
+        failedAtNanos.remove(node);
+        return result;
+      } catch (Refusal refusal) {
+        if (refusal.kind() != Refusal.Kind.UNAVAILABLE) {
+          throw refusal;
+        }
+        reason = refusal;
+      } catch (IOException e) {
+        unreachable = node + ": " + (e instanceof ConnectException ? "cannot connect" : e);
+      }
+      long now = System.nanoTime();
+      failedAtNanos.put(node, now);
+      if (tries == 1) {
+        firstFailureNanos = now;
+      }
+      if (tries >= nodes.size() && now - firstFailureNanos >= patience.toNanos()) {
+        // A node's own words say more than another's closed port.
+        throw reason != null
+            ? reason
+            : new Refusal(
+                Refusal.Kind.UNAVAILABLE, "cannot reach " + description + " (" + unreachable + ")");
+      }
+      if (tries % nodes.size() == 0) {
+        Thread.sleep(ThreadLocalRandom.current().nextLong(pauseMillis / 2, pauseMillis));
+        pauseMillis = Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS);
+      }
+    }
+  }
+
+  private int firstChoice() {
+    int start = Math.floorMod(turn.getAndIncrement(), nodes.size());
+    for (int step = 0; step < nodes.size(); step++) {
+      int index = (start + step) % nodes.size();
+      Long failedAt = failedAtNanos.get(nodes.get(index));
+      if (failedAt == null || System.nanoTime() - failedAt > AVOID_FAILED_FOR.toNanos()) {
+        return index;
+      }
+    }
+    return start;
+  }
+
+  /**
+   * Sends a request that may rightly take long. A timeout cannot tell that from a paused or cut-off
+   * node, so the node's health check is watched instead. The request is abandoned if that stays
+   * silent for {@code silence} while another node's answers; where all are slow, moving would only
+   * add load.
+   */
+  <T> HttpResponse<T> send(
+      HttpRequest request, HttpResponse.BodyHandler<T> handler, Duration silence, Duration patience)
+      throws IOException, InterruptedException {
+    URI node = request.uri();
+    CompletableFuture<HttpResponse<T>> reply = http.sendAsync(request, handler);
+    try {
+      long heardNanos = System.nanoTime();
+      while (!finishes(reply, silence.dividedBy(2))) {
+        if (!finishes(CompletableFuture.anyOf(reply, answersHealthCheck(node)), silence)) {
+          if (anotherAnswers(node, silence)
+              || System.nanoTime() - heardNanos > patience.toNanos()) {
+            if (!reply.isDone()) {
+              throw new IOException("it has stopped answering");
+            }
+          }
+        } else {
+          heardNanos = System.nanoTime();
+        }
+      }
+      return reply.get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+    } finally {
+      reply.cancel(true);
+    }
+  }
+
+  private boolean anotherAnswers(URI silent, Duration within) throws InterruptedException {
+    var checks =
+        nodes.stream()
+            .filter(node -> !node.getAuthority().equals(silent.getAuthority()))
+            .map(this::answersHealthCheck)
+            .toArray(CompletableFuture<?>[]::new);
+    return checks.length > 0 && finishes(CompletableFuture.anyOf(checks), within);
+  }
+
+  /** Completes when the node answers, and never if it does not. */
+  private CompletableFuture<Boolean> answersHealthCheck(URI node) {
+    var check = HttpRequest.newBuilder(node.resolve("/health")).timeout(Duration.ofMinutes(1));
+    return http.sendAsync(check.build(), HttpResponse.BodyHandlers.discarding())
+        .thenApply(_ -> true)
+        .exceptionallyCompose(_ -> new CompletableFuture<>());
+  }
+
+  private static boolean finishes(CompletableFuture<?> future, Duration within)
+      throws InterruptedException {
+    try {
+      future.get(within.toNanos(), TimeUnit.NANOSECONDS);
+      return true;
+    } catch (ExecutionException failed) {
+      return true;
+    } catch (TimeoutException e) {
+      return false;
+    }
+  }
+}

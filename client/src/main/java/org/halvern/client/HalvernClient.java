@@ -1,0 +1,270 @@
+package org.halvern.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.net.UrlEscapers;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Predicate;
+import javax.net.ssl.SSLContext;
+import org.halvern.model.Event;
+import org.halvern.model.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/** Writes, loads, queries and exports. Calls block; one client serves any number of threads. */
+public final class HalvernClient implements AutoCloseable {
+  /** How long a write, load or export is retried by default: longer than any election. */
+  public static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(60);
+
+  private static final String EVENT_STREAM = "application/x-halvern-events";
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+
+  /**
+   * How long a node may ignore health checks before a request moves on. A load has more to lose.
+   */
+  private static final Duration SILENCE = Duration.ofMillis(600);
+
+  private static final Duration BULK_SILENCE = Duration.ofSeconds(15);
+
+  /** What a gateway is allowed beyond a query's own deadline, to send its answer. */
+  private static final Duration QUERY_GRACE = Duration.ofSeconds(5);
+
+  /** Writes a request's body. Called again from the start for each attempt. */
+  public interface BodyWriter {
+    void writeTo(OutputStream out) throws IOException;
+  }
+
+  /** An acknowledged load of {@code events} rows, of which {@code stored} were new. */
+  public record Loaded(long version, long events, long stored) {}
+
+  /** A site's live events, to be closed. Reading throws if the site fails before the end. */
+  public record Export(String snapshotId, InputStream body) implements AutoCloseable {
+    @Override
+    public void close() throws IOException {
+      body.close();
+    }
+  }
+
+  /** An event file, or the binary event stream that {@link #load} takes. */
+  public enum ExportFormat {
+    CSV,
+    BINARY
+  }
+
+  private final Executor executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final HttpClient http;
+  private final String token;
+  private final Duration patience;
+  private final Failover gateways;
+  private final Map<String, Failover> sites = new TreeMap<>();
+
+  public HalvernClient(Endpoints endpoints, String token) {
+    this(endpoints, token, null, DEFAULT_PATIENCE);
+  }
+
+  /**
+   * @param tls says whom to trust at {@code https} addresses; null for the JDK's default
+   * @param patience how long anything but a query is retried after its first failure
+   */
+  public HalvernClient(
+      Endpoints endpoints, String token, @Nullable SSLContext tls, Duration patience) {
+    var builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(CONNECT_TIMEOUT)
+            .executor(executor);
+    this.http = (tls == null ? builder : builder.sslContext(tls)).build();
+    this.token = token;
+    this.patience = patience;
+    this.gateways = new Failover("any gateway", endpoints.gateways(), http);
+    endpoints
+        .sites()
+        .forEach(
+            (site, replicas) ->
+                sites.put(site, new Failover("any replica of site " + site, replicas, http)));
+  }
+
+  /** Runs a query. It is retried for as long as its own timeout. */
+  public Answer query(QueryRequest query) {
+    Duration timeout = query.timeout();
+    HttpRequest.Builder request = json("POST", query.body()).timeout(timeout.plus(QUERY_GRACE));
+    Predicate<Reply> incomplete = r -> r.body().path("status").asText().equals("incomplete");
+    Reply reply = exchange(gateways, "/v1/queries", request, timeout, incomplete);
+    return incomplete.test(reply)
+        ? new Answer.Incomplete(reply.body())
+        : new Answer.Complete(reply.body());
+  }
+
+  /** Saves all of the events or none. Returns the site version from which snapshots hold them. */
+  public long write(String site, List<Event> events) {
+    return callSite(site, "POST", "/v1/events", Json.events(events)).required("version").asLong();
+  }
+
+  /**
+   * Sends one site its part of a correction. Send it again to learn whether it has taken effect.
+   */
+  public Correction.Outcome writePart(String site, List<Event> events, Correction correction) {
+    JsonNode body = Json.events(events).set("correction", Json.MAPPER.valueToTree(correction));
+    JsonNode reply = callSite(site, "POST", "/v1/events", body);
+    return reply.has("waitingFor")
+        ? new Correction.Waiting(Json.strings(reply.path("waitingFor")))
+        : new Correction.Acknowledged(reply.required("version").asLong());
+  }
+
+  /** Withdraws a correction for good. Refused with {@code CONFLICT} once it has taken effect. */
+  public void withdraw(String site, String correctionId) {
+    String path = "/v1/corrections/" + UrlEscapers.urlPathSegmentEscaper().escape(correctionId);
+    callSite(site, "DELETE", path, null);
+  }
+
+  /**
+   * Saves a binary event stream of any size, whole or not at all. If the writer throws, nothing is
+   * saved and that exception is thrown here.
+   */
+  public Loaded load(String site, BodyWriter events) {
+    JsonNode reply = upload(replicas(site), "/v1/loads", EVENT_STREAM, events);
+    return new Loaded(
+        reply.required("version").asLong(),
+        reply.required("events").asLong(),
+        reply.required("stored").asLong());
+  }
+
+  /** Opens a site's live events at a snapshot, or at the newest if its id is null. */
+  public Export export(String site, @Nullable String snapshotId, ExportFormat format) {
+    Failover replicas = replicas(site);
+    String path =
+        "/v1/export"
+            + (snapshotId == null ? "" : "?snapshot=" + URLEncoder.encode(snapshotId, UTF_8));
+    HttpRequest.Builder request =
+        authorized().header("Accept", format == ExportFormat.CSV ? "text/csv" : EVENT_STREAM);
+    return replicas.call(
+        patience,
+        node -> {
+          HttpResponse<InputStream> response =
+              replicas.send(
+                  request.uri(node.resolve(path)).build(),
+                  HttpResponse.BodyHandlers.ofInputStream(),
+                  SILENCE,
+                  patience);
+          if (response.statusCode() != 200) {
+            try (InputStream error = response.body()) {
+              throw Reply.parse(response.statusCode(), error.readAllBytes()).refusal();
+            }
+          }
+          String id = response.headers().firstValue("Halvern-Snapshot").orElseThrow();
+          return new Export(id, response.body());
+        });
+  }
+
+  /** Any repeatable JSON call of a site. The body is anything that Jackson can write, or null. */
+  public JsonNode callSite(String site, String method, String path, @Nullable Object body) {
+    return call(replicas(site), method, path, body);
+  }
+
+  /** Any repeatable JSON call of a gateway. */
+  public JsonNode callGateway(String method, String path, @Nullable Object body) {
+    return call(gateways, method, path, body);
+  }
+
+  /** Posts a body of any size to a gateway. */
+  public JsonNode uploadToGateway(String path, String contentType, BodyWriter body) {
+    return upload(gateways, path, contentType, body);
+  }
+
+  /** Asks one node once, and returns whatever it says. */
+  public Reply callNode(
+      URI node, String method, String path, @Nullable Object body, Duration timeout)
+      throws IOException, InterruptedException {
+    HttpRequest request = json(method, body).uri(node.resolve(path)).timeout(timeout).build();
+    return http.send(request, Reply.HANDLER).body();
+  }
+
+  @Override
+  public void close() {
+    http.shutdownNow();
+  }
+
+  private JsonNode call(Failover nodes, String method, String path, @Nullable Object body) {
+    return exchange(nodes, path, json(method, body).timeout(DEFAULT_PATIENCE), patience, _ -> false)
+        .body();
+  }
+
+  private static Reply exchange(
+      Failover nodes,
+      String path,
+      HttpRequest.Builder request,
+      Duration patience,
+      Predicate<Reply> isAnswerDespiteStatus) {
+    return nodes.call(
+        patience,
+        node -> {
+          HttpRequest addressed = request.uri(node.resolve(path)).build();
+          Reply reply = nodes.send(addressed, Reply.HANDLER, SILENCE, patience).body();
+          if (!isAnswerDespiteStatus.test(reply)) {
+            reply.requireSuccess();
+          }
+          return reply;
+        });
+  }
+
+  private JsonNode upload(Failover nodes, String path, String contentType, BodyWriter writer) {
+    var body = new StreamedBody(writer, executor);
+    // Waiting for "100 Continue" lets a refusal be read, not lost in a connection reset.
+    HttpRequest.Builder request =
+        authorized()
+            .header("Content-Type", contentType)
+            .expectContinue(true)
+            .POST(HttpRequest.BodyPublishers.fromPublisher(body));
+    return nodes.call(
+        patience,
+        node -> {
+          try {
+            HttpRequest addressed = request.uri(node.resolve(path)).build();
+            return nodes
+                .send(addressed, Reply.HANDLER, BULK_SILENCE, patience)
+                .body()
+                .requireSuccess();
+          } catch (IOException e) {
+            body.rethrowFailure();
+            throw e;
+          }
+        });
+  }
+
+  private HttpRequest.Builder json(String method, @Nullable Object body) {
+    if (body == null) {
+      return authorized().method(method, HttpRequest.BodyPublishers.noBody());
+    }
+    JsonNode tree = body instanceof JsonNode node ? node : Json.MAPPER.valueToTree(body);
+    return authorized()
+        .header("Content-Type", "application/json")
+        .method(method, HttpRequest.BodyPublishers.ofString(tree.toString()));
+  }
+
+  private HttpRequest.Builder authorized() {
+    return HttpRequest.newBuilder().header("Authorization", "Bearer " + token);
+  }
+
+  private Failover replicas(String site) {
+    Failover replicas = sites.get(site);
+    if (replicas == null) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT,
+          "there is no site \"" + site + "\"; the sites are " + String.join(", ", sites.keySet()));
+    }
+    return replicas;
+  }
+}

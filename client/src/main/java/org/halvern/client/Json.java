@@ -1,0 +1,52 @@
+package org.halvern.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Instant;
+import java.util.List;
+import org.halvern.model.Event;
+
+/** The JSON of requests and replies. */
+final class Json {
+  static final ObjectMapper MAPPER = new ObjectMapper();
+
+  private Json() {}
+
+  static ObjectNode object() {
+    return MAPPER.createObjectNode();
+  }
+
+  static List<String> strings(JsonNode array) {
+    return array.valueStream().map(JsonNode::asText).toList();
+  }
+
+  /** The body of a write. */
+  static ObjectNode events(List<Event> events) {
+    ObjectNode body = object();
+    ArrayNode array = body.putArray("events");
+    events.forEach(event -> put(event, array.addObject()));
+    return body;
+  }
+
+  private static void put(Event event, ObjectNode json) {
+    if (!event.id().isEmpty()) {
+      json.put("id", event.id());
+    }
+    json.put("revision", event.revision());
+    if (event.deleted()) {
+      json.put("deleted", true);
+      return;
+    }
+    json.put("patient", event.patient());
+    json.put("code", event.code());
+    json.put("time", Instant.ofEpochSecond(event.time()).toString());
+    if (event.hasValue()) {
+      json.put("value", event.value());
+    }
+    if (!event.unit().isEmpty()) {
+      json.put("unit", event.unit());
+    }
+  }
+}

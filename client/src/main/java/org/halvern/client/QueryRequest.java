@@ -1,0 +1,47 @@
+package org.halvern.client;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** A query and its options. Immutable. */
+public final class QueryRequest {
+  private static final long DEFAULT_TIMEOUT_MILLIS = 9000;
+
+  private final ObjectNode body;
+
+  private QueryRequest(ObjectNode body) {
+    this.body = body;
+  }
+
+  /** Asks for the count alone, on the newest snapshot. */
+  public static QueryRequest of(String text) {
+    return new QueryRequest(Json.object().put("query", text));
+  }
+
+  public QueryRequest withMembers() {
+    return with("members", true);
+  }
+
+  /** Asks on the snapshot with this id, or on the newest if it is null. */
+  public QueryRequest atSnapshot(@Nullable String id) {
+    return id == null ? this : with("snapshot", id);
+  }
+
+  public QueryRequest withTimeout(Duration timeout) {
+    return with("timeoutMs", timeout.toMillis());
+  }
+
+  /** Sets any field of the request's body, such as {@code attrition} or {@code index}. */
+  public QueryRequest with(String option, Object value) {
+    return new QueryRequest(body.deepCopy().set(option, Json.MAPPER.valueToTree(value)));
+  }
+
+  Duration timeout() {
+    return Duration.ofMillis(body.path("timeoutMs").asLong(DEFAULT_TIMEOUT_MILLIS));
+  }
+
+  ObjectNode body() {
+    return body;
+  }
+}

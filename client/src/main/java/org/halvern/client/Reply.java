@@ -1,0 +1,51 @@
+package org.halvern.client;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.http.HttpResponse;
+import java.util.Arrays;
+import org.halvern.model.Refusal;
+
+/** An HTTP status with its JSON body, which is a missing node if the body was not JSON. */
+public record Reply(int status, JsonNode body) {
+  static final HttpResponse.BodyHandler<Reply> HANDLER =
+      head ->
+          HttpResponse.BodySubscribers.mapping(
+              HttpResponse.BodySubscribers.ofByteArray(), bytes -> parse(head.statusCode(), bytes));
+
+  static Reply parse(int status, byte[] body) {
+    try {
+      return new Reply(status, Json.MAPPER.readTree(body));
+    } catch (JsonProcessingException notJson) {
+      return new Reply(status, MissingNode.getInstance());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The body of a 2xx reply. Any other is thrown as a refusal. */
+  public JsonNode requireSuccess() {
+    if (status / 100 != 2) {
+      throw refusal();
+    }
+    return body;
+  }
+
+  /** This reply's error. Only a 4xx is final; the rest are {@code UNAVAILABLE}. */
+  Refusal refusal() {
+    boolean isFinal = status / 100 == 4 && status != 408 && status != 429;
+    Refusal.Kind kind =
+        Arrays.stream(Refusal.Kind.values())
+            .filter(known -> known.httpStatus() == status)
+            .findFirst()
+            .orElse(isFinal ? Refusal.Kind.BAD_INPUT : Refusal.Kind.UNAVAILABLE);
+    Refusal.Place place =
+        body.has("line")
+            ? new Refusal.Place(body.path("line").asLong(), body.path("column").asInt())
+            : null;
+    return new Refusal(kind, body.path("error").asText("HTTP status " + status), place);
+  }
+}

@@ -1,0 +1,92 @@
+package org.halvern.client;
+
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Flow;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.SubmissionPublisher;
+import org.jspecify.annotations.Nullable;
+
+/** A request body that is written while it is sent, afresh for each attempt, in bounded memory. */
+final class StreamedBody implements Flow.Publisher<ByteBuffer> {
+  private static final int CHUNK_BYTES = 64 * 1024;
+  private static final int BUFFERED_CHUNKS = 16;
+
+  private final HalvernClient.BodyWriter writer;
+  private final Executor executor;
+
+  /** The writer is the caller's code, so an abandoned attempt's run ends before the next begins. */
+  private final Semaphore writing = new Semaphore(1);
+
+  private volatile @Nullable RuntimeException failure;
+
+  StreamedBody(HalvernClient.BodyWriter writer, Executor executor) {
+    this.writer = writer;
+    this.executor = executor;
+  }
+
+  @Override
+  public void subscribe(Flow.Subscriber<? super ByteBuffer> subscriber) {
+    var pipe = new SubmissionPublisher<ByteBuffer>(executor, BUFFERED_CHUNKS);
+    pipe.subscribe(subscriber);
+    Thread.ofPlatform().daemon().name("upload").start(() -> fill(pipe));
+  }
+
+  /** Throws what the writer threw, if anything: another attempt would only meet it again. */
+  void rethrowFailure() {
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  private void fill(SubmissionPublisher<ByteBuffer> pipe) {
+    writing.acquireUninterruptibly();
+    try {
+      var out = new BufferedOutputStream(new PipeStream(pipe), CHUNK_BYTES);
+      writer.writeTo(out);
+      out.flush();
+      pipe.close();
+    } catch (IOException e) {
+      fail(pipe, new UncheckedIOException(e));
+    } catch (RuntimeException e) {
+      fail(pipe, e);
+    } catch (Error e) {
+      fail(pipe, new IllegalStateException(e));
+    } finally {
+      writing.release();
+    }
+  }
+
+  private void fail(SubmissionPublisher<ByteBuffer> pipe, RuntimeException cause) {
+    if (pipe.hasSubscribers()) {
+      failure = cause;
+    }
+    pipe.closeExceptionally(cause);
+  }
+
+  private static final class PipeStream extends OutputStream {
+    private final SubmissionPublisher<ByteBuffer> pipe;
+
+    PipeStream(SubmissionPublisher<ByteBuffer> pipe) {
+      this.pipe = pipe;
+    }
+
+    @Override
+    public void write(int oneByte) throws IOException {
+      write(new byte[] {(byte) oneByte}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      if (!pipe.hasSubscribers()) {
+        throw new IOException("the request has ended");
+      }
+      pipe.submit(ByteBuffer.wrap(Arrays.copyOfRange(bytes, offset, offset + length)));
+    }
+  }
+}

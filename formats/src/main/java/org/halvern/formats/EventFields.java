@@ -1,0 +1,189 @@
+package org.halvern.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
+import java.nio.ByteBuffer;
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.Base64;
+import org.halvern.model.Event;
+import org.halvern.model.Times;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one place where fields become an {@link Event}, so that the same content gives the same event
+ * and the same derived id from every format. Each method throws {@link BadField}.
+ */
+public final class EventFields {
+  /** The longest id, patient, code or unit, in UTF-16 code units. */
+  public static final int MAX_TEXT_CHARS = 256;
+
+  /** 96 bits: the chance of any collision among a billion derived ids is below 1e-11. */
+  private static final int DERIVED_ID_BYTES = 12;
+
+  private static final HashFunction SHA_256 = Hashing.sha256();
+  private static final CharMatcher NUMBER_CHARS =
+      CharMatcher.anyOf("0123456789+-.eE").precomputed();
+
+  private EventFields() {}
+
+  /**
+   * Parses the fields of an event. Null and blank both mean absent.
+   *
+   * @param zone the zone of a time of day that has no offset
+   */
+  public static Event parse(
+      @Nullable String id,
+      @Nullable String revision,
+      @Nullable String deleted,
+      @Nullable String patient,
+      @Nullable String code,
+      @Nullable String time,
+      @Nullable String value,
+      @Nullable String unit,
+      ZoneId zone) {
+    long parsedRevision = parseRevision(trim(revision));
+    boolean retracts = parseDeleted(trim(deleted));
+    if (retracts && !trim(id).isEmpty()) {
+      return check(Event.retraction(trim(id), parsedRevision));
+    }
+    if (retracts && trim(patient).isEmpty()) {
+      throw new BadField(Field.ID, "is missing; a retraction needs the id of its event");
+    }
+    long seconds = EventTimes.parse(trim(time), zone);
+    Event event = of(id, parsedRevision, patient, code, seconds, parseValue(trim(value)), unit);
+    return retracts ? Event.retraction(event.id(), parsedRevision) : event;
+  }
+
+  /**
+   * Makes a live event: trims its text, derives a missing id, and checks it.
+   *
+   * @param value NaN for none
+   */
+  public static Event of(
+      @Nullable String id,
+      long revision,
+      @Nullable String patient,
+      @Nullable String code,
+      long time,
+      double value,
+      @Nullable String unit) {
+    String trimmedPatient = trim(patient);
+    String trimmedCode = trim(code);
+    String trimmedUnit = trim(unit);
+    String trimmedId = trim(id);
+    if (trimmedId.isEmpty()) {
+      trimmedId = deriveId(trimmedPatient, trimmedCode, time, value, trimmedUnit);
+    }
+    return check(
+        new Event(
+            trimmedId, revision, false, trimmedPatient, trimmedCode, time, value, trimmedUnit));
+  }
+
+  /** Returns the event if it is one that {@link #parse} could have made. */
+  public static Event check(Event event) {
+    checkRequired(Field.ID, event.id());
+    if (event.revision() < 1) {
+      throw badRevision(Long.toString(event.revision()));
+    }
+    if (event.deleted()) {
+      return event;
+    }
+    checkRequired(Field.PATIENT, event.patient());
+    checkRequired(Field.CODE, event.code());
+    checkText(Field.UNIT, event.unit());
+    if (event.time() < Times.EARLIEST || event.time() > Times.LATEST) {
+      throw new BadField(Field.TIME, "is outside the years 1 to 9999");
+    }
+    if (Double.isInfinite(event.value())) {
+      throw new BadField(Field.VALUE, "is too large for a 64-bit float");
+    }
+    return event;
+  }
+
+  /** Parses a trimmed decimal number; empty text gives NaN. */
+  public static double parseValue(String text) {
+    if (text.isEmpty()) {
+      return Double.NaN;
+    }
+    // Double.parseDouble alone would also take "NaN", "0x1p3" and "5d".
+    if (!NUMBER_CHARS.matchesAllOf(text)) {
+      throw badValue(text);
+    }
+    try {
+      return Double.parseDouble(text);
+    } catch (NumberFormatException e) {
+      throw badValue(text);
+    }
+  }
+
+  /** Stored ids depend on these bytes: changing them would duplicate every reloaded event. */
+  private static String deriveId(
+      String patient, String code, long time, double value, String unit) {
+    byte[][] texts = {patient.getBytes(UTF_8), code.getBytes(UTF_8), unit.getBytes(UTF_8)};
+    int textBytes = texts[0].length + texts[1].length + texts[2].length;
+    ByteBuffer content = ByteBuffer.allocate(textBytes + 3 * Integer.BYTES + 2 * Long.BYTES);
+    for (byte[] text : texts) {
+      content.putInt(text.length).put(text);
+    }
+    content.putLong(time).putLong(Double.doubleToLongBits(value + 0.0));
+    byte[] digest = SHA_256.hashBytes(content.array()).asBytes();
+    return "h" + Base64.getUrlEncoder().encodeToString(Arrays.copyOf(digest, DERIVED_ID_BYTES));
+  }
+
+  private static long parseRevision(String text) {
+    try {
+      return text.isEmpty() ? 1 : Long.parseLong(text);
+    } catch (NumberFormatException e) {
+      throw badRevision(text);
+    }
+  }
+
+  private static boolean parseDeleted(String text) {
+    return switch (Ascii.toLowerCase(text)) {
+      case "", "false", "0" -> false;
+      case "true", "1" -> true;
+      default -> throw new BadField(Field.DELETED, text, "is neither true nor false");
+    };
+  }
+
+  private static void checkRequired(Field field, String text) {
+    if (text.isEmpty()) {
+      throw new BadField(field, "is missing");
+    }
+    checkText(field, text);
+  }
+
+  private static void checkText(Field field, String text) {
+    if (text.length() > MAX_TEXT_CHARS) {
+      throw new BadField(field, "is longer than " + MAX_TEXT_CHARS + " characters");
+    }
+    if (trim(text).length() != text.length()) {
+      throw new BadField(field, "begins or ends with white space");
+    }
+    // Half a surrogate pair has no UTF-8 form, so it would not survive being stored.
+    for (int i = 0; i < text.length(); i++) {
+      char c = text.charAt(i);
+      if (Character.isSurrogate(c)
+          && (++i == text.length() || !Character.isSurrogatePair(c, text.charAt(i)))) {
+        throw new BadField(field, "is not valid Unicode");
+      }
+    }
+  }
+
+  private static String trim(@Nullable String text) {
+    return text == null ? "" : text.strip();
+  }
+
+  private static BadField badRevision(String text) {
+    return new BadField(Field.REVISION, text, "is not a whole number from 1");
+  }
+
+  private static BadField badValue(String text) {
+    return new BadField(Field.VALUE, text, "is not a number; write it like 1.5, or leave it empty");
+  }
+}

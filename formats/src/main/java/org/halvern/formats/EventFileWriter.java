@@ -1,0 +1,74 @@
+package org.halvern.formats;
+
+import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.LineDelimiter;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.zip.Deflater;
+import java.util.zip.GZIPOutputStream;
+import org.halvern.model.Event;
+
+/** Writes an event file that {@link EventFileReader} reads back as the same events. */
+public final class EventFileWriter implements EventSink, Closeable {
+  private static final int BUFFER_CHARS = 1 << 16;
+  private static final String FORMULA_STARTS = "=+-@";
+
+  private final CsvWriter csv;
+
+  /** Closing the writer closes {@code output}. */
+  public EventFileWriter(OutputStream output) {
+    csv =
+        CsvWriter.builder().lineDelimiter(LineDelimiter.LF).bufferSize(BUFFER_CHARS).build(output);
+    csv.writeRecord(Arrays.stream(Field.values()).map(Field::label).toList());
+  }
+
+  /** Gzips the file if its name ends in {@code .gz}. */
+  public static EventFileWriter create(Path file) throws IOException {
+    OutputStream output = Files.newOutputStream(file);
+    return new EventFileWriter(file.toString().endsWith(".gz") ? new FastGzip(output) : output);
+  }
+
+  @Override
+  public void write(Event event) throws IOException {
+    try {
+      csv.writeRecord(
+          inert(event.id()),
+          Long.toString(event.revision()),
+          event.deleted() ? "true" : "",
+          inert(event.patient()),
+          inert(event.code()),
+          event.deleted() ? "" : EventTimes.format(event.time()),
+          event.hasValue() ? format(event.value()) : "",
+          inert(event.unit()));
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    csv.close();
+  }
+
+  /** A leading space stops a spreadsheet from running the text, and loading trims it off again. */
+  private static String inert(String text) {
+    return !text.isEmpty() && FORMULA_STARTS.indexOf(text.charAt(0)) >= 0 ? " " + text : text;
+  }
+
+  private static String format(double value) {
+    String text = Double.toString(value);
+    return text.endsWith(".0") ? text.substring(0, text.length() - 2) : text;
+  }
+
+  private static final class FastGzip extends GZIPOutputStream {
+    FastGzip(OutputStream output) throws IOException {
+      super(output, BUFFER_CHARS);
+      def.setLevel(Deflater.BEST_SPEED);
+    }
+  }
+}

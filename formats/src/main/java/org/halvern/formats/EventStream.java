@@ -1,0 +1,84 @@
+package org.halvern.formats;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.halvern.model.Event;
+
+/**
+ * The binary form of a list of events, for bulk uploads, exports and log entries.
+ *
+ * <pre>
+ * stream = "HVEV" version:byte { block } end
+ * block  = length:int32 { event } checksum:int32
+ * end    = 0:int32 checksum:int32
+ * event  = flags:byte id:text [ revision:varint ]
+ *          [ [ patient:text ] code:word timeDelta:zigzag [ value ] [ unit:word ] ]
+ * value  = hundredths:zigzag | ieee754:fixed64
+ * word   = 0:varint text | tableIndex+1:varint
+ * </pre>
+ *
+ * <p>An int32 is big-endian; varint, zigzag, fixed64 and text are as in Protocol Buffers. The flags
+ * say which optional parts follow. Patient and time default to those of the last live event. Each
+ * word that is spelled out joins a table, until the table is full. A checksum is the CRC-32C of all
+ * lengths and events so far, so a lost, repeated or reordered block is caught too, before any of
+ * its events is used.
+ */
+public final class EventStream {
+  public static final String MEDIA_TYPE = "application/x-halvern-events";
+
+  static final int MAGIC = 'H' << 24 | 'V' << 16 | 'E' << 8 | 'V';
+  static final int VERSION = 1;
+
+  /** A block ends with the event that takes it to this size. */
+  static final int FULL_BLOCK_BYTES = 1 << 16;
+
+  /** Room for a full block and one more event with four texts of the longest UTF-8. */
+  static final int MAX_BLOCK_BYTES = FULL_BLOCK_BYTES + 4 * 3 * EventFields.MAX_TEXT_CHARS + 64;
+
+  /** Bounds the memory of both ends. */
+  static final int MAX_WORDS = 1 << 16;
+
+  static final int DELETED = 1;
+  static final int HAS_REVISION = 1 << 1;
+  static final int HAS_PATIENT = 1 << 2;
+  static final int HAS_HUNDREDTHS = 1 << 3;
+  static final int HAS_DOUBLE = 1 << 4;
+  static final int HAS_UNIT = 1 << 5;
+  static final int ALL_FLAGS = (1 << 6) - 1;
+
+  private EventStream() {}
+
+  public static byte[] encode(Iterable<Event> events) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try {
+      EventStreamWriter writer = new EventStreamWriter(bytes);
+      for (Event event : events) {
+        writer.write(event);
+      }
+      writer.finish();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+
+  public static List<Event> decode(byte[] bytes) {
+    try {
+      return decode(new ByteArrayInputStream(bytes));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Reads a whole stream into memory, so it is for input whose size is already limited. */
+  public static List<Event> decode(InputStream input) throws IOException {
+    List<Event> events = new ArrayList<>();
+    new EventStreamReader(input).transferTo(events::add);
+    return events;
+  }
+}

@@ -1,0 +1,134 @@
+package org.halvern.formats;
+
+import com.google.common.base.Preconditions;
+import com.google.protobuf.CodedOutputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.zip.CRC32C;
+import org.halvern.model.Event;
+
+/**
+ * Writes an {@link EventStream}. It is not {@code Closeable} on purpose: only {@link #finish} marks
+ * the stream as whole, so a producer that fails half-way leaves one that every reader refuses.
+ */
+public final class EventStreamWriter implements EventSink {
+  /** Small, because most streams are a log entry of a few events. */
+  private static final int ENCODER_BUFFER_BYTES = 1024;
+
+  private final OutputStream output;
+  private final ByteArrayOutputStream block = new ByteArrayOutputStream();
+  private final CodedOutputStream encoder =
+      CodedOutputStream.newInstance(block, ENCODER_BUFFER_BYTES);
+  private final CRC32C checksum = new CRC32C();
+  private final Map<String, Integer> wordIndexes = new HashMap<>();
+  private int blockStart;
+  private String patient = "";
+  private long time;
+  private long count;
+  private boolean finished;
+
+  public EventStreamWriter(OutputStream output) throws IOException {
+    this.output = output;
+    output.write(
+        ByteBuffer.allocate(5).putInt(EventStream.MAGIC).put((byte) EventStream.VERSION).array());
+  }
+
+  @Override
+  public void write(Event event) throws IOException {
+    Preconditions.checkState(!finished, "the stream has ended");
+    int flags = flags(event);
+    encoder.writeRawByte((byte) flags);
+    encoder.writeStringNoTag(event.id());
+    if ((flags & EventStream.HAS_REVISION) != 0) {
+      encoder.writeUInt64NoTag(event.revision());
+    }
+    if (!event.deleted()) {
+      writeContent(event, flags);
+    }
+    count++;
+    if (blockBytes() >= EventStream.FULL_BLOCK_BYTES) {
+      writeBlock();
+    }
+  }
+
+  /** Ends the stream and flushes it, leaving it open. Returns the number of events. */
+  public long finish() throws IOException {
+    Preconditions.checkState(!finished, "the stream has ended");
+    finished = true;
+    if (blockBytes() > 0) {
+      writeBlock();
+    }
+    writeBlock();
+    output.flush();
+    return count;
+  }
+
+  private int flags(Event event) {
+    int flags = event.revision() == 1 ? 0 : EventStream.HAS_REVISION;
+    if (event.deleted()) {
+      return flags | EventStream.DELETED;
+    }
+    if (!event.patient().equals(patient)) {
+      flags |= EventStream.HAS_PATIENT;
+    }
+    if (event.hasValue()) {
+      boolean exact = hundredths(event) / 100.0 == event.value();
+      flags |= exact ? EventStream.HAS_HUNDREDTHS : EventStream.HAS_DOUBLE;
+    }
+    return event.unit().isEmpty() ? flags : flags | EventStream.HAS_UNIT;
+  }
+
+  private void writeContent(Event event, int flags) throws IOException {
+    if ((flags & EventStream.HAS_PATIENT) != 0) {
+      patient = event.patient();
+      encoder.writeStringNoTag(patient);
+    }
+    writeWord(event.code());
+    encoder.writeSInt64NoTag(event.time() - time);
+    time = event.time();
+    if ((flags & EventStream.HAS_HUNDREDTHS) != 0) {
+      encoder.writeSInt64NoTag(hundredths(event));
+    } else if ((flags & EventStream.HAS_DOUBLE) != 0) {
+      encoder.writeDoubleNoTag(event.value());
+    }
+    if ((flags & EventStream.HAS_UNIT) != 0) {
+      writeWord(event.unit());
+    }
+  }
+
+  private static long hundredths(Event event) {
+    return Math.round(event.value() * 100);
+  }
+
+  private void writeWord(String word) throws IOException {
+    Integer index = wordIndexes.get(word);
+    if (index != null) {
+      encoder.writeUInt32NoTag(index + 1);
+      return;
+    }
+    encoder.writeUInt32NoTag(0);
+    encoder.writeStringNoTag(word);
+    if (wordIndexes.size() < EventStream.MAX_WORDS) {
+      wordIndexes.put(word, wordIndexes.size());
+    }
+  }
+
+  /** The encoder's total wraps in a long stream, which leaves the difference right. */
+  private int blockBytes() {
+    return encoder.getTotalBytesWritten() - blockStart;
+  }
+
+  private void writeBlock() throws IOException {
+    encoder.flush();
+    ByteBuffer frame = ByteBuffer.allocate(block.size() + 2 * Integer.BYTES);
+    frame.putInt(block.size()).put(block.toByteArray());
+    checksum.update(frame.array(), 0, frame.position());
+    output.write(frame.putInt((int) checksum.getValue()).array());
+    block.reset();
+    blockStart = encoder.getTotalBytesWritten();
+  }
+}

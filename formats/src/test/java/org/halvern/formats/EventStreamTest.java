@@ -1,0 +1,113 @@
+package org.halvern.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.zip.CRC32C;
+import org.halvern.model.Event;
+import org.halvern.model.Refusal;
+import org.halvern.model.Times;
+import org.junit.jupiter.api.Test;
+
+class EventStreamTest {
+  private static final List<Event> EXAMPLE =
+      List.of(
+          new Event("e1", 1, false, "p", "A", 10, 1.5, "g"),
+          new Event("e2", 1, false, "p", "A", 9, Double.NaN, ""),
+          Event.retraction("e3", 2));
+
+  static List<Event> randomEvents(long seed, int count) {
+    Random random = new Random(seed);
+    double[] values = {Double.NaN, 0, -3, 0.07, 1e300, 1e17, Double.MIN_VALUE, 1.0 / 3};
+    String[] units = {"", "mg/dL", "-", "a,\"b\"\nc", "\uD83D\uDC8A", "\u20AC".repeat(256)};
+    List<Event> events = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      long revision = random.nextBoolean() ? 1 : random.nextLong(1, Long.MAX_VALUE);
+      events.add(
+          random.nextInt(10) == 0
+              ? Event.retraction("=r" + i, revision)
+              : new Event(
+                  "e" + i,
+                  revision,
+                  false,
+                  "00" + random.nextInt(3),
+                  "C:" + random.nextInt(count * 4),
+                  random.nextLong(Times.EARLIEST, Times.LATEST + 1),
+                  values[random.nextInt(values.length)],
+                  units[random.nextInt(units.length)]));
+    }
+    return events;
+  }
+
+  @Test
+  void roundTripsAcrossBlocksAndPastAFullWordTable() {
+    for (int count : new int[] {0, 1, 150_000}) {
+      List<Event> events = randomEvents(count, count);
+      assertThat(EventStream.decode(EventStream.encode(events))).isEqualTo(events);
+    }
+  }
+
+  @Test
+  void theBytesOfVersionOneAreFixed() {
+    assertThat(HexFormat.of().formatHex(EventStream.encode(EXAMPLE)))
+        .matches(
+            "4856455601"
+                + "0000001a"
+                + "2c026531017000014114ac02000167"
+                + "000265320101"
+                + "0302653302"
+                + ".{8}00000000.{8}");
+  }
+
+  @Test
+  void refusesEveryTruncationAndEveryFlippedBit() {
+    byte[] whole = EventStream.encode(EXAMPLE);
+    for (int i = 0; i < whole.length; i++) {
+      byte[] cut = Arrays.copyOf(whole, i);
+      assertThatThrownBy(() -> EventStream.decode(cut)).isInstanceOf(Refusal.class);
+      for (int bit = 0; bit < 8; bit++) {
+        byte[] flipped = whole.clone();
+        flipped[i] ^= (byte) (1 << bit);
+        assertThatThrownBy(() -> EventStream.decode(flipped)).isInstanceOf(Refusal.class);
+      }
+    }
+  }
+
+  @Test
+  void damageBehindValidChecksumsGivesValidEventsOrARefusal() {
+    Random random = new Random(1);
+    int refused = 0;
+    for (int trial = 0; trial < 20_000; trial++) {
+      ByteBuffer stream = ByteBuffer.wrap(EventStream.encode(EXAMPLE));
+      int length = stream.getInt(5);
+      stream.put(9 + random.nextInt(length), (byte) random.nextInt());
+      CRC32C checksum = new CRC32C();
+      checksum.update(stream.array(), 5, 4 + length);
+      stream.putInt(9 + length, (int) checksum.getValue());
+      checksum.update(new byte[4]);
+      stream.putInt(17 + length, (int) checksum.getValue());
+      List<Event> events;
+      try {
+        events = EventStream.decode(stream.array());
+      } catch (Refusal e) {
+        refused++;
+        continue;
+      }
+      events.forEach(EventFields::check);
+    }
+    assertThat(refused).isBetween(1_000, 19_000);
+  }
+
+  @Test
+  void refusesAnEventThatNoFileCouldHold() {
+    byte[] bytes = EventStream.encode(List.of(new Event("e", 1, false, " p", "A", 0, 1, "")));
+    assertThatThrownBy(() -> EventStream.decode(bytes))
+        .hasMessage("bad event stream after 0 events: patient begins or ends with white space");
+  }
+}

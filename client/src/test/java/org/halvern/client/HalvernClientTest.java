@@ -1,0 +1,220 @@
+package org.halvern.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.halvern.model.Event;
+import org.halvern.model.Refusal;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(30)
+class HalvernClientTest {
+  private static final List<Event> EVENTS =
+      List.of(new Event("e1", 1, false, "p1", "A", 86_400, 1.5, "U/L"), Event.retraction("e2", 2));
+
+  private final List<HttpServer> servers = new ArrayList<>();
+  private final List<String> bodies = new CopyOnWriteArrayList<>();
+  private final CountDownLatch testEnded = new CountDownLatch(1);
+
+  @AfterEach
+  void stopServers() {
+    testEnded.countDown();
+    servers.forEach(server -> server.stop(0));
+  }
+
+  @Test
+  void aWriteIsRepeatedUnchangedUntilItIsAcknowledged() throws IOException {
+    var calls = new AtomicInteger();
+    HttpHandler flaky =
+        exchange -> {
+          bodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+          switch (calls.incrementAndGet()) {
+            case 1 -> reply(exchange, 503, "{\"error\":\"overloaded\"}");
+            case 2 -> exchange.close();
+            case 3 -> reply(exchange, 502, "<html>");
+            default -> reply(exchange, 200, "{\"version\":413}");
+          }
+        };
+    try (var client = client(node(flaky), node(flaky))) {
+      assertThat(client.write("a", EVENTS)).isEqualTo(413);
+    }
+    assertThat(bodies)
+        .hasSize(4)
+        .containsOnly(
+            """
+            {"events":[{"id":"e1","revision":1,"patient":"p1","code":"A",\
+            "time":"1970-01-02T00:00:00Z","value":1.5,"unit":"U/L"},\
+            {"id":"e2","revision":2,"deleted":true}]}\
+            """);
+  }
+
+  @Test
+  void aClientErrorIsFinalAndKeepsItsPlace() throws IOException {
+    URI node = node(answering(400, "{\"error\":\"no unit\",\"line\":2,\"column\":7}"));
+    try (var client = client(node, node)) {
+      assertThatThrownBy(() -> client.query(QueryRequest.of("x")))
+          .isInstanceOfSatisfying(
+              Refusal.class, r -> assertThat(r.place()).isEqualTo(new Refusal.Place(2, 7)))
+          .hasMessage("no unit");
+    }
+    assertThat(bodies).hasSize(1);
+  }
+
+  @Test
+  void anIncompleteAnswerIsAnAnswer() throws IOException {
+    URI node = node(answering(503, "{\"status\":\"incomplete\",\"missingSites\":[\"b\"]}"));
+    try (var client = client(node)) {
+      Answer answer = client.query(QueryRequest.of("x"));
+      assertThat(((Answer.Incomplete) answer).missingSites()).containsExactly("b");
+      assertThatThrownBy(answer::requireComplete).hasMessageContaining("without b");
+    }
+    assertThat(bodies).hasSize(1);
+  }
+
+  @Test
+  void aWaitingPartIsNoAcknowledgment() throws IOException {
+    try (var client = client(node(answering(202, "{\"waitingFor\":[\"b\"]}")))) {
+      assertThat(client.writePart("a", List.of(), new Correction("c-17", List.of("a", "b"))))
+          .isEqualTo(new Correction.Waiting(List.of("b")));
+    }
+    assertThat(bodies)
+        .containsExactly(
+            "{\"events\":[],\"correction\":{\"id\":\"c-17\",\"sites\":[\"a\",\"b\"]}}");
+  }
+
+  @Test
+  void aFrozenNodeIsLeftAndThenAvoided() throws IOException {
+    var writesToFrozen = new AtomicInteger();
+    URI frozen =
+        node(
+            exchange -> {
+              writesToFrozen.addAndGet(exchange.getRequestMethod().equals("POST") ? 1 : 0);
+              Uninterruptibles.awaitUninterruptibly(testEnded);
+            });
+    try (var client = client(frozen, node(answering(200, "{\"version\":1}")))) {
+      for (int i = 0; i < 6; i++) {
+        assertThat(client.write("a", EVENTS)).isEqualTo(1);
+      }
+    }
+    assertThat(writesToFrozen).hasValue(1);
+  }
+
+  @Test
+  void aNodeThatIsOnlyBusyIsWaitedFor() throws IOException {
+    var writes = new AtomicInteger();
+    HttpHandler slow =
+        exchange -> {
+          if (exchange.getRequestMethod().equals("POST")) {
+            writes.incrementAndGet();
+            Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
+          }
+          reply(exchange, 200, "{\"version\":1}");
+        };
+    try (var client = client(node(slow), node(slow))) {
+      client.write("a", EVENTS);
+    }
+    assertThat(writes).hasValue(1);
+  }
+
+  @Test
+  void patienceEndsWithTheLastReason() throws IOException {
+    URI node = node(answering(503, "{\"error\":\"the ledger has no majority\"}"));
+    try (var client = client(node)) {
+      var query = QueryRequest.of("x").withTimeout(Duration.ofMillis(300));
+      assertThatThrownBy(() -> client.query(query)).hasMessage("the ledger has no majority");
+    }
+    assertThat(bodies).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void aLoadThatIsCutOffIsSentAgainFromItsStart() throws IOException {
+    var calls = new AtomicInteger();
+    HttpHandler cutOnce =
+        exchange -> {
+          if (calls.incrementAndGet() == 1) {
+            exchange.getRequestBody().skipNBytes(100_000);
+            exchange.close();
+            return;
+          }
+          long bytes = exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+          reply(exchange, 200, "{\"version\":2,\"events\":" + bytes + ",\"stored\":0}");
+        };
+    try (var client = client(node(cutOnce))) {
+      HalvernClient.Loaded loaded =
+          client.load(
+              "a",
+              out -> {
+                for (int i = 0; i < 50_000; i++) {
+                  out.write(new byte[1000]);
+                }
+              });
+      assertThat(loaded.events()).isEqualTo(50_000_000);
+    }
+  }
+
+  @Test
+  void aBadRowAbortsTheLoadAndIsNotRetried() throws IOException {
+    var runs = new AtomicInteger();
+    var badRow = new Refusal(Refusal.Kind.BAD_INPUT, "a bad row");
+    try (var client = client(node(answering(200, "{}")))) {
+      HalvernClient.BodyWriter failing =
+          out -> {
+            runs.incrementAndGet();
+            out.write(new byte[200_000]);
+            throw badRow;
+          };
+      assertThatThrownBy(() -> client.load("a", failing)).isSameAs(badRow);
+    }
+    assertThat(runs).hasValue(1);
+    assertThat(bodies).as("bodies that ended cleanly").isEmpty();
+  }
+
+  private static HalvernClient client(URI... nodes) {
+    return new HalvernClient(new Endpoints(List.of(nodes), Map.of("a", List.of(nodes))), "token");
+  }
+
+  private URI node(HttpHandler handler) throws IOException {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    server.createContext("/", handler);
+    server.start();
+    servers.add(server);
+    return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+  }
+
+  private HttpHandler answering(int status, String body) {
+    return exchange -> {
+      if (!exchange.getRequestURI().getPath().equals("/health")) {
+        bodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+      }
+      reply(exchange, status, body);
+    };
+  }
+
+  private static void reply(HttpExchange exchange, int status, String body) throws IOException {
+    try (exchange) {
+      exchange.sendResponseHeaders(status, 0);
+      exchange.getResponseBody().write(body.getBytes(UTF_8));
+    }
+  }
+}

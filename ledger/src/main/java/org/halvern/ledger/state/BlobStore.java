@@ -1,0 +1,98 @@
+package org.halvern.ledger.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
+import java.util.regex.Pattern;
+import org.halvern.ledger.wire.BlobChunk;
+import org.halvern.model.Refusal;
+
+/** Immutable files named by their SHA-256, and which of them is each version of the vocabulary. */
+final class BlobStore {
+  private static final Pattern SHA_256 = Pattern.compile("[0-9a-f]{64}");
+  private static final byte[] VOCABULARY_VERSION = Table.HEAD.key("vocabulary version");
+
+  private final Store store;
+
+  BlobStore(Store store) {
+    this.store = store;
+  }
+
+  /** Chunks arrive in order, and the blob exists from its last one. */
+  void write(BlobChunk chunk) {
+    String id = checked(chunk.getBlobId());
+    if (store.getLong(Table.BLOBS.key(id)) > 0) {
+      return;
+    }
+    if (chunk.getIndex() != 0 && store.get(Table.CHUNKS.key(id, chunk.getIndex() - 1L)) == null) {
+      throw new Refusal(Refusal.Kind.CONFLICT, "the blob was deleted while it was being stored");
+    }
+    store.put(Table.CHUNKS.key(id, chunk.getIndex()), chunk.getData().toByteArray());
+    if (chunk.getLast()) {
+      store.putLong(Table.BLOBS.key(id), chunk.getIndex() + 1L);
+    }
+  }
+
+  long chunkCount(String id) {
+    long count = store.getLong(Table.BLOBS.key(checked(id)));
+    if (count == 0) {
+      throw new Refusal(Refusal.Kind.NOT_FOUND, "the ledger has no blob " + id);
+    }
+    return count;
+  }
+
+  ByteString read(BlobChunk chunk) {
+    byte[] data = store.get(Table.CHUNKS.key(checked(chunk.getBlobId()), chunk.getIndex()));
+    if (data == null) {
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "this ledger node lacks part of the blob");
+    }
+    return ByteString.copyFrom(data);
+  }
+
+  void delete(String id) {
+    byte[] idBytes = checked(id).getBytes(UTF_8);
+    store.scan(
+        Table.VOCABULARIES.start(),
+        Table.VOCABULARIES.end(),
+        (version, blob) -> {
+          if (Arrays.equals(blob, idBytes)) {
+            throw new Refusal(Refusal.Kind.CONFLICT, "snapshots name that blob as a vocabulary");
+          }
+          return true;
+        });
+    store.delete(Table.BLOBS.key(id));
+    store.deleteRange(Table.CHUNKS.key(id, 0), Table.CHUNKS.key(id, Long.MAX_VALUE));
+    store.reclaim(Table.CHUNKS.key(id, 0), Table.CHUNKS.key(id, Long.MAX_VALUE));
+  }
+
+  long vocabularyVersion() {
+    return store.getLong(VOCABULARY_VERSION);
+  }
+
+  /** Makes the blob the vocabulary of snapshots from now on, and returns its version. */
+  long setVocabulary(String id) {
+    chunkCount(id);
+    long version = vocabularyVersion();
+    if (version == 0 || !vocabularyBlob(version).equals(id)) {
+      store.put(Table.VOCABULARIES.key(++version), id.getBytes(UTF_8));
+      store.putLong(VOCABULARY_VERSION, version);
+    }
+    return version;
+  }
+
+  String vocabularyBlob(long version) {
+    byte[] id = store.get(Table.VOCABULARIES.key(version));
+    if (id == null) {
+      throw new Refusal(Refusal.Kind.NOT_FOUND, "no vocabulary has version " + version);
+    }
+    return new String(id, UTF_8);
+  }
+
+  private static String checked(String id) {
+    if (!SHA_256.matcher(id).matches()) {
+      throw new Refusal(Refusal.Kind.BAD_INPUT, "a blob's id is 64 lower-case hex digits");
+    }
+    return id;
+  }
+}

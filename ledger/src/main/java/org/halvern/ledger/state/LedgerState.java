@@ -1,0 +1,199 @@
+package org.halvern.ledger.state;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.halvern.ledger.wire.Command;
+import org.halvern.ledger.wire.Cut;
+import org.halvern.ledger.wire.Genesis;
+import org.halvern.ledger.wire.Nothing;
+import org.halvern.ledger.wire.Overview;
+import org.halvern.ledger.wire.Refused;
+import org.halvern.ledger.wire.Result;
+import org.halvern.ledger.wire.Standing;
+import org.halvern.model.Refusal;
+
+/** Applies the ledger's commands. It is not thread-safe. */
+public final class LedgerState implements AutoCloseable {
+  private static final long FORMAT = 1;
+  private static final byte[] FORMAT_KEY = Table.HEAD.key("format");
+  private static final byte[] GENESIS = Table.HEAD.key("genesis");
+  private static final Result DONE = Result.newBuilder().setDone(Nothing.getDefaultInstance()).build();
+
+  private final Store store;
+  private final Sites sites;
+  private final PatientDirectory directory;
+  private final Corrections corrections;
+  private final Reports reports;
+  private final RecordStore records;
+  private final BlobStore blobs;
+  private final RecentRequests recentRequests;
+  private SnapshotChain chain;
+  private Retention retention;
+
+  /** Opens an empty folder, or a copy of a {@link #checkpoint}, which it goes on to change. */
+  public LedgerState(Path folder) throws IOException {
+    store = new Store(folder);
+    try {
+      long format = store.getLong(FORMAT_KEY);
+      if (format > FORMAT) {
+        throw new IOException(folder + " has ledger format " + format + "; this release reads " + FORMAT);
+      }
+      store.putLong(FORMAT_KEY, FORMAT);
+      sites = new Sites(store);
+      directory = new PatientDirectory(store);
+      corrections = new Corrections(store, sites);
+      reports = new Reports(directory, corrections);
+      records = new RecordStore(store);
+      blobs = new BlobStore(store);
+      recentRequests = new RecentRequests(store);
+      Genesis genesis = store.get(GENESIS, Genesis.parser());
+      openChain(genesis == null ? Genesis.getDefaultInstance() : genesis);
+    } catch (IOException | RuntimeException e) {
+      store.close();
+      throw e;
+    }
+  }
+
+  /** Whether a genesis command has been applied. Until then every other command is refused. */
+  public boolean isFounded() {
+    return chain.newestSequence() > 0;
+  }
+
+  public long ageMillis() {
+    return retention.ageMillis();
+  }
+
+  /** Whether the command reads only what never changes, so that it needs no place in the log. */
+  public static boolean readsImmutable(Command command) {
+    return command.hasReadNames() || command.hasReadNumbers() || command.hasReadChunk();
+  }
+
+  public Result apply(Command command) {
+    if (command.getRequestId().isEmpty() || readsImmutable(command) || !isFounded()) {
+      return resultOf(command);
+    }
+    return recentRequests.once(command.getRequestId(), ageMillis(), () -> resultOf(command));
+  }
+
+  /** Writes the whole state to a folder that must not exist yet. */
+  public void checkpoint(Path target) {
+    sites.save();
+    store.checkpoint(target);
+  }
+
+  @Override
+  public void close() {
+    store.close();
+  }
+
+  public static Result refused(Refusal refusal) {
+    return Result.newBuilder()
+        .setRefused(Refused.newBuilder().setKind(refusal.kind().name()).setMessage(refusal.getMessage()))
+        .build();
+  }
+
+  private Result resultOf(Command command) {
+    try {
+      if (!isFounded() && !command.hasGenesis()) {
+        throw new Refusal(Refusal.Kind.UNAVAILABLE, "the ledger is starting");
+      }
+      return carryOut(command);
+    } catch (Refusal refusal) {
+      return refused(refusal);
+    }
+  }
+
+  private Result carryOut(Command command) {
+    String site = command.getSite();
+    Result.Builder result = DONE.toBuilder();
+    switch (command.getKindCase()) {
+      case GENESIS -> found(command.getGenesis());
+      case TICK -> {
+        // Publishing lets the snapshot before it age, even if nobody asks for another.
+        publish();
+        retention.tick(command.getTick());
+      }
+      case REGISTER -> result.setNumbers(directory.register(sites.active(site).name, command.getRegister()));
+      case REPORT -> {
+        reports.take(sites.active(site), command.getReport());
+        result.setStanding(standing(sites.active(site)));
+      }
+      case FLOOR -> result.setStanding(standing(sites.named(site)));
+      case WITHDRAW -> {
+        Reports.checkCorrectionId(command.getWithdraw());
+        corrections.withdraw(sites.active(site), command.getWithdraw());
+      }
+      case NEWEST_SNAPSHOT -> result.setCut(publish());
+      case FIND_SNAPSHOT -> result.setCut(chain.find(command.getFindSnapshot()));
+      case READ_NAMES -> result.setNames(directory.names(command.getReadNames()));
+      case READ_NUMBERS -> result.setNumbers(directory.networkNumbers(site, command.getReadNumbers()));
+      case ADD_SITE -> sites.add(site);
+      case RETIRE_SITE -> {
+        sites.named(site).retired = true;
+        corrections.abandon(sites.named(site));
+      }
+      case ACCEPT_LOSS -> {
+        reports.acceptLoss(sites.active(site), command.getAcceptLoss());
+        chain.noteLoss(sites.active(site));
+        result.setStanding(standing(sites.active(site)));
+      }
+      case PIN -> chain.pin(command.getPin());
+      case UNPIN -> chain.unpin(command.getUnpin());
+      case EXPIRE_OLDER_THAN_MILLIS -> result.setNumber(expire(command.getExpireOlderThanMillis()));
+      case OVERVIEW -> result.setOverview(overview());
+      case WRITE_RECORD -> result.setNumber(records.write(command.getWriteRecord()));
+      case READ_RECORDS -> result.setRecords(records.read(command.getReadRecords()));
+      case WRITE_CHUNK -> blobs.write(command.getWriteChunk());
+      case READ_CHUNK -> result.setData(blobs.read(command.getReadChunk()));
+      case BLOB_CHUNK_COUNT -> result.setNumber(blobs.chunkCount(command.getBlobChunkCount()));
+      case DELETE_BLOB -> blobs.delete(command.getDeleteBlob());
+      case SET_VOCABULARY -> result.setNumber(blobs.setVocabulary(command.getSetVocabulary()));
+      case VOCABULARY_BLOB ->
+          result.setData(ByteString.copyFromUtf8(blobs.vocabularyBlob(command.getVocabularyBlob())));
+      // Skipping a command that a newer leader logged would make this replica differ.
+      case KIND_NOT_SET -> throw new IllegalStateException("a command is from a newer release");
+    }
+    return result.build();
+  }
+
+  private void found(Genesis genesis) {
+    if (!isFounded()) {
+      genesis.getSitesList().forEach(sites::add);
+      store.put(GENESIS, genesis);
+      openChain(genesis);
+      publish();
+    }
+  }
+
+  private void openChain(Genesis genesis) {
+    chain = new SnapshotChain(store, sites, new SnapshotIds(genesis));
+    retention = new Retention(store, chain);
+  }
+
+  private Cut publish() {
+    return chain.publish(blobs.vocabularyVersion());
+  }
+
+  private long expire(long olderThanMillis) {
+    if (olderThanMillis < 0) {
+      throw new Refusal(Refusal.Kind.BAD_INPUT, "the age of snapshots to expire is negative");
+    }
+    publish();
+    return retention.expire(olderThanMillis);
+  }
+
+  private Standing standing(Site site) {
+    return site.standing().setOldestReadablePosition(chain.oldestReadablePosition(site)).build();
+  }
+
+  private Overview overview() {
+    return Overview.newBuilder()
+        .setNewestSnapshotId(publish().getId())
+        .addAllSites(sites.all().stream().map(this::standing).toList())
+        .addAllPins(chain.pins())
+        .setRetainedSnapshots(chain.retainedCount())
+        .setPatientCount(directory.patientCount())
+        .build();
+  }
+}

@@ -1,0 +1,71 @@
+package org.halvern.ledger.state;
+
+import java.util.Collection;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.halvern.ledger.wire.StoredSite;
+import org.halvern.model.Refusal;
+
+/** Every site that the network has had, in order of name. They reach the store at checkpoints. */
+final class Sites {
+  private static final int MAX_SITES = 2000;
+
+  private final Store store;
+  private final NavigableMap<String, Site> byName = new TreeMap<>();
+
+  Sites(Store store) {
+    this.store = store;
+    store.forEach(
+        Table.SITES,
+        StoredSite.parser(),
+        stored -> {
+          Site site = new Site(stored);
+          byName.put(site.name, site);
+        });
+  }
+
+  Collection<Site> all() {
+    return byName.values();
+  }
+
+  boolean isActive(String name) {
+    Site site = byName.get(name);
+    return site != null && !site.retired;
+  }
+
+  /** The site, retired or not. */
+  Site named(String name) {
+    Site site = byName.get(name);
+    if (site == null) {
+      throw new Refusal(Refusal.Kind.NOT_FOUND, "the network has no site named " + name);
+    }
+    return site;
+  }
+
+  Site active(String name) {
+    Site site = named(name);
+    if (site.retired) {
+      throw new Refusal(Refusal.Kind.FORBIDDEN, "site " + name + " was retired");
+    }
+    return site;
+  }
+
+  void add(String name) {
+    if (isActive(name)) {
+      return;
+    }
+    if (byName.containsKey(name)) {
+      throw new Refusal(
+          Refusal.Kind.CONFLICT,
+          "site " + name + " was retired, and older snapshots still name it; choose another name");
+    }
+    if (byName.size() >= MAX_SITES) {
+      throw new Refusal(Refusal.Kind.TOO_LARGE, "a network has at most " + MAX_SITES + " sites");
+    }
+    byName.put(name, new Site(name));
+  }
+
+  void save() {
+    byName.forEach((name, site) -> store.put(Table.SITES.key(name), site.stored()));
+  }
+}

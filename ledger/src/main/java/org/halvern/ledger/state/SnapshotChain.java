@@ -1,0 +1,185 @@
+package org.halvern.ledger.state;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.halvern.ledger.wire.Cut;
+import org.halvern.ledger.wire.Pin;
+import org.halvern.ledger.wire.StoredPin;
+import org.halvern.ledger.wire.Version;
+import org.halvern.model.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The published snapshots. The vector of site versions changes with every report, but it is stored
+ * only when someone asks for it, since nobody can name one that was never handed out.
+ */
+final class SnapshotChain {
+  private static final int MAX_PINS = 1000;
+  private static final int MAX_NOTE_LENGTH = 200;
+  private static final byte[] NEWEST = Table.HEAD.key("newest snapshot");
+  private static final byte[] OLDEST = Table.HEAD.key("oldest snapshot");
+
+  private final Store store;
+  private final Sites sites;
+  private final SnapshotIds ids;
+  private final NavigableMap<Long, StoredPin> pins = new TreeMap<>();
+  private Cut newest;
+  private long oldestSequence;
+
+  /** Each site's lowest position in the oldest retained snapshot and the pinned ones. */
+  private @Nullable Map<String, Long> oldestPositions;
+
+  SnapshotChain(Store store, Sites sites, SnapshotIds ids) {
+    this.store = store;
+    this.sites = sites;
+    this.ids = ids;
+    store.forEach(Table.PINS, StoredPin.parser(), pin -> pins.put(pin.getCut().getSequence(), pin));
+    oldestSequence = Math.max(1, store.getLong(OLDEST));
+    long sequence = store.getLong(NEWEST);
+    newest = sequence == 0 ? Cut.getDefaultInstance() : stored(sequence);
+  }
+
+  long newestSequence() {
+    return newest.getSequence();
+  }
+
+  long retainedCount() {
+    return newest.getSequence() - oldestSequence + 1 + pins.headMap(oldestSequence).size();
+  }
+
+  /** The current versions as a snapshot, which is the last one again if nothing has changed. */
+  Cut publish(long vocabularyVersion) {
+    List<Version> versions =
+        sites.all().stream().filter(site -> !site.retired).map(Site::version).toList();
+    if (newest.getSequence() == 0
+        || vocabularyVersion != newest.getVocabularyVersion()
+        || !versions.equals(newest.getVersionsList())) {
+      Cut next =
+          Cut.newBuilder()
+              .setSequence(newest.getSequence() + 1)
+              .addAllVersions(versions)
+              .setVocabularyVersion(vocabularyVersion)
+              .build();
+      newest = next.toBuilder().setChainHash(ids.chain(newest.getChainHash(), next)).build();
+      store.put(Table.SNAPSHOTS.key(newest.getSequence()), newest);
+      store.putLong(NEWEST, newest.getSequence());
+    }
+    return newest.toBuilder().setId(ids.of(newest)).build();
+  }
+
+  Cut find(String id) {
+    Cut cut = retained(id);
+    Cut.Builder found = cut.toBuilder().setId(id);
+    for (Version version : cut.getVersionsList()) {
+      if (!sites.isActive(version.getSite())) {
+        found.addRetiredSites(version.getSite());
+      }
+    }
+    return found.build();
+  }
+
+  void pin(Pin pin) {
+    Cut cut = retained(pin.getSnapshotId());
+    if (pin.getNote().length() > MAX_NOTE_LENGTH) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT, "a pin's note has at most " + MAX_NOTE_LENGTH + " characters");
+    }
+    if (pins.size() >= MAX_PINS && !pins.containsKey(cut.getSequence())) {
+      throw new Refusal(
+          Refusal.Kind.CONFLICT, MAX_PINS + " snapshots are pinned already; release one first");
+    }
+    // The pin has its own copy, so that expiry can delete a whole range.
+    StoredPin stored = StoredPin.newBuilder().setNote(pin.getNote()).setCut(cut).build();
+    pins.put(cut.getSequence(), stored);
+    store.put(Table.PINS.key(cut.getSequence()), stored);
+    oldestPositions = null;
+  }
+
+  void unpin(String id) {
+    long sequence = ids.sequenceOf(id);
+    pins.remove(sequence);
+    store.delete(Table.PINS.key(sequence));
+    oldestPositions = null;
+  }
+
+  List<Pin> pins() {
+    return pins.values().stream()
+        .map(pin -> Pin.newBuilder().setSnapshotId(ids.of(pin.getCut())).setNote(pin.getNote()).build())
+        .toList();
+  }
+
+  /** Expires the unpinned snapshots before this one, and returns how many those were. */
+  long expireBefore(long sequence) {
+    if (sequence <= oldestSequence) {
+      return 0;
+    }
+    long expired = sequence - oldestSequence - pins.subMap(oldestSequence, sequence).size();
+    store.deleteRange(Table.SNAPSHOTS.key(oldestSequence), Table.SNAPSHOTS.key(sequence));
+    oldestSequence = sequence;
+    store.putLong(OLDEST, sequence);
+    oldestPositions = null;
+    return expired;
+  }
+
+  /** Notes that the site's position went back, so a later snapshot may now name its lowest. */
+  void noteLoss(Site site) {
+    long position = site.point.getPosition();
+    site.lossPosition = lossIsRetained(site) ? Math.min(site.lossPosition, position) : position;
+    site.lossSequence = newest.getSequence();
+  }
+
+  long oldestReadablePosition(Site site) {
+    if (oldestPositions == null) {
+      oldestPositions = findOldestPositions();
+    }
+    // A site that the oldest snapshot lacks was added later, at position 0.
+    long position = oldestPositions.getOrDefault(site.name, 0L);
+    return lossIsRetained(site) ? Math.min(position, site.lossPosition) : position;
+  }
+
+  private boolean lossIsRetained(Site site) {
+    return site.lossSequence >= oldestSequence;
+  }
+
+  private Map<String, Long> findOldestPositions() {
+    Map<String, Long> positions = new HashMap<>();
+    for (Version version : stored(oldestSequence).getVersionsList()) {
+      positions.put(version.getSite(), version.getPoint().getPosition());
+    }
+    for (StoredPin pin : pins.headMap(oldestSequence).values()) {
+      for (Version version : pin.getCut().getVersionsList()) {
+        positions.merge(version.getSite(), version.getPoint().getPosition(), Math::min);
+      }
+    }
+    return positions;
+  }
+
+  private Cut retained(String id) {
+    long sequence = ids.sequenceOf(id);
+    StoredPin pin = pins.get(sequence);
+    if (pin == null && sequence < oldestSequence) {
+      throw new Refusal(
+          Refusal.Kind.EXPIRED,
+          "that snapshot has expired; run the query on the newest, and pin one that must last");
+    }
+    if (sequence > newest.getSequence()) {
+      throw SnapshotIds.unknown();
+    }
+    Cut cut = pin == null ? stored(sequence) : pin.getCut();
+    if (!ids.of(cut).equals(id)) {
+      throw SnapshotIds.unknown();
+    }
+    return cut;
+  }
+
+  private Cut stored(long sequence) {
+    Cut cut = store.get(Table.SNAPSHOTS.key(sequence), Cut.parser());
+    if (cut == null) {
+      throw new IllegalStateException("snapshot " + sequence + " is missing from the store");
+    }
+    return cut;
+  }
+}

@@ -1,0 +1,62 @@
+package org.halvern.ledger.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+
+/** The key spaces of the store. A key is its table's letter, then big-endian numbers or UTF-8. */
+enum Table {
+  /** Name to a single value or counter. */
+  HEAD('h'),
+  /** Site name to {@code StoredSite}. */
+  SITES('s'),
+  /** Correction id to {@code StoredCorrection}, kept for good. */
+  CORRECTIONS('c'),
+  /** Order of arrival to {@code StoredRegistration}. */
+  REGISTRATIONS('d'),
+  /** Sequence to {@code Cut}. */
+  SNAPSHOTS('n'),
+  /** Sequence to {@code StoredPin}. */
+  PINS('p'),
+  /** The ledger's age in milliseconds to the sequence that was then newest. */
+  AGES('a'),
+  /** Period, then request id, to the {@code Result} that it got. */
+  REQUESTS('q'),
+  /** Collection, a zero byte and key to {@code KeyedRecord}. */
+  RECORDS('r'),
+  /** Collection to the version of its last change. */
+  COLLECTIONS('l'),
+  /** Blob id, then index, to the chunk's bytes. */
+  CHUNKS('k'),
+  /** Blob id to its number of chunks, once all are stored. */
+  BLOBS('b'),
+  /** Vocabulary version to blob id. */
+  VOCABULARIES('v');
+
+  private final byte letter;
+
+  Table(char letter) {
+    this.letter = (byte) letter;
+  }
+
+  byte[] start() {
+    return new byte[] {letter};
+  }
+
+  byte[] end() {
+    return new byte[] {(byte) (letter + 1)};
+  }
+
+  byte[] key(String text) {
+    return Bytes.concat(start(), text.getBytes(UTF_8));
+  }
+
+  byte[] key(long number) {
+    return Bytes.concat(start(), Longs.toByteArray(number));
+  }
+
+  byte[] key(String text, long number) {
+    return Bytes.concat(key(text), Longs.toByteArray(number));
+  }
+}

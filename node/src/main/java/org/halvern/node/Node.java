@@ -1,0 +1,192 @@
+package org.halvern.node;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.halvern.node.auth.AdminTokenAuthenticator;
+import org.halvern.node.auth.TlsMaterial;
+import org.halvern.node.config.ClusterDirectory;
+import org.halvern.node.config.ConfigException;
+import org.halvern.node.config.LiveConfig;
+import org.halvern.node.config.NodeConfig;
+import org.halvern.node.config.Role;
+import org.halvern.node.http.HttpServer;
+import org.halvern.node.rpc.PeerSecurity;
+import org.halvern.node.rpc.RpcClient;
+import org.halvern.node.rpc.RpcServer;
+import org.halvern.node.rpc.Transport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One running node: a role, with its ports open. It keeps no global state, so tests run many. */
+public final class Node implements NodeContext, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  private final ClusterDirectory directory;
+  private final LiveConfig config;
+  private final NodeConfig self;
+  private final boolean firstBootstrap;
+  private final Optional<TlsMaterial> tls;
+  private final Transport transport;
+  private final RpcServer rpcServer;
+  private final RpcClient rpcClient;
+  private final HttpServer http;
+  private final PrometheusMeterRegistry metrics =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final ScheduledThreadPoolExecutor timer =
+      new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name("timer").daemon().factory());
+  private volatile Supplier<NodeStatus> status =
+      () -> NodeStatus.of(NodeStatus.State.STARTING, false);
+  private @Nullable AutoCloseable role;
+
+  private Node(ClusterDirectory directory, String name, boolean firstBootstrap) throws IOException {
+    this.directory = directory;
+    this.firstBootstrap = firstBootstrap;
+    this.config = new LiveConfig(directory.configFile());
+    this.self =
+        config
+            .current()
+            .node(name)
+            .orElseThrow(
+                () -> new ConfigException(directory.configFile() + " has no node named " + name));
+    this.tls =
+        config.current().tls() ? Optional.of(TlsMaterial.load(directory, name)) : Optional.empty();
+    this.http = new HttpServer(self, tls, new AdminTokenAuthenticator(directory.readAdminToken()));
+    PeerSecurity security =
+        tls.isPresent()
+            ? new PeerSecurity.MutualTls(tls.get())
+            : new PeerSecurity.SharedSecret(name, directory.readClusterSecret());
+    this.transport = new Transport(security, networkThreads(self.role()));
+    this.rpcServer = new RpcServer(transport, self, config::current);
+    this.rpcClient = new RpcClient(transport);
+    timer.setRemoveOnCancelPolicy(true);
+  }
+
+  /**
+   * Starts the named node of a cluster, and returns once its ports are open.
+   *
+   * @param firstBootstrap see {@link NodeContext#firstBootstrap}
+   */
+  public static Node start(
+      ClusterDirectory directory, String name, boolean firstBootstrap, NodeRole role)
+      throws IOException {
+    Node node = new Node(directory, name, firstBootstrap);
+    try {
+      node.run(role);
+      return node;
+    } catch (IOException | RuntimeException e) {
+      node.close();
+      throw e;
+    }
+  }
+
+  private void run(NodeRole starter) throws IOException {
+    Files.createDirectories(dataDir());
+    new StatusRoutes(this, () -> status.get(), metrics).addTo(http);
+    role = starter.start(this);
+    rpcServer.start();
+    http.start();
+    var _ = timer.scheduleWithFixedDelay(this::refreshConfig, 1, 1, TimeUnit.SECONDS);
+    LOG.info("{} listens at {}", self.name(), cluster().url(self));
+  }
+
+  private void refreshConfig() {
+    try {
+      config.refresh();
+    } catch (RuntimeException e) {
+      LOG.error("Could not act on the new configuration", e);
+    }
+  }
+
+  /** A site talks to a few peers; a gateway or the ledger talks to every site. */
+  private static int networkThreads(Role role) {
+    return role == Role.SITE ? 1 : Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+  }
+
+  @Override
+  public NodeConfig self() {
+    return self;
+  }
+
+  @Override
+  public LiveConfig config() {
+    return config;
+  }
+
+  @Override
+  public ClusterDirectory directory() {
+    return directory;
+  }
+
+  @Override
+  public Path dataDir() {
+    return directory.dataDir(self);
+  }
+
+  @Override
+  public boolean firstBootstrap() {
+    return firstBootstrap;
+  }
+
+  @Override
+  public RpcServer rpcServer() {
+    return rpcServer;
+  }
+
+  @Override
+  public RpcClient rpcClient() {
+    return rpcClient;
+  }
+
+  @Override
+  public HttpServer http() {
+    return http;
+  }
+
+  @Override
+  public MeterRegistry metrics() {
+    return metrics;
+  }
+
+  @Override
+  public ScheduledExecutorService timer() {
+    return timer;
+  }
+
+  @Override
+  public Optional<TlsMaterial> tls() {
+    return tls;
+  }
+
+  @Override
+  public void reportStatus(Supplier<NodeStatus> source) {
+    status = source;
+  }
+
+  @Override
+  public synchronized void close() {
+    http.close();
+    rpcServer.close();
+    try {
+      if (role != null) {
+        role.close();
+      }
+    } catch (Exception e) {
+      LOG.error("{} did not stop cleanly", self.name(), e);
+    }
+    role = null;
+    rpcClient.close();
+    timer.shutdownNow();
+    transport.close();
+    metrics.close();
+  }
+}

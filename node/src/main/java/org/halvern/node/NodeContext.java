@@ -1,0 +1,56 @@
+package org.halvern.node;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Supplier;
+import org.halvern.node.auth.TlsMaterial;
+import org.halvern.node.config.ClusterConfig;
+import org.halvern.node.config.ClusterDirectory;
+import org.halvern.node.config.LiveConfig;
+import org.halvern.node.config.NodeConfig;
+import org.halvern.node.http.HttpServer;
+import org.halvern.node.rpc.RpcClient;
+import org.halvern.node.rpc.RpcServer;
+
+/** Everything that a role gets from the process it runs in. */
+public interface NodeContext {
+  /** This node, as configured when it started. */
+  NodeConfig self();
+
+  /** The cluster as configured now. Ask each time, since sites are added and replicas move. */
+  default ClusterConfig cluster() {
+    return config().current();
+  }
+
+  LiveConfig config();
+
+  ClusterDirectory directory();
+
+  /** The folder for all of this node's state. It exists. */
+  Path dataDir();
+
+  /**
+   * Whether the operator is creating this node's group now. An empty data folder alone never means
+   * that: the node may have lost its disk.
+   */
+  boolean firstBootstrap();
+
+  RpcServer rpcServer();
+
+  RpcClient rpcClient();
+
+  HttpServer http();
+
+  MeterRegistry metrics();
+
+  /** One shared thread for timers. Tasks on it must not block. */
+  ScheduledExecutorService timer();
+
+  /** Present exactly when the cluster speaks TLS. */
+  Optional<TlsMaterial> tls();
+
+  /** Sets where the status and readiness routes get their answer. It must not block. */
+  void reportStatus(Supplier<NodeStatus> source);
+}

@@ -1,0 +1,31 @@
+package org.halvern.node;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * What a role says of itself in {@code GET /v1/status}.
+ *
+ * @param problems sentences for the operator: what is wrong and what to do
+ * @param details anything else worth showing, as values that Jackson can write
+ */
+public record NodeStatus(
+    State state, boolean leader, List<String> problems, Map<String, Object> details) {
+
+  /** Only a node that is {@code SERVING} passes the readiness check. */
+  public enum State {
+    STARTING,
+    CATCHING_UP,
+    SERVING,
+    FAILED;
+
+    public String label() {
+      return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+  }
+
+  public static NodeStatus of(State state, boolean leader) {
+    return new NodeStatus(state, leader, List.of(), Map.of());
+  }
+}

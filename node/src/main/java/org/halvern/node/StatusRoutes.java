@@ -1,0 +1,74 @@
+package org.halvern.node;
+
+import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.halvern.node.auth.Permission;
+import org.halvern.node.http.HttpServer;
+import org.halvern.node.http.Json;
+
+/** The routes that every node has: health, readiness, status and metrics. */
+final class StatusRoutes {
+  private final NodeContext node;
+  private final Supplier<NodeStatus> status;
+  private final PrometheusMeterRegistry metrics;
+  private final AtomicBoolean scrapedBefore = new AtomicBoolean();
+
+  StatusRoutes(NodeContext node, Supplier<NodeStatus> status, PrometheusMeterRegistry metrics) {
+    this.node = node;
+    this.status = status;
+    this.metrics = metrics;
+  }
+
+  void addTo(HttpServer http) {
+    http.openRoute(HandlerType.GET, "/health", request -> request.result("ok\n"));
+    http.openRoute(HandlerType.GET, "/ready", this::ready);
+    http.get("/v1/status", Permission.STATUS, (request, _) -> Json.send(request, 200, describe()));
+    http.get("/metrics", Permission.STATUS, (request, _) -> scrape(request));
+  }
+
+  private void ready(Context request) {
+    boolean serving = status.get().state() == NodeStatus.State.SERVING;
+    request.status(serving ? 200 : 503).result(serving ? "ready\n" : "not ready\n");
+  }
+
+  private Map<String, Object> describe() {
+    NodeStatus now = status.get();
+    List<String> problems = new ArrayList<>(now.problems());
+    node.config().problem().ifPresent(problems::add);
+    ProcessHandle process = ProcessHandle.current();
+    Map<String, Object> body = new LinkedHashMap<>();
+    body.put("name", node.self().name());
+    body.put("cluster", node.cluster().id());
+    body.put("role", node.self().role().label());
+    String site = node.self().site();
+    if (site != null) {
+      body.put("site", site);
+    }
+    body.put("pid", process.pid());
+    body.put("state", now.state().label());
+    body.put("leader", now.leader());
+    body.put("problems", problems);
+    body.put("cpuMillis", process.info().totalCpuDuration().orElse(Duration.ZERO).toMillis());
+    now.details().forEach(body::putIfAbsent);
+    return body;
+  }
+
+  private void scrape(Context request) {
+    // The JVM's gauges load the management classes, which a node that nobody scrapes can skip.
+    if (!scrapedBefore.getAndSet(true)) {
+      new JvmMemoryMetrics().bindTo(metrics);
+      new ProcessorMetrics().bindTo(metrics);
+    }
+    request.contentType("text/plain; version=0.0.4; charset=utf-8").result(metrics.scrape());
+  }
+}

@@ -1,0 +1,123 @@
+package org.halvern.node.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
+import java.util.Base64;
+
+/**
+ * A cluster's folder, the {@code --dir} of every command.
+ *
+ * <pre>
+ * cluster.yaml              the layout
+ * admin.token               a bearer token that may do everything
+ * secrets/cluster.secret    what nodes show each other when TLS is off
+ * secrets/tls/              ca.crt, and NODE.crt and NODE.key for each node, in PEM
+ * data/NODE/                the default place for a node's state
+ * </pre>
+ */
+public record ClusterDirectory(Path root) {
+  private static final int SECRET_BYTES = 32;
+
+  public ClusterDirectory {
+    root = root.toAbsolutePath().normalize();
+  }
+
+  public Path configFile() {
+    return root.resolve("cluster.yaml");
+  }
+
+  public Path adminTokenFile() {
+    return root.resolve("admin.token");
+  }
+
+  public Path secretsDir() {
+    return root.resolve("secrets");
+  }
+
+  public Path clusterSecretFile() {
+    return secretsDir().resolve("cluster.secret");
+  }
+
+  public Path tlsDir() {
+    return secretsDir().resolve("tls");
+  }
+
+  /** A node's data folder, with a relative path taken from the cluster's folder. */
+  public Path dataDir(NodeConfig node) {
+    return root.resolve(node.dataDir());
+  }
+
+  /**
+   * Reads the layout.
+   *
+   * @throws ConfigException naming the line at fault
+   */
+  public ClusterConfig readConfig() {
+    return ConfigReader.read(configFile());
+  }
+
+  /**
+   * Replaces the layout in one step.
+   *
+   * @throws ConfigException with nothing written, if the layout would not read back
+   */
+  public void writeConfig(ClusterConfig cluster) throws IOException {
+    String text = ConfigWriter.render(cluster);
+    ConfigReader.parse(configFile().toString(), text);
+    writePrivately(configFile(), text);
+  }
+
+  /** Makes whichever of the admin token and the cluster secret does not exist yet. */
+  public void createSecrets() throws IOException {
+    for (Path file : new Path[] {adminTokenFile(), clusterSecretFile()}) {
+      if (!Files.exists(file)) {
+        writePrivately(file, newSecret() + "\n");
+      }
+    }
+  }
+
+  public String readAdminToken() throws IOException {
+    return readSecret(adminTokenFile());
+  }
+
+  public String readClusterSecret() throws IOException {
+    return readSecret(clusterSecretFile());
+  }
+
+  /** 256 random bits, as text that is safe in a header. */
+  public static String newSecret() {
+    byte[] bytes = new byte[SECRET_BYTES];
+    new SecureRandom().nextBytes(bytes);
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+  }
+
+  /** Replaces a file durably and in one step. Only its owner can read the new one. */
+  public static void writePrivately(Path file, String text) throws IOException {
+    Path folder = Files.createDirectories(file.toAbsolutePath().resolve("..").normalize());
+    Path draft = Files.createTempFile(folder, ".draft", null); // made with mode 600
+    try {
+      Files.write(draft, text.getBytes(UTF_8), StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(draft);
+    }
+    try (FileChannel entries = FileChannel.open(folder)) {
+      entries.force(true);
+    }
+  }
+
+  private static String readSecret(Path file) throws IOException {
+    String secret = Files.readString(file).strip();
+    if (secret.isEmpty()) {
+      throw new ConfigException(file + " is empty");
+    }
+    return secret;
+  }
+}

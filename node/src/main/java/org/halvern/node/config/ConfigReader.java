@@ -1,0 +1,160 @@
+package org.halvern.node.config;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.snakeyaml.engine.v2.api.LoadSettings;
+import org.snakeyaml.engine.v2.api.lowlevel.Compose;
+import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
+import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
+import org.snakeyaml.engine.v2.nodes.Node;
+
+/** Reads and checks {@code cluster.yaml}, whose format is in docs/configuration.md. */
+public final class ConfigReader {
+  static final int FORMAT_VERSION = 1;
+
+  private static final List<String> TOP_KEYS =
+      List.of("version", "cluster", "tls", "hosts", "nodes");
+  private static final List<String> HOST_KEYS = List.of("name", "address", "bind");
+  private static final List<String> NODE_KEYS =
+      List.of("name", "role", "site", "host", "http", "rpc", "dataDir", "heap", "cores");
+
+  private final Map<String, HostConfig> hosts = new LinkedHashMap<>();
+  private final List<NodeConfig> nodes = new ArrayList<>();
+  private final Map<String, String> ownersOfResources = new HashMap<>();
+
+  private ConfigReader() {}
+
+  /**
+   * Reads a file.
+   *
+   * @throws ConfigException naming the line at fault
+   */
+  public static ClusterConfig read(Path file) {
+    try {
+      return parse(file.toString(), Files.readString(file));
+    } catch (NoSuchFileException e) {
+      throw new ConfigException(file + " does not exist");
+    } catch (IOException e) {
+      throw new ConfigException(file + " cannot be read as UTF-8 text: " + e);
+    }
+  }
+
+  static ClusterConfig parse(String file, String text) {
+    return new ConfigReader().cluster(new YamlFields(file, compose(file, text), TOP_KEYS));
+  }
+
+  private static Node compose(String file, String text) {
+    try {
+      return new Compose(LoadSettings.builder().build())
+          .composeString(text)
+          .orElseThrow(() -> new ConfigException(file, 1, "the file is empty"));
+    } catch (MarkedYamlEngineException e) {
+      throw new ConfigException(file, YamlFields.line(e.getProblemMark()), e.getProblem());
+    } catch (YamlEngineException e) {
+      throw new ConfigException(file + ": " + e.getMessage());
+    }
+  }
+
+  private ClusterConfig cluster(YamlFields top) {
+    if (top.number("version") != FORMAT_VERSION) {
+      throw top.error("version", "this release reads only version " + FORMAT_VERSION);
+    }
+    top.list("hosts", HOST_KEYS).forEach(this::addHost);
+    top.list("nodes", NODE_KEYS).forEach(this::addNode);
+    boolean tls = tls(top);
+    ClusterConfig cluster =
+        top.build(
+            () -> new ClusterConfig(top.text("cluster"), tls, List.copyOf(hosts.values()), nodes));
+    for (Role needed : List.of(Role.LEDGER, Role.GATEWAY)) {
+      if (cluster.nodes(needed).isEmpty()) {
+        throw top.error("nodes", "a cluster needs at least one node with role " + needed.label());
+      }
+    }
+    return cluster;
+  }
+
+  private boolean tls(YamlFields top) {
+    boolean onlyLoopback = hosts.values().stream().allMatch(HostConfig::isLoopback);
+    String text = top.optionalText("tls").orElse(String.valueOf(!onlyLoopback));
+    if (!text.equals("true") && !text.equals("false")) {
+      throw top.error("tls", "\"tls\" must be true or false");
+    }
+    if (text.equals("false") && !onlyLoopback) {
+      throw top.error("tls", "TLS can be off only when every host is a loopback address");
+    }
+    return text.equals("true");
+  }
+
+  private void addHost(YamlFields fields) {
+    String address = fields.text("address");
+    String bind = fields.optionalText("bind").orElse(address);
+    HostConfig host = fields.build(() -> new HostConfig(fields.text("name"), address, bind));
+    if (hosts.put(host.name(), host) != null) {
+      throw fields.error("name", "there is already a host named " + host.name());
+    }
+  }
+
+  private void addNode(YamlFields fields) {
+    HostConfig host = hosts.get(fields.text("host"));
+    if (host == null) {
+      throw fields.error("host", "no host is named " + fields.text("host") + " under \"hosts\"");
+    }
+    String name = fields.text("name");
+    NodeConfig node =
+        fields.build(
+            () ->
+                new NodeConfig(
+                    name,
+                    role(fields),
+                    fields.optionalText("site").orElse(null),
+                    host,
+                    fields.number("http"),
+                    fields.number("rpc"),
+                    Path.of(fields.optionalText("dataDir").orElse("data/" + name)).normalize(),
+                    heapMiB(fields),
+                    fields.numberOrZero("cores")));
+    if (node.dataDir().toString().isEmpty()) {
+      throw fields.error("dataDir", "\"dataDir\" must be a folder of the node's own");
+    }
+    claim(fields, "name", "the name " + name);
+    claim(fields, "dataDir", "the folder " + node.dataDir() + " on host " + host.name());
+    claim(fields, "http", "the port " + host.authority(node.httpPort()));
+    claim(fields, "rpc", "the port " + host.authority(node.rpcPort()));
+    nodes.add(node);
+  }
+
+  private void claim(YamlFields fields, String key, String resource) {
+    String owner = ownersOfResources.putIfAbsent(resource, fields.text("name"));
+    if (owner != null) {
+      throw fields.error(key, resource + " is already taken by node " + owner);
+    }
+  }
+
+  private static Role role(YamlFields fields) {
+    for (Role role : Role.values()) {
+      if (role.label().equals(fields.text("role"))) {
+        return role;
+      }
+    }
+    throw fields.error("role", "\"role\" must be site, ledger or gateway");
+  }
+
+  private static int heapMiB(YamlFields fields) {
+    if (fields.optionalText("heap").isEmpty()) {
+      return 0;
+    }
+    String text = fields.text("heap").toLowerCase(Locale.ROOT);
+    if (!text.matches("[1-9][0-9]{0,5}[mg]")) {
+      throw fields.error("heap", "\"heap\" must be a size such as 512m or 4g");
+    }
+    return Integer.parseInt(text, 0, text.length() - 1, 10) * (text.endsWith("g") ? 1024 : 1);
+  }
+}

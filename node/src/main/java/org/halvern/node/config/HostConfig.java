@@ -1,0 +1,41 @@
+package org.halvern.node.config;
+
+import java.util.regex.Pattern;
+
+/**
+ * One machine.
+ *
+ * @param address the DNS name or IP address at which others reach it
+ * @param bind the address its nodes listen on, which differs only behind address translation
+ */
+public record HostConfig(String name, String address, String bind) {
+  private static final Pattern LOOPBACK = Pattern.compile("localhost|::1|127(\\.[0-9]{1,3}){3}");
+  private static final Pattern ADDRESS = Pattern.compile("[A-Za-z0-9._:-]{1,253}");
+
+  public HostConfig {
+    Names.check("host name", name);
+    checkAddress(address);
+    checkAddress(bind);
+  }
+
+  /** The only host of a one-machine cluster. */
+  public static HostConfig loopback() {
+    return new HostConfig("local", "127.0.0.1", "127.0.0.1");
+  }
+
+  /** Judged by spelling alone, so that no name server can talk a cluster out of TLS. */
+  public boolean isLoopback() {
+    return LOOPBACK.matcher(address).matches() && LOOPBACK.matcher(bind).matches();
+  }
+
+  /** {@code address:port}, with an IPv6 address in brackets. */
+  public String authority(int port) {
+    return (address.contains(":") ? "[" + address + "]" : address) + ":" + port;
+  }
+
+  private static void checkAddress(String address) {
+    if (!ADDRESS.matcher(address).matches()) {
+      throw new IllegalArgumentException("\"" + address + "\" is no DNS name or IP address");
+    }
+  }
+}

@@ -1,0 +1,15 @@
+package org.halvern.node.config;
+
+import java.util.Locale;
+
+/** What a node does. */
+public enum Role {
+  SITE,
+  LEDGER,
+  GATEWAY;
+
+  /** The role as the configuration file and the status output spell it. */
+  public String label() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,168 @@
+package org.halvern.node.http;
+
+import io.javalin.Javalin;
+import io.javalin.compression.CompressionStrategy;
+import io.javalin.config.JavalinConfig;
+import io.javalin.http.Context;
+import io.javalin.http.Handler;
+import io.javalin.http.HandlerType;
+import io.javalin.http.HttpResponseException;
+import io.javalin.util.JavalinException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.eclipse.jetty.server.ConnectionFactory;
+import org.eclipse.jetty.server.Connector;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.server.SslConnectionFactory;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
+import org.halvern.model.Refusal;
+import org.halvern.node.auth.Authenticator;
+import org.halvern.node.auth.Permission;
+import org.halvern.node.auth.Principal;
+import org.halvern.node.auth.TlsMaterial;
+import org.halvern.node.config.NodeConfig;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's HTTP port. Routes are added while its role starts. Each request has a virtual thread, so
+ * a handler may block; a {@link Refusal} that it throws becomes the JSON error with its status.
+ */
+public final class HttpServer implements AutoCloseable {
+  private static final String BEARER = "Bearer ";
+  private static final int ACCEPT_QUEUE_LENGTH = 2048;
+  private static final long IDLE_TIMEOUT_MILLIS = 120_000;
+
+  /** Serves a request whose token has been checked. */
+  @FunctionalInterface
+  public interface Route {
+    void handle(Context request, Principal principal) throws Exception;
+  }
+
+  private final NodeConfig self;
+  private final Optional<TlsMaterial> tls;
+  private final List<Consumer<JavalinConfig>> routes = new ArrayList<>();
+  private volatile Authenticator authenticator;
+  private @Nullable Javalin server;
+
+  public HttpServer(NodeConfig self, Optional<TlsMaterial> tls, Authenticator authenticator) {
+    this.self = self;
+    this.tls = tls;
+    this.authenticator = authenticator;
+  }
+
+  public void get(String path, Permission needed, Route route) {
+    route(HandlerType.GET, path, needed, route);
+  }
+
+  public void post(String path, Permission needed, Route route) {
+    route(HandlerType.POST, path, needed, route);
+  }
+
+  public void delete(String path, Permission needed, Route route) {
+    route(HandlerType.DELETE, path, needed, route);
+  }
+
+  public void route(HandlerType method, String path, Permission needed, Route route) {
+    openRoute(
+        method,
+        path,
+        request -> {
+          Principal principal = authenticate(request);
+          principal.require(needed);
+          request.header("Cache-Control", "no-store");
+          route.handle(request, principal);
+        });
+  }
+
+  /** A route that needs no token, and so must reveal nothing. */
+  public synchronized void openRoute(HandlerType method, String path, Handler handler) {
+    if (server != null) {
+      throw new IllegalStateException(path + " was added after the port opened");
+    }
+    routes.add(config -> config.routes.addHttpHandler(method, path, handler));
+  }
+
+  /** Replaces the way that tokens are checked. */
+  public void authenticateWith(Authenticator next) {
+    authenticator = next;
+  }
+
+  /** Opens the port. */
+  public synchronized void start() throws IOException {
+    try {
+      server = Javalin.create(this::configure).start();
+    } catch (JavalinException e) {
+      throw new IOException("cannot listen on " + self.host().authority(self.httpPort()), e);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    if (server != null) {
+      server.stop();
+      server = null;
+    }
+  }
+
+  private Principal authenticate(Context request) {
+    String header = request.header("Authorization");
+    if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+      throw new Refusal(
+          Refusal.Kind.UNAUTHENTICATED,
+          "send a token in the header \"Authorization: Bearer TOKEN\"");
+    }
+    return authenticator
+        .authenticate(header.substring(BEARER.length()).strip())
+        .orElseThrow(() -> new Refusal(Refusal.Kind.UNAUTHENTICATED, "this token is not valid"));
+  }
+
+  private void configure(JavalinConfig config) {
+    config.startup.showJavalinBanner = false;
+    config.startup.showOldJavalinVersionWarning = false;
+    config.startup.startupWatcherEnabled = false;
+    config.http.prefer405over404 = true;
+    config.http.compressionStrategy = CompressionStrategy.NONE;
+    config.jetty.threadPool = threadPool();
+    config.jetty.addConnector(this::connector);
+    config.routes.before(request -> request.header("X-Content-Type-Options", "nosniff"));
+    config.routes.exception(Exception.class, HttpErrors::send);
+    config.routes.exception(HttpResponseException.class, HttpErrors::send);
+    routes.forEach(route -> route.accept(config));
+  }
+
+  /** Platform threads only watch the sockets. */
+  private static QueuedThreadPool threadPool() {
+    QueuedThreadPool pool = new QueuedThreadPool(8, 2);
+    pool.setName("http");
+    pool.setReservedThreads(0);
+    pool.setStopTimeout(500);
+    pool.setVirtualThreadsExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    return pool;
+  }
+
+  private Connector connector(Server jetty, HttpConfiguration settings) {
+    settings.setSendServerVersion(false);
+    List<ConnectionFactory> protocols = new ArrayList<>();
+    if (tls.isPresent()) {
+      SslContextFactory.Server certificates = new SslContextFactory.Server();
+      certificates.setSslContext(tls.get().sslContext());
+      protocols.add(new SslConnectionFactory(certificates, "http/1.1"));
+    }
+    protocols.add(new HttpConnectionFactory(settings));
+    ServerConnector connector =
+        new ServerConnector(jetty, 0, 1, protocols.toArray(ConnectionFactory[]::new));
+    connector.setHost(self.host().bind());
+    connector.setPort(self.httpPort());
+    connector.setAcceptQueueSize(ACCEPT_QUEUE_LENGTH);
+    connector.setIdleTimeout(IDLE_TIMEOUT_MILLIS);
+    return connector;
+  }
+}

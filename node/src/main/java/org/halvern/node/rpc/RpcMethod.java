@@ -1,0 +1,68 @@
+package org.halvern.node.rpc;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import java.util.Set;
+import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
+import org.halvern.node.config.Role;
+
+/**
+ * One remote method, declared once as a constant that its client and its server share. The name
+ * carries the version of the wire format: {@code "ledger.v1/Barrier"}.
+ *
+ * @param <Q> the request
+ * @param <R> the reply, or each item of a streamed reply
+ */
+public final class RpcMethod<Q, R> {
+  /** The largest request, reply or streamed item. */
+  public static final int MAX_MESSAGE_BYTES = 64 << 20;
+
+  final Codec<Q> request;
+  final Codec<R> reply;
+  final Set<Role> callers;
+  final MethodDescriptor<byte[], byte[]> descriptor;
+
+  private RpcMethod(
+      String name,
+      MethodDescriptor.MethodType type,
+      Codec<Q> request,
+      Codec<R> reply,
+      Role[] callers) {
+    if (!name.matches("[a-z.]+\\.v[0-9]+/[A-Za-z]+")) {
+      throw new IllegalArgumentException(name + " is not of the form service.v1/Method");
+    }
+    this.request = request;
+    this.reply = reply;
+    this.callers = Set.of(callers);
+    BytesMarshaller bytes = new BytesMarshaller();
+    this.descriptor =
+        MethodDescriptor.newBuilder(bytes, bytes).setType(type).setFullMethodName(name).build();
+  }
+
+  /** One request and one reply, open to nodes of the given roles. */
+  public static <Q, R> RpcMethod<Q, R> unary(
+      String name, Codec<Q> request, Codec<R> reply, Role... callers) {
+    return new RpcMethod<>(name, MethodDescriptor.MethodType.UNARY, request, reply, callers);
+  }
+
+  public static <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> unary(
+      String name, Parser<Q> request, Parser<R> reply, Role... callers) {
+    return unary(name, Codec.of(request), Codec.of(reply), callers);
+  }
+
+  /** One request and any number of replies, sent no faster than the caller takes them. */
+  public static <Q, R> RpcMethod<Q, R> streaming(
+      String name, Codec<Q> request, Codec<R> reply, Role... callers) {
+    return new RpcMethod<>(
+        name, MethodDescriptor.MethodType.SERVER_STREAMING, request, reply, callers);
+  }
+
+  public static <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> streaming(
+      String name, Parser<Q> request, Parser<R> reply, Role... callers) {
+    return streaming(name, Codec.of(request), Codec.of(reply), callers);
+  }
+
+  public String name() {
+    return descriptor.getFullMethodName();
+  }
+}

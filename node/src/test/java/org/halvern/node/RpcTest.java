@@ -1,0 +1,178 @@
+package org.halvern.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import org.halvern.model.Refusal;
+import org.halvern.node.config.ClusterDirectory;
+import org.halvern.node.config.Role;
+import org.halvern.node.rpc.Codec;
+import org.halvern.node.rpc.RpcException;
+import org.halvern.node.rpc.RpcMethod;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RpcTest {
+  private static final Duration AMPLE = Duration.ofSeconds(20);
+  private static final Codec<String> TEXT =
+      new Codec<>(text -> text.getBytes(UTF_8), bytes -> new String(bytes, UTF_8));
+  private static final RpcMethod<String, String> GREET =
+      RpcMethod.unary("test.v1/Greet", TEXT, TEXT, Role.GATEWAY);
+  private static final RpcMethod<String, String> OTHER =
+      RpcMethod.unary("test.v1/Other", TEXT, TEXT, Role.GATEWAY);
+  private static final RpcMethod<String, byte[]> DOWNLOAD =
+      RpcMethod.streaming("test.v1/Download", TEXT, Codec.BYTES, Role.GATEWAY);
+  private static final NodeRole IDLE = _ -> () -> {};
+  private static final NodeRole GREETER =
+      context -> {
+        context
+            .rpcServer()
+            .handleBlocking(GREET, (text, call) -> text + " " + call.caller().name());
+        return () -> {};
+      };
+
+  @TempDir Path folder;
+  private ClusterDirectory directory;
+  private Node server;
+  private Node gateway;
+
+  @BeforeEach
+  void start() throws IOException {
+    directory = LoopbackLayout.create(folder, List.of("a"), 1, 1, 2);
+    server = Node.start(directory, "a-1", true, GREETER);
+    gateway = Node.start(directory, "gateway-1", true, IDLE);
+  }
+
+  @AfterEach
+  void stop() {
+    server.close();
+    gateway.close();
+  }
+
+  private CompletableFuture<String> call(Node from, RpcMethod<String, String> method) {
+    return from.rpcClient().call(server.self(), method, "hello", AMPLE);
+  }
+
+  private static void assertFails(CompletableFuture<?> call, RpcException.Kind kind) {
+    assertThatThrownBy(call::join)
+        .cause()
+        .isInstanceOfSatisfying(RpcException.class, e -> assertThat(e.kind()).isEqualTo(kind));
+  }
+
+  @Test
+  void theHandlerKnowsItsCaller() {
+    assertThat(call(gateway, GREET).join()).isEqualTo("hello gateway-1");
+  }
+
+  @Test
+  void anotherRoleIsDenied() throws IOException {
+    try (Node ledger = Node.start(directory, "ledger-1", true, IDLE)) {
+      assertFails(call(ledger, GREET), RpcException.Kind.DENIED);
+    }
+  }
+
+  @Test
+  void aNodeWithAnotherSecretIsDenied() throws IOException {
+    Files.writeString(directory.clusterSecretFile(), "from another cluster");
+    try (Node stranger = Node.start(directory, "gateway-2", true, IDLE)) {
+      assertFails(call(stranger, GREET), RpcException.Kind.DENIED);
+    }
+  }
+
+  @Test
+  void aRefusalKeepsItsKindAndText() {
+    server
+        .rpcServer()
+        .handleBlocking(
+            OTHER,
+            (_, _) -> {
+              throw new Refusal(Refusal.Kind.EXPIRED, "zu spät\n");
+            });
+    assertThatThrownBy(call(gateway, OTHER)::join)
+        .cause()
+        .hasMessage("zu spät\n")
+        .isInstanceOfSatisfying(
+            Refusal.class, e -> assertThat(e.kind()).isEqualTo(Refusal.Kind.EXPIRED));
+  }
+
+  @Test
+  void cancellingReachesTheHandler() throws InterruptedException {
+    CountDownLatch arrived = new CountDownLatch(1);
+    CompletableFuture<String> work = new CompletableFuture<>();
+    server
+        .rpcServer()
+        .handle(
+            OTHER,
+            (_, _) -> {
+              arrived.countDown();
+              return work;
+            });
+    CompletableFuture<String> call = call(gateway, OTHER);
+    assertThat(arrived.await(20, SECONDS)).isTrue();
+    call.cancel(false);
+    assertThat(work).failsWithin(Duration.ofSeconds(10));
+    assertThat(work).isCancelled();
+  }
+
+  @Test
+  void aDeadlineEndsTheCall() {
+    server.rpcServer().handle(OTHER, (_, _) -> new CompletableFuture<>());
+    assertFails(
+        gateway.rpcClient().call(server.self(), OTHER, "", Duration.ofMillis(200)),
+        RpcException.Kind.TIMED_OUT);
+  }
+
+  @Test
+  void theFirstCallAfterARestartSucceeds() throws Exception {
+    call(gateway, GREET).join();
+    server.close();
+    for (int i = 0; i < 5; i++) {
+      assertFails(call(gateway, GREET), RpcException.Kind.UNREACHABLE);
+      Thread.sleep(50);
+    }
+    server = Node.start(directory, "a-1", false, GREETER);
+    Thread.sleep(110);
+    assertThat(call(gateway, GREET).join()).isEqualTo("hello gateway-1");
+  }
+
+  @Test
+  void aStreamWaitsForItsReader() throws IOException {
+    AtomicInteger sent = new AtomicInteger();
+    server
+        .rpcServer()
+        .handleStream(
+            DOWNLOAD,
+            (_, _, replies) -> {
+              while (sent.get() < 100) {
+                byte[] chunk = new byte[1 << 20];
+                chunk[0] = (byte) sent.getAndIncrement();
+                replies.accept(chunk);
+              }
+            });
+    AtomicInteger received = new AtomicInteger();
+    gateway.rpcClient().stream(
+        server.self(),
+        DOWNLOAD,
+        "",
+        AMPLE,
+        chunk -> {
+          assertThat(chunk[0]).isEqualTo((byte) received.getAndIncrement());
+          assertThat(sent.get() - received.get()).isLessThan(12);
+          LockSupport.parkNanos(5_000_000);
+        });
+    assertThat(received).hasValue(100);
+  }
+}

@@ -1,0 +1,92 @@
+package org.halvern.synthetic;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableList;
+import com.google.common.hash.Hashing;
+import com.google.common.io.Resources;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/** A seeded, endless series of queries about a {@link Population}, no two alike. For one thread. */
+public final class Workload {
+  /** One query, and the shape that it was made from. */
+  public record Item(Shape shape, String text) {}
+
+  /** Every shape. Within a class, weights fall as 1 / rank. */
+  public static final ImmutableList<Shape> SHAPES = readShapes();
+
+  /** Steps of the golden ratio spread evenly, so even a short run has nearly the stated mix. */
+  private static final double GOLDEN_STEP = 0.6180339887498949;
+
+  private static final int MAX_REDRAWS = 10_000;
+
+  private final List<Shape> shapes;
+  private final double totalWeight;
+  private final SplittableRandom random;
+  private final Set<Long> fingerprints = new HashSet<>();
+  private double position;
+
+  /** Draws on some of the {@link #SHAPES}, in proportion to their weights. */
+  public Workload(long seed, List<Shape> shapes) {
+    this.shapes = List.copyOf(shapes);
+    this.totalWeight = shapes.stream().mapToDouble(Shape::weight).sum();
+    this.random = Seeds.random(seed, 5);
+    this.position = random.nextDouble();
+  }
+
+  public List<Shape> shapes() {
+    return shapes;
+  }
+
+  public Item next() {
+    position = (position + GOLDEN_STEP) % 1;
+    double remaining = position * totalWeight;
+    for (Shape shape : shapes) {
+      remaining -= shape.weight();
+      if (remaining < 0) {
+        return next(shape);
+      }
+    }
+    return next(shapes.getLast());
+  }
+
+  public Item next(Shape shape) {
+    for (int draw = 0; draw < MAX_REDRAWS; draw++) {
+      String text = new Blanks(random).fill(shape.template());
+      if (fingerprints.add(Hashing.farmHashFingerprint64().hashString(text, UTF_8).asLong())) {
+        return new Item(shape, text);
+      }
+    }
+    throw new IllegalStateException("shape " + shape.name() + " has run out of new queries");
+  }
+
+  private static ImmutableList<Shape> readShapes() {
+    List<List<String>> rows;
+    try {
+      rows =
+          Resources.readLines(Resources.getResource(Workload.class, "shapes.txt"), UTF_8).stream()
+              .filter(line -> !line.isBlank() && !line.startsWith("#"))
+              .map(Splitter.on('|').trimResults()::splitToList)
+              .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    ImmutableList.Builder<Shape> shapes = ImmutableList.builder();
+    for (QueryClass kind : QueryClass.values()) {
+      List<List<String>> ranked = rows.stream().filter(r -> r.get(0).equals(kind.label())).toList();
+      double harmonic = IntStream.rangeClosed(1, ranked.size()).mapToDouble(r -> 1.0 / r).sum();
+      for (int rank = 1; rank <= ranked.size(); rank++) {
+        List<String> row = ranked.get(rank - 1);
+        shapes.add(new Shape(row.get(1), kind, kind.share() / rank / harmonic, row.get(2)));
+      }
+    }
+    return shapes.build();
+  }
+}

@@ -8,6 +8,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.halvern.model.Refusal;
+import org.halvern.node.config.ConfigException;
 import picocli.CommandLine;
 
 /** Turns what a command throws into a message and an exit code. Only a bug shows a stack trace. */
@@ -39,6 +40,10 @@ final class Failures {
       case Refusal refusal -> {
         err.println("halvern: " + refusal.getMessage());
         return exitCode(refusal);
+      }
+      case ConfigException bad -> {
+        err.println("halvern: " + bad.getMessage());
+        return Exit.BAD_INPUT;
       }
       case NoSuchFileException missing -> {
         err.println("halvern: " + missing.getFile() + ": no such file");

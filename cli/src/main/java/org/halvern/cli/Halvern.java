@@ -29,6 +29,13 @@ import picocli.CommandLine.Command;
       "3:incomplete: some sites are missing"
     },
     subcommands = {
+      DownCommand.class,
+      StatusCommand.class,
+      LoadCommand.class,
+      QueryCommand.class,
+      ExportCommand.class,
+      LayoutCommand.class,
+      RestartCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Halvern {

@@ -3,7 +3,7 @@ package org.halvern.cli;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.PrintWriter;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import me.tongfei.progressbar.DelegatingProgressBarConsumer;
 import me.tongfei.progressbar.ProgressBar;
@@ -24,7 +24,7 @@ public final class Progress implements AutoCloseable {
   private static final Duration PERIOD = Duration.ofMillis(TERMINAL ? 400 : 10_000);
   private static final int WIDTH = 79;
 
-  private final AtomicLong done = new AtomicLong();
+  private final LongAdder done = new LongAdder();
   private final Thread painter;
 
   private Progress(PrintWriter err, String task, long total, Consumer<ProgressBarBuilder> unit) {
@@ -43,7 +43,7 @@ public final class Progress implements AutoCloseable {
 
   /** Adds to what is done; a negative amount takes back work that must be repeated. */
   public void add(long amount) {
-    done.addAndGet(amount);
+    done.add(amount);
   }
 
   private void paint(PrintWriter err, String task, long total, Consumer<ProgressBarBuilder> unit) {
@@ -64,12 +64,12 @@ public final class Progress implements AutoCloseable {
       unit.accept(builder);
       bar = builder.build();
       while (true) {
-        bar.stepTo(done.get());
+        bar.stepTo(done.sum());
         Thread.sleep(100);
       }
     } catch (InterruptedException closed) {
       if (bar != null) {
-        bar.stepTo(done.get()).close();
+        bar.stepTo(done.sum()).close();
         err.append(TERMINAL ? "\n" : "").flush();
       }
     }

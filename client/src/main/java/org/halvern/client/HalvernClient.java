@@ -12,6 +12,8 @@ import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -20,8 +22,14 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
+import org.halvern.formats.EventStream;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
+import org.halvern.node.auth.TlsMaterial;
+import org.halvern.node.config.ClusterConfig;
+import org.halvern.node.config.ClusterDirectory;
+import org.halvern.node.config.ConfigException;
 import org.jspecify.annotations.Nullable;
 
 /** Writes, loads, queries and exports. Calls block; one client serves any number of threads. */
@@ -29,7 +37,7 @@ public final class HalvernClient implements AutoCloseable {
   /** How long a write, load or export is retried by default: longer than any election. */
   public static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(60);
 
-  private static final String EVENT_STREAM = "application/x-halvern-events";
+  private static final String EVENT_STREAM = EventStream.MEDIA_TYPE;
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
 
   /**
@@ -95,6 +103,24 @@ public final class HalvernClient implements AutoCloseable {
         .forEach(
             (site, replicas) ->
                 sites.put(site, new Failover("any replica of site " + site, replicas, http)));
+  }
+
+  /** A client of the cluster in this folder, which trusts that cluster's authority alone. */
+  public static HalvernClient forCluster(
+      ClusterDirectory directory, ClusterConfig config, String token) {
+    SSLContext tls = config.tls() ? trusting(directory.tlsDir().resolve("ca.crt")) : null;
+    return new HalvernClient(Endpoints.of(config), token, tls, DEFAULT_PATIENCE);
+  }
+
+  private static SSLContext trusting(Path authority) {
+    try {
+      SSLContext tls = SSLContext.getInstance("TLSv1.3");
+      tls.init(null, new TrustManager[] {TlsMaterial.trustManager(authority)}, null);
+      return tls;
+    } catch (IOException | GeneralSecurityException e) {
+      throw new ConfigException(
+          "the cluster's authority cannot be read from " + authority + ": " + e);
+    }
   }
 
   /** Runs a query. It is retried for as long as its own timeout. */

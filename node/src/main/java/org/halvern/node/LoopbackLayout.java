@@ -5,30 +5,23 @@ import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
+import java.util.PrimitiveIterator;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 import org.halvern.node.config.ClusterConfig;
 import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.config.HostConfig;
-import org.halvern.node.config.NodeConfig;
-import org.halvern.node.config.Role;
+import org.halvern.node.config.Layout;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Lays a new cluster out on this machine. Its nodes are {@code ledger-1}, {@code gateway-1} and
- * {@code SITE-1}, and so on upwards.
- */
+/** Lays nodes out on this machine, on ports that are free now. */
 public final class LoopbackLayout {
   // Below the range that the kernel hands to outgoing connections, which would otherwise take the
   // port of a node while it is down.
   private static final int FIRST_PORT = 10_000;
   private static final int PORT_COUNT = 22_000;
-
-  private final List<NodeConfig> nodes = new ArrayList<>();
-  private final int firstOffset = ThreadLocalRandom.current().nextInt(PORT_COUNT);
-  private int portsTried;
 
   private LoopbackLayout() {}
 
@@ -41,34 +34,29 @@ public final class LoopbackLayout {
     return directory;
   }
 
-  /** A layout on ports that are free now. */
   public static ClusterConfig plan(List<String> sites, int replicas, int ledgers, int gateways)
       throws IOException {
-    LoopbackLayout layout = new LoopbackLayout();
-    layout.add(Role.LEDGER, null, ledgers);
-    layout.add(Role.GATEWAY, null, gateways);
-    for (String site : sites) {
-      layout.add(Role.SITE, site, replicas);
-    }
-    return new ClusterConfig(
-        UUID.randomUUID().toString(), false, List.of(HostConfig.loopback()), layout.nodes);
+    return of(null, Set.of()).cluster(new Layout.Shape(sites, replicas, ledgers, gateways), false);
   }
 
-  private void add(Role role, @Nullable String site, int count) throws IOException {
-    for (int number = 1; number <= count; number++) {
-      String name = (site == null ? role.label() : site) + "-" + number;
-      int http = freePort();
-      int rpc = freePort();
-      nodes.add(
-          new NodeConfig(
-              name, role, site, HostConfig.loopback(), http, rpc, Path.of("data", name), 0, 0));
-    }
+  /**
+   * A layout that avoids some ports, even if nothing listens on them now.
+   *
+   * @param firstPort where to start looking; null for a random place
+   */
+  public static Layout of(@Nullable Integer firstPort, Set<Integer> reserved) {
+    int offset = ThreadLocalRandom.current().nextInt(PORT_COUNT);
+    IntStream all =
+        firstPort == null
+            ? IntStream.range(0, PORT_COUNT).map(i -> FIRST_PORT + (offset + i) % PORT_COUNT)
+            : IntStream.rangeClosed(firstPort, 65_535);
+    PrimitiveIterator.OfInt ports = all.filter(port -> !reserved.contains(port)).iterator();
+    return new Layout(_ -> List.of(HostConfig.loopback()), _ -> nextFree(ports), Path.of("data"));
   }
 
-  private int freePort() throws IOException {
-    while (portsTried < PORT_COUNT) {
-      int port = FIRST_PORT + (firstOffset + portsTried++) % PORT_COUNT;
-      try (ServerSocket probe = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+  private static int nextFree(PrimitiveIterator.OfInt ports) throws IOException {
+    while (ports.hasNext()) {
+      try (var probe = new ServerSocket(ports.nextInt(), 1, InetAddress.getLoopbackAddress())) {
         return probe.getLocalPort();
       } catch (BindException taken) {
         // Try the next one.

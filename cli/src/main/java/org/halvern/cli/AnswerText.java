@@ -1,0 +1,75 @@
+package org.halvern.cli;
+
+import static org.halvern.cli.HalvernCommand.counted;
+import static org.halvern.cli.HalvernCommand.printable;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.PrintWriter;
+import java.util.Locale;
+import org.halvern.client.Answer;
+
+/** An answer as a person reads it. Members come last, one on a line. */
+final class AnswerText {
+  private AnswerText() {}
+
+  static void print(Answer answer, PrintWriter out) {
+    JsonNode body = answer.body();
+    printCount(answer, out);
+    if (!answer.unmatchedCodes().isEmpty()) {
+      out.println("No site has: " + printable(String.join(", ", answer.unmatchedCodes())));
+    }
+    if (body.has("reading")) {
+      out.println("Reading:");
+      body.path("reading").asText().lines().forEach(line -> out.println("  " + printable(line)));
+    }
+    if (body.has("attrition")) {
+      out.println("Attrition:");
+      for (JsonNode stage : body.path("attrition")) {
+        String after = printable(stage.path("after").asText());
+        out.printf(Locale.ROOT, "%,14d  %s%n", stage.path("count").asLong(), after);
+      }
+    }
+    out.println("Snapshot: " + answer.snapshotId());
+    if (answer.stats().has("rounds")) {
+      out.printf(
+          Locale.ROOT,
+          "Took %,d ms, %s and %s of summaries%n",
+          answer.stats().path("millis").asLong(),
+          counted(answer.stats().path("rounds").asLong(), "round"),
+          counted(answer.stats().path("summaryBytes").asLong(), "byte"));
+    }
+    printMembers("Members:", body.path("members"), body.path("index"), out);
+    printMembers("Certain members:", body.path("certainMembers"), body.path("index"), out);
+  }
+
+  static void printCount(Answer answer, PrintWriter out) {
+    switch (answer) {
+      case Answer.Complete complete -> out.println(counted(complete.count(), "patient"));
+      case Answer.Incomplete incomplete -> printIncomplete(incomplete, out);
+    }
+  }
+
+  private static void printIncomplete(Answer.Incomplete answer, PrintWriter out) {
+    out.println("INCOMPLETE: no answer from " + String.join(", ", answer.missingSites()));
+    out.printf(
+        Locale.ROOT,
+        "Certainly in the cohort: %s. Undetermined: %s.%n",
+        counted(answer.certainCount(), "patient"),
+        counted(answer.undeterminedCount(), "patient"));
+    out.println("Once the sites are back, ask again with --snapshot " + answer.snapshotId());
+  }
+
+  private static void printMembers(
+      String heading, JsonNode members, JsonNode index, PrintWriter out) {
+    if (!members.isArray()) {
+      return;
+    }
+    out.println(heading);
+    for (JsonNode member : members) {
+      JsonNode date = index.path(member.asText());
+      // Not println, which would flush a million times.
+      out.print(printable(member.asText()) + (date.isTextual() ? "\t" + date.asText() : "") + "\n");
+    }
+    out.flush();
+  }
+}

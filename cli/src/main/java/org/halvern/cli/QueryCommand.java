@@ -1,0 +1,87 @@
+package org.halvern.cli;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.time.Duration;
+import org.halvern.client.Answer;
+import org.halvern.client.HalvernClient;
+import org.halvern.client.QueryRequest;
+import org.halvern.model.Refusal;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "query",
+    description = "Runs a cohort query.",
+    footer = {
+      "%nExample:",
+      "  halvern query --dir D '\"RXNORM:83367\" THEN WITHIN 90 DAYS \"LOINC:1742-6\" > 120'"
+    })
+final class QueryCommand extends HalvernCommand {
+  @Mixin private final ClusterOptions cluster = new ClusterOptions();
+  @Mixin private final QueryText queryText = new QueryText();
+
+  @Option(names = "--json", description = "Prints the HTTP body, for an error too.")
+  private boolean json;
+
+  @Option(names = "--members", description = "Lists the patients.")
+  private boolean members;
+
+  @Option(names = "--attrition", description = "Adds the count after each step and guard.")
+  private boolean attrition;
+
+  @Option(names = "--index", description = "Lists the patients, each with an index date.")
+  private boolean index;
+
+  @Option(
+      names = "--snapshot",
+      paramLabel = "ID",
+      description = "Asks on this earlier snapshot, not on the newest.")
+  private @Nullable String snapshot;
+
+  @Option(
+      names = "--timeout-ms",
+      paramLabel = "N",
+      description = "How long to wait for slow sites (default: ${DEFAULT-VALUE}).")
+  private int timeoutMillis = 9000;
+
+  @Override
+  public Integer call() throws IOException {
+    String text = queryText.read();
+    Answer answer;
+    try (HalvernClient client = cluster.client()) {
+      answer = client.query(request(text));
+    } catch (Refusal refusal) {
+      if (json) {
+        out().println(errorBody(refusal));
+      }
+      throw QueryText.pointedAt(refusal, text);
+    }
+    if (json) {
+      out().println(answer.body());
+    } else {
+      AnswerText.print(answer, out());
+    }
+    return answer instanceof Answer.Complete ? Exit.DONE : Exit.INCOMPLETE;
+  }
+
+  private QueryRequest request(String text) {
+    if (timeoutMillis <= 0) {
+      throw new Refusal(Refusal.Kind.BAD_INPUT, "--timeout-ms must be at least 1");
+    }
+    QueryRequest request =
+        QueryRequest.of(text).atSnapshot(snapshot).withTimeout(Duration.ofMillis(timeoutMillis));
+    request = members || index ? request.withMembers() : request;
+    request = attrition ? request.with("attrition", true) : request;
+    return index ? request.with("index", true) : request;
+  }
+
+  private static ObjectNode errorBody(Refusal refusal) {
+    ObjectNode body = JsonNodeFactory.instance.objectNode().put("error", refusal.getMessage());
+    Refusal.Place place = refusal.place();
+    return place == null ? body : body.put("line", place.line()).put("column", place.column());
+  }
+}

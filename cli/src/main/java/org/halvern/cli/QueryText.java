@@ -1,0 +1,72 @@
+package org.halvern.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.halvern.model.Refusal;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The arguments {@code (TEXT | -f FILE)}. */
+final class QueryText {
+  /** Far past what a gateway admits; it only keeps a wrong file out of memory. */
+  private static final int MAX_FILE_BYTES = 64 << 20;
+
+  private static final int EXCERPT_REACH = 60;
+
+  @Option(
+      names = {"-f", "--file"},
+      paramLabel = "FILE",
+      description = "Reads the query from this UTF-8 file; - is standard input.")
+  private @Nullable Path file;
+
+  @Parameters(arity = "0..1", paramLabel = "TEXT", description = "The query.")
+  private @Nullable String text;
+
+  String read() throws IOException {
+    if (text != null && file == null) {
+      return text;
+    }
+    if (file == null || text != null) {
+      throw new Refusal(Refusal.Kind.BAD_INPUT, "give the query either as TEXT or with -f FILE");
+    }
+    boolean piped = file.toString().equals("-");
+    try (var in = piped ? System.in : Files.newInputStream(InputFiles.requireReadable(file))) {
+      byte[] bytes = in.readNBytes(MAX_FILE_BYTES + 1);
+      if (bytes.length > MAX_FILE_BYTES) {
+        throw new Refusal(Refusal.Kind.TOO_LARGE, file + " is too large to be a query");
+      }
+      String query = UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+      return query.startsWith("\uFEFF") ? query.substring(1) : query;
+    } catch (CharacterCodingException e) {
+      throw new Refusal(Refusal.Kind.BAD_INPUT, file + " is not UTF-8 text");
+    }
+  }
+
+  /** The refusal, with the place that it names marked in an excerpt of the query. */
+  static Refusal pointedAt(Refusal refusal, String query) {
+    Refusal.Place place = refusal.place();
+    if (place == null) {
+      return refusal;
+    }
+    String line = query.lines().skip(Math.max(0, place.line() - 1)).findFirst().orElse("");
+    int[] characters = line.codePoints().map(c -> Character.isISOControl(c) ? ' ' : c).toArray();
+    int at = Math.clamp(place.column() - 1L, 0, characters.length);
+    int from = Math.max(0, at - EXCERPT_REACH);
+    int to = Math.min(characters.length, at + EXCERPT_REACH);
+    String message =
+        "line %d, column %d: %s%n    %s%n    %s^"
+            .formatted(
+                place.line(),
+                place.column(),
+                refusal.getMessage(),
+                new String(characters, from, to - from),
+                " ".repeat(at - from));
+    return new Refusal(refusal.kind(), message, place);
+  }
+}

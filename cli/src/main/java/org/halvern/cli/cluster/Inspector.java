@@ -1,0 +1,87 @@
+package org.halvern.cli.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Gatherers;
+import org.halvern.client.HalvernClient;
+import org.halvern.client.Reply;
+import org.halvern.node.config.ClusterConfig;
+import org.halvern.node.config.ClusterDirectory;
+import org.halvern.node.config.NodeConfig;
+
+/** Asks nodes how they are. */
+public record Inspector(ClusterDirectory directory, ClusterConfig config, HalvernClient client)
+    implements AutoCloseable {
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  private static final int MOST_AT_ONCE = 256;
+
+  public Health health() {
+    return new Health(inspect(config.nodes()));
+  }
+
+  /** The health of whole groups of nodes, as soon as all of them serve, or else at the limit. */
+  public Health awaitWhole(List<NodeConfig> nodes, Duration limit) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + limit.toNanos();
+    while (true) {
+      var health = new Health(inspect(nodes));
+      if (health.isWhole() || System.nanoTime() - deadlineNanos >= 0) {
+        return health;
+      }
+      Thread.sleep(pollPeriod(nodes.size()));
+    }
+  }
+
+  /** Asking costs the nodes time too, so many are asked less often. */
+  static Duration pollPeriod(int nodeCount) {
+    return Duration.ofMillis(150 + 3L * nodeCount);
+  }
+
+  /** One report for each node, in their order. */
+  public List<NodeReport> inspect(List<NodeConfig> nodes) {
+    return nodes.stream().gather(Gatherers.mapConcurrent(MOST_AT_ONCE, this::inspect)).toList();
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private NodeReport inspect(NodeConfig node) {
+    PidFile pidFile = PidFile.of(directory, node.name());
+    OptionalLong pid = pidFile.runningPid();
+    // A loopback port of a stopped node may be anyone's by now, and must not be shown the token.
+    if (pid.isEmpty() && !config.tls()) {
+      return silent(node, NodeReport.STOPPED, pid);
+    }
+    try {
+      Reply reply = client.callNode(config.url(node), "GET", "/v1/status", null, TIMEOUT);
+      JsonNode said = reply.body();
+      if (reply.status() == 401 || reply.status() == 403) {
+        return new NodeReport(node, NodeReport.UNKNOWN, pid, said);
+      }
+      if (said.path("name").asText().equals(node.name())
+          && said.path("cluster").asText().equals(config.id())) {
+        return new NodeReport(
+            node, said.path("state").asText(), OptionalLong.of(said.path("pid").asLong()), said);
+      }
+    } catch (IOException noAnswer) {
+      // Told apart below.
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    if (pid.isPresent()) {
+      return silent(node, NodeReport.UNRESPONSIVE, pid);
+    }
+    boolean ranHere = Files.exists(pidFile.path());
+    return silent(node, ranHere ? NodeReport.STOPPED : NodeReport.UNREACHABLE, pid);
+  }
+
+  private static NodeReport silent(NodeConfig node, String state, OptionalLong pid) {
+    return new NodeReport(node, state, pid, MissingNode.getInstance());
+  }
+}

@@ -1,0 +1,86 @@
+package org.halvern.cli.cluster;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import org.halvern.node.config.NodeConfig;
+import org.halvern.node.config.Role;
+
+/** Sizes each node's JVM from the machine and from the nodes that share it. */
+record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMachine) {
+  private static final String NETTY = "-Dorg.apache.ratis.thirdparty.io.netty.";
+
+  /** From this heap up, a serial full collection would pause long enough to cost an election. */
+  private static final int CONCURRENT_GC_FROM_MIB = 1536;
+
+  /** Enough for the largest site to keep pace, where hundreds of nodes share the cores. */
+  private static final int FEWEST_CORES = 4;
+
+  static JvmOptions onThisMachine(List<NodeConfig> nodes) {
+    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    int cores = Runtime.getRuntime().availableProcessors();
+    return new JvmOptions(system.getTotalMemorySize() >> 20, cores, nodes);
+  }
+
+  List<String> of(NodeConfig node) {
+    long heapMiB = heapMiB(node);
+    int cores = cores(node);
+    List<String> options = new ArrayList<>();
+    options.add("-Xmx" + heapMiB + "m");
+    options.add("-Xms" + Math.min(heapMiB / 4, 256) + "m");
+    options.add("-XX:ActiveProcessorCount=" + cores);
+    if (heapMiB >= CONCURRENT_GC_FROM_MIB) {
+      options.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=50"));
+    } else {
+      options.add("-XX:+UseSerialGC");
+    }
+    options.addAll(
+        List.of(
+            "-XX:CICompilerCount=" + Math.clamp(cores / 4, 2, 4),
+            "-XX:+UseCompactObjectHeaders",
+            "-XX:TrimNativeHeapInterval=30000",
+            // Writing counters to a mapped file stalls collections when the disk is busy.
+            "-XX:+PerfDisableSharedMem",
+            // A dead replica is passed over at once; one that limps is waited for.
+            "-XX:+ExitOnOutOfMemoryError",
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            NETTY + "allocator.numDirectArenas=" + Math.clamp(cores / 4, 1, 4),
+            NETTY + "allocator.numHeapArenas=1"));
+    return options;
+  }
+
+  /**
+   * Half of the memory is divided among the heaps, and the rest is left to mapped segments. The
+   * floors may add up to more: they are ceilings that only the few large sites come near.
+   */
+  long heapMiB(NodeConfig node) {
+    if (node.heapMiB() != 0) {
+      return node.heapMiB();
+    }
+    long allShares = nodesOnMachine.stream().mapToLong(JvmOptions::shares).sum();
+    long floorMiB = node.role() == Role.GATEWAY ? 1024 : 512;
+    long ceilingMiB = node.role() == Role.GATEWAY ? 16_384 : 8192;
+    return Math.clamp(machineMiB / 2 * shares(node) / allShares, floorMiB, ceilingMiB);
+  }
+
+  /** Few nodes are busy at once, so each may use several times its even share. */
+  int cores(NodeConfig node) {
+    if (node.cores() != 0) {
+      return node.cores();
+    }
+    int share =
+        node.role() == Role.GATEWAY ? machineCores : 4 * machineCores / nodesOnMachine.size();
+    return Math.min(machineCores, Math.max(FEWEST_CORES, share));
+  }
+
+  /** The ledger and the gateways hold the directory of all sites' patients. */
+  private static long shares(NodeConfig node) {
+    return switch (node.role()) {
+      case SITE -> 1;
+      case LEDGER -> 4;
+      case GATEWAY -> 8;
+    };
+  }
+}

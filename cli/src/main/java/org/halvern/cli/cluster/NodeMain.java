@@ -1,0 +1,59 @@
+package org.halvern.cli.cluster;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.halvern.node.Node;
+import org.halvern.node.NodeRole;
+import org.halvern.node.config.ClusterDirectory;
+import org.halvern.node.config.ConfigException;
+import org.halvern.node.config.Role;
+
+/** The process of one node. It runs until it is told to end, and then stops in good order. */
+public final class NodeMain {
+  /** The exit code when another process is already this node. */
+  static final int ALREADY_RUNNING = 4;
+
+  private NodeMain() {}
+
+  /**
+   * Runs a node.
+   *
+   * @param args the cluster's folder, the node's name, and perhaps the id of a process that this
+   *     one must not outlive
+   */
+  public static void main(String[] args) {
+    var directory = new ClusterDirectory(Path.of(args[0]));
+    // Every way out is an exit inside the block, so the claim lasts as long as the process.
+    try (FileChannel claim = PidFile.of(directory, args[1]).claim().orElse(null)) {
+      if (claim == null) {
+        System.exit(ALREADY_RUNNING);
+      }
+      Node node = start(directory, args[1]);
+      Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
+      if (args.length > 2) {
+        ProcessHandle.of(Long.parseLong(args[2])).ifPresent(owner -> owner.onExit().join());
+      } else {
+        new CompletableFuture<Void>().join();
+      }
+      System.exit(0);
+    } catch (Throwable failure) {
+      if (!(failure instanceof ConfigException)) {
+        failure.printStackTrace();
+      }
+      System.err.println(args[1] + " could not start: " + failure.getMessage());
+      System.exit(1);
+    }
+  }
+
+  /** Starts a node inside this process. */
+  static Node start(ClusterDirectory directory, String name) throws IOException {
+    return Node.start(
+        directory, name, false, context -> role(context.self().role()).start(context));
+  }
+
+  private static NodeRole role(Role role) {
+    throw new UnsupportedOperationException(role.label());
+  }
+}

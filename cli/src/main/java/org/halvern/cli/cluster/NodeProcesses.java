@@ -1,0 +1,154 @@
+package org.halvern.cli.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.halvern.model.Refusal;
+import org.halvern.node.config.ClusterConfig;
+import org.halvern.node.config.ClusterDirectory;
+import org.halvern.node.config.HostConfig;
+import org.halvern.node.config.NodeConfig;
+
+/** Starts and stops the processes of a cluster's nodes on this machine. */
+public final class NodeProcesses {
+  /** A system property. If true, nodes end with the process that started them. */
+  public static final String TETHERED = "halvern.tethered";
+
+  /** A system property with more JVM options for nodes, like {@code HALVERN_NODE_OPTS}. */
+  public static final String EXTRA_OPTIONS = "halvern.nodeOptions";
+
+  private static final Duration STOP_GRACE = Duration.ofSeconds(15);
+  private static final long ROTATE_LOG_FROM_BYTES = 16 << 20;
+  private static final int LOG_TAIL_BYTES = 4096;
+
+  private final ClusterDirectory directory;
+  private final ClusterConfig config;
+
+  public NodeProcesses(ClusterDirectory directory, ClusterConfig config) {
+    this.directory = directory;
+    this.config = config;
+  }
+
+  public OptionalLong pid(NodeConfig node) {
+    return PidFile.of(directory, node.name()).runningPid();
+  }
+
+  public boolean isRunning(NodeConfig node) {
+    return pid(node).isPresent();
+  }
+
+  public Path logFile(NodeConfig node) {
+    return directory.root().resolve("logs").resolve(node.name() + ".log");
+  }
+
+  /** Launches a node and returns at once. If it is running already, the new process just ends. */
+  public Process start(NodeConfig node) throws IOException {
+    Path log = logFile(node);
+    Files.createDirectories(log.getParent());
+    if (Files.exists(log) && Files.size(log) >= ROTATE_LOG_FROM_BYTES) {
+      Files.move(log, Path.of(log + ".1"), StandardCopyOption.REPLACE_EXISTING);
+    }
+    var process =
+        new ProcessBuilder(commandLine(node))
+            .directory(directory.root().toFile())
+            .redirectInput(new File("/dev/null"))
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
+            .redirectErrorStream(true);
+    // Otherwise glibc keeps up to eight memory pools a core in each of the processes.
+    process.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+    return process.start();
+  }
+
+  /** Asks the nodes to end, kills any that do not, and returns how many were running. */
+  public int stop(List<NodeConfig> nodes) throws InterruptedException {
+    List<NodeConfig> running = nodes.stream().filter(this::isRunning).toList();
+    if (!end(running, ProcessHandle::destroy)) {
+      kill(running);
+    }
+    return running.size();
+  }
+
+  /** Ends the nodes at once, as a crash would. */
+  public void kill(List<NodeConfig> nodes) throws InterruptedException {
+    if (!end(nodes, ProcessHandle::destroyForcibly)) {
+      String left =
+          nodes.stream()
+              .filter(this::isRunning)
+              .map(NodeConfig::name)
+              .collect(Collectors.joining(", "));
+      throw new Refusal(
+          Refusal.Kind.FORBIDDEN,
+          "could not stop " + left + ": another user runs them, or something starts them again");
+    }
+  }
+
+  /** The last line of a node's log, which says why if the node has just failed to start. */
+  String lastLogLine(NodeConfig node) throws IOException {
+    try (InputStream log = Files.newInputStream(logFile(node))) {
+      log.skipNBytes(Math.max(0, Files.size(logFile(node)) - LOG_TAIL_BYTES));
+      return new String(log.readAllBytes(), UTF_8).strip().lines().reduce("", (_, last) -> last);
+    }
+  }
+
+  private boolean end(List<NodeConfig> nodes, Consumer<ProcessHandle> signal)
+      throws InterruptedException {
+    for (NodeConfig node : nodes) {
+      pid(node).ifPresent(pid -> ProcessHandle.of(pid).ifPresent(signal));
+    }
+    long deadline = System.nanoTime() + STOP_GRACE.toNanos();
+    while (nodes.stream().anyMatch(this::isRunning)) {
+      if (System.nanoTime() - deadline > 0) {
+        return false;
+      }
+      Thread.sleep(50);
+    }
+    return true;
+  }
+
+  private List<String> commandLine(NodeConfig node) {
+    List<String> command = new ArrayList<>();
+    // In a session of its own, a node outlives the terminal and its Ctrl-C. Both tools keep the
+    // pid.
+    command.add(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "/usr/bin/setsid" : "nohup");
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(JvmOptions.onThisMachine(sharingMachineWith(node.host())).of(node));
+    Stream.of(System.getProperty(EXTRA_OPTIONS), System.getenv("HALVERN_NODE_OPTS"))
+        .filter(Objects::nonNull)
+        .flatMap(Splitter.on(' ').omitEmptyStrings()::splitToStream)
+        .forEach(command::add);
+    command.addAll(List.of("-cp", absoluteClassPath(), NodeMain.class.getName()));
+    command.addAll(List.of(directory.root().toString(), node.name()));
+    if (Boolean.getBoolean(TETHERED)) {
+      command.add(String.valueOf(ProcessHandle.current().pid()));
+    }
+    return command;
+  }
+
+  private List<NodeConfig> sharingMachineWith(HostConfig host) {
+    return config.nodes().stream()
+        .filter(node -> host.isLoopback() ? node.host().isLoopback() : node.host().equals(host))
+        .toList();
+  }
+
+  private static String absoluteClassPath() {
+    return Splitter.on(File.pathSeparator)
+        .omitEmptyStrings()
+        .splitToStream(System.getProperty("java.class.path"))
+        .map(entry -> Path.of(entry).toAbsolutePath().toString())
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+}

@@ -1,0 +1,44 @@
+package org.halvern.cli.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.OptionalLong;
+import org.halvern.node.NodeStatus;
+import org.halvern.node.config.NodeConfig;
+
+/**
+ * How one node is.
+ *
+ * @param state one of the node's own {@link NodeStatus.State}s, or one of those named here
+ * @param said the node's status body; a missing node if it gave none
+ */
+public record NodeReport(NodeConfig node, String state, OptionalLong pid, JsonNode said) {
+  /** Its process is not running. */
+  static final String STOPPED = "stopped";
+
+  /** Its process runs on this machine, but does not answer. */
+  static final String UNRESPONSIVE = "unresponsive";
+
+  /** It belongs on another machine, and does not answer. */
+  static final String UNREACHABLE = "unreachable";
+
+  /** It answers, but refuses the token. */
+  static final String UNKNOWN = "unknown";
+
+  public boolean answers() {
+    return !said.isMissingNode();
+  }
+
+  public boolean serving() {
+    return state.equals(NodeStatus.State.SERVING.label());
+  }
+
+  public boolean leader() {
+    return said.path("leader").asBoolean();
+  }
+
+  /** What the node itself says is wrong. */
+  List<String> problems() {
+    return said.path("problems").valueStream().map(JsonNode::asText).toList();
+  }
+}

@@ -1,0 +1,119 @@
+package org.halvern.cli.cluster;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import org.halvern.model.Refusal;
+import org.halvern.node.config.NodeConfig;
+import org.halvern.node.config.Role;
+
+/** One attempt to get some nodes of this machine going, within a time limit. */
+public final class Startup {
+  private final Inspector inspector;
+  private final NodeProcesses processes;
+  private final List<NodeConfig> nodes;
+  private final long deadlineNanos;
+  private final Map<NodeConfig, Process> launched = new HashMap<>();
+
+  public Startup(Inspector inspector, List<NodeConfig> nodes, Duration limit) {
+    this.inspector = inspector;
+    this.processes = new NodeProcesses(inspector.directory(), inspector.config());
+    this.nodes = nodes.stream().sorted(Comparator.comparing(n -> n.role() == Role.SITE)).toList();
+    this.deadlineNanos = System.nanoTime() + limit.toNanos();
+  }
+
+  /** How many processes this attempt has started. */
+  public int launchedCount() {
+    return launched.size();
+  }
+
+  /**
+   * Starts the nodes that are not running, and waits until those listen. That needs no other node.
+   *
+   * @param progress is told how many more nodes are done
+   */
+  public void launch(IntConsumer progress) throws IOException, InterruptedException {
+    // Hundreds of JVMs that start at once would starve those that are already holding elections.
+    int mostAtOnce = Math.max(4, Runtime.getRuntime().availableProcessors());
+    List<NodeConfig> waiting = new ArrayList<>(nodes);
+    List<NodeConfig> starting = new ArrayList<>();
+    while (!waiting.isEmpty() || !starting.isEmpty()) {
+      while (!waiting.isEmpty() && starting.size() < mostAtOnce) {
+        NodeConfig node = waiting.removeFirst();
+        if (launchIfStopped(node)) {
+          starting.add(node);
+        } else {
+          progress.accept(1);
+        }
+      }
+      for (NodeReport report : inspector.inspect(starting)) {
+        requireAlive(report.node());
+        if (report.answers()) {
+          starting.remove(report.node());
+          progress.accept(1);
+        }
+      }
+      if (!starting.isEmpty() && !pause(starting.size())) {
+        NodeConfig late = starting.getFirst();
+        throw new Refusal(
+            Refusal.Kind.UNAVAILABLE,
+            late.name() + " did not open its ports in time; see " + processes.logFile(late));
+      }
+    }
+  }
+
+  /**
+   * Waits until the cluster serves, with all the nodes that were started here, or until the limit.
+   * A node that was running but stuck before is not waited for.
+   */
+  public Health awaitServing() throws IOException, InterruptedException {
+    while (true) {
+      // A node that was killed a moment ago may have still held its pid file at first.
+      for (NodeConfig node : nodes) {
+        launchIfStopped(node);
+        requireAlive(node);
+      }
+      Health health = inspector.health();
+      boolean done =
+          health.serves()
+              && health.reports().stream()
+                  .allMatch(report -> report.serving() || !launched.containsKey(report.node()));
+      if (done || !pause(nodes.size())) {
+        return health;
+      }
+    }
+  }
+
+  private boolean launchIfStopped(NodeConfig node) throws IOException {
+    if (launched.containsKey(node) || processes.isRunning(node)) {
+      return false;
+    }
+    launched.put(node, processes.start(node));
+    return true;
+  }
+
+  private void requireAlive(NodeConfig node) throws IOException {
+    Process process = launched.get(node);
+    if (process != null && !process.isAlive() && process.exitValue() != NodeMain.ALREADY_RUNNING) {
+      throw new Refusal(
+          Refusal.Kind.UNAVAILABLE,
+          "%s ended with code %d: %s%nSee %s. 'halvern down' stops the nodes that did start."
+              .formatted(
+                  node.name(),
+                  process.exitValue(),
+                  processes.lastLogLine(node),
+                  processes.logFile(node)));
+    }
+  }
+
+  /** Whether there is time for another look. */
+  private boolean pause(int nodesAsked) throws InterruptedException {
+    Thread.sleep(Inspector.pollPeriod(nodesAsked));
+    return System.nanoTime() - deadlineNanos < 0;
+  }
+}

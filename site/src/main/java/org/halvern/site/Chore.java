@@ -1,0 +1,43 @@
+package org.halvern.site;
+
+import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import org.halvern.model.Refusal;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A task that repeats on a thread of its own, may block, and outlives its failures. */
+final class Chore implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Chore.class);
+
+  private final ScheduledExecutorService executor;
+  private volatile boolean closed;
+
+  Chore(ThreadFactory thread, Duration pause, Runnable task) {
+    executor = Executors.newSingleThreadScheduledExecutor(thread);
+    var _ =
+        executor.scheduleWithFixedDelay(
+            () -> attempt(task), pause.toNanos(), pause.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  private void attempt(Runnable task) {
+    try {
+      task.run();
+    } catch (Refusal _) {
+      // No leader or no ledger for now. The node's status says so, and the next turn tries again.
+    } catch (RuntimeException e) {
+      if (!closed) {
+        LOG.warn("A background task failed, and will be tried again", e);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    executor.shutdown();
+  }
+}

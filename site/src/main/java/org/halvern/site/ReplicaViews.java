@@ -1,0 +1,33 @@
+package org.halvern.site;
+
+import java.time.Duration;
+import org.halvern.model.Refusal;
+import org.halvern.model.SiteVersion;
+import org.halvern.replication.Mark;
+import org.halvern.replication.Replica;
+import org.halvern.site.state.Contents;
+import org.halvern.site.state.SiteState;
+import org.halvern.storage.StoreView;
+
+/** Opens versions of the local state, after checking them against the replica's history. */
+record ReplicaViews(Replica replica, SiteState state) implements SiteViews {
+  @Override
+  public StoreView open(SiteVersion version, Duration timeout) {
+    Mark mark = new Mark(version.position(), version.hash());
+    replica.await(mark, timeout);
+    // A restore can replace the contents at any moment, with an earlier or another history. These
+    // checks hold for the contents that are read only if no restore fell between them.
+    Contents contents = state.contents();
+    if (contents.progress().position() < mark.position()
+        || !replica.holds(mark)
+        || contents.isReplaced()) {
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "this replica is reloading its state");
+    }
+    return contents.store().view(version.position(), version.waitingParts());
+  }
+
+  @Override
+  public void reportDamage(String what) {
+    replica.reportDamage(what);
+  }
+}

@@ -1,0 +1,19 @@
+package org.halvern.site;
+
+import java.time.Duration;
+import org.halvern.model.SiteVersion;
+import org.halvern.storage.StoreView;
+
+/** How queries and exports read a replica. It needs no leader and no ledger. */
+public interface SiteViews {
+  /**
+   * The site's contents at a version, once this replica has applied it. The caller closes the view.
+   *
+   * @throws org.halvern.model.Refusal {@code UNAVAILABLE} if the replica is not serving, holds
+   *     another history or still lags after {@code timeout}; {@code EXPIRED} if the version is gone
+   */
+  StoreView open(SiteVersion version, Duration timeout);
+
+  /** Says that a read met a corrupt file. The replica stops serving and repairs itself. */
+  void reportDamage(String what);
+}

@@ -1,0 +1,106 @@
+package org.halvern.site.http;
+
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import org.halvern.formats.EventFileWriter;
+import org.halvern.formats.EventSink;
+import org.halvern.formats.EventStream;
+import org.halvern.formats.EventStreamWriter;
+import org.halvern.ledger.Snapshots;
+import org.halvern.model.Refusal;
+import org.halvern.model.SiteVersion;
+import org.halvern.model.Snapshot;
+import org.halvern.node.NodeContext;
+import org.halvern.node.auth.Permission;
+import org.halvern.site.SiteViews;
+import org.halvern.site.write.Deadline;
+import org.halvern.storage.CorruptStoreException;
+import org.halvern.storage.StoreView;
+
+/**
+ * {@code GET /v1/export}: the site's live events at a snapshot. The response is ended only after
+ * the last event, so a failure breaks the connection and never looks like a shorter file.
+ */
+public final class ExportRoute {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final int EXPORTS_AT_ONCE = 4;
+  private static final String LATE = "the ledger did not give the snapshot in time";
+
+  private final NodeContext node;
+  private final String site;
+  private final Snapshots snapshots;
+  private final SiteViews views;
+  private final LongJobs exports = new LongJobs("export", EXPORTS_AT_ONCE);
+
+  public ExportRoute(NodeContext node, Snapshots snapshots, SiteViews views) {
+    this.node = node;
+    this.site = node.self().requireSite();
+    this.snapshots = snapshots;
+    this.views = views;
+  }
+
+  public void serve() {
+    node.http().get("/v1/export", Permission.export(site), (request, _) -> export(request));
+  }
+
+  private void export(Context request) throws IOException {
+    Snapshot snapshot = snapshotFor(request);
+    SiteVersion version = snapshot.sites().get(site);
+    if (version == null) {
+      throw new Refusal(Refusal.Kind.NOT_FOUND, "site " + site + " is not in that snapshot");
+    }
+    String accepted = request.header("Accept");
+    boolean binary = accepted != null && accepted.contains(EventStream.MEDIA_TYPE);
+    exports.run(
+        () -> {
+          try (StoreView view = views.open(version, TIMEOUT)) {
+            request.header("Halvern-Snapshot", snapshot.id());
+            request.header("Halvern-Version", Long.toString(version.version()));
+            request.contentType(binary ? EventStream.MEDIA_TYPE : "text/csv; charset=utf-8");
+            send(view, request.res().getOutputStream(), binary);
+            return true;
+          } catch (CorruptStoreException e) {
+            views.reportDamage(String.valueOf(e.getMessage()));
+            throw new Refusal(Refusal.Kind.UNAVAILABLE, "this replica is damaged; try another");
+          }
+        });
+  }
+
+  private Snapshot snapshotFor(Context request) {
+    String id = request.queryParam("snapshot");
+    Deadline deadline = Deadline.after(TIMEOUT);
+    return id == null
+        ? deadline.await(snapshots.newest(TIMEOUT), LATE)
+        : deadline.await(snapshots.find(id, TIMEOUT), LATE).snapshot();
+  }
+
+  private static void send(StoreView view, OutputStream output, boolean binary) throws IOException {
+    if (binary) {
+      EventStreamWriter stream = new EventStreamWriter(output);
+      copy(view, stream);
+      stream.finish();
+    } else {
+      EventFileWriter file = new EventFileWriter(output);
+      copy(view, file);
+      file.close();
+    }
+  }
+
+  private static void copy(StoreView view, EventSink sink) throws IOException {
+    try {
+      view.export(
+          event -> {
+            try {
+              sink.write(event);
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          });
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package org.halvern.site.http;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import org.halvern.model.Refusal;
+
+/**
+ * Runs a few loads or exports at a time, each on a platform thread. On a virtual thread such a job
+ * would hold one of the few carriers that live writes and queries run on.
+ */
+final class LongJobs {
+  private static final int MAX_WAITING = 64;
+
+  /** Shorter than the time after which the server closes a silent connection. */
+  private static final Duration MAX_WAIT = Duration.ofSeconds(60);
+
+  private final String kind;
+  private final Semaphore slots;
+
+  LongJobs(String kind, int atOnce) {
+    this.kind = kind;
+    this.slots = new Semaphore(atOnce, true);
+  }
+
+  <T> T run(Callable<T> job) throws IOException {
+    if (slots.getQueueLength() >= MAX_WAITING
+        || !Uninterruptibles.tryAcquireUninterruptibly(slots, MAX_WAIT)) {
+      throw new Refusal(
+          Refusal.Kind.UNAVAILABLE, "this replica is busy with other " + kind + "s; try again");
+    }
+    try {
+      FutureTask<T> task = new FutureTask<>(job);
+      Thread.ofPlatform().name(kind).daemon().start(task);
+      return Uninterruptibles.getUninterruptibly(task);
+    } catch (ExecutionException e) {
+      Throwable cause = e.getCause() == null ? e : e.getCause();
+      Throwables.throwIfInstanceOf(cause, IOException.class);
+      Throwables.throwIfUnchecked(cause);
+      throw new IOException(cause);
+    } finally {
+      slots.release();
+    }
+  }
+}

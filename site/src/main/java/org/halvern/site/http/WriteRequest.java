@@ -1,0 +1,203 @@
+package org.halvern.site.http;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Maps;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongConsumer;
+import org.halvern.formats.BadField;
+import org.halvern.formats.EventFields;
+import org.halvern.formats.Field;
+import org.halvern.ledger.SiteReport;
+import org.halvern.model.Event;
+import org.halvern.model.Refusal;
+import org.halvern.node.http.Json;
+import org.halvern.site.write.Correction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of {@code POST /v1/events}. An unknown key is an error, since a misspelt "revision" or
+ * "correction" would otherwise change the meaning of the request without a word.
+ */
+record WriteRequest(List<Event> events, Optional<Correction> correction) {
+  static final int MAX_EVENTS = 100_000;
+  static final long MAX_BODY_BYTES = 64L << 20;
+
+  private static final int MAX_CORRECTION_SITES = 1000;
+  private static final int MAX_SHOWN_CHARS = 40;
+
+  /** The objects of one event, apart from their text. */
+  private static final int HEAP_BYTES_PER_EVENT = 256;
+
+  /** Text is held as strings, as an event stream, and in the log entry. */
+  private static final int HEAP_BYTES_PER_CHAR = 4;
+
+  private static final Map<String, Field> FIELDS =
+      Maps.uniqueIndex(List.of(Field.values()), Field::label);
+
+  /**
+   * @param heapBytes told of the memory that each event takes; it may refuse the request
+   */
+  static WriteRequest parse(InputStream body, LongConsumer heapBytes) throws IOException {
+    try (JsonParser json = Json.FACTORY.createParser(body)) {
+      require(json.nextToken() == JsonToken.START_OBJECT, "the body must be a JSON object");
+      List<Event> events = null;
+      Optional<Correction> correction = Optional.empty();
+      for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
+        switch (key) {
+          case "events" -> events = readEvents(json, heapBytes);
+          case "correction" -> correction = readCorrection(json);
+          default -> throw unknownKey("the body", key, "events and correction");
+        }
+      }
+      require(json.nextToken() == null, "the body goes on after its JSON object");
+      if (events == null) {
+        throw bad("the body needs \"events\", an array of events");
+      }
+      return new WriteRequest(events, correction);
+    }
+  }
+
+  static String checkCorrectionId(String text) {
+    String id = text.strip();
+    require(
+        !id.isEmpty() && id.length() <= SiteReport.MAX_CORRECTION_ID_LENGTH,
+        "a correction's id must have 1 to " + SiteReport.MAX_CORRECTION_ID_LENGTH + " characters");
+    require(
+        id.codePoints().noneMatch(c -> Character.getType(c) == Character.SURROGATE),
+        "a correction's id must be valid Unicode");
+    return id;
+  }
+
+  private static List<Event> readEvents(JsonParser json, LongConsumer heapBytes)
+      throws IOException {
+    require(json.nextToken() == JsonToken.START_ARRAY, "\"events\" must be an array");
+    List<Event> events = new ArrayList<>();
+    while (json.nextToken() != JsonToken.END_ARRAY) {
+      if (events.size() == MAX_EVENTS) {
+        throw new Refusal(
+            Refusal.Kind.TOO_LARGE,
+            "a request may have " + MAX_EVENTS + " events; split it, or use the load command");
+      }
+      Event event = readEvent(json, events.size());
+      long chars =
+          event.id().length()
+              + event.patient().length()
+              + event.code().length()
+              + event.unit().length();
+      heapBytes.accept(HEAP_BYTES_PER_EVENT + HEAP_BYTES_PER_CHAR * chars);
+      events.add(event);
+    }
+    return events;
+  }
+
+  private static Event readEvent(JsonParser json, int index) throws IOException {
+    if (json.currentToken() != JsonToken.START_OBJECT) {
+      throw bad("events[" + index + "] must be an object");
+    }
+    try {
+      Map<Field, @Nullable String> texts = new EnumMap<>(Field.class);
+      for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
+        Field field = FIELDS.get(key);
+        if (field == null) {
+          throw unknownKey("events[" + index + "]", key, String.join(", ", FIELDS.keySet()));
+        }
+        texts.put(field, readField(json, field));
+      }
+      return EventFields.parse(
+          texts.get(Field.ID),
+          texts.get(Field.REVISION),
+          texts.get(Field.DELETED),
+          texts.get(Field.PATIENT),
+          texts.get(Field.CODE),
+          texts.get(Field.TIME),
+          texts.get(Field.VALUE),
+          texts.get(Field.UNIT),
+          ZoneOffset.UTC);
+    } catch (BadField e) {
+      throw bad("events[" + index + "]: " + e.getMessage());
+    }
+  }
+
+  /** Any field may be a string, as in a file, or else the JSON type that suits it. */
+  private static @Nullable String readField(JsonParser json, Field field) throws IOException {
+    boolean suits =
+        switch (json.nextToken()) {
+          case VALUE_STRING, VALUE_NULL -> true;
+          case VALUE_NUMBER_INT -> field != Field.TIME;
+          case VALUE_NUMBER_FLOAT -> field == Field.VALUE;
+          case VALUE_TRUE, VALUE_FALSE -> field == Field.DELETED;
+          default -> false;
+        };
+    if (!suits) {
+      throw new BadField(
+          field,
+          switch (field) {
+            case REVISION -> "must be a whole number from 1";
+            case DELETED -> "must be true or false";
+            case VALUE -> "must be a number";
+            case TIME -> "must be a string like \"2024-01-10T09:00:00Z\"";
+            case ID, PATIENT, CODE, UNIT -> "must be a string";
+          });
+    }
+    return json.getValueAsString();
+  }
+
+  private static Optional<Correction> readCorrection(JsonParser json) throws IOException {
+    if (json.nextToken() == JsonToken.VALUE_NULL) {
+      return Optional.empty();
+    }
+    String shape = "\"correction\" must look like {\"id\": \"c-17\", \"sites\": [\"a\", \"b\"]}";
+    require(json.currentToken() == JsonToken.START_OBJECT, shape);
+    String id = null;
+    List<String> sites = new ArrayList<>();
+    for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
+      switch (key) {
+        case "id" -> {
+          require(json.nextToken() == JsonToken.VALUE_STRING, shape);
+          id = checkCorrectionId(json.getText());
+        }
+        case "sites" -> {
+          require(json.nextToken() == JsonToken.START_ARRAY, shape);
+          while (json.nextToken() != JsonToken.END_ARRAY) {
+            require(json.currentToken() == JsonToken.VALUE_STRING, shape);
+            require(sites.size() < MAX_CORRECTION_SITES, "a correction names too many sites");
+            require(
+                json.getTextLength() <= EventFields.MAX_TEXT_CHARS, "a site's name is too long");
+            sites.add(json.getText().strip());
+          }
+        }
+        default -> throw unknownKey("\"correction\"", key, "id and sites");
+      }
+    }
+    if (id == null || sites.isEmpty()) {
+      throw bad(shape);
+    }
+    return Optional.of(new Correction(id, ImmutableSortedSet.copyOf(sites)));
+  }
+
+  private static void require(boolean condition, String problem) {
+    if (!condition) {
+      throw bad(problem);
+    }
+  }
+
+  private static Refusal unknownKey(String place, String key, String known) {
+    return bad(
+        "%s has the unknown key \"%s\"; the keys are %s"
+            .formatted(place, Ascii.truncate(key, MAX_SHOWN_CHARS, "..."), known));
+  }
+
+  private static Refusal bad(String problem) {
+    return new Refusal(Refusal.Kind.BAD_INPUT, problem);
+  }
+}

@@ -1,0 +1,118 @@
+package org.halvern.site.http;
+
+import com.google.common.collect.ImmutableMap;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.halvern.formats.EventStream;
+import org.halvern.formats.EventStreamReader;
+import org.halvern.model.Refusal;
+import org.halvern.node.NodeContext;
+import org.halvern.node.auth.Permission;
+import org.halvern.node.http.Json;
+import org.halvern.node.http.RequestBody;
+import org.halvern.site.write.BulkLoader;
+import org.halvern.site.write.Correction;
+import org.halvern.site.write.DiskSpace;
+import org.halvern.site.write.EventWriter;
+import org.halvern.site.write.Receipt;
+
+/** The routes that change a site's events. */
+public final class WriteRoutes {
+  /** A waiting request's thread, buffers and connection. */
+  private static final int HEAP_BYTES_PER_REQUEST = 16 << 10;
+
+  /** Some billions of events. The disk fills long before, and that is checked as the load runs. */
+  private static final long MAX_LOAD_BYTES = 256L << 30;
+
+  private final NodeContext node;
+  private final String site;
+  private final EventWriter writer;
+  private final BulkLoader loader;
+  private final DiskSpace disk;
+  private final MemoryBudget memory;
+  private final LongJobs loads;
+
+  /**
+   * @param memoryBytes the heap that live writes may hold together
+   */
+  public WriteRoutes(
+      NodeContext node,
+      EventWriter writer,
+      BulkLoader loader,
+      DiskSpace disk,
+      long memoryBytes,
+      int loadsAtOnce) {
+    this.node = node;
+    this.site = node.self().requireSite();
+    this.writer = writer;
+    this.loader = loader;
+    this.disk = disk;
+    this.memory = new MemoryBudget(memoryBytes);
+    this.loads = new LongJobs("load", loadsAtOnce);
+  }
+
+  public void serve() {
+    Permission needed = Permission.write(site);
+    node.http().post("/v1/events", needed, (request, _) -> write(request));
+    node.http().post("/v1/loads", needed, (request, _) -> load(request));
+    node.http().delete("/v1/corrections/<id>", needed, (request, _) -> withdraw(request));
+  }
+
+  private void write(Context request) throws IOException {
+    try (MemoryBudget.Share share = memory.open()) {
+      share.add(HEAP_BYTES_PER_REQUEST);
+      WriteRequest body =
+          WriteRequest.parse(RequestBody.open(request, WriteRequest.MAX_BODY_BYTES), share::add);
+      body.correction().ifPresent(this::checkSites);
+      disk.requireRoom();
+      Receipt receipt =
+          body.correction().isPresent()
+              ? writer.writePart(body.correction().get(), body.events())
+              : writer.write(body.events());
+      switch (receipt) {
+        case Receipt.Saved saved -> Json.send(request, 200, Map.of("version", saved.version()));
+        case Receipt.Waiting waiting ->
+            Json.send(request, 202, Map.of("waitingFor", waiting.waitingFor()));
+      }
+    }
+  }
+
+  private void load(Context request) throws IOException {
+    if (!EventStream.MEDIA_TYPE.equals(request.contentType())) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT,
+          "the body must be of type " + EventStream.MEDIA_TYPE + ", as the load command sends it");
+    }
+    disk.requireRoom();
+    EventStreamReader events = new EventStreamReader(RequestBody.open(request, MAX_LOAD_BYTES));
+    BulkLoader.Loaded loaded = loads.run(() -> loader.load(events));
+    Json.send(
+        request,
+        200,
+        ImmutableMap.of(
+            "version", loaded.saved().version(),
+            "events", loaded.events(),
+            "stored", loaded.saved().stored()));
+  }
+
+  private void withdraw(Context request) {
+    String id = WriteRequest.checkCorrectionId(request.pathParam("id"));
+    writer.withdraw(id);
+    Json.send(request, 200, Map.of("withdrawn", id));
+  }
+
+  private void checkSites(Correction correction) {
+    if (!correction.sites().contains(site)) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT, "the correction's sites must include this one, " + site);
+    }
+    List<String> known = node.cluster().sites();
+    for (String other : correction.sites()) {
+      if (!known.contains(other)) {
+        throw new Refusal(Refusal.Kind.BAD_INPUT, "this network has no site \"" + other + "\"");
+      }
+    }
+  }
+}

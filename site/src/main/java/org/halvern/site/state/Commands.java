@@ -1,0 +1,43 @@
+package org.halvern.site.state;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.halvern.replication.Applied;
+import org.halvern.site.proto.Command;
+import org.halvern.site.proto.Verdict;
+import org.halvern.site.proto.Verdicts;
+
+/** The bytes of log entries and of their results. */
+public final class Commands {
+  /** The version of both the entries and the checkpoint file. */
+  static final int FORMAT = 1;
+
+  private Commands() {}
+
+  public static byte[] encode(Command.Builder command) {
+    return command.setFormat(FORMAT).build().toByteArray();
+  }
+
+  /** One verdict for each write, part or load of the entry. */
+  public static List<Verdict> verdicts(Applied applied) {
+    try {
+      return Verdicts.parseFrom(applied.result()).getVerdictsList();
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("the leader's result is malformed", e);
+    }
+  }
+
+  static Command decode(ByteBuffer bytes) throws IOException {
+    Command command = Command.parseFrom(bytes);
+    checkFormat("a log entry", command.getFormat());
+    return command;
+  }
+
+  static void checkFormat(String what, int format) throws IOException {
+    if (format != FORMAT) {
+      throw new IOException(what + " has format " + format + ", and this release reads " + FORMAT);
+    }
+  }
+}

@@ -1,0 +1,221 @@
+package org.halvern.site.state;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SequencedSet;
+import java.util.function.Function;
+import org.halvern.formats.EventStream;
+import org.halvern.ledger.SiteReport;
+import org.halvern.model.Event;
+import org.halvern.replication.Entry;
+import org.halvern.replication.Mark;
+import org.halvern.site.proto.Command;
+import org.halvern.site.proto.PartWrite;
+import org.halvern.site.proto.SiteCheckpoint;
+import org.halvern.site.proto.Verdict;
+import org.halvern.site.proto.Write;
+import org.halvern.storage.EventStore;
+import org.halvern.storage.Outcome;
+import org.halvern.storage.PatientTable;
+import org.halvern.storage.StoreOptions;
+
+/**
+ * A checkpoint and the entries applied since. One thread applies; the public methods are for any.
+ */
+public final class Contents {
+  private static final String STATE_FILE = "site.state";
+
+  /** A delayed copy of a refused write is recognized until this many more have been refused. */
+  private static final int REMEMBERED_REFUSALS = 4096;
+
+  private final Path folder;
+  private final EventStore store;
+  private final UnsettledParts parts;
+  private final StagedLoads loads;
+  private final SequencedSet<Long> refusedNonces;
+  private volatile long expiredBefore;
+  private volatile SiteReport progress;
+  private volatile boolean replaced;
+
+  private Contents(Path folder, EventStore store, SiteCheckpoint saved, Mark mark) {
+    this.folder = folder;
+    this.store = store;
+    this.parts = new UnsettledParts(saved.getUnsettledPartsMap());
+    this.loads = new StagedLoads(folder, store);
+    this.refusedNonces = new LinkedHashSet<>(saved.getRefusedNoncesList());
+    this.expiredBefore = saved.getExpiredBefore();
+    this.progress = parts.reportAt(mark);
+  }
+
+  static Contents restore(Path folder, Path checkpoint, Mark mark, StoreOptions options)
+      throws IOException {
+    Path storeFolder = folder.resolve("store");
+    if (mark.equals(Mark.START)) {
+      EventStore empty = EventStore.create(storeFolder, options);
+      return new Contents(folder, empty, SiteCheckpoint.getDefaultInstance(), mark);
+    }
+    Path stateFile = checkpoint.resolve(STATE_FILE);
+    SiteCheckpoint saved = SiteCheckpoint.parseFrom(Files.readAllBytes(stateFile));
+    Commands.checkFormat(stateFile.toString(), saved.getFormat());
+    Contents contents =
+        new Contents(folder, EventStore.open(storeFolder, checkpoint, options), saved, mark);
+    try {
+      contents.store.expireBefore(saved.getExpiredBefore());
+      contents.loads.restore(saved.getStagedLoadsList(), checkpoint);
+      return contents;
+    } catch (IOException | RuntimeException e) {
+      contents.close();
+      throw e;
+    }
+  }
+
+  public EventStore store() {
+    return store;
+  }
+
+  public StagedLoads loads() {
+    return loads;
+  }
+
+  /** The last entry that is fully applied, and the parts that were unsettled after it. */
+  public SiteReport progress() {
+    return progress;
+  }
+
+  public long expiredBefore() {
+    return expiredBefore;
+  }
+
+  /** Whether a restore has begun to put other contents in the place of these. */
+  public boolean isReplaced() {
+    return replaced;
+  }
+
+  List<Verdict> apply(Entry entry) throws IOException {
+    Command command = Commands.decode(entry.command());
+    long stamp = entry.position();
+    List<Verdict> verdicts = new ArrayList<>();
+    switch (command.getKindCase()) {
+      case WRITES -> {
+        for (Write write : command.getWrites().getWritesList()) {
+          verdicts.add(apply(write, events -> verdict(store.apply(stamp, events))));
+        }
+      }
+      case PART -> {
+        PartWrite part = command.getPart();
+        verdicts.add(apply(part.getWrite(), events -> applyPart(stamp, part, events)));
+      }
+      case SETTLEMENTS -> {
+        settle(stamp, command.getSettlements().getReleasedStampsList(), true);
+        settle(stamp, command.getSettlements().getDroppedStampsList(), false);
+      }
+      case STAGE_LOAD -> loads.stage(command.getStageLoad(), entry.attachments());
+      case ADOPT_LOAD -> {
+        Optional<Outcome> outcome = loads.adopt(stamp, command.getAdoptLoad());
+        verdicts.add(outcome.map(this::verdict).orElse(tryAgain("the load is no longer staged")));
+      }
+      case DROP_LOAD -> loads.drop(command.getDropLoad());
+      case EXPIRE_BEFORE -> {
+        expiredBefore = Math.max(expiredBefore, command.getExpireBefore());
+        store.expireBefore(expiredBefore);
+      }
+      case KIND_NOT_SET -> throw new IOException("entry " + stamp + " is from a later release");
+    }
+    progress = parts.reportAt(entry.mark());
+    return verdicts;
+  }
+
+  /** Fills an empty folder with hard links to the state's files, and returns it. */
+  Path saveTo(Path checkpoint) throws IOException {
+    store.checkpoint(checkpoint);
+    SiteCheckpoint saved =
+        SiteCheckpoint.newBuilder()
+            .setFormat(Commands.FORMAT)
+            .putAllUnsettledParts(parts.byStamp())
+            .addAllStagedLoads(loads.saveTo(checkpoint))
+            .setExpiredBefore(expiredBefore)
+            .addAllRefusedNonces(refusedNonces)
+            .build();
+    Files.write(checkpoint.resolve(STATE_FILE), saved.toByteArray());
+    return checkpoint;
+  }
+
+  void close() {
+    replaced = true;
+    loads.close();
+    store.close();
+    Folders.discard(folder);
+  }
+
+  private Verdict apply(Write write, Function<List<Event>, Verdict> save) throws IOException {
+    if (refusedNonces.contains(write.getNonce())) {
+      return tryAgain("the request was logged twice");
+    }
+    PatientTable patients = store.patients();
+    for (int i = 0; i < write.getNewPatientsCount(); i++) {
+      patients.register(write.getNewPatients(i), write.getNewPatientNumbers(i));
+    }
+    List<Event> events = EventStream.decode(write.getEvents().newInput());
+    for (Event event : events) {
+      // Only a proposer with a history that the site has lost knows a patient whom the log does
+      // not.
+      if (!event.deleted() && patients.numberOf(event.patient()) == PatientTable.ABSENT) {
+        return tryAgain("this replica is out of date");
+      }
+    }
+    Verdict verdict = save.apply(events);
+    if (verdict.hasConflict()) {
+      refusedNonces.add(write.getNonce());
+      if (refusedNonces.size() > REMEMBERED_REFUSALS) {
+        refusedNonces.removeFirst();
+      }
+    }
+    return verdict;
+  }
+
+  private Verdict applyPart(long stamp, PartWrite part, List<Event> events) {
+    OptionalLong repeated = parts.stampOf(part.getPart());
+    if (repeated.isPresent()) {
+      return Verdict.newBuilder().setPartStamp(repeated.getAsLong()).build();
+    }
+    if (parts.size() >= SiteReport.MAX_UNSETTLED_PARTS) {
+      return tryAgain(
+          parts.size() + " corrections are waiting at this site; complete or withdraw some");
+    }
+    Outcome outcome = store.applyPart(stamp, events);
+    if (outcome instanceof Outcome.Conflict) {
+      return verdict(outcome);
+    }
+    parts.add(stamp, part.getPart());
+    return Verdict.newBuilder().setPartStamp(stamp).build();
+  }
+
+  private void settle(long stamp, List<Long> partStamps, boolean released) {
+    for (long partStamp : partStamps) {
+      if (parts.remove(partStamp)) {
+        store.settle(stamp, partStamp, released);
+      }
+    }
+  }
+
+  private Verdict verdict(Outcome outcome) {
+    return switch (outcome) {
+      case Outcome.Applied applied -> Verdict.newBuilder().setStored(applied.stored()).build();
+      case Outcome.Conflict conflict ->
+          Verdict.newBuilder()
+              .setConflict(conflict.message())
+              .setPartsWaiting(parts.size() > 0)
+              .build();
+    };
+  }
+
+  private static Verdict tryAgain(String reason) {
+    return Verdict.newBuilder().setTryAgain(reason).build();
+  }
+}

@@ -1,0 +1,110 @@
+package org.halvern.site.state;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import org.halvern.model.Refusal;
+import org.halvern.replication.Entry;
+import org.halvern.replication.Mark;
+import org.halvern.replication.ReplicatedState;
+import org.halvern.site.proto.Verdicts;
+import org.halvern.storage.CorruptStoreException;
+import org.halvern.storage.StoreOptions;
+import org.jspecify.annotations.Nullable;
+
+/** The site's state machine: it keeps the current {@link Contents}, which each restore replaces. */
+public final class SiteState implements ReplicatedState, AutoCloseable {
+  @FunctionalInterface
+  private interface Step<T> {
+    T run() throws IOException;
+  }
+
+  private final Path scratch;
+  private final StoreOptions options;
+  private final Consumer<String> onDamage;
+  private volatile @Nullable Contents contents;
+
+  /**
+   * @param scratch a folder on the same file system as the checkpoints
+   * @param onDamage told when one of the store's files is found corrupt
+   */
+  public SiteState(Path scratch, StoreOptions options, Consumer<String> onDamage) {
+    this.scratch = scratch;
+    this.options = options;
+    this.onDamage = onDamage;
+  }
+
+  /** Refuses while a restore is under way. */
+  public Contents contents() {
+    Contents current = contents;
+    if (current == null) {
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "this replica is loading its state");
+    }
+    return current;
+  }
+
+  @Override
+  public void restore(Path checkpoint, Mark mark) throws IOException {
+    close();
+    Path folder = Files.createTempDirectory(Files.createDirectories(scratch), "state-");
+    try {
+      contents = watched(() -> Contents.restore(folder, checkpoint, mark, options));
+    } finally {
+      if (contents == null) {
+        Folders.discard(folder);
+      }
+    }
+  }
+
+  @Override
+  public byte[] apply(Entry entry) throws IOException {
+    return Verdicts.newBuilder()
+        .addAllVerdicts(watched(() -> contents().apply(entry)))
+        .build()
+        .toByteArray();
+  }
+
+  @Override
+  public Capture capture(Mark mark) throws IOException {
+    Path frozen = Files.createTempDirectory(scratch, "capture-");
+    try {
+      Contents current = contents();
+      watched(() -> current.saveTo(frozen));
+    } catch (IOException | RuntimeException e) {
+      Folders.discard(frozen);
+      throw e;
+    }
+    return new Capture() {
+      @Override
+      public void writeTo(Path folder) throws IOException {
+        for (Path file : Folders.list(frozen)) {
+          Files.createLink(folder.resolve(file.getFileName()), file);
+        }
+      }
+
+      @Override
+      public void close() {
+        Folders.discard(frozen);
+      }
+    };
+  }
+
+  @Override
+  public void close() {
+    Contents old = contents;
+    contents = null;
+    if (old != null) {
+      old.close();
+    }
+  }
+
+  private <T> T watched(Step<T> step) throws IOException {
+    try {
+      return step.run();
+    } catch (CorruptStoreException e) {
+      onDamage.accept(String.valueOf(e.getMessage()));
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package org.halvern.site.state;
+
+import com.google.common.base.Throwables;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.halvern.site.proto.StagedLoad;
+import org.halvern.storage.EventStore;
+import org.halvern.storage.Outcome;
+import org.halvern.storage.PreparedBulk;
+
+/**
+ * Bulk loads whose files are in the log but do not count yet.
+ *
+ * <p>A load takes two entries. The first stages its files, and each replica checks them against its
+ * store in the background. The second adopts or drops it, and is quick because that work is done;
+ * so live writes never queue behind a load. Files leave only through that second entry, never
+ * because one replica took them for orphans.
+ */
+public final class StagedLoads {
+  private record Staged(StagedLoad load, Path folder, CompletableFuture<PreparedBulk> prepared) {}
+
+  private final Path parent;
+  private final EventStore store;
+  private final Map<Long, Staged> staged = new ConcurrentHashMap<>();
+  private final ThreadPoolExecutor preparers;
+
+  StagedLoads(Path parent, EventStore store) {
+    this.parent = parent;
+    this.store = store;
+    int threads = Runtime.getRuntime().availableProcessors();
+    this.preparers =
+        new ThreadPoolExecutor(
+            threads,
+            threads,
+            10,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(), // No longer than the list of staged loads.
+            Thread.ofPlatform().name("prepare-load-", 1).daemon().factory());
+    preparers.allowCoreThreadTimeOut(true);
+  }
+
+  public int size() {
+    return staged.size();
+  }
+
+  /** Completes once adopting the load would be quick here, or at once if it is not staged. */
+  public CompletableFuture<?> whenPrepared(long loadId) {
+    Staged load = staged.get(loadId);
+    return load == null ? CompletableFuture.completedFuture(loadId) : load.prepared().copy();
+  }
+
+  /** The loads that wait for nothing but their second entry. */
+  public List<Long> preparedIds() {
+    return staged.values().stream()
+        .filter(load -> load.prepared().isDone())
+        .map(load -> load.load().getLoadId())
+        .toList();
+  }
+
+  void stage(StagedLoad load, List<Path> files) throws IOException {
+    if (staged.containsKey(load.getLoadId())) {
+      return;
+    }
+    Path folder = Files.createTempDirectory(parent, "load-");
+    for (int i = 0; i < files.size(); i++) {
+      Files.createLink(fileOf(load, i, folder), files.get(i));
+    }
+    CompletableFuture<PreparedBulk> prepared =
+        CompletableFuture.supplyAsync(() -> store.prepare(folder), preparers);
+    staged.put(load.getLoadId(), new Staged(load, folder, prepared));
+  }
+
+  /** Empty if the load is not staged: it was dropped, or this entry is a repeat. */
+  Optional<Outcome> adopt(long stamp, long loadId) {
+    Staged load = staged.get(loadId);
+    if (load == null) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(store.adopt(stamp, load.prepared().join()));
+    } catch (CompletionException e) {
+      if (e.getCause() != null) {
+        Throwables.throwIfUnchecked(e.getCause());
+      }
+      throw e;
+    } finally {
+      drop(loadId);
+    }
+  }
+
+  void drop(long loadId) {
+    Staged load = staged.remove(loadId);
+    if (load != null) {
+      var _ =
+          load.prepared()
+              .thenAccept(PreparedBulk::close)
+              .whenComplete((_, _) -> Folders.discard(load.folder()));
+    }
+  }
+
+  List<StagedLoad> saveTo(Path checkpoint) throws IOException {
+    List<StagedLoad> saved = new ArrayList<>();
+    for (Staged entry : staged.values()) {
+      StagedLoad load = entry.load();
+      for (int i = 0; i < load.getFileNamesCount(); i++) {
+        Files.createLink(savedFileOf(load, i, checkpoint), fileOf(load, i, entry.folder()));
+      }
+      saved.add(load);
+    }
+    return saved;
+  }
+
+  void restore(List<StagedLoad> saved, Path checkpoint) throws IOException {
+    for (StagedLoad load : saved) {
+      List<Path> files = new ArrayList<>();
+      for (int i = 0; i < load.getFileNamesCount(); i++) {
+        files.add(savedFileOf(load, i, checkpoint));
+      }
+      stage(load, files);
+    }
+  }
+
+  void close() {
+    List.copyOf(staged.keySet()).forEach(this::drop);
+    preparers.shutdown();
+  }
+
+  private static Path fileOf(StagedLoad load, int index, Path folder) throws IOException {
+    Path file = folder.resolve(load.getFileNames(index));
+    if (!folder.equals(file.getParent())) {
+      throw new IOException("a staged load names a file outside its folder");
+    }
+    return file;
+  }
+
+  private static Path savedFileOf(StagedLoad load, int index, Path checkpoint) {
+    return checkpoint.resolve("staged-%016x-%d".formatted(load.getLoadId(), index));
+  }
+}

@@ -1,0 +1,79 @@
+package org.halvern.site.write;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.halvern.ledger.Coverage;
+import org.halvern.ledger.SiteReport;
+import org.halvern.site.proto.Command;
+import org.halvern.site.state.Contents;
+import org.halvern.site.state.SiteState;
+
+/**
+ * The leader's chores. They start from the replicated state alone, so a new leader finishes what a
+ * dead replica began, and two leaders at once do no harm.
+ */
+public final class Housekeeper {
+  /** How often a site with nothing to report asks which of its versions have expired. */
+  private static final Duration IDLE_REPORT_INTERVAL = Duration.ofSeconds(15);
+
+  private final SiteLog log;
+  private final SiteState state;
+  private final Reporter reporter;
+  private final Duration orphanAge;
+  private final Map<Long, Deadline> orphanedAt = new HashMap<>();
+  private Deadline idleReport = Deadline.after(Duration.ZERO);
+
+  /**
+   * @param orphanAge a prepared load that nobody adopts for this long is dropped. Dropping one too
+   *     early only makes its client send it again.
+   */
+  public Housekeeper(SiteLog log, SiteState state, Reporter reporter, Duration orphanAge) {
+    this.log = log;
+    this.state = state;
+    this.reporter = reporter;
+    this.orphanAge = orphanAge;
+  }
+
+  /** Does whatever is due. For one thread. */
+  public void tidy() {
+    if (log.replica().isLeader()) {
+      Contents contents = state.contents();
+      Deadline deadline = Deadline.after(EventWriter.TIMEOUT);
+      dropOrphans(contents.loads().preparedIds(), deadline);
+      report(contents, deadline);
+    }
+  }
+
+  /**
+   * Covers entries that no client waits for any more: a durable part must take effect by itself.
+   */
+  private void report(Contents contents, Deadline deadline) {
+    SiteReport progress = contents.progress();
+    boolean idleReportDue = idleReport.hasPassed();
+    if (!idleReportDue
+        && progress.position() <= reporter.coveredPosition()
+        && progress.unsettledParts().isEmpty()) {
+      return;
+    }
+    Coverage coverage = reporter.report(deadline);
+    log.settle(Reporter.describe(coverage, true), deadline);
+    if (idleReportDue) {
+      long oldest = coverage.oldestReadablePosition();
+      if (oldest > contents.expiredBefore()) {
+        log.record(Command.newBuilder().setExpireBefore(oldest), deadline);
+      }
+      idleReport = Deadline.after(IDLE_REPORT_INTERVAL);
+    }
+  }
+
+  private void dropOrphans(List<Long> prepared, Deadline deadline) {
+    orphanedAt.keySet().retainAll(prepared);
+    for (long loadId : prepared) {
+      if (orphanedAt.computeIfAbsent(loadId, _ -> Deadline.after(orphanAge)).hasPassed()) {
+        log.record(Command.newBuilder().setDropLoad(loadId), deadline);
+      }
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package org.halvern.site.write;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.halvern.model.Refusal;
+import org.halvern.node.NodeContext;
+import org.halvern.node.config.NodeConfig;
+import org.halvern.node.config.Role;
+import org.halvern.node.rpc.RpcCall;
+import org.halvern.node.rpc.RpcException;
+import org.halvern.node.rpc.RpcMethod;
+import org.halvern.replication.Mark;
+import org.halvern.replication.Replica;
+import org.halvern.site.proto.CoverRequest;
+import org.halvern.site.proto.Covered;
+import org.halvern.site.proto.PrepareRequest;
+import org.halvern.site.proto.Prepared;
+import org.halvern.site.state.SiteState;
+
+/**
+ * What the replicas of one site ask of each other outside the log. Both calls only save time: when
+ * one fails, the caller carries on alone.
+ */
+public final class Siblings {
+  private static final RpcMethod<CoverRequest, Covered> COVER =
+      RpcMethod.unary("site.v1/Cover", CoverRequest.parser(), Covered.parser(), Role.SITE);
+  private static final RpcMethod<PrepareRequest, Prepared> PREPARE =
+      RpcMethod.unary("site.v1/Prepare", PrepareRequest.parser(), Prepared.parser(), Role.SITE);
+
+  /** After this long the leader is taken for paused or dead. */
+  private static final Duration LEADER_PATIENCE = Duration.ofSeconds(1);
+
+  private static final Duration PREPARE_TIMEOUT = Duration.ofHours(1);
+  private static final Duration PREPARE_GRACE = Duration.ofSeconds(2);
+
+  private final NodeContext node;
+  private final Replica replica;
+  private final SiteState state;
+  private final Reporter reporter;
+
+  public Siblings(NodeContext node, Replica replica, SiteState state, Reporter reporter) {
+    this.node = node;
+    this.replica = replica;
+    this.state = state;
+    this.reporter = reporter;
+  }
+
+  /** Starts to answer the other replicas. */
+  public void serve() {
+    node.rpcServer().handleBlocking(COVER, (request, call) -> coverHere(request, admit(call)));
+    node.rpcServer().handleBlocking(PREPARE, (request, call) -> prepareHere(request, admit(call)));
+  }
+
+  /**
+   * Waits until the ledger covers the mark. The leader makes the report where it can, since reports
+   * from several replicas would keep overtaking each other and each cost a further round trip.
+   */
+  Covered cover(Mark mark, boolean withParts, Deadline deadline) {
+    CoverRequest request =
+        CoverRequest.newBuilder()
+            .setPosition(mark.position())
+            .setHash(mark.hash())
+            .setWithParts(withParts)
+            .build();
+    Optional<NodeConfig> leader =
+        replica
+            .status()
+            .leaderNode()
+            .filter(name -> !name.equals(node.self().name()))
+            .flatMap(node.cluster()::node);
+    if (leader.isPresent()) {
+      try {
+        return deadline.await(
+            node.rpcClient().callDirect(leader.get(), COVER, request, LEADER_PATIENCE),
+            "the site's leader did not answer");
+      } catch (RpcException | Refusal _) {
+        // This replica's own report finds out what is wrong, if anything is.
+      }
+    }
+    return coverHere(request, deadline);
+  }
+
+  /**
+   * Waits until this replica has prepared a staged load, and for about as long again for the
+   * others. One that is slower still prepares it when it applies the adoption, and lags meanwhile.
+   */
+  void prepare(Mark staged, long loadId) {
+    PrepareRequest request =
+        PrepareRequest.newBuilder()
+            .setPosition(staged.position())
+            .setHash(staged.hash())
+            .setLoadId(loadId)
+            .build();
+    long startNanos = System.nanoTime();
+    prepareHere(request, Deadline.after(PREPARE_TIMEOUT));
+    Duration patience = PREPARE_GRACE.plusNanos(System.nanoTime() - startNanos);
+    List<CompletableFuture<Prepared>> others =
+        node.cluster().replicas(node.self().requireSite()).stream()
+            .filter(other -> !other.name().equals(node.self().name()))
+            .map(other -> node.rpcClient().callDirect(other, PREPARE, request, patience))
+            .toList();
+    others.forEach(other -> other.exceptionally(_ -> Prepared.getDefaultInstance()).join());
+  }
+
+  private Covered coverHere(CoverRequest request, Deadline deadline) {
+    Mark mark = new Mark(request.getPosition(), request.getHash());
+    return Reporter.describe(reporter.cover(mark, deadline), request.getWithParts());
+  }
+
+  private Prepared prepareHere(PrepareRequest request, Deadline deadline) {
+    replica.await(new Mark(request.getPosition(), request.getHash()), deadline.left());
+    deadline.await(
+        state.contents().loads().whenPrepared(request.getLoadId()),
+        "checking the load took too long");
+    return Prepared.getDefaultInstance();
+  }
+
+  private Deadline admit(RpcCall call) {
+    if (!node.self().requireSite().equals(call.caller().site())) {
+      throw new Refusal(Refusal.Kind.FORBIDDEN, "only replicas of the same site may ask this");
+    }
+    return Deadline.after(call.timeLeft());
+  }
+}

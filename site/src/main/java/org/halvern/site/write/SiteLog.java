@@ -1,0 +1,77 @@
+package org.halvern.site.write;
+
+import java.util.function.Supplier;
+import org.halvern.model.Refusal;
+import org.halvern.replication.Applied;
+import org.halvern.replication.Mark;
+import org.halvern.replication.Replica;
+import org.halvern.site.proto.Command;
+import org.halvern.site.proto.Covered;
+import org.halvern.site.proto.Settlements;
+import org.halvern.site.proto.Verdict;
+import org.halvern.site.state.Commands;
+
+/** The steps that writes, parts and loads share, between proposing and answering. */
+public record SiteLog(Replica replica, Siblings siblings) {
+  /** A request's verdict, and the entry that gave it. */
+  record Logged(Mark mark, Verdict verdict) {}
+
+  /** Commits a command that has one verdict. */
+  Logged commit(Command.Builder command, Deadline deadline) {
+    Applied applied = replica.propose(Commands.encode(command), deadline.left());
+    return new Logged(applied.mark(), Commands.verdicts(applied).getFirst());
+  }
+
+  /**
+   * Runs an attempt to log a request, and throws its refusal if it has one.
+   *
+   * <p>A waiting part reserves its revisions until this site's log settles it, which is some time
+   * after the ledger dropped it. A client who has seen the withdrawal must not meet that stale
+   * reservation, so a conflict stands only if it recurs after the ledger's decisions are logged.
+   */
+  Logged accepted(Supplier<Logged> attempt) {
+    Logged logged = attempt.get();
+    if (logged.verdict().hasConflict() && logged.verdict().getPartsWaiting()) {
+      Deadline deadline = Deadline.after(EventWriter.TIMEOUT);
+      settle(siblings.cover(logged.mark(), true, deadline), deadline);
+      logged = attempt.get();
+    }
+    Verdict verdict = logged.verdict();
+    if (verdict.hasConflict()) {
+      throw new Refusal(Refusal.Kind.CONFLICT, verdict.getConflict());
+    }
+    if (verdict.hasTryAgain()) {
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, verdict.getTryAgain());
+    }
+    return logged;
+  }
+
+  /** Waits for the ledger to cover a write or a load. */
+  Receipt.Saved acknowledge(Logged logged, Deadline deadline) {
+    long version = siblings.cover(logged.mark(), false, deadline).getVersion();
+    return new Receipt.Saved(version, logged.verdict().getStored());
+  }
+
+  /** Logs the ledger's final decisions on parts, if it has made any. */
+  void settle(Covered covered, Deadline deadline) {
+    Settlements.Builder settlements = Settlements.newBuilder();
+    covered
+        .getPartsMap()
+        .forEach(
+            (stamp, status) -> {
+              if (status.hasDroppedBecause()) {
+                settlements.addDroppedStamps(stamp);
+              } else if (status.getWaitingForCount() == 0) {
+                settlements.addReleasedStamps(stamp);
+              }
+            });
+    if (settlements.getDroppedStampsCount() + settlements.getReleasedStampsCount() > 0) {
+      record(Command.newBuilder().setSettlements(settlements), deadline);
+    }
+  }
+
+  /** Commits a command that has no verdict. */
+  void record(Command.Builder command, Deadline deadline) {
+    replica.propose(Commands.encode(command), deadline.left());
+  }
+}

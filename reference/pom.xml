@@ -13,5 +13,10 @@
       <groupId>org.halvern</groupId>
       <artifactId>halvern-model</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.halvern</groupId>
+      <artifactId>halvern-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

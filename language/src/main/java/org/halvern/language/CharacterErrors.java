@@ -1,0 +1,103 @@
+package org.halvern.language;
+
+import java.util.List;
+import java.util.Locale;
+import org.antlr.v4.runtime.Token;
+import org.halvern.language.grammar.QueryLexer;
+import org.halvern.model.Refusal;
+
+/** Names the cause of characters that belong to no token, most of which arrive by pasting. */
+final class CharacterErrors {
+  private static final String CURLY_QUOTES = "“”„‟«»″＂";
+
+  private CharacterErrors() {}
+
+  static Refusal stray(Token token) {
+    return Source.error(token, explain(token.getText()));
+  }
+
+  /** A quote left open is often the result of an earlier code on its line that ends in ”. */
+  static Refusal unclosed(Token token, List<Token> earlier) {
+    Token suspect = token;
+    for (Token before : earlier.reversed()) {
+      if (before.getLine() != token.getLine()) {
+        break;
+      }
+      if (before.getType() == QueryLexer.QUOTED && curlyQuoteIn(before) >= 0) {
+        suspect = before;
+      }
+    }
+    int offset = curlyQuoteIn(suspect);
+    if (offset < 0) {
+      return Source.error(
+          token,
+          "This quote is not closed on its line. End each code with \", and write \"\" for a quote inside it.");
+    }
+    String text = suspect.getText();
+    Refusal.Place start = Source.place(suspect);
+    return new Refusal(
+        Refusal.Kind.BAD_INPUT,
+        explain(text.substring(offset, offset + 1)),
+        new Refusal.Place(start.line(), start.column() + text.codePointCount(0, offset)));
+  }
+
+  private static int curlyQuoteIn(Token token) {
+    String text = token.getText();
+    for (int i = 0; i < text.length(); i++) {
+      if (CURLY_QUOTES.indexOf(text.charAt(i)) >= 0) {
+        return i;
+      }
+    }
+    return -1;
+  }
+
+  private static String explain(String text) {
+    if (CURLY_QUOTES.contains(text)) {
+      return text
+          + " is a curly (smart) quote, as word processors write them. Write a straight double quote: \".";
+    }
+    return switch (text) {
+      case "‘", "’" ->
+          text
+              + " is a curly (smart) single quote. A code stands in straight double quotes: \"RXNORM:83367\".";
+      case "'", "`", "´" ->
+          text + " does not quote anything here. A code stands in double quotes: \"RXNORM:83367\".";
+      case "‐", "‑", "‒", "–", "—", "−" ->
+          text
+              + " is a typographic dash, as word processors write them. Write - for a minus sign, or -- to start a comment.";
+      case "≥", "⩾", "=>" -> instead(text, ">=");
+      case "≤", "⩽", "=<" -> instead(text, "<=");
+      case "==" -> instead(text, "=");
+      case "&&" -> instead(text, "AND");
+      case "&" ->
+          "& is not part of the language. Write AND or, if this is &gt;, &lt; or &quot; from a web page, the sign itself.";
+      case "|", "||" -> instead(text, "OR");
+      case "->", "→" -> instead(text, "THEN");
+      case "!" -> instead(text, "AND NOT");
+      case "[", "]", "{", "}", "（", "）" -> instead(text, "round parentheses: ( )");
+      case "!=", "<>", "≠" ->
+          "There is no comparison " + text + ". Write both sides: (s < 5 OR s > 5).";
+      case "#", "//", "/*" -> text + " does not start a comment here. Write -- instead.";
+      case ":", ".", "*", "-", "/", "%" ->
+          text
+              + " cannot stand outside quotes. Put a code or a unit in double quotes: \"ICD10CM:E11*\", \"mg/dL\". A name has only letters, digits and _.";
+      case "\\" ->
+          "\\ escapes nothing here. Write plain \" around a code, and \"\" for a quote inside it.";
+      case "\uFFFD" ->
+          "U+FFFD stands here for text that was not valid UTF-8. Save the query as UTF-8, or type this character again.";
+      default -> {
+        int character = text.codePointAt(0);
+        String name = Character.getName(character);
+        yield String.format(
+            Locale.ROOT,
+            "The character U+%04X%s cannot stand outside quotes. Delete it, or type this part again.",
+            character,
+            name == null ? "" : " (" + name + ")");
+      }
+    };
+  }
+
+  private static String instead(String found, String wanted) {
+    return found + " is not part of the language. Write " + wanted + " instead.";
+  }
+}

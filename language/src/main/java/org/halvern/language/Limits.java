@@ -1,0 +1,35 @@
+package org.halvern.language;
+
+import java.util.Locale;
+
+/** The stated limits of a query. Those from nesting on apply once names are expanded. */
+public final class Limits {
+  public static final int CHARACTERS = 2 << 20;
+
+  /** Words, codes and signs. This bounds the memory of the parse tree. */
+  public static final int TOKENS = 400_000;
+
+  /** Parentheses inside each other, a name counting as a pair. */
+  public static final int NESTING = 64;
+
+  public static final int STEPS_AND_GUARDS = 128;
+  public static final int CODES_PER_SELECTOR = 100_000;
+
+  /** It also holds for the codes that UNDER brings. */
+  public static final int CODES = 1_000_000;
+
+  /** Comparisons and time filters. */
+  public static final int FILTERS = 50_000;
+
+  /** Filters applied one on top of another. With nesting, this bounds the depth of the tree. */
+  public static final int STACKED_FILTERS = 128;
+
+  /** 10,000 Gregorian years. */
+  public static final long DURATION_SECONDS = 3_652_425L * 86_400;
+
+  private Limits() {}
+
+  static String grouped(long number) {
+    return String.format(Locale.ROOT, "%,d", number);
+  }
+}

@@ -1,0 +1,71 @@
+package org.halvern.language;
+
+import org.antlr.v4.runtime.Token;
+import org.halvern.model.query.Cohort;
+import org.halvern.model.query.Pattern;
+import org.halvern.model.query.Selector;
+import org.jspecify.annotations.Nullable;
+
+/** What a phrase denotes. Each kind can serve as the kinds after it, but not as those before. */
+sealed interface Meaning {
+  Size size();
+
+  Meaning withSize(Size size);
+
+  /** A selector. */
+  record Events(Selector selector, Size size) implements Meaning {
+    @Override
+    public Events withSize(Size size) {
+      return new Events(selector, size);
+    }
+  }
+
+  /**
+   * A pattern.
+   *
+   * @param looksBack a bare BEFORE IT on a first step, which still needs a step before the pattern
+   */
+  record Matches(Pattern pattern, boolean hasThen, @Nullable Token looksBack, Size size)
+      implements Meaning {
+    @Override
+    public Matches withSize(Size size) {
+      return new Matches(pattern, hasThen, looksBack, size);
+    }
+  }
+
+  /** A cohort that holds a cohort-level AND, and so has no instants. */
+  record Patients(Cohort cohort, Size size) implements Meaning {
+    @Override
+    public Patients withSize(Size size) {
+      return new Patients(cohort, size);
+    }
+  }
+
+  /** Refuses, at {@code at}, a cohort where instants are needed. */
+  default Matches asMatches(Token at) {
+    return switch (this) {
+      case Events events ->
+          new Matches(new Pattern.Each(events.selector()), false, null, events.size());
+      case Matches matches -> matches;
+      case Patients _ ->
+          throw Source.error(
+              at,
+              "This holds an AND with no window, which joins patients and has no time, so it cannot be a step or take a guard. Give that AND a window, as in a AND b EVER BEFORE IT, or move it outside: (a THEN c) AND b.");
+    };
+  }
+
+  default Cohort asCohort() {
+    return switch (this) {
+      case Events events -> new Cohort.Matching(new Pattern.Each(events.selector()));
+      case Matches matches -> {
+        if (matches.looksBack() != null) {
+          throw Source.error(
+              matches.looksBack(),
+              "BEFORE IT alone means since the step before, and there is no step before this one. Write EVER BEFORE IT, or a range such as WITHIN 30 DAYS BEFORE IT.");
+        }
+        yield new Cohort.Matching(matches.pattern());
+      }
+      case Patients patients -> patients.cohort();
+    };
+  }
+}

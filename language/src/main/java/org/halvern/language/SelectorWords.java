@@ -1,0 +1,139 @@
+package org.halvern.language;
+
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.halvern.model.Times;
+import org.halvern.model.query.Comparison;
+import org.halvern.model.query.Selector;
+import org.halvern.model.query.Selectors;
+
+/**
+ * Selectors in plain words, as they would follow "an event". A name is spelled out at its first use
+ * only, and a long list shows its first codes, but every filter is shown.
+ */
+final class SelectorWords {
+  private static final int CODES_SHOWN = 8;
+
+  private final Origins origins;
+  private final Set<String> namesExplained = new HashSet<>();
+  private boolean comparedValues;
+
+  SelectorWords(Origins origins) {
+    this.origins = origins;
+  }
+
+  boolean comparedValues() {
+    return comparedValues;
+  }
+
+  String of(Selector selector) {
+    String name = origins.nameOf(selector);
+    if (name == null) {
+      return spelledOut(selector);
+    }
+    String words = "of " + Source.shorten(name);
+    return namesExplained.add(name) ? words + " (" + spelledOut(selector) + ")" : words;
+  }
+
+  /** The filters that lie on top of {@code base} in {@code filtered}; empty if there are none. */
+  @SuppressWarnings("ReferenceEquality") // The analyzer wraps that very instance.
+  String filtersAdded(Selector filtered, Selector base) {
+    List<String> filters = new ArrayList<>();
+    for (Selector layer = filtered; layer != base; ) {
+      switch (layer) {
+        case Selector.Valued valued -> {
+          filters.add(filter(valued));
+          layer = valued.of();
+        }
+        case Selector.Dated dated -> {
+          filters.add(filter(dated));
+          layer = dated.of();
+        }
+        default -> throw new IllegalArgumentException("An edge keeps more than filters");
+      }
+    }
+    return String.join(" and ", filters.reversed());
+  }
+
+  private String spelledOut(Selector selector) {
+    return switch (selector) {
+      case Selector.Code(String text) -> "with code " + quoted(text);
+      case Selector.Prefix(String text) ->
+          text.isEmpty() ? "with any code" : "with a code starting " + quoted(text);
+      case Selector.Under(String code) ->
+          "with code " + quoted(code) + " or one below it in the vocabulary";
+      case Selector.AnyOf(List<Selector> branches) -> list(branches);
+      case Selector.Except(Selector accepted, Selector rejected) ->
+          enclosed(accepted) + " but not " + enclosed(rejected);
+      case Selector.Valued valued -> filtered(valued.of()) + " and " + filter(valued);
+      case Selector.Dated dated -> filtered(dated.of()) + " and " + filter(dated);
+    };
+  }
+
+  private String list(List<Selector> branches) {
+    List<String> words = new ArrayList<>();
+    int codes = 0;
+    for (Selector branch : branches) {
+      boolean isCode = branch instanceof Selector.Named || branch instanceof Selector.Under;
+      if (!isCode || ++codes <= CODES_SHOWN) {
+        words.add(enclosed(branch));
+      }
+    }
+    if (codes > CODES_SHOWN) {
+      words.add(
+          "with one of the list's " + Limits.grouped(codes - CODES_SHOWN) + " further entries");
+    }
+    return String.join(" or ", words);
+  }
+
+  private String filtered(Selector selector) {
+    return selector instanceof Selector.Valued || selector instanceof Selector.Dated
+        ? of(selector)
+        : enclosed(selector);
+  }
+
+  private String enclosed(Selector selector) {
+    return selector instanceof Selector.Named || origins.nameOf(selector) != null
+        ? of(selector)
+        : "[" + of(selector) + "]";
+  }
+
+  private String filter(Selector.Valued valued) {
+    comparedValues = true;
+    return "with a value "
+        + compared(valued.comparison(), valued.threshold())
+        + switch (valued.unit()) {
+          case Selector.Unit.Unstated _ -> "";
+          case Selector.Unit.Any _ -> " in any unit";
+          case Selector.Unit.Exactly(String text) ->
+              text.isEmpty() ? " without a unit" : " in the unit " + quoted(text);
+        };
+  }
+
+  private static String filter(Selector.Dated dated) {
+    return dated.until() == Times.FOREVER
+        ? "dated at or after " + Instant.ofEpochSecond(dated.since())
+        : "dated strictly before " + Instant.ofEpochSecond(dated.until());
+  }
+
+  static String compared(Comparison comparison, double threshold) {
+    BigDecimal decimal = BigDecimal.valueOf(threshold).stripTrailingZeros();
+    String number = Math.abs(decimal.scale()) <= 12 ? decimal.toPlainString() : decimal.toString();
+    return switch (comparison) {
+          case LESS -> "strictly below ";
+          case LESS_OR_EQUAL -> "at most ";
+          case EQUAL -> "exactly ";
+          case GREATER_OR_EQUAL -> "at least ";
+          case GREATER -> "strictly above ";
+        }
+        + number;
+  }
+
+  private static String quoted(String text) {
+    return Selectors.quote(Source.shorten(text));
+  }
+}

@@ -1,0 +1,103 @@
+package org.halvern.language;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.antlr.v4.runtime.Token;
+import org.halvern.language.Meaning.Events;
+import org.halvern.language.Meaning.Matches;
+import org.halvern.language.grammar.QueryParser.ComparisonContext;
+import org.halvern.language.grammar.QueryParser.LinkContext;
+import org.halvern.language.grammar.QueryParser.WindowContext;
+import org.halvern.model.query.Guard;
+import org.halvern.model.query.Pattern;
+import org.halvern.model.query.Range;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers a sequence link by link. After each link it is a whole pattern, as attrition needs. */
+final class SequenceBuilder {
+  private final List<Pattern> earlierSteps = new ArrayList<>();
+  private final List<Range> gaps = new ArrayList<>();
+  private final List<Guard> guards = new ArrayList<>();
+  private Matches operand;
+  private @Nullable Token looksBack;
+  private @Nullable Long maxSeconds;
+  private Size size;
+
+  SequenceBuilder(Matches first) {
+    operand = first;
+    looksBack = first.looksBack();
+    size = first.size();
+  }
+
+  void checkOpen(Token link) {
+    if (maxSeconds != null) {
+      throw Source.error(
+          link,
+          "ALL WITHIN ends its sequence. Move it to the end, or put its steps in parentheses: (a THEN b ALL WITHIN 30 DAYS) THEN c.");
+    }
+  }
+
+  void then(LinkContext link, Matches next) {
+    earlierSteps.add(step());
+    gaps.add(Literals.gap(link.range()));
+    guards.clear();
+    operand = next;
+    size = size.plus(next.size()).checked(link.getStart());
+  }
+
+  void guard(LinkContext link, Events term) {
+    WindowContext window = link.window();
+    Guard.Count count = Literals.count(link.count());
+    if (window.last != null) {
+      add(link, new Guard.Around(term.selector(), count, Literals.offsets(window)), term.size());
+      return;
+    }
+    add(link, new Guard.Between(term.selector(), count), term.size());
+    if (earlierSteps.isEmpty() && looksBack == null) {
+      looksBack = window.getStart();
+    }
+  }
+
+  void age(LinkContext link) {
+    boolean byYear = link.age().YEAR() != null;
+    for (ComparisonContext comparison : link.age().comparison()) {
+      add(
+          link,
+          new Guard.Age(Literals.comparison(comparison), Literals.threshold(comparison), byYear),
+          Size.STEP);
+    }
+  }
+
+  void allWithin(long seconds) {
+    maxSeconds = seconds;
+  }
+
+  Matches matches() {
+    Pattern pattern = step();
+    if (!earlierSteps.isEmpty()) {
+      List<Pattern> parts = new ArrayList<>(earlierSteps);
+      parts.add(pattern);
+      pattern = new Pattern.Sequence(List.copyOf(parts), List.copyOf(gaps));
+    }
+    if (maxSeconds != null) {
+      pattern = new Pattern.Spanned(pattern, maxSeconds);
+    }
+    return new Matches(pattern, operand.hasThen() || !earlierSteps.isEmpty(), looksBack, size);
+  }
+
+  private void add(LinkContext link, Guard guard, Size added) {
+    if (operand.hasThen()) {
+      throw Source.error(
+          link.getStart(),
+          "A guard needs one instant, and the operand before it contains THEN. Put the guard inside the parentheses, after the step that it is about: (a THEN b AND NOT c BEFORE IT).");
+    }
+    guards.add(guard);
+    size = size.plus(added).checked(link.getStart());
+  }
+
+  private Pattern step() {
+    return guards.isEmpty()
+        ? operand.pattern()
+        : new Pattern.Guarded(operand.pattern(), List.copyOf(guards));
+  }
+}

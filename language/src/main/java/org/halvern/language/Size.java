@@ -1,0 +1,74 @@
+package org.halvern.language;
+
+import static org.halvern.language.Limits.grouped;
+
+import org.antlr.v4.runtime.Token;
+
+/** How large a phrase would be with its names expanded, worked out without expanding them. */
+record Size(int steps, int codes, int filters, int stackedFilters, int nesting) {
+  static final Size NOTHING = new Size(0, 0, 0, 0, 0);
+  static final Size STEP = new Size(1, 0, 0, 0, 0);
+  static final Size CODE = new Size(1, 1, 0, 0, 0);
+
+  Size plus(Size other) {
+    return new Size(
+        steps + other.steps,
+        codes + other.codes,
+        filters + other.filters,
+        Math.max(stackedFilters, other.stackedFilters),
+        Math.max(nesting, other.nesting));
+  }
+
+  Size nested() {
+    return new Size(steps, codes, filters, stackedFilters, nesting + 1);
+  }
+
+  Size filtered() {
+    return new Size(steps, codes, filters + 1, stackedFilters + 1, nesting);
+  }
+
+  /** The size of a selector made of these parts: it is one step, however many they are. */
+  Size asSelector(Token at) {
+    if (codes > Limits.CODES_PER_SELECTOR) {
+      throw past(
+          at,
+          Limits.CODES_PER_SELECTOR,
+          "codes in one selector",
+          "Use a prefix such as \"ICD10CM:E11*\", or UNDER.");
+    }
+    return new Size(1, codes, filters, stackedFilters, nesting).checked(at);
+  }
+
+  /** Called after each addition, so no count can overflow. */
+  Size checked(Token at) {
+    if (steps > Limits.STEPS_AND_GUARDS) {
+      throw past(at, Limits.STEPS_AND_GUARDS, "steps and guards", "Split it into several queries.");
+    }
+    if (codes > Limits.CODES) {
+      throw past(at, Limits.CODES, "codes", "Use prefixes such as \"ICD10CM:E11*\".");
+    }
+    if (filters > Limits.FILTERS) {
+      throw past(at, Limits.FILTERS, "comparisons", "Compare a whole list at once: (a OR b) > 5.");
+    }
+    if (stackedFilters > Limits.STACKED_FILTERS) {
+      throw past(
+          at, Limits.STACKED_FILTERS, "comparisons on one event", "Keep only the tightest bounds.");
+    }
+    if (nesting > Limits.NESTING) {
+      throw tooDeep(at);
+    }
+    return this;
+  }
+
+  static RuntimeException tooDeep(Token at) {
+    return past(
+        at, Limits.NESTING, "levels of nesting", "Write lists and sequences flat: a OR b OR c.");
+  }
+
+  private static RuntimeException past(Token at, int limit, String what, String advice) {
+    return Source.error(
+        at,
+        "The query has more than %s %s once names are expanded, which is the limit. %s"
+            .formatted(grouped(limit), what, advice));
+  }
+}

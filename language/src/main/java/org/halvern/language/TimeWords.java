@@ -1,0 +1,69 @@
+package org.halvern.language;
+
+import org.halvern.model.Times;
+import org.halvern.model.query.Range;
+
+/** Distances in time in plain words, each with whether its ends and a tie count. */
+final class TimeWords {
+  private final String tick;
+
+  TimeWords(boolean byDay) {
+    tick = byDay ? "date" : "instant";
+  }
+
+  /** The smallest step of time that the query can tell apart. */
+  String tick() {
+    return tick;
+  }
+
+  /** Words for signed offsets from {@code anchor}, which are negative before it. */
+  String range(Range offsets, String anchor) {
+    long min = offsets.min();
+    long max = offsets.max();
+    if (min > max) {
+      return "in a range of no length next to " + anchor + " (nothing can lie in it)";
+    }
+    if (min == 0 && max == 0) {
+      return "at the same " + tick + " as " + anchor;
+    }
+    if (min < 0 && max > 0) {
+      return "from %s before to %s after %s (both ends and the same %s count)"
+          .formatted(duration(-min), duration(max), anchor, tick);
+    }
+    return max > 0 ? oneSide(min, max, "after " + anchor) : oneSide(-max, -min, "before " + anchor);
+  }
+
+  private String oneSide(long nearest, long farthest, String side) {
+    String tie = "the same " + tick + (nearest == 0 ? " counts" : " does not count");
+    if (farthest == Times.FOREVER) {
+      return nearest <= 1
+          ? "at any time %s (%s)".formatted(side, tie)
+          : "more than %s %s (exactly %s does not count)"
+              .formatted(duration(nearest - 1), side, duration(nearest - 1));
+    }
+    return nearest <= 1
+        ? "at most %s %s (exactly %s counts; %s)"
+            .formatted(duration(farthest), side, duration(farthest), tie)
+        : "from %s to %s %s (both ends count)"
+            .formatted(duration(nearest), duration(farthest), side);
+  }
+
+  String span(long maxSeconds) {
+    return "with at most %s from the first step to the last (exactly %s counts)"
+        .formatted(duration(maxSeconds), duration(maxSeconds));
+  }
+
+  private static String duration(long seconds) {
+    if (seconds % Times.SECONDS_PER_DAY == 0) {
+      return amount(seconds / Times.SECONDS_PER_DAY, "day");
+    }
+    if (seconds % 3_600 == 0) {
+      return amount(seconds / 3_600, "hour");
+    }
+    return seconds % 60 == 0 ? amount(seconds / 60, "minute") : amount(seconds, "second");
+  }
+
+  private static String amount(long count, String unit) {
+    return Limits.grouped(count) + " " + unit + (count == 1 ? "" : "s");
+  }
+}

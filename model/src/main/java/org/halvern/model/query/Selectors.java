@@ -1,0 +1,103 @@
+package org.halvern.model.query;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+
+/** Walks and rewrites the selectors of a query. */
+public final class Selectors {
+  private Selectors() {}
+
+  /** The text as a query writes it: in double quotes, with those inside it doubled. */
+  public static String quote(String text) {
+    return '"' + text.replace("\"", "\"\"") + '"';
+  }
+
+  /** Every selector written in the cohort and every part of one, each instance once. */
+  public static List<Selector> partsOf(Cohort cohort) {
+    return partsOf(of(cohort));
+  }
+
+  /** The selectors of the cohort's steps and guards, from left to right, with repeats. */
+  public static List<Selector> of(Cohort cohort) {
+    List<Selector> roots = new ArrayList<>();
+    rewrite(
+        cohort,
+        selector -> {
+          roots.add(selector);
+          return selector;
+        });
+    return roots;
+  }
+
+  /** The selectors and every part of them, each instance once, parts first. */
+  public static List<Selector> partsOf(List<? extends Selector> roots) {
+    List<Selector> parts = new ArrayList<>();
+    Set<Selector> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    roots.forEach(root -> collect(root, seen, parts));
+    return parts;
+  }
+
+  private static void collect(Selector selector, Set<Selector> seen, List<Selector> parts) {
+    if (!seen.add(selector)) {
+      return;
+    }
+    List<Selector> children =
+        switch (selector) {
+          case Selector.Named _, Selector.Under _ -> List.of();
+          case Selector.AnyOf any -> any.branches();
+          case Selector.Except except -> List.of(except.accepted(), except.rejected());
+          case Selector.Valued valued -> List.of(valued.of());
+          case Selector.Dated dated -> List.of(dated.of());
+        };
+    children.forEach(child -> collect(child, seen, parts));
+    parts.add(selector);
+  }
+
+  /** The cohort with {@code change} applied to the selector of each step and guard. */
+  public static Cohort rewrite(Cohort cohort, UnaryOperator<Selector> change) {
+    return switch (cohort) {
+      case Cohort.Matching(Pattern pattern) -> new Cohort.Matching(rewrite(pattern, change));
+      case Cohort.Union(List<Cohort> branches) ->
+          new Cohort.Union(map(branches, branch -> rewrite(branch, change)));
+      case Cohort.Intersection(List<Cohort> included, List<Cohort> excluded) ->
+          new Cohort.Intersection(
+              map(included, part -> rewrite(part, change)),
+              map(excluded, part -> rewrite(part, change)));
+    };
+  }
+
+  private static Pattern rewrite(Pattern pattern, UnaryOperator<Selector> change) {
+    return switch (pattern) {
+      case Pattern.Each(Selector selector) -> new Pattern.Each(change.apply(selector));
+      case Pattern.Edge(boolean first, Selector of, Selector kept) ->
+          new Pattern.Edge(first, change.apply(of), change.apply(kept));
+      case Pattern.Guarded(Pattern operand, List<Guard> guards) ->
+          new Pattern.Guarded(
+              rewrite(operand, change), map(guards, guard -> rewrite(guard, change)));
+      case Pattern.Sequence(List<Pattern> parts, List<Range> gaps) ->
+          new Pattern.Sequence(map(parts, part -> rewrite(part, change)), gaps);
+      case Pattern.Alternatives(List<Pattern> branches) ->
+          new Pattern.Alternatives(map(branches, branch -> rewrite(branch, change)));
+      case Pattern.Spanned(Pattern inner, long maxSeconds) ->
+          new Pattern.Spanned(rewrite(inner, change), maxSeconds);
+    };
+  }
+
+  private static Guard rewrite(Guard guard, UnaryOperator<Selector> change) {
+    return switch (guard) {
+      case Guard.Around(Selector term, Guard.Count count, Range offsets) ->
+          new Guard.Around(change.apply(term), count, offsets);
+      case Guard.Between(Selector term, Guard.Count count) ->
+          new Guard.Between(change.apply(term), count);
+      case Guard.Age age -> age;
+    };
+  }
+
+  private static <T> List<T> map(List<T> items, UnaryOperator<T> change) {
+    return items.stream().map(change).toList();
+  }
+}

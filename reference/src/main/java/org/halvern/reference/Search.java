@@ -1,0 +1,99 @@
+package org.halvern.reference;
+
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.halvern.model.Times;
+import org.halvern.model.query.Guard;
+import org.halvern.model.query.Pattern;
+import org.halvern.model.query.Range;
+import org.halvern.model.query.Selector;
+
+/**
+ * Finds where a pattern's matches start, working from its last step to its first. For every instant
+ * of every step it asks "can the rest be matched from here?", and keeps the answers for the step
+ * before.
+ */
+final class Search {
+  private final Timeline timeline;
+
+  Search(Timeline timeline) {
+    this.timeline = timeline;
+  }
+
+  OptionalLong earliestStart(Pattern pattern) {
+    return starts(pattern, List.of(), _ -> Endings.DONE).stream()
+        .flatMapToLong(step -> step.instants().stream())
+        .min();
+  }
+
+  /**
+   * For each step that can come first in the pattern, its instants from which the pattern and then
+   * the rest can be matched.
+   *
+   * @param guards those written outside the pattern, which then has no THEN
+   * @param rest how the rest can be matched, given the instant at which the pattern ends
+   */
+  private List<Starts> starts(Pattern pattern, List<Guard> guards, LongFunction<Endings> rest) {
+    return switch (pattern) {
+      case Pattern.Each(Selector selector) ->
+          step(timeline.instants(selector).stream(), guards, rest);
+      case Pattern.Edge edge -> step(timeline.instants(edge), guards, rest);
+      case Pattern.Guarded(Pattern operand, List<Guard> more) ->
+          starts(operand, Stream.concat(guards.stream(), more.stream()).toList(), rest);
+      case Pattern.Alternatives(List<Pattern> branches) ->
+          branches.stream().flatMap(branch -> starts(branch, guards, rest).stream()).toList();
+      case Pattern.Spanned(Pattern inner, long maxSeconds) ->
+          starts(inner, guards, end -> rest.apply(end).withSpanEndingAt(end)).stream()
+              .map(step -> step.withSpanAtMost(maxSeconds))
+              .toList();
+      case Pattern.Sequence(List<Pattern> parts, List<Range> gaps) -> {
+        List<Starts> next = starts(parts.getLast(), List.of(), rest);
+        for (int i = gaps.size() - 1; i >= 0 && !next.isEmpty(); i--) {
+          next = starts(parts.get(i), List.of(), then(gaps.get(i), next));
+        }
+        yield next;
+      }
+    };
+  }
+
+  private List<Starts> step(LongStream instants, List<Guard> guards, LongFunction<Endings> rest) {
+    Starts.Builder step = new Starts.Builder(guards);
+    instants
+        .filter(time -> guards.stream().allMatch(guard -> timeline.allows(guard, time)))
+        .forEach(time -> step.add(time, rest.apply(time)));
+    Starts starts = step.build();
+    return starts.instants().size() == 0 ? List.of() : List.of(starts);
+  }
+
+  private LongFunction<Endings> then(Range gap, List<Starts> next) {
+    return previous -> {
+      Endings endings = Endings.NONE;
+      for (Starts step : next) {
+        long min = previous + gap.min();
+        long max = previous + gap.max();
+        for (Guard guard : step.guards()) {
+          if (guard instanceof Guard.Between(Selector term, Guard.Count count)) {
+            // The count between the steps only grows with the later step's instant.
+            if (count.atLeast() && count.limit() > 0) {
+              min = Math.max(min, nthAfter(term, previous, count.limit()) + 1);
+            } else if (!count.atLeast()) {
+              max = Math.min(max, nthAfter(term, previous, count.limit() + 1));
+            }
+          }
+        }
+        endings = endings.or(step.endings(min, max));
+      }
+      return endings;
+    };
+  }
+
+  /** The term's nth instant after {@code time}, from 1; later than any event if there is none. */
+  private long nthAfter(Selector term, long time, long n) {
+    Instants instants = timeline.instants(term);
+    long index = instants.countBefore(time + 1) + n - 1;
+    return index < instants.size() ? instants.get((int) index) : Times.FOREVER;
+  }
+}

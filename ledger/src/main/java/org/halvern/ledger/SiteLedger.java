@@ -9,7 +9,7 @@ public interface SiteLedger {
   /** Tells whether the site's committed log has this running hash at this position. */
   @FunctionalInterface
   interface Lineage {
-    /** Called on network threads. Position 0 with hash 0 is the empty log, and is never asked. */
+    /** Position 0 with hash 0 is the empty log, and is never asked. */
     boolean holds(long position, long hash);
   }
 

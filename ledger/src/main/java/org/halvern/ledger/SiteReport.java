@@ -10,7 +10,9 @@ import java.util.List;
  *     settled by that position
  */
 public record SiteReport(long position, long hash, List<Part> unsettledParts) {
-  /** How many parts may be unsettled at one site. A site refuses further parts until some settle. */
+  /**
+   * How many parts may be unsettled at one site. A site refuses further parts until some settle.
+   */
   public static final int MAX_UNSETTLED_PARTS = 1000;
 
   /** The longest correction id, in characters. */

@@ -3,6 +3,7 @@ package org.halvern.ledger.state;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Cut;
 import org.halvern.ledger.wire.Genesis;
@@ -18,7 +19,8 @@ public final class LedgerState implements AutoCloseable {
   private static final long FORMAT = 1;
   private static final byte[] FORMAT_KEY = Table.HEAD.key("format");
   private static final byte[] GENESIS = Table.HEAD.key("genesis");
-  private static final Result DONE = Result.newBuilder().setDone(Nothing.getDefaultInstance()).build();
+  private static final Result DONE =
+      Result.newBuilder().setDone(Nothing.getDefaultInstance()).build();
 
   private final Store store;
   private final Sites sites;
@@ -37,7 +39,8 @@ public final class LedgerState implements AutoCloseable {
     try {
       long format = store.getLong(FORMAT_KEY);
       if (format > FORMAT) {
-        throw new IOException(folder + " has ledger format " + format + "; this release reads " + FORMAT);
+        throw new IOException(
+            folder + " has ledger format " + format + "; this release reads " + FORMAT);
       }
       store.putLong(FORMAT_KEY, FORMAT);
       sites = new Sites(store);
@@ -47,8 +50,7 @@ public final class LedgerState implements AutoCloseable {
       records = new RecordStore(store);
       blobs = new BlobStore(store);
       recentRequests = new RecentRequests(store);
-      Genesis genesis = store.get(GENESIS, Genesis.parser());
-      openChain(genesis == null ? Genesis.getDefaultInstance() : genesis);
+      openChain(genesis().orElse(Genesis.getDefaultInstance()));
     } catch (IOException | RuntimeException e) {
       store.close();
       throw e;
@@ -60,13 +62,18 @@ public final class LedgerState implements AutoCloseable {
     return chain.newestSequence() > 0;
   }
 
+  /** The network's secret key, once it is founded. */
+  public Optional<Genesis> genesis() {
+    return Optional.ofNullable(store.get(GENESIS, Genesis.parser()));
+  }
+
   public long ageMillis() {
     return retention.ageMillis();
   }
 
   /** Whether the command reads only what never changes, so that it needs no place in the log. */
   public static boolean readsImmutable(Command command) {
-    return command.hasReadNames() || command.hasReadNumbers() || command.hasReadChunk();
+    return command.hasReadDirectory() || command.hasReadChunk();
   }
 
   public Result apply(Command command) {
@@ -87,9 +94,10 @@ public final class LedgerState implements AutoCloseable {
     store.close();
   }
 
-  public static Result refused(Refusal refusal) {
+  private static Result refused(Refusal refusal) {
     return Result.newBuilder()
-        .setRefused(Refused.newBuilder().setKind(refusal.kind().name()).setMessage(refusal.getMessage()))
+        .setRefused(
+            Refused.newBuilder().setKind(refusal.kind().name()).setMessage(refusal.getMessage()))
         .build();
   }
 
@@ -98,7 +106,11 @@ public final class LedgerState implements AutoCloseable {
       if (!isFounded() && !command.hasGenesis()) {
         throw new Refusal(Refusal.Kind.UNAVAILABLE, "the ledger is starting");
       }
-      return carryOut(command);
+      Result result = carryOut(command);
+      if (command.hasAudit()) {
+        records.write(command.getAudit());
+      }
+      return result;
     } catch (Refusal refusal) {
       return refused(refusal);
     }
@@ -114,7 +126,8 @@ public final class LedgerState implements AutoCloseable {
         publish();
         retention.tick(command.getTick());
       }
-      case REGISTER -> result.setNumbers(directory.register(sites.active(site).name, command.getRegister()));
+      case REGISTER ->
+          result.setNumbers(directory.register(sites.active(site).name, command.getRegister()));
       case REPORT -> {
         reports.take(sites.active(site), command.getReport());
         result.setStanding(standing(sites.active(site)));
@@ -126,8 +139,7 @@ public final class LedgerState implements AutoCloseable {
       }
       case NEWEST_SNAPSHOT -> result.setCut(publish());
       case FIND_SNAPSHOT -> result.setCut(chain.find(command.getFindSnapshot()));
-      case READ_NAMES -> result.setNames(directory.names(command.getReadNames()));
-      case READ_NUMBERS -> result.setNumbers(directory.networkNumbers(site, command.getReadNumbers()));
+      case READ_DIRECTORY -> result.setDirectoryPage(directory.after(command.getReadDirectory()));
       case ADD_SITE -> sites.add(site);
       case RETIRE_SITE -> {
         sites.named(site).retired = true;
@@ -150,7 +162,8 @@ public final class LedgerState implements AutoCloseable {
       case DELETE_BLOB -> blobs.delete(command.getDeleteBlob());
       case SET_VOCABULARY -> result.setNumber(blobs.setVocabulary(command.getSetVocabulary()));
       case VOCABULARY_BLOB ->
-          result.setData(ByteString.copyFromUtf8(blobs.vocabularyBlob(command.getVocabularyBlob())));
+          result.setData(
+              ByteString.copyFromUtf8(blobs.vocabularyBlob(command.getVocabularyBlob())));
       // Skipping a command that a newer leader logged would make this replica differ.
       case KIND_NOT_SET -> throw new IllegalStateException("a command is from a newer release");
     }

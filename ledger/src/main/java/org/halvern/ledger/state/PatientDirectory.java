@@ -2,9 +2,11 @@ package org.halvern.ledger.state;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.halvern.ledger.wire.DirectoryPage;
+import org.halvern.ledger.wire.DirectoryPlace;
 import org.halvern.ledger.wire.Names;
 import org.halvern.ledger.wire.Numbers;
-import org.halvern.ledger.wire.Range;
+import org.halvern.ledger.wire.PackedNames;
 import org.halvern.ledger.wire.StoredRegistration;
 import org.halvern.model.NameTable;
 import org.halvern.model.Refusal;
@@ -15,7 +17,7 @@ import org.halvern.model.Refusal;
  */
 final class PatientDirectory {
   private static final byte[] REGISTRATION_COUNT = Table.HEAD.key("registrations");
-  private static final int PAGE_BYTES = 256 << 10;
+  private static final int PAGE_BYTES = 512 << 10;
 
   private final Store store;
   private final NameTable patients = new NameTable();
@@ -71,26 +73,27 @@ final class PatientDirectory {
     return localNumbers.build();
   }
 
-  /** The first page of the names in a range of network numbers. */
-  Names names(Range range) {
-    requireHeld(range, patients.size());
-    PackedNames page = new PackedNames();
-    for (int n = range.getFrom(); n < range.getTo() && page.byteCount() < PAGE_BYTES; n++) {
-      page.add(patients.names().utf8(n));
+  /** About a megabyte of what follows the place; nothing if this replica is behind it. */
+  DirectoryPage after(DirectoryPlace place) {
+    PackedNames names = new PackedNames();
+    int named = Math.max(0, place.getNameCount());
+    while (named < patients.size() && names.byteCount() < PAGE_BYTES) {
+      names.add(patients.names().utf8(named++));
     }
-    return page.build();
-  }
-
-  /** The first page of the network numbers of a range of a site's local numbers. */
-  Numbers networkNumbers(String site, Range range) {
-    requireHeld(range, patientCount(site));
-    SitePatients known = patientsOf(site);
-    int count = Math.min(range.getTo() - range.getFrom(), PAGE_BYTES / Integer.BYTES);
-    Numbers.Builder page = Numbers.newBuilder();
-    for (int i = 0; i < count; i++) {
-      page.addNumbers(known.networkNumber(range.getFrom() + i));
+    DirectoryPage.Builder page = DirectoryPage.newBuilder().setNames(names.build());
+    int room = PAGE_BYTES / Integer.BYTES;
+    for (Map.Entry<String, SitePatients> site : bySite.entrySet()) {
+      SitePatients known = site.getValue();
+      Numbers.Builder numbers = Numbers.newBuilder();
+      int local = Math.max(0, place.getPatientCountsOrDefault(site.getKey(), 0));
+      for (; room > 0 && local < known.size() && known.networkNumber(local) < named; room--) {
+        numbers.addNumbers(known.networkNumber(local++));
+      }
+      if (numbers.getNumbersCount() > 0) {
+        page.putNetworkNumbers(site.getKey(), numbers.build());
+      }
     }
-    return page.build();
+    return page.setMore(named < patients.size() || room == 0).build();
   }
 
   private void replay(StoredRegistration registration) {
@@ -103,14 +106,5 @@ final class PatientDirectory {
 
   private SitePatients patientsOf(String site) {
     return bySite.computeIfAbsent(site, _ -> new SitePatients());
-  }
-
-  private static void requireHeld(Range range, int size) {
-    if (range.getFrom() < 0 || range.getFrom() >= range.getTo()) {
-      throw new Refusal(Refusal.Kind.BAD_INPUT, "the range of patient numbers is empty");
-    }
-    if (range.getTo() > size) {
-      throw new Refusal(Refusal.Kind.UNAVAILABLE, "this ledger node's directory is behind");
-    }
   }
 }

@@ -43,7 +43,11 @@ final class RecordStore {
     if (write.hasValue()) {
       store.put(
           key,
-          KeyedRecord.newBuilder().setKey(name).setVersion(version).setValue(write.getValue()).build());
+          KeyedRecord.newBuilder()
+              .setKey(name)
+              .setVersion(version)
+              .setValue(write.getValue())
+              .build());
     } else {
       store.delete(key);
     }

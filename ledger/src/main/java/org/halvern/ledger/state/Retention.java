@@ -6,7 +6,8 @@ import org.halvern.ledger.wire.Tick;
 /**
  * Expires snapshots by the ledger's age, which is the sum of intervals that leaders measured on
  * their monotonic clocks. It never runs ahead of real time, whatever happens to a wall clock, and
- * it stands still while the ledger is down. So snapshots may be kept too long but never too briefly.
+ * it stands still while the ledger is down. So snapshots may be kept too long but never too
+ * briefly.
  */
 final class Retention {
   private static final byte[] AGE = Table.HEAD.key("age millis");
@@ -41,7 +42,9 @@ final class Retention {
     }
   }
 
-  /** Expires the snapshots that stopped being the newest at least this long ago, and counts them. */
+  /**
+   * Expires the snapshots that stopped being the newest at least this long ago, and counts them.
+   */
   long expire(long olderThanMillis) {
     long limit = ageMillis() - olderThanMillis;
     long[] newestThen = {olderThanMillis == 0 ? chain.newestSequence() : 0};

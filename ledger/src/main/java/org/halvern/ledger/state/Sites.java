@@ -37,7 +37,9 @@ final class Sites {
   Site named(String name) {
     Site site = byName.get(name);
     if (site == null) {
-      throw new Refusal(Refusal.Kind.NOT_FOUND, "the network has no site named " + name);
+      throw new Refusal(
+          Refusal.Kind.NOT_FOUND,
+          "the network has no site named " + name + "; an admin adds one with add-site");
     }
     return site;
   }

@@ -107,7 +107,9 @@ final class SnapshotChain {
 
   List<Pin> pins() {
     return pins.values().stream()
-        .map(pin -> Pin.newBuilder().setSnapshotId(ids.of(pin.getCut())).setNote(pin.getNote()).build())
+        .map(
+            pin ->
+                Pin.newBuilder().setSnapshotId(ids.of(pin.getCut())).setNote(pin.getNote()).build())
         .toList();
   }
 

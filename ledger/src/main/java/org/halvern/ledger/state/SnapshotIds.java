@@ -60,6 +60,9 @@ final class SnapshotIds {
 
   private String of(long sequence, long chainHash) {
     int check = keyed.newHasher().putLong(sequence).putLong(chainHash).hash().asInt();
-    return sequence + "-" + HexFormat.of().toHexDigits(chainHash) + HexFormat.of().toHexDigits(check);
+    return sequence
+        + "-"
+        + HexFormat.of().toHexDigits(chainHash)
+        + HexFormat.of().toHexDigits(check);
   }
 }

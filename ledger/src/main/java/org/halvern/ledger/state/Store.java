@@ -1,5 +1,7 @@
 package org.halvern.ledger.state;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
@@ -9,7 +11,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiPredicate;
@@ -39,17 +40,18 @@ final class Store implements AutoCloseable {
     T run() throws RocksDBException;
   }
 
+  private static boolean loaded;
+
   private final Options options;
   private final WriteOptions unlogged;
   private final RocksDB db;
   private final ExecutorService compactor =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("ledger-compactor").daemon().factory());
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("ledger-compactor").daemon().factory());
 
   Store(Path folder) throws IOException {
     Files.createDirectories(folder);
-    // Unpacked to a fixed place: a killed process would leave its temporary copy behind.
-    NativeLibraryLoader.getInstance()
-        .loadLibrary(Objects.requireNonNull(folder.toAbsolutePath().getParent()).toString());
+    loadNativeLibrary();
     options =
         new Options()
             .setCreateIfMissing(true)
@@ -154,7 +156,8 @@ final class Store implements AutoCloseable {
   void checkpoint(Path target) {
     call(
         () -> {
-          try (FlushOptions wait = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true);
+          try (FlushOptions wait =
+                  new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true);
               Checkpoint checkpoint = Checkpoint.create(db)) {
             db.flush(wait);
             checkpoint.createCheckpoint(target.toString());
@@ -178,6 +181,19 @@ final class Store implements AutoCloseable {
     db.close();
     unlogged.close();
     options.close();
+  }
+
+  /** Left to itself, the library leaves 15 MB in the temporary folder whenever a node is killed. */
+  private static synchronized void loadNativeLibrary() throws IOException {
+    if (!loaded) {
+      Path unpacked = Files.createTempDirectory("halvern-rocksdb");
+      try {
+        NativeLibraryLoader.getInstance().loadLibrary(unpacked.toString());
+      } finally {
+        MoreFiles.deleteRecursively(unpacked, RecursiveDeleteOption.ALLOW_INSECURE);
+      }
+      loaded = true;
+    }
   }
 
   private static <T extends @Nullable Object> T call(Call<T> call) {

@@ -1,8 +1,7 @@
-package org.halvern.ledger.state;
+package org.halvern.ledger.wire;
 
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayOutputStream;
-import org.halvern.ledger.wire.Names;
 
 /** Builds and walks {@link Names} with no object per name. */
 public final class PackedNames {
@@ -45,7 +44,7 @@ public final class PackedNames {
     }
   }
 
-  static boolean isWellFormed(Names names) {
+  public static boolean isWellFormed(Names names) {
     long total = 0;
     for (int i = 0; i < names.getLengthsCount(); i++) {
       total += Integer.toUnsignedLong(names.getLengths(i));

@@ -1,0 +1,97 @@
+package org.halvern.ledger;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.halvern.ledger.wire.Command;
+import org.halvern.ledger.wire.DirectoryPage;
+import org.halvern.model.Directory;
+import org.halvern.model.Refusal;
+import org.halvern.model.Snapshot;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a copy of the directory close behind the ledger's, so that a query seldom waits for more
+ * than the last few patients.
+ */
+final class DirectoryFollower implements Directories, AutoCloseable {
+  private static final long IDLE_POLL_MILLIS = 500;
+  private static final long RETRY_MILLIS = 20;
+
+  private final Ledger ledger;
+  private final Map<CompletableFuture<Directory>, Snapshot> waiting = new ConcurrentHashMap<>();
+  private final Semaphore demand = new Semaphore(0);
+  private final Thread follower;
+  private volatile DirectoryCopy copy = new DirectoryCopy();
+
+  DirectoryFollower(Ledger ledger) {
+    this.ledger = ledger;
+    follower = Thread.ofPlatform().name("directory-follower").daemon().start(this::follow);
+  }
+
+  @Override
+  public CompletableFuture<Directory> covering(Snapshot snapshot, Duration timeout) {
+    DirectoryCopy current = copy;
+    if (current.covers(snapshot)) {
+      return CompletableFuture.completedFuture(current);
+    }
+    CompletableFuture<Directory> caller =
+        Deadlines.refusingAfter(
+            timeout,
+            () ->
+                new Refusal(
+                    Refusal.Kind.UNAVAILABLE,
+                    "this gateway is still copying the patient directory from the ledger"));
+    waiting.put(caller, snapshot);
+    var _ = caller.whenComplete((_, _) -> waiting.remove(caller));
+    demand.release();
+    serveWaiting();
+    return caller;
+  }
+
+  @Override
+  public void close() {
+    follower.interrupt();
+  }
+
+  private void follow() {
+    try {
+      while (true) {
+        demand.drainPermits();
+        boolean more = fetchPage();
+        serveWaiting();
+        if (!more) {
+          long pauseMillis = waiting.isEmpty() ? IDLE_POLL_MILLIS : RETRY_MILLIS;
+          var _ = demand.tryAcquire(pauseMillis, TimeUnit.MILLISECONDS);
+        }
+      }
+    } catch (InterruptedException closed) {
+      LoggerFactory.getLogger(DirectoryFollower.class).debug("Stopped following the directory");
+    }
+  }
+
+  private boolean fetchPage() {
+    DirectoryPage page;
+    try {
+      page = ledger.call(Command.newBuilder().setReadDirectory(copy.place())).getDirectoryPage();
+    } catch (Refusal ledgerIsAway) {
+      // Whoever waits is refused at their own deadline.
+      return false;
+    }
+    copy = copy.plus(page);
+    return page.getMore();
+  }
+
+  private void serveWaiting() {
+    DirectoryCopy current = copy;
+    waiting.forEach(
+        (caller, snapshot) -> {
+          if (current.covers(snapshot) && waiting.remove(caller) != null) {
+            Thread.startVirtualThread(() -> caller.complete(current));
+          }
+        });
+  }
+}

@@ -1,0 +1,96 @@
+package org.halvern.ledger;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.halvern.ledger.wire.Holdings;
+import org.halvern.ledger.wire.LedgerMethods;
+import org.halvern.node.NodeContext;
+import org.halvern.node.config.Role;
+import org.jspecify.annotations.Nullable;
+
+/** A node's way to the ledger. Make one for each node, while its role starts. */
+public final class LedgerClient implements AutoCloseable {
+  private static final String SEEN_FILE = "ledger-seen";
+
+  private final NodeContext node;
+  private final Ledger ledger;
+  private final Snapshots snapshots;
+  private @Nullable DirectoryFollower follower;
+
+  /** On a site replica, this also makes the node a witness of how far the ledger got. */
+  public LedgerClient(NodeContext node) throws IOException {
+    this.node = node;
+    boolean witness = node.self().role() == Role.SITE;
+    HighestSeen seen =
+        witness ? new HighestSeen(node.dataDir().resolve(SEEN_FILE)) : new HighestSeen();
+    if (witness) {
+      node.rpcServer()
+          .handle(LedgerMethods.SEEN, (_, _) -> CompletableFuture.completedFuture(seen.get()));
+    }
+    ledger =
+        new RemoteLedger(
+            () -> node.cluster().nodes(Role.LEDGER),
+            (to, request, timeout) ->
+                node.rpcClient().callDirect(to, LedgerMethods.CALL, request, timeout),
+            seen);
+    snapshots = new SnapshotCalls(ledger);
+  }
+
+  /** For a replica of the named site, which should keep the result. */
+  public SiteLedger site(String name) {
+    return new SiteCalls(ledger, name);
+  }
+
+  /**
+   * Lets the ledger ask this site replica what it has applied, which it does before an admin may
+   * accept a loss. It asks whether or not the replica leads.
+   */
+  public void showHoldings(Supplier<SiteReport> applied, SiteLedger.Lineage lineage) {
+    node.rpcServer()
+        .handleBlocking(
+            LedgerMethods.HOLDINGS,
+            (point, _) -> {
+              SiteReport report = applied.get();
+              return Holdings.newBuilder()
+                  .setPoint(Messages.point(report))
+                  .addAllParts(Messages.parts(report))
+                  .setHoldsAskedPoint(
+                      point.getPosition() == 0
+                          || lineage.holds(point.getPosition(), point.getHash()))
+                  .build();
+            });
+  }
+
+  public Snapshots snapshots() {
+    return snapshots;
+  }
+
+  /** Starts copying the directory, on the first call. Sites may not: it names others' patients. */
+  public synchronized Directories followDirectory() {
+    if (follower == null) {
+      follower = new DirectoryFollower(ledger);
+    }
+    return follower;
+  }
+
+  public RecordCollection records(String collection) {
+    return new RecordCollection(ledger, collection);
+  }
+
+  public Blobs blobs() {
+    return new Blobs(ledger);
+  }
+
+  /** For ledger nodes alone. */
+  public LedgerAdmin admin() {
+    return new LedgerAdmin(ledger);
+  }
+
+  @Override
+  public synchronized void close() {
+    if (follower != null) {
+      follower.close();
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package org.halvern.ledger;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Supplier;
+import org.halvern.ledger.wire.Command;
+import org.halvern.ledger.wire.LedgerMethods;
+import org.halvern.ledger.wire.Reply;
+import org.halvern.ledger.wire.Request;
+import org.halvern.ledger.wire.Result;
+import org.halvern.model.Refusal;
+import org.halvern.node.config.NodeConfig;
+import org.halvern.node.rpc.Failures;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the ledger's leader. A command goes to the last known leader. If that one fails, or is
+ * silent for a moment as a paused or cut-off node is, all the others are asked again and again:
+ * followers decline at no cost to the log, and a new leader is found as soon as it is elected.
+ * Later they are asked to relay, in case only this caller cannot reach the leader.
+ */
+final class RemoteLedger implements Ledger {
+  private static final long PATIENCE_MILLIS = 200;
+  private static final long BULK_PATIENCE_MILLIS = 2000;
+  private static final int ROUNDS_PER_PATIENCE = 2;
+  private static final int RELAY_AFTER_PATIENCES = 5;
+  private static final int ATTEMPT_PATIENCES = 10;
+
+  /** Sends one request to one node. */
+  @FunctionalInterface
+  interface Link {
+    CompletableFuture<Reply> call(NodeConfig node, Request request, Duration timeout);
+  }
+
+  private record Answer(String node, @Nullable Reply reply, @Nullable Throwable failure) {}
+
+  private final Supplier<List<NodeConfig>> nodes;
+  private final Link link;
+  private final HighestSeen seen;
+
+  /** The node that last answered. If it only relayed, {@link #relayingFor} names the leader. */
+  private volatile String favourite = "";
+
+  private volatile String relayingFor = "";
+
+  RemoteLedger(Supplier<List<NodeConfig>> nodes, Link link, HighestSeen seen) {
+    this.nodes = nodes;
+    this.link = link;
+    this.seen = seen;
+  }
+
+  @Override
+  public Result send(Command command, Duration timeout) {
+    Search search = new Search(command, timeout);
+    try {
+      return search.run();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "this node is stopping");
+    } finally {
+      search.pending.values().forEach(attempt -> attempt.cancel(false));
+    }
+  }
+
+  /** One command's attempts: at most one at a time to each node. */
+  private final class Search {
+    private final Command command;
+    private final Duration timeout;
+    private final long startNanos = System.nanoTime();
+    private final long patienceNanos;
+    private final Map<String, CompletableFuture<Reply>> pending = new HashMap<>();
+    private final BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
+    private final Map<String, String> troubles = new TreeMap<>();
+
+    Search(Command command, Duration timeout) {
+      this.command = command;
+      this.timeout = timeout;
+      boolean bulk = LedgerMethods.isBulk(command);
+      patienceNanos = MILLISECONDS.toNanos(bulk ? BULK_PATIENCE_MILLIS : PATIENCE_MILLIS);
+    }
+
+    Result run() throws InterruptedException {
+      String first = favourite;
+      String leader = relayingFor;
+      for (NodeConfig node : nodes.get()) {
+        if (node.name().equals(first) || node.name().equals(leader)) {
+          ask(node, !leader.isEmpty());
+        }
+      }
+      boolean searching = false;
+      long nextRoundNanos = patienceNanos;
+      while (elapsedNanos() < timeout.toNanos()) {
+        if (elapsedNanos() >= nextRoundNanos || (!searching && pending.isEmpty())) {
+          searching = true;
+          boolean relay = elapsedNanos() >= patienceNanos * RELAY_AFTER_PATIENCES;
+          nodes.get().forEach(node -> ask(node, relay));
+          nextRoundNanos = elapsedNanos() + patienceNanos / ROUNDS_PER_PATIENCE;
+        }
+        long waitNanos = Math.min(nextRoundNanos, timeout.toNanos()) - elapsedNanos();
+        Answer answer = answers.poll(waitNanos, NANOSECONDS);
+        Result result = answer == null ? null : take(answer);
+        if (result != null) {
+          return result;
+        }
+      }
+      throw Messages.noAnswer(timeout, " (" + String.join("; ", troubles.values()) + ")");
+    }
+
+    private void ask(NodeConfig node, boolean relay) {
+      if (pending.containsKey(node.name())) {
+        return;
+      }
+      Request request =
+          Request.newBuilder().setCommand(command).setSeen(seen.get()).setRelay(relay).build();
+      // A slow node gets longer as the search goes on, so that slowness alone never fails a call.
+      Duration limit = Duration.ofNanos(patienceNanos * ATTEMPT_PATIENCES + elapsedNanos());
+      CompletableFuture<Reply> attempt = link.call(node, request, limit);
+      pending.put(node.name(), attempt);
+      troubles.putIfAbsent(node.name(), node.name() + " is silent");
+      var _ =
+          attempt.whenComplete(
+              (reply, failure) -> answers.add(new Answer(node.name(), reply, failure)));
+    }
+
+    private @Nullable Result take(Answer answer) {
+      String node = answer.node();
+      pending.remove(node);
+      Reply reply = answer.reply();
+      Throwable failure = answer.failure();
+      if (reply != null && reply.hasResult()) {
+        relayingFor = reply.getLeader().equals(node) ? "" : reply.getLeader();
+        favourite = node;
+        seen.raise(reply.getSeen());
+        return reply.getResult();
+      }
+      if (failure == null) {
+        troubles.put(node, node + " does not lead");
+      } else if (Failures.unwrap(failure) instanceof Refusal refusal) {
+        if (refusal.kind() != Refusal.Kind.UNAVAILABLE) {
+          throw refusal;
+        }
+        troubles.put(node, node + ": " + refusal.getMessage());
+      } else {
+        troubles.put(node, node + " cannot be reached");
+      }
+      return null;
+    }
+
+    private long elapsedNanos() {
+      return System.nanoTime() - startNanos;
+    }
+  }
+}

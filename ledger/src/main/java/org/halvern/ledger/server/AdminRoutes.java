@@ -1,0 +1,153 @@
+package org.halvern.ledger.server;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import org.halvern.ledger.LedgerAdmin;
+import org.halvern.ledger.wire.Outcome;
+import org.halvern.ledger.wire.Overview;
+import org.halvern.ledger.wire.Standing;
+import org.halvern.model.Refusal;
+import org.halvern.node.NodeContext;
+import org.halvern.node.auth.Permission;
+import org.halvern.node.auth.Principal;
+import org.halvern.node.http.HttpServer;
+import org.halvern.node.http.Json;
+
+/** The admin's HTTP routes, which any ledger node serves. */
+final class AdminRoutes {
+  private static final int MAX_BODY_BYTES = 4096;
+  private static final long MAX_AGE_SECONDS = Duration.ofDays(36_500).toSeconds();
+
+  private final NodeContext node;
+  private final LedgerAdmin admin;
+  private final Duration retention;
+
+  AdminRoutes(NodeContext node, LedgerAdmin admin, Duration retention) {
+    this.node = node;
+    this.admin = admin;
+    this.retention = retention;
+  }
+
+  void addTo(HttpServer http) {
+    http.get("/v1/admin/ledger", Permission.ADMIN, (request, _) -> overview(request));
+    http.route(HandlerType.PUT, "/v1/admin/sites/{site}", Permission.ADMIN, this::addSite);
+    http.post("/v1/admin/sites/{site}/retire", Permission.ADMIN, this::retireSite);
+    http.post("/v1/admin/sites/{site}/accept-loss", Permission.ADMIN, this::acceptLoss);
+    http.route(HandlerType.PUT, "/v1/admin/pins/{snapshot}", Permission.ADMIN, this::pin);
+    http.delete("/v1/admin/pins/{snapshot}", Permission.ADMIN, this::release);
+    http.post("/v1/admin/expire", Permission.ADMIN, this::expire);
+  }
+
+  private void overview(Context request) {
+    Overview overview = admin.overview();
+    ObjectNode body =
+        Json.MAPPER
+            .createObjectNode()
+            .put("newestSnapshot", overview.getNewestSnapshotId())
+            .put("retainedSnapshots", overview.getRetainedSnapshots())
+            .put("patients", overview.getPatientCount());
+    ArrayNode pins = body.putArray("pins");
+    overview
+        .getPinsList()
+        .forEach(
+            pin ->
+                pins.addObject().put("snapshot", pin.getSnapshotId()).put("note", pin.getNote()));
+    ArrayNode sites = body.putArray("sites");
+    overview.getSitesList().forEach(site -> sites.add(describe(site)));
+    Json.send(request, 200, body);
+  }
+
+  private void addSite(Context request, Principal who) {
+    String site = request.pathParam("site");
+    node.config().refresh();
+    if (node.cluster().replicas(site).isEmpty()) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT,
+          "the configuration of "
+              + node.self().name()
+              + " has no replica of site "
+              + site
+              + "; add its replicas there first");
+    }
+    admin.addSite(who.name(), site);
+    Json.send(request, 200, describe(admin.standing(site)));
+  }
+
+  private void retireSite(Context request, Principal who) {
+    String site = request.pathParam("site");
+    admin.retireSite(who.name(), site);
+    Json.send(request, 200, describe(admin.standing(site)));
+  }
+
+  private void acceptLoss(Context request, Principal who) {
+    String site = request.pathParam("site");
+    Standing lost = admin.standing(site);
+    long lostVersion = lost.getVersion().getVersion();
+    Standing now =
+        admin.acceptLoss(who.name(), site, lostVersion, LossSurvey.whatIsLeft(node, lost));
+    Json.send(request, 200, describe(now).put("lostVersion", lostVersion));
+  }
+
+  private void pin(Context request, Principal who) throws IOException {
+    JsonNode note = Json.readObject(request, MAX_BODY_BYTES).path("note");
+    if (!note.isMissingNode() && !note.isTextual()) {
+      throw new Refusal(Refusal.Kind.BAD_INPUT, "\"note\" must be text");
+    }
+    admin.pin(who.name(), request.pathParam("snapshot"), note.asText(""));
+    Json.send(request, 200, Map.of("pinned", request.pathParam("snapshot")));
+  }
+
+  private void release(Context request, Principal who) {
+    admin.release(who.name(), request.pathParam("snapshot"));
+    Json.send(request, 200, Map.of("released", request.pathParam("snapshot")));
+  }
+
+  private void expire(Context request, Principal who) throws IOException {
+    JsonNode body = Json.readObject(request, MAX_BODY_BYTES);
+    JsonNode seconds = body.path("olderThanSeconds");
+    Duration olderThan = retention;
+    if (!seconds.isMissingNode()) {
+      if (!seconds.isIntegralNumber()
+          || !seconds.canConvertToLong()
+          || seconds.asLong() < 0
+          || seconds.asLong() > MAX_AGE_SECONDS) {
+        throw new Refusal(
+            Refusal.Kind.BAD_INPUT,
+            "\"olderThanSeconds\" must be a whole number from 0 to " + MAX_AGE_SECONDS);
+      }
+      olderThan = Duration.ofSeconds(seconds.asLong());
+    }
+    if (olderThan.compareTo(retention) < 0 && !body.path("force").booleanValue()) {
+      throw new Refusal(
+          Refusal.Kind.CONFLICT,
+          ("researchers are promised that a snapshot lasts %d days; to expire younger ones all the"
+                  + " same, give \"force\": true (--force)")
+              .formatted(retention.toDays()));
+    }
+    Json.send(request, 200, Map.of("expired", admin.expire(who.name(), olderThan)));
+  }
+
+  private static ObjectNode describe(Standing site) {
+    ObjectNode body =
+        Json.MAPPER
+            .createObjectNode()
+            .put("site", site.getVersion().getSite())
+            .put("version", site.getVersion().getVersion())
+            .put("position", site.getVersion().getPoint().getPosition())
+            .put("oldestReadablePosition", site.getOldestReadablePosition())
+            .put("patients", site.getVersion().getPatientCount())
+            .put("lossesAccepted", site.getLosses())
+            .put("retired", site.getRetired());
+    ArrayNode waiting = body.putArray("waitingCorrections");
+    site.getOutcomesList().stream()
+        .filter(part -> part.getState() == Outcome.State.WAITING)
+        .forEach(part -> waiting.add(part.getCorrectionId()));
+    return body;
+  }
+}

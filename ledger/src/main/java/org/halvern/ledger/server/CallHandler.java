@@ -1,0 +1,89 @@
+package org.halvern.ledger.server;
+
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.halvern.ledger.state.LedgerState;
+import org.halvern.ledger.wire.Command;
+import org.halvern.ledger.wire.Reply;
+import org.halvern.ledger.wire.Request;
+import org.halvern.ledger.wire.Result;
+import org.halvern.model.Refusal;
+import org.halvern.node.rpc.RpcCall;
+import org.halvern.node.rpc.RpcServer;
+import org.halvern.replication.Mark;
+import org.halvern.replication.Replica;
+
+/** Answers other nodes' commands. */
+final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(1);
+
+  private final String self;
+  private final Replica replica;
+  private final LedgerMachine machine;
+  private final Batcher own;
+
+  /** Apart from the leader's, which must not be clogged with relays to its dead predecessor. */
+  private final Batcher relayed;
+
+  CallHandler(String self, Replica replica, LedgerMachine machine, Batcher own) {
+    this.self = self;
+    this.replica = replica;
+    this.machine = machine;
+    this.own = own;
+    this.relayed = new Batcher(replica::propose);
+  }
+
+  @Override
+  public Reply handle(Request request, RpcCall call)
+      throws InterruptedException, ExecutionException {
+    Command command = request.getCommand();
+    Access.check(call.caller(), command);
+    boolean leads = replica.isLeader();
+    if (!leads && !request.getRelay()) {
+      return Reply.getDefaultInstance();
+    }
+    if (!replica.isServing() || !machine.isFounded()) {
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "it is starting or catching up");
+    }
+    requireHeld(machine.unseal(request.getSeen()), leads);
+    Reply.Builder reply = Reply.newBuilder();
+    if (LedgerState.readsImmutable(command)) {
+      reply.setResult(read(command));
+    } else {
+      CompletableFuture<Batcher.Committed> outcome = (leads ? own : relayed).submit(command);
+      try {
+        Batcher.Committed committed = outcome.get(call.timeLeft().toNanos(), TimeUnit.NANOSECONDS);
+        reply.setResult(committed.result()).setSeen(machine.seal(committed.mark()));
+      } catch (TimeoutException e) {
+        outcome.cancel(false);
+        throw new Refusal(Refusal.Kind.UNAVAILABLE, "it could not commit in time");
+      }
+    }
+    return reply.setLeader(leads ? self : replica.status().leaderNode().orElse("")).build();
+  }
+
+  /**
+   * A node that lacks what the caller was told is deposed, or has forgotten; either way it stops.
+   */
+  private void requireHeld(Mark seen, boolean leads) {
+    if (!leads) {
+      replica.await(seen, CATCH_UP_TIMEOUT);
+    } else if (!replica.holds(seen)) {
+      replica.recheckFloor();
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "it lacks entries that the ledger has committed");
+    }
+  }
+
+  private Result read(Command command) {
+    try {
+      return machine.read(command);
+    } catch (UncheckedIOException e) {
+      replica.reportDamage(String.valueOf(e.getMessage()));
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "it is repairing its store");
+    }
+  }
+}

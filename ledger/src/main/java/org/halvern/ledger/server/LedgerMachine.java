@@ -1,0 +1,192 @@
+package org.halvern.ledger.server;
+
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.halvern.ledger.state.LedgerState;
+import org.halvern.ledger.wire.Batch;
+import org.halvern.ledger.wire.Command;
+import org.halvern.ledger.wire.Result;
+import org.halvern.ledger.wire.Results;
+import org.halvern.ledger.wire.Seen;
+import org.halvern.model.Refusal;
+import org.halvern.replication.Entry;
+import org.halvern.replication.Mark;
+import org.halvern.replication.ReplicatedState;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** Puts the ledger's state behind the replicated log, and lets other threads read it. */
+final class LedgerMachine implements ReplicatedState, AutoCloseable {
+  static final int BATCH_FORMAT = 1;
+
+  private final Path scratch;
+
+  /** Fair, so that followers copying the directory cannot keep the log from being applied. */
+  private final Lock lock = new ReentrantLock(true);
+
+  private @Nullable LedgerState state;
+  private int captures;
+  private volatile @Nullable HashFunction sealer;
+  private volatile long ageMillis;
+
+  LedgerMachine(Path scratch) throws IOException {
+    this.scratch = scratch;
+    delete(scratch);
+  }
+
+  @Override
+  public void restore(Path checkpoint, Mark mark) throws IOException {
+    lock.lock();
+    try {
+      close();
+      Path working = scratch.resolve("working");
+      delete(working);
+      copyStore(checkpoint, Files.createDirectories(working));
+      state = new LedgerState(working);
+      publish(state);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  @Override
+  public byte[] apply(Entry entry) throws IOException {
+    Batch batch = Batch.parseFrom(entry.command().duplicate());
+    if (batch.getFormat() != BATCH_FORMAT && batch.getCommandsCount() > 0) {
+      throw new IOException("the ledger's log has an entry of format " + batch.getFormat());
+    }
+    Results.Builder results = Results.newBuilder();
+    lock.lock();
+    try {
+      for (Command command : batch.getCommandsList()) {
+        results.addResults(open().apply(command));
+        if (command.hasGenesis() || command.hasTick()) {
+          publish(open());
+        }
+      }
+    } finally {
+      lock.unlock();
+    }
+    return results.build().toByteArray();
+  }
+
+  @Override
+  public Capture capture(Mark mark) throws IOException {
+    Path frozen = scratch.resolve("capture-" + captures++);
+    lock.lock();
+    try {
+      open().checkpoint(frozen);
+    } finally {
+      lock.unlock();
+    }
+    return new Capture() {
+      @Override
+      public void writeTo(Path folder) throws IOException {
+        copyStore(frozen, folder);
+      }
+
+      @Override
+      public void close() {
+        try {
+          delete(frozen);
+        } catch (IOException e) {
+          LoggerFactory.getLogger(LedgerMachine.class).warn("Could not delete {}", frozen, e);
+        }
+      }
+    };
+  }
+
+  /** Answers a command for which {@link LedgerState#readsImmutable} holds. */
+  Result read(Command command) {
+    lock.lock();
+    try {
+      return open().apply(command);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  boolean isFounded() {
+    return sealer != null;
+  }
+
+  long ageMillis() {
+    return ageMillis;
+  }
+
+  /** The mark in the form that clients keep; nothing, before this replica has the network's key. */
+  Seen seal(Mark mark) {
+    HashFunction keyed = sealer;
+    if (keyed == null) {
+      return Seen.getDefaultInstance();
+    }
+    return Seen.newBuilder()
+        .setPosition(mark.position())
+        .setHash(mark.hash())
+        .setSeal(keyed.newHasher().putLong(mark.position()).putLong(mark.hash()).hash().asLong())
+        .build();
+  }
+
+  /**
+   * The mark that a client claims to have seen, or the start if this ledger never issued it. A
+   * replica that lacks even the key has to believe the claim.
+   */
+  Mark unseal(Seen seen) {
+    Mark mark = new Mark(seen.getPosition(), seen.getHash());
+    return !isFounded() || seal(mark).getSeal() == seen.getSeal() ? mark : Mark.START;
+  }
+
+  @Override
+  public void close() {
+    lock.lock();
+    try {
+      if (state != null) {
+        state.close();
+        state = null;
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private LedgerState open() {
+    if (state == null) {
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "it has not loaded its state");
+    }
+    return state;
+  }
+
+  private void publish(LedgerState current) {
+    ageMillis = current.ageMillis();
+    // The keys are swapped so that a seal is never also the check of a snapshot id.
+    sealer = current.genesis().map(g -> Hashing.sipHash24(g.getKey1(), g.getKey0())).orElse(null);
+  }
+
+  /** Table files never change, so they are linked. The store appends to the others. */
+  private static void copyStore(Path from, Path to) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(from)) {
+      for (Path file : files) {
+        Path target = to.resolve(from.relativize(file));
+        if (file.toString().endsWith(".sst")) {
+          Files.createLink(target, file);
+        } else {
+          Files.copy(file, target);
+        }
+      }
+    }
+  }
+
+  private static void delete(Path folder) throws IOException {
+    if (Files.exists(folder)) {
+      MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package org.halvern.ledger.server;
+
+import java.io.IOException;
+import java.time.Duration;
+import org.halvern.ledger.LedgerClient;
+import org.halvern.ledger.wire.LedgerMethods;
+import org.halvern.node.NodeContext;
+import org.halvern.node.NodeStatus;
+import org.halvern.replication.Replica;
+
+/** The ledger's role in a node. */
+public final class LedgerNode {
+  /** How often the ledger's age advances, and how long a snapshot outlasts being the newest. */
+  record Timing(Duration tick, Duration retention) {
+    static final Timing PROMISED = new Timing(Duration.ofSeconds(10), Duration.ofDays(7));
+  }
+
+  private LedgerNode() {}
+
+  /** A {@link org.halvern.node.NodeRole}. */
+  public static AutoCloseable start(NodeContext node) throws IOException {
+    return start(node, Timing.PROMISED);
+  }
+
+  static AutoCloseable start(NodeContext node, Timing timing) throws IOException {
+    LedgerMachine machine = new LedgerMachine(node.dataDir().resolve("ledger"));
+    Replica replica = create(node, machine, new SiteWitness(node, machine));
+    Batcher batcher = new Batcher(replica::propose);
+    LedgerClient client = new LedgerClient(node);
+    node.rpcServer()
+        .handleBlocking(
+            LedgerMethods.CALL, new CallHandler(node.self().name(), replica, machine, batcher));
+    new AdminRoutes(node, client.admin(), timing.retention()).addTo(node.http());
+    node.reportStatus(() -> status(replica, machine));
+    replica.start();
+    Timekeeper timekeeper =
+        new Timekeeper(replica, machine, batcher, () -> node.cluster().sites(), timing);
+    return () -> {
+      timekeeper.close();
+      client.close();
+      replica.close();
+      machine.close();
+    };
+  }
+
+  private static Replica create(NodeContext node, LedgerMachine machine, SiteWitness witness) {
+    throw new UnsupportedOperationException("needs replication's Replicas.create");
+  }
+
+  private static NodeStatus status(Replica replica, LedgerMachine machine) {
+    return NodeStatus.of(
+        machine.isFounded() ? NodeStatus.State.SERVING : NodeStatus.State.STARTING,
+        replica.isLeader());
+  }
+}

@@ -1,0 +1,57 @@
+package org.halvern.ledger.server;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import org.halvern.ledger.wire.Holdings;
+import org.halvern.ledger.wire.LedgerMethods;
+import org.halvern.ledger.wire.Point;
+import org.halvern.ledger.wire.Standing;
+import org.halvern.model.Refusal;
+import org.halvern.node.NodeContext;
+import org.halvern.node.config.NodeConfig;
+
+/** Makes sure that a site's writes are really lost before they are given up. */
+final class LossSurvey {
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  private LossSurvey() {}
+
+  /** The most that any replica holds. Refuses if one holds everything, or cannot say. */
+  static Holdings whatIsLeft(NodeContext node, Standing standing) {
+    String site = standing.getVersion().getSite();
+    List<NodeConfig> replicas = node.cluster().replicas(site);
+    Holdings most = Holdings.getDefaultInstance();
+    for (NodeConfig replica : replicas) {
+      Holdings holdings = ask(node, replica, standing.getVersion().getPoint());
+      if (holdings.getHoldsAskedPoint()) {
+        throw new Refusal(
+            Refusal.Kind.CONFLICT,
+            "site %s has lost nothing: %s holds all of version %d"
+                .formatted(site, replica.name(), standing.getVersion().getVersion()));
+      }
+      if (holdings.getPoint().getPosition() > most.getPoint().getPosition()) {
+        most = holdings;
+      }
+    }
+    if (most.getPoint().getPosition() == 0) {
+      throw new Refusal(
+          Refusal.Kind.CONFLICT,
+          "no replica of site "
+              + site
+              + " holds anything; restore a backup first, or retire the site");
+    }
+    return most;
+  }
+
+  private static Holdings ask(NodeContext node, NodeConfig replica, Point floor) {
+    try {
+      return node.rpcClient().call(replica, LedgerMethods.HOLDINGS, floor, TIMEOUT).join();
+    } catch (CompletionException e) {
+      throw new Refusal(
+          Refusal.Kind.UNAVAILABLE,
+          replica.name()
+              + " cannot say what it holds, and may have the lost writes; start it first");
+    }
+  }
+}

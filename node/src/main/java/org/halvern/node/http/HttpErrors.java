@@ -11,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeoutException;
-import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.halvern.model.Refusal;
 import org.halvern.node.rpc.Failures;
 import org.halvern.node.rpc.RpcException;
@@ -29,10 +28,7 @@ final class HttpErrors {
     Throwable failure = Failures.unwrap(thrown);
     if (request.res().isCommitted()) {
       // Too late for a status. Cutting the connection keeps half a body from passing as whole.
-      ServletContextRequest.getServletContextRequest(request.req())
-          .getServletChannel()
-          .getEndPoint()
-          .close();
+      ClientWatch.endPoint(request).close();
       return;
     }
     request.res().resetBuffer();

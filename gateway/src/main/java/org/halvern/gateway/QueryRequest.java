@@ -1,0 +1,74 @@
+package org.halvern.gateway;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.halvern.model.Refusal;
+
+/** The body of {@code POST /v1/queries}. */
+record QueryRequest(
+    String text,
+    boolean members,
+    boolean attrition,
+    boolean index,
+    Optional<String> snapshot,
+    Duration timeout) {
+
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(9);
+  private static final Duration LONGEST_TIMEOUT = Duration.ofHours(1);
+  private static final List<String> FIELDS =
+      List.of("query", "members", "attrition", "index", "snapshot", "timeoutMs");
+
+  /** An unknown field is refused: a misspelt "snapshot" would otherwise change the cohort. */
+  static QueryRequest from(JsonNode body) {
+    for (var field : body.properties()) {
+      if (!FIELDS.contains(field.getKey())) {
+        throw bad(field.getKey(), "is no field of a query; use " + String.join(", ", FIELDS));
+      }
+    }
+    return new QueryRequest(
+        text(body, "query").orElseThrow(() -> bad("query", "is missing")),
+        flag(body, "members"),
+        flag(body, "attrition"),
+        flag(body, "index"),
+        text(body, "snapshot"),
+        timeout(body));
+  }
+
+  private static Optional<JsonNode> field(JsonNode body, String name) {
+    return Optional.ofNullable(body.get(name)).filter(value -> !value.isNull());
+  }
+
+  private static Optional<String> text(JsonNode body, String name) {
+    Optional<JsonNode> value = field(body, name);
+    if (value.isPresent() && !value.get().isTextual()) {
+      throw bad(name, "must be text");
+    }
+    return value.map(JsonNode::textValue);
+  }
+
+  private static boolean flag(JsonNode body, String name) {
+    Optional<JsonNode> value = field(body, name);
+    if (value.isPresent() && !value.get().isBoolean()) {
+      throw bad(name, "must be true or false");
+    }
+    return value.isPresent() && value.get().booleanValue();
+  }
+
+  private static Duration timeout(JsonNode body) {
+    Optional<JsonNode> value = field(body, "timeoutMs");
+    if (value.isEmpty()) {
+      return DEFAULT_TIMEOUT;
+    }
+    double millis = value.get().canConvertToExactIntegral() ? value.get().doubleValue() : 0;
+    if (millis < 1 || millis > LONGEST_TIMEOUT.toMillis()) {
+      throw bad("timeoutMs", "must be a whole number from 1 to " + LONGEST_TIMEOUT.toMillis());
+    }
+    return Duration.ofMillis((long) millis);
+  }
+
+  private static Refusal bad(String field, String problem) {
+    return new Refusal(Refusal.Kind.BAD_INPUT, "\"" + field + "\" " + problem);
+  }
+}

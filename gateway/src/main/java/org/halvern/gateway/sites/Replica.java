@@ -1,0 +1,155 @@
+package org.halvern.gateway.sites;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import org.halvern.node.config.NodeConfig;
+
+/**
+ * What this gateway has lately seen of one site replica. It steers only timing and choice, never an
+ * answer's contents. All times are readings of {@link System#nanoTime}.
+ */
+final class Replica {
+  /**
+   * Silence is counted in this gateway's own one-second beats, not by its clock, so that a gateway
+   * which was itself paused does not wake to find every site down.
+   */
+  static final int SILENT_BEATS_WHEN_DOWN = 5;
+
+  private static final long FIRST_AVOIDANCE_NANOS = SECONDS.toNanos(1);
+  private static final long LONGEST_AVOIDANCE_NANOS = SECONDS.toNanos(16);
+  private static final long UNMEASURED_ROUND_TRIP_NANOS = MILLISECONDS.toNanos(100);
+
+  private final NodeConfig node;
+  private long roundTripNanos = UNMEASURED_ROUND_TRIP_NANOS;
+  private boolean measured;
+  private long lastHeard;
+  private int silentBeats;
+
+  private boolean pingOutstanding;
+  private long pingSent;
+
+  private boolean unreachable;
+  private long failedCallSent;
+
+  private long avoidanceNanos;
+  private long avoidUntil;
+  private int callsInFlight;
+
+  Replica(NodeConfig node, long now) {
+    this.node = node;
+    this.lastHeard = now;
+    this.avoidUntil = now;
+  }
+
+  NodeConfig node() {
+    return node;
+  }
+
+  synchronized void heard(long now) {
+    lastHeard = now;
+    silentBeats = 0;
+    pingOutstanding = false;
+    unreachable = false;
+  }
+
+  /** Falls at once and rises slowly, so one hiccup does not pass for a slow link. */
+  synchronized void ponged(long sent, long now) {
+    long sample = now - sent;
+    roundTripNanos = !measured || sample < roundTripNanos ? sample : (roundTripNanos + sample) / 2;
+    measured = true;
+    heard(now);
+  }
+
+  /** A call that was sent at that time found no connection, or lost it. */
+  synchronized void unreachable(long sent) {
+    // A call that was doomed before the replica came back says nothing about it now.
+    if (sent - lastHeard >= 0 || pingOutstanding) {
+      unreachable = true;
+      failedCallSent = sent;
+      pingOutstanding = false;
+    }
+  }
+
+  /**
+   * It declined a call, or another replica overtook it. Each lapse in a row costs twice as much.
+   */
+  synchronized void lapsed(long now) {
+    if (now - avoidUntil >= 0) {
+      avoidanceNanos =
+          Math.clamp(2 * avoidanceNanos, FIRST_AVOIDANCE_NANOS, LONGEST_AVOIDANCE_NANOS);
+      avoidUntil = now + avoidanceNanos;
+    }
+  }
+
+  synchronized void served(long now) {
+    heard(now);
+    avoidanceNanos /= 2;
+  }
+
+  synchronized void beat() {
+    silentBeats++;
+  }
+
+  /** Notes a ping. While several are out, the oldest counts. */
+  synchronized void pinged(long now) {
+    if (!pingOutstanding) {
+      pingOutstanding = true;
+      pingSent = now;
+    }
+  }
+
+  /** Notes a ping, unless one is out already or the replica was heard within {@code quietNanos}. */
+  synchronized boolean claimPing(long now, long quietNanos) {
+    if (pingOutstanding || now - lastHeard < quietNanos) {
+      return false;
+    }
+    pinged(now);
+    return true;
+  }
+
+  synchronized void addCallsInFlight(int change) {
+    callsInFlight += change;
+  }
+
+  synchronized int callsInFlight() {
+    return callsInFlight;
+  }
+
+  synchronized long roundTripNanos() {
+    return roundTripNanos;
+  }
+
+  synchronized boolean isDown() {
+    return unreachable || silentBeats > SILENT_BEATS_WHEN_DOWN;
+  }
+
+  synchronized boolean wasUnreachableSince(long since) {
+    return unreachable && failedCallSent - since >= 0;
+  }
+
+  /** Whether a ping has gone unanswered for longer than that. */
+  synchronized boolean isSilent(long now, long patienceNanos) {
+    return pingOutstanding && now - pingSent > patienceNanos;
+  }
+
+  /** How willingly to use it, beside siblings that answer a ping within {@code patienceNanos}. */
+  synchronized Standing standing(long now, long patienceNanos) {
+    if (isDown()) {
+      return Standing.DOWN;
+    }
+    if (isSilent(now, patienceNanos)) {
+      return Standing.SILENT;
+    }
+    boolean far = measured && roundTripNanos > patienceNanos;
+    return far || now - avoidUntil < 0 ? Standing.AVOIDED : Standing.GOOD;
+  }
+
+  /** Best first. */
+  enum Standing {
+    GOOD,
+    AVOIDED,
+    SILENT,
+    DOWN
+  }
+}

@@ -1,0 +1,147 @@
+package org.halvern.gateway.sites;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * One round of requests, driven by the thread that asked. Network threads only queue what arrives,
+ * so all decisions are made here, without locks.
+ */
+final class Round {
+  private static final long SHORTEST_TICK_NANOS = MILLISECONDS.toNanos(10);
+  private static final long LONGEST_TICK_NANOS = MILLISECONDS.toNanos(40);
+
+  /** A straggler has taken this many times what the round's finished requests predict for it... */
+  private static final int STRAGGLER_FACTOR = 3;
+
+  /** ...and this much more, which is about a young collection. */
+  private static final long STRAGGLER_MARGIN_NANOS = MILLISECONDS.toNanos(100);
+
+  /** The limit while too few requests have finished to compare with. */
+  private static final long LONE_STRAGGLER_NANOS = MILLISECONDS.toNanos(1500);
+
+  private final Conversation conversation;
+  private final List<HedgedRequest> requests = new ArrayList<>();
+  private final ConcurrentLinkedQueue<HedgedRequest.Call> ended = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger repliesAwaited;
+  private final Thread driver = Thread.currentThread();
+  private final long start = System.nanoTime();
+
+  Round(Conversation conversation, List<SiteRequest> toSend) {
+    this.conversation = conversation;
+    this.repliesAwaited = new AtomicInteger(toSend.size());
+    toSend.forEach(each -> requests.add(new HedgedRequest(conversation, each, this::onEnded)));
+  }
+
+  List<ByteString> run() {
+    try {
+      checkWanted(start);
+      conversation.caller.hedgeBudget.earn(requests.size());
+      // The largest first: sending takes a while, and they are the ones that finish last.
+      requests.stream()
+          .sorted(Comparator.comparingLong(HedgedRequest::weight).reversed())
+          .forEach(HedgedRequest::start);
+      drive();
+      return requests.stream().map(HedgedRequest::reply).toList();
+    } finally {
+      requests.forEach(HedgedRequest::cancelCalls);
+    }
+  }
+
+  Map<String, Long> waits() {
+    long waitedNanos = System.nanoTime() - start;
+    Map<String, Long> waits = new HashMap<>();
+    for (HedgedRequest request : requests) {
+      if (!request.isAnswered()) {
+        waits.put(request.site(), waitedNanos);
+      }
+    }
+    return waits;
+  }
+
+  private void drive() {
+    int unanswered = requests.size();
+    long nextTick = start + SHORTEST_TICK_NANOS;
+    while (true) {
+      HedgedRequest.Call call;
+      while ((call = ended.poll()) != null) {
+        unanswered -= call.settle() ? 1 : 0;
+      }
+      if (unanswered == 0) {
+        return;
+      }
+      long now = System.nanoTime();
+      checkWanted(now);
+      if (now - nextTick >= 0) {
+        tick(now);
+        nextTick = now + Math.clamp((now - start) / 8, SHORTEST_TICK_NANOS, LONGEST_TICK_NANOS);
+      }
+      if (ended.isEmpty()) {
+        LockSupport.parkNanos(nextTick - now);
+      }
+    }
+  }
+
+  /** A wake-up costs about as much as a reply, so only a failure or the last reply causes one. */
+  private void onEnded(HedgedRequest.Call call, boolean replied) {
+    ended.add(call);
+    if (!replied || repliesAwaited.decrementAndGet() <= 0) {
+      LockSupport.unpark(driver);
+    }
+  }
+
+  private void checkWanted(long now) {
+    Conversation.Terms terms = conversation.terms;
+    if (terms.cancelled().getAsBoolean() || now - terms.deadlineNanos() >= 0) {
+      throw new CancellationException();
+    }
+  }
+
+  private void tick(long now) {
+    Pace pace = now - start < STRAGGLER_MARGIN_NANOS ? Pace.UNKNOWN : pace();
+    for (HedgedRequest request : requests) {
+      if (!request.isAnswered()) {
+        request.tick(now, pace.stragglerNanos(request.weight()));
+      }
+    }
+  }
+
+  private Pace pace() {
+    List<HedgedRequest> done = requests.stream().filter(HedgedRequest::isAnswered).toList();
+    if (2 * done.size() < requests.size()) {
+      return Pace.UNKNOWN;
+    }
+    return new Pace(
+        median(done.stream().mapToLong(HedgedRequest::tookNanos).sorted().toArray()),
+        median(done.stream().mapToLong(HedgedRequest::weight).sorted().toArray()));
+  }
+
+  private static long median(long[] sorted) {
+    return sorted[sorted.length / 2];
+  }
+
+  /** The time and the weight of the round's typical finished request. */
+  private record Pace(long nanos, long weight) {
+    static final Pace UNKNOWN = new Pace(-1, 0);
+
+    long stragglerNanos(long requestWeight) {
+      if (nanos < 0) {
+        return LONE_STRAGGLER_NANOS;
+      }
+      double scale = Math.max(1, (double) requestWeight / Math.max(1, weight));
+      long predicted = (long) (STRAGGLER_FACTOR * nanos * scale) + STRAGGLER_MARGIN_NANOS;
+      // The scale overstates a large request whose time is mostly the round trip.
+      return Math.min(predicted, Math.max(LONE_STRAGGLER_NANOS, 2 * STRAGGLER_FACTOR * nanos));
+    }
+  }
+}

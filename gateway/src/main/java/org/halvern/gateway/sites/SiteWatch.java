@@ -1,0 +1,15 @@
+package org.halvern.gateway.sites;
+
+import java.util.Collection;
+import java.util.Set;
+
+/** What is known of which sites are down. */
+public interface SiteWatch {
+  Set<String> downAmong(Collection<String> sites);
+
+  /** Asks the sites' replicas now, in case one has just come back. */
+  void recheck(Collection<String> sites);
+
+  /** Whether every replica of the sites has failed a call that was sent at or after that time. */
+  boolean unreachableSince(Collection<String> sites, long sinceNanos);
+}

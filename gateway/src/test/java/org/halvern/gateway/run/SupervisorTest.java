@@ -1,0 +1,173 @@
+package org.halvern.gateway.run;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Sets;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.halvern.gateway.sites.SiteWatch;
+import org.halvern.model.Refusal;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(30)
+class SupervisorTest {
+  private static final Set<String> SITES = Set.of("a", "b", "c");
+
+  private final Map<String, CompletableFuture<Boolean>> replies =
+      new HashMap<>(Map.of("a", replied(), "b", replied(), "c", replied()));
+  private final Set<String> down = ConcurrentHashMap.newKeySet();
+  private final List<FakeRun> runs = new CopyOnWriteArrayList<>();
+  private Set<String> retired = Set.of();
+  private boolean backOnRecheck;
+  private boolean clientLeft;
+  private long tookMillis;
+
+  private final SiteWatch watch =
+      new SiteWatch() {
+        @Override
+        public Set<String> downAmong(Collection<String> sites) {
+          return Sets.intersection(down, Set.copyOf(sites)).immutableCopy();
+        }
+
+        @Override
+        public void recheck(Collection<String> sites) {
+          if (backOnRecheck) {
+            down.removeAll(sites);
+          }
+        }
+
+        @Override
+        public boolean unreachableSince(Collection<String> sites, long sinceNanos) {
+          return sites.isEmpty();
+        }
+      };
+
+  private final class FakeRun implements Run<Integer> {
+    private final Set<String> missing;
+    private final Set<String> asked;
+    private final long start = System.nanoTime();
+    private final CompletableFuture<Integer> result;
+
+    FakeRun(Set<String> missing) {
+      this.missing = missing;
+      this.asked = Sets.difference(SITES, missing);
+      this.result =
+          CompletableFuture.allOf(
+                  asked.stream().map(replies::get).toArray(CompletableFuture[]::new))
+              .thenApply(_ -> asked.size());
+      runs.add(this);
+    }
+
+    @Override
+    public Set<String> missingSites() {
+      return missing;
+    }
+
+    @Override
+    public CompletableFuture<Integer> result() {
+      return result;
+    }
+
+    @Override
+    public Map<String, Long> waits() {
+      Map<String, Long> waits = new HashMap<>();
+      asked.stream()
+          .filter(site -> !replies.get(site).isDone())
+          .forEach(site -> waits.put(site, System.nanoTime() - start));
+      return waits;
+    }
+
+    @Override
+    public void cancel() {
+      result.cancel(false);
+    }
+  }
+
+  private static CompletableFuture<Boolean> replied() {
+    return CompletableFuture.completedFuture(true);
+  }
+
+  private Set<String> missingAfter(long timeoutMillis) throws InterruptedException {
+    long start = System.nanoTime();
+    long deadline = start + MILLISECONDS.toNanos(timeoutMillis);
+    var outcome =
+        Supervisor.answer(watch, SITES, retired, deadline, FakeRun::new, () -> clientLeft);
+    tookMillis = (System.nanoTime() - start) / 1_000_000;
+    assertThat(outcome.result()).isEqualTo(SITES.size() - outcome.missingSites().size());
+    return outcome.missingSites();
+  }
+
+  @AfterEach
+  void noRunIsLeftGoing() {
+    assertThat(runs).allMatch(run -> run.result.isDone());
+  }
+
+  @Test
+  void healthySitesNeedOneRun() throws InterruptedException {
+    assertThat(missingAfter(9000)).isEmpty();
+    assertThat(runs).hasSize(1);
+  }
+
+  @Test
+  void aSiteKnownToBeDownIsNotAwaited() throws InterruptedException {
+    replies.put("b", new CompletableFuture<>());
+    down.add("b");
+    assertThat(missingAfter(9000)).containsExactly("b");
+    assertThat(tookMillis).isLessThan(2000);
+  }
+
+  @Test
+  void aSiteThatGoesDownInMidQueryIsNotAwaited() throws InterruptedException {
+    replies.put("b", new CompletableFuture<>());
+    CompletableFuture.delayedExecutor(200, MILLISECONDS).execute(() -> down.add("b"));
+    assertThat(missingAfter(9000)).containsExactly("b");
+    assertThat(tookMillis).isLessThan(2200);
+  }
+
+  @Test
+  void aSiteThatHasJustComeBackIsUsed() throws InterruptedException {
+    down.add("b");
+    backOnRecheck = true;
+    assertThat(missingAfter(9000)).isEmpty();
+  }
+
+  @Test
+  void aSlowSiteIsAwaitedEvenWithAFallbackInHand() throws InterruptedException {
+    replies.put("c", new CompletableFuture<Boolean>().completeOnTimeout(true, 1300, MILLISECONDS));
+    assertThat(missingAfter(2000)).isEmpty();
+    assertThat(runs).extracting(FakeRun::missingSites).containsExactly(Set.of(), Set.of("c"));
+  }
+
+  @Test
+  void aSiteThatNeverRepliesIsMissingAtTheDeadline() throws InterruptedException {
+    replies.put("c", new CompletableFuture<>());
+    retired = Set.of("a");
+    assertThat(missingAfter(1000)).containsExactlyInAnyOrder("a", "c");
+    assertThat(tookMillis).isBetween(999L, 1500L);
+  }
+
+  @Test
+  void aRefusalEndsTheQuery() {
+    Refusal expired = new Refusal(Refusal.Kind.EXPIRED, "expired");
+    replies.put("c", CompletableFuture.failedFuture(expired));
+    assertThatThrownBy(() -> missingAfter(9000)).hasCause(expired);
+  }
+
+  @Test
+  void aClientThatLeavesStopsTheRun() {
+    replies.put("c", new CompletableFuture<>());
+    clientLeft = true;
+    assertThatThrownBy(() -> missingAfter(60_000)).isInstanceOf(CancellationException.class);
+  }
+}

@@ -1,0 +1,211 @@
+package org.halvern.gateway.sites;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.halvern.model.Refusal;
+import org.halvern.model.SiteVersion;
+import org.halvern.model.Snapshot;
+import org.halvern.node.LoopbackLayout;
+import org.halvern.node.config.ClusterConfig;
+import org.halvern.node.config.NodeConfig;
+import org.halvern.node.config.Role;
+import org.halvern.node.rpc.PeerSecurity;
+import org.halvern.node.rpc.RpcClient;
+import org.halvern.node.rpc.Transport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class HedgingTest {
+  private static final List<String> SITES = List.of("a", "b", "c");
+  private static final SiteVersion VERSION = new SiteVersion(1, 1, 0, List.of(), 10);
+  private static final Snapshot SNAPSHOT =
+      new Snapshot("s", 1, ImmutableSortedMap.of("a", VERSION, "b", VERSION, "c", VERSION), 0);
+
+  private final Transport transport =
+      new Transport(new PeerSecurity.SharedSecret("gateway-1", "secret"), 1);
+  private final RpcClient rpc = new RpcClient(transport);
+  private final Map<String, FakeReplica> replicas = new HashMap<>();
+  private ClusterConfig cluster;
+  private SiteHealth health;
+  private SiteCaller caller;
+  private volatile boolean cancelled;
+  private long tookMillis;
+
+  @BeforeEach
+  void start() throws Exception {
+    cluster = LoopbackLayout.plan(SITES, 3, 1, 1);
+    for (NodeConfig node : cluster.nodes(Role.SITE)) {
+      replicas.put(node.name(), new FakeReplica(transport, node, cluster));
+    }
+    health = new SiteHealth(rpc, cluster);
+    caller = new SiteCaller(rpc, health, new SimpleMeterRegistry());
+    await(
+        () -> {
+          health.recheck(SITES);
+          return health.report().values().stream()
+              .flatMap(List::stream)
+              .allMatch(row -> row.standing().equals("good") && row.roundTripMillis() < 20);
+        });
+  }
+
+  @AfterEach
+  void stop() {
+    replicas.values().forEach(FakeReplica::close);
+    rpc.close();
+    transport.close();
+  }
+
+  private static void await(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(20);
+    }
+  }
+
+  private Conversation conversation() {
+    long now = System.nanoTime();
+    long deadline = now + Duration.ofSeconds(20).toNanos();
+    return new Conversation(
+        caller, new Conversation.Terms(SNAPSHOT, now, deadline, () -> cancelled, _ -> {}));
+  }
+
+  private static List<SiteRequest> whole(String... sites) {
+    return Stream.of(sites).map(site -> new SiteRequest(site, 0, 1, 1, ByteString.EMPTY)).toList();
+  }
+
+  private List<String> repliers(List<SiteRequest> requests) {
+    long start = System.nanoTime();
+    List<ByteString> replies = conversation().ask(requests);
+    tookMillis = (System.nanoTime() - start) / 1_000_000;
+    return replies.stream().map(ByteString::toStringUtf8).toList();
+  }
+
+  private Stream<FakeReplica> replicasOf(String site) {
+    return cluster.replicas(site).stream().map(node -> replicas.get(node.name()));
+  }
+
+  @Test
+  void heavyWorkOnHealthyReplicasIsNotDoubled() {
+    replicas.values().forEach(replica -> replica.workMillis = 600);
+    assertThat(repliers(whole("a", "b", "c"))).containsExactly("a-1", "b-1", "c-1");
+    assertThat(replicas.values().stream().mapToInt(replica -> replica.calls.get()).sum())
+        .isEqualTo(3);
+  }
+
+  @Test
+  void aPausedReplicaIsHedgedCancelledAndThenAvoided() throws InterruptedException {
+    FakeReplica paused = replicas.get("a-1");
+    paused.linkMillis = FakeReplica.FOREVER_MILLIS;
+    assertThat(repliers(whole("a"))).containsExactly("a-2");
+    assertThat(tookMillis).isLessThan(1000);
+    await(() -> paused.cancellations.get() == 1);
+    assertThat(repliers(whole("a"))).containsExactly("a-2");
+    assertThat(paused.calls).hasValue(1);
+  }
+
+  @Test
+  void aReplicaThatAnswersPingsButLagsItsRoundIsHedged() {
+    replicas.get("b-1").workMillis = FakeReplica.FOREVER_MILLIS;
+    assertThat(repliers(whole("a", "b", "c"))).containsExactly("a-1", "b-2", "c-1");
+    assertThat(tookMillis).isLessThan(1000);
+  }
+
+  @Test
+  void theLastReplicaServesWhenOneIsDeadAndOneDeclines() {
+    replicas.get("a-1").close();
+    replicas.get("a-2").refusal = new Refusal(Refusal.Kind.UNAVAILABLE, "behind");
+    assertThat(repliers(whole("a"))).containsExactly("a-3");
+    assertThat(health.downAmong(SITES)).isEmpty();
+  }
+
+  @Test
+  void aSiteThatIsSlowThroughoutIsAwaitedAndIsNotDown() {
+    replicasOf("a").forEach(replica -> replica.linkMillis = 1000);
+    assertThat(repliers(whole("a", "b"))).containsExactly("a-1", "b-1");
+    assertThat(health.downAmong(SITES)).isEmpty();
+  }
+
+  @Test
+  void aRefusalOfTheQueryItselfIsNotRetried() {
+    replicas.get("a-1").refusal = new Refusal(Refusal.Kind.EXPIRED, "expired");
+    assertThatThrownBy(() -> repliers(whole("a")))
+        .isInstanceOf(Refusal.class)
+        .hasMessage("expired");
+    assertThat(replicas.get("a-2").calls).hasValue(0);
+  }
+
+  @Test
+  void aDeadSiteIsDownUntilAReplicaReturnsAndItsRoundThenEnds() throws Exception {
+    replicasOf("a").forEach(FakeReplica::close);
+    Conversation conversation = conversation();
+    Thread asker = Thread.startVirtualThread(() -> conversation.ask(whole("a", "b")));
+    await(() -> health.downAmong(SITES).contains("a") && conversation.waits().size() == 1);
+    assertThat(conversation.waits()).containsOnlyKeys("a");
+    restart("a-3");
+    asker.join();
+    assertThat(conversation.replyBytes()).isEqualTo("a-3b-1".length());
+    assertThat(health.downAmong(SITES)).isEmpty();
+  }
+
+  private void restart(String name) throws IOException {
+    replicas.put(name, new FakeReplica(transport, cluster.node(name).orElseThrow(), cluster));
+  }
+
+  @Test
+  void silenceMakesASiteDownOnlyAfterSeveralBeats() throws InterruptedException {
+    Thread.sleep(200); // for the replies to the first pings
+    replicasOf("a").forEach(replica -> replica.linkMillis = FakeReplica.FOREVER_MILLIS);
+    for (int beat = 0; beat <= Replica.SILENT_BEATS_WHEN_DOWN; beat++) {
+      assertThat(health.downAmong(List.of("a"))).isEmpty();
+      health.beat();
+    }
+    assertThat(health.downAmong(List.of("a"))).containsExactly("a");
+  }
+
+  @Test
+  void aLargeSiteIsSplitOverItsHealthyReplicas() throws InterruptedException {
+    assertThat(conversation().lanes("a", 50_000)).isOne();
+    assertThat(conversation().lanes("a", 2_000_000)).isEqualTo(3);
+    List<SiteRequest> thirds =
+        IntStream.range(0, 3)
+            .mapToObj(i -> new SiteRequest("a", i, 3, 1, ByteString.EMPTY))
+            .toList();
+    assertThat(repliers(thirds)).containsExactly("a-1", "a-2", "a-3");
+    replicas.get("a-2").close();
+    await(
+        () -> {
+          health.recheck(SITES);
+          return conversation().lanes("a", 2_000_000) == 2;
+        });
+  }
+
+  @Test
+  void cancellingARoundReachesTheReplicas() throws InterruptedException {
+    FakeReplica busy = replicas.get("a-1");
+    busy.workMillis = FakeReplica.FOREVER_MILLIS;
+    Thread.startVirtualThread(
+        () -> {
+          while (busy.calls.get() == 0) {
+            Thread.yield();
+          }
+          cancelled = true;
+        });
+    assertThatThrownBy(() -> repliers(whole("a"))).isInstanceOf(CancellationException.class);
+    await(() -> busy.cancellations.get() == 1);
+  }
+}

@@ -1,0 +1,35 @@
+package org.halvern.node.http;
+
+import io.javalin.http.Context;
+import java.io.IOException;
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.util.BufferUtil;
+
+/**
+ * Notices that a client has hung up while its handler works. Jetty does not read the socket then,
+ * so by itself it would find out only when the answer is written.
+ */
+public final class ClientWatch {
+  private ClientWatch() {}
+
+  /** Call it from the handler's thread, after the whole body has been read. It does not block. */
+  public static boolean hasLeft(Context request) {
+    try {
+      int bytes = endPoint(request).fill(BufferUtil.allocate(1));
+      if (bytes > 0) {
+        // That was the start of a pipelined request, which its sender repeats after a close.
+        request.header("Connection", "close");
+      }
+      return bytes < 0;
+    } catch (IOException e) {
+      return true;
+    }
+  }
+
+  static EndPoint endPoint(Context request) {
+    return ServletContextRequest.getServletContextRequest(request.req())
+        .getServletChannel()
+        .getEndPoint();
+  }
+}

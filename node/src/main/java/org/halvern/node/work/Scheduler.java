@@ -1,0 +1,223 @@
+package org.halvern.node.work;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the slices of many jobs on a fixed number of cores.
+ *
+ * <p>A free core takes a slice of the job with the earliest <em>rank</em>: the job's start plus ten
+ * times the core time it has had. So no one need know a query's cost beforehand. A new query
+ * overtakes every one that has proved heavy; equals finish in order of arrival instead of all
+ * finishing late together; and a heavy one is never starved, since newcomers rank ever later.
+ *
+ * <p>Slices run on platform threads. Virtual threads are not preempted, and replication and HTTP
+ * need their carriers.
+ */
+public final class Scheduler implements AutoCloseable {
+  private static final int RANK_PER_NANO_SPENT = 10;
+
+  /** A job that has had less than this may run a lone slice on its own thread. */
+  private static final long INLINE_LIMIT_NANOS = 2_000_000;
+
+  private final int cores;
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("slice-", 1).daemon().factory());
+  private final AtomicBoolean inlineBusy = new AtomicBoolean();
+
+  // Guarded by this, like the mutable fields of every Batch.
+  private final List<Batch> runnable = new ArrayList<>();
+  private int busyCores;
+
+  public Scheduler(int cores) {
+    this.cores = cores;
+  }
+
+  /**
+   * Opens the account of one query's work on this node. It needs no closing.
+   *
+   * @param ageNanos how long ago the query was submitted
+   * @param spentNanos the core time that it had in earlier calls
+   * @param cancelled asked before each slice
+   */
+  public Job job(long ageNanos, long spentNanos, BooleanSupplier cancelled) {
+    return new Job(System.nanoTime() - ageNanos + RANK_PER_NANO_SPENT * spentNanos, cancelled);
+  }
+
+  @Override
+  public void close() {
+    threads.shutdown();
+  }
+
+  /** One query's work on this node. */
+  public final class Job {
+    private final long firstRank;
+    private final BooleanSupplier cancelled;
+    private long spentNanos;
+
+    private Job(long firstRank, BooleanSupplier cancelled) {
+      this.firstRank = firstRank;
+      this.cancelled = cancelled;
+    }
+
+    /**
+     * Runs slices 0 to {@code count - 1}, in parallel. It returns, or throws the first failure,
+     * only when none is running any more, so the caller may then release what they read. A slice
+     * must not call this.
+     *
+     * @throws CancellationException if the job was cancelled before its last slice began
+     */
+    public void run(int count, IntConsumer slice) {
+      if (cancelled.getAsBoolean()) {
+        throw new CancellationException();
+      }
+      if (count == 0 || (count == 1 && runInline(this, slice))) {
+        return;
+      }
+      Batch batch = new Batch(this, count, slice);
+      submit(batch);
+      batch.ended.join();
+      switch (batch.failure) {
+        case null -> {}
+        case RuntimeException failure -> throw failure;
+        case Error failure -> throw failure;
+        default -> throw new IllegalStateException(batch.failure);
+      }
+    }
+
+    /** The core time that this job's slices have had. */
+    public long spentNanos() {
+      synchronized (Scheduler.this) {
+        return spentNanos;
+      }
+    }
+
+    private long rank() {
+      return firstRank + RANK_PER_NANO_SPENT * spentNanos;
+    }
+  }
+
+  private static final class Batch {
+    final Job job;
+    final int count;
+    final IntConsumer slice;
+    final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+    int next;
+    int running;
+    @Nullable Throwable failure;
+
+    Batch(Job job, int count, IntConsumer slice) {
+      this.job = job;
+      this.count = count;
+      this.slice = slice;
+    }
+  }
+
+  private record Claim(Batch batch, int index) {}
+
+  /** Saves two thread wake-ups, which cost as much as a light request, when nothing else waits. */
+  private boolean runInline(Job job, IntConsumer slice) {
+    synchronized (this) {
+      if (busyCores > 0 || job.spentNanos > INLINE_LIMIT_NANOS || inlineBusy.getAndSet(true)) {
+        return false;
+      }
+    }
+    long start = System.nanoTime();
+    try {
+      slice.accept(0);
+      return true;
+    } finally {
+      inlineBusy.set(false);
+      synchronized (this) {
+        job.spentNanos += System.nanoTime() - start;
+      }
+    }
+  }
+
+  private synchronized void submit(Batch batch) {
+    if (threads.isShutdown()) {
+      throw new CancellationException("the node is stopping");
+    }
+    runnable.add(batch);
+    if (busyCores < cores) {
+      startCore();
+    }
+  }
+
+  private void startCore() {
+    threads.execute(this::work);
+    busyCores++;
+  }
+
+  private void work() {
+    Claim claim;
+    while ((claim = claim()) != null) {
+      Throwable failure = null;
+      long start = System.nanoTime();
+      try {
+        claim.batch.slice.accept(claim.index);
+      } catch (Throwable thrown) {
+        failure = thrown;
+      }
+      finish(claim.batch, System.nanoTime() - start, failure);
+    }
+  }
+
+  /**
+   * The next slice to run, or null after giving the core up. Each core wakes at most one more, so a
+   * batch that is over in microseconds does not wake them all.
+   */
+  private synchronized @Nullable Claim claim() {
+    Batch best = null;
+    for (int i = runnable.size() - 1; i >= 0; i--) {
+      Batch batch = runnable.get(i);
+      if (batch.job.cancelled.getAsBoolean()) {
+        stop(batch, new CancellationException());
+      } else if (best == null || batch.job.rank() - best.job.rank() <= 0) {
+        best = batch;
+      }
+    }
+    if (best == null) {
+      busyCores--;
+      return null;
+    }
+    best.running++;
+    int index = best.next++;
+    if (best.next == best.count) {
+      runnable.remove(best);
+    }
+    if (!runnable.isEmpty() && busyCores < cores && !threads.isShutdown()) {
+      startCore();
+    }
+    return new Claim(best, index);
+  }
+
+  private synchronized void finish(Batch batch, long nanos, @Nullable Throwable failure) {
+    batch.job.spentNanos += nanos;
+    batch.running--;
+    if (failure != null) {
+      stop(batch, failure);
+    } else if (batch.running == 0 && batch.next == batch.count) {
+      batch.ended.complete(true);
+    }
+  }
+
+  private void stop(Batch batch, Throwable failure) {
+    if (batch.failure == null) {
+      batch.failure = failure;
+    }
+    batch.next = batch.count;
+    runnable.remove(batch);
+    if (batch.running == 0) {
+      batch.ended.complete(true);
+    }
+  }
+}

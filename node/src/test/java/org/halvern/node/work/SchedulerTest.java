@@ -1,0 +1,95 @@
+package org.halvern.node.work;
+
+import static com.google.common.util.concurrent.Uninterruptibles.awaitUninterruptibly;
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(30)
+class SchedulerTest {
+  @Test
+  void everySliceRunsOnceAndAllCoresAreUsed() {
+    try (Scheduler scheduler = new Scheduler(4)) {
+      AtomicIntegerArray runs = new AtomicIntegerArray(1000);
+      CountDownLatch fourAtOnce = new CountDownLatch(4);
+      scheduler
+          .job(0, 0, () -> false)
+          .run(
+              runs.length(),
+              slice -> {
+                fourAtOnce.countDown();
+                awaitUninterruptibly(fourAtOnce);
+                runs.incrementAndGet(slice);
+              });
+      for (int slice = 0; slice < runs.length(); slice++) {
+        assertThat(runs.get(slice)).isOne();
+      }
+    }
+  }
+
+  @Test
+  void aLightJobOvertakesAHeavyOneWhichStopsWhenCancelled() throws InterruptedException {
+    try (Scheduler scheduler = new Scheduler(1)) {
+      AtomicBoolean cancelled = new AtomicBoolean();
+      AtomicBoolean sawCancellation = new AtomicBoolean();
+      CountDownLatch underWay = new CountDownLatch(20);
+      Thread heavy =
+          Thread.startVirtualThread(
+              () -> {
+                try {
+                  scheduler
+                      .job(0, 0, cancelled::get)
+                      .run(
+                          1_000_000,
+                          _ -> {
+                            sleepUninterruptibly(Duration.ofMillis(2));
+                            underWay.countDown();
+                          });
+                } catch (CancellationException e) {
+                  sawCancellation.set(true);
+                }
+              });
+      underWay.await();
+      AtomicInteger lightSlices = new AtomicInteger();
+      scheduler.job(0, 0, () -> false).run(5, _ -> lightSlices.incrementAndGet());
+      assertThat(lightSlices).hasValue(5);
+      assertThat(heavy.isAlive()).isTrue();
+      cancelled.set(true);
+      heavy.join();
+      assertThat(sawCancellation).isTrue();
+    }
+  }
+
+  @Test
+  void aFailureIsThrownOnlyAfterTheOtherSlicesHaveEnded() {
+    try (Scheduler scheduler = new Scheduler(2)) {
+      CountDownLatch bothRunning = new CountDownLatch(2);
+      AtomicBoolean slowSliceEnded = new AtomicBoolean();
+      Scheduler.Job job = scheduler.job(0, 0, () -> false);
+      assertThatThrownBy(
+              () ->
+                  job.run(
+                      2,
+                      slice -> {
+                        bothRunning.countDown();
+                        awaitUninterruptibly(bothRunning);
+                        if (slice == 0) {
+                          throw new IllegalStateException("planted");
+                        }
+                        sleepUninterruptibly(Duration.ofMillis(100));
+                        slowSliceEnded.set(true);
+                      }))
+          .hasMessage("planted");
+      assertThat(slowSliceEnded).isTrue();
+    }
+  }
+}

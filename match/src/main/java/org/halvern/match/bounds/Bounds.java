@@ -1,0 +1,20 @@
+package org.halvern.match.bounds;
+
+import org.halvern.match.time.Runs;
+
+/** What is known of one patient's whole timeline. The sets last until the next patient. */
+public interface Bounds {
+  /** Single instants at which the selector surely holds. */
+  Runs sure(int selector);
+
+  /** Runs outside which it surely does not. */
+  Runs possible(int selector);
+
+  /** Whether the two bounds are known to agree for every selector, so that one pass will do. */
+  boolean isExact();
+
+  /** Single instants at which a prefix surely ends or a suffix surely starts. */
+  Runs chainPiece(int piece);
+
+  boolean hasChainPieces();
+}

@@ -1,0 +1,136 @@
+package org.halvern.match.bounds;
+
+import java.util.Arrays;
+import org.halvern.match.plan.Condition;
+import org.halvern.match.plan.Node;
+import org.halvern.match.time.Runs;
+import org.halvern.match.time.Sweeps;
+import org.halvern.model.Times;
+import org.halvern.model.query.Range;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds where in time each selector can still change a doubtful verdict: at the instants that some
+ * possible match uses, and in their guards' windows. Once the bounds agree there, every possible
+ * match is a sure one. A wrong focus could leave doubt, but never a wrong verdict.
+ */
+public final class Focus {
+  private final Judge judge;
+  private final Sweeps sweeps;
+  private final Backward backward;
+  private final Runs[] bySelector;
+
+  public Focus(Judge judge) {
+    this.judge = judge;
+    sweeps = judge.sweeps;
+    backward = new Backward(judge.plan.stepCount(), sweeps, judge.possibleRules);
+    bySelector = new Runs[judge.plan.selectors().size()];
+  }
+
+  /** Finds the focus of the patient just judged. It lasts until the next one is. */
+  public void find() {
+    Arrays.fill(bySelector, Runs.NONE);
+    for (int stage = judge.sureDepth(); stage < judge.possibleDepth(); stage++) {
+      onDoubt(judge.plan.stages().get(stage));
+    }
+    if (judge.plan.wantsIndex() && judge.isPossibleMember()) {
+      onIndex(judge.plan.query());
+    }
+  }
+
+  public Runs of(int selector) {
+    return bySelector[selector];
+  }
+
+  private void onDoubt(Condition condition) {
+    if (judge.holds(condition, true) || !judge.holds(condition, false)) {
+      return;
+    }
+    switch (condition) {
+      case Condition.Matches matches -> onMatches(matches.pattern(), Runs.NEVER);
+      case Condition.Any any -> any.branches().forEach(this::onDoubt);
+      case Condition.All all -> {
+        all.included().forEach(this::onDoubt);
+        all.excluded().forEach(this::onDoubt);
+      }
+    }
+  }
+
+  private void onIndex(Condition condition) {
+    switch (condition) {
+      case Condition.Matches matches -> onMatches(matches.pattern(), judge.sureIndex());
+      case Condition.Any any -> any.branches().forEach(this::onIndex);
+      case Condition.All all -> {
+        if (judge.holds(all, false)) {
+          onDoubt(all);
+          onIndex(all.included().getFirst());
+        }
+      }
+    }
+  }
+
+  private void onMatches(Node pattern, long latestStart) {
+    backward.sweep(pattern, Runs.ALWAYS, null);
+    follow(pattern, sweeps.fresh().add(Times.EARLIEST, latestStart), null);
+  }
+
+  /** Returns where the node's usable matches end. Without a gap, {@code previous} limits starts. */
+  private Runs follow(Node node, Runs previous, @Nullable Range gap) {
+    return switch (node) {
+      case Node.Step step -> onStep(step, previous, gap);
+      case Node.Span span -> follow(span.inner(), previous, gap);
+      case Node.Chain chain -> {
+        Runs ends = previous;
+        for (int part = 0; part < chain.parts().size(); part++) {
+          ends =
+              follow(chain.parts().get(part), ends, part == 0 ? gap : chain.gaps().get(part - 1));
+        }
+        yield ends;
+      }
+      case Node.Choice choice -> {
+        Runs ends = Runs.NONE;
+        for (Node branch : choice.branches()) {
+          ends = sweeps.union(ends, follow(branch, previous, gap));
+        }
+        yield ends;
+      }
+    };
+  }
+
+  private Runs onStep(Node.Step step, Runs previous, @Nullable Range gap) {
+    Runs completing = backward.completing(step);
+    Runs used =
+        gap == null
+            ? sweeps.intersect(completing, previous)
+            : judge.possibleRules.follow(step, completing, previous, gap);
+    if (used.isEmpty()) {
+      return used;
+    }
+    add(step.kept(), used);
+    if (step.pick() == Node.Pick.FIRST) {
+      add(step.selector(), sweeps.fresh().add(Times.EARLIEST, used.latest()));
+    } else if (step.pick() == Node.Pick.LAST) {
+      add(step.selector(), sweeps.fresh().add(used.earliest(), Times.LATEST));
+    }
+    for (Node.Window window : step.windows()) {
+      add(
+          window.tally().selector(),
+          sweeps.shift(used, window.offsets().min(), window.offsets().max()));
+    }
+    for (Node.Age age : step.ages()) {
+      add(age.birth(), Runs.ALWAYS);
+    }
+    if (gap != null && step.looksBetween()) {
+      Runs between =
+          sweeps.intersect(
+              sweeps.shift(previous, 1, gap.max()), sweeps.shift(used, -gap.max(), -1));
+      step.required().forEach(tally -> add(tally.selector(), between));
+      step.forbidden().forEach(tally -> add(tally.selector(), between));
+    }
+    return used;
+  }
+
+  private void add(int selector, Runs runs) {
+    bySelector[selector] = sweeps.union(bySelector[selector], runs);
+  }
+}

@@ -1,0 +1,140 @@
+package org.halvern.match.bounds;
+
+import java.util.Arrays;
+import java.util.List;
+import org.halvern.match.plan.Condition;
+import org.halvern.match.plan.Node;
+import org.halvern.match.plan.Plan;
+import org.halvern.match.time.Runs;
+import org.halvern.match.time.Sweeps;
+
+/** Bounds one patient's verdict at a time. For one thread; call {@link #judge} for each patient. */
+public final class Judge {
+  private static final byte UNKNOWN = 0;
+  private static final byte MATCHES = 1;
+  private static final byte FAILS = 2;
+
+  final Plan plan;
+  final Sweeps sweeps = new Sweeps();
+  final StepRules sureRules;
+  final StepRules possibleRules;
+  final Forward sureForward;
+
+  private final Forward possibleForward;
+  private final Bounds bounds;
+  private final byte[] findings;
+  private int sureDepth;
+  private int possibleDepth;
+  private long sureIndex;
+
+  public Judge(Plan plan, Bounds bounds) {
+    this.plan = plan;
+    this.bounds = bounds;
+    sureRules = new StepRules(plan.stepCount(), bounds, sweeps, true);
+    possibleRules = new StepRules(plan.stepCount(), bounds, sweeps, false);
+    sureForward = new Forward(plan.stepCount(), bounds, sweeps, sureRules);
+    possibleForward = new Forward(plan.stepCount(), bounds, sweeps, possibleRules);
+    findings = new byte[2 * plan.patternCount()];
+  }
+
+  /** Evaluates the present bounds, and returns whether they leave no doubt about anything asked. */
+  public boolean judge() {
+    sweeps.release(0);
+    Arrays.fill(findings, UNKNOWN);
+    sureDepth = depth(0, true);
+    possibleDepth = bounds.isExact() ? sureDepth : depth(sureDepth, false);
+    sureIndex = Runs.NEVER;
+    if (isSureMember() && plan.wantsIndex()) {
+      sureIndex = index(plan.query(), true);
+      return bounds.isExact() || sureIndex == index(plan.query(), false);
+    }
+    return sureDepth == possibleDepth;
+  }
+
+  /** How many stages surely hold. */
+  public int sureDepth() {
+    return sureDepth;
+  }
+
+  int possibleDepth() {
+    return possibleDepth;
+  }
+
+  public boolean isSureMember() {
+    return sureDepth == plan.stages().size();
+  }
+
+  public boolean isPossibleMember() {
+    return possibleDepth == plan.stages().size();
+  }
+
+  /** The latest that a sure member's index instant can be, or {@link Runs#NEVER}. */
+  public long sureIndex() {
+    return sureIndex;
+  }
+
+  /** Stages are nested, so one that holds vouches for all before it. */
+  private int depth(int atLeast, boolean surely) {
+    int low = atLeast;
+    int high = plan.stages().size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (holds(plan.stages().get(middle), surely)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  boolean holds(Condition condition, boolean surely) {
+    if (condition instanceof Condition.Matches matches) {
+      return matches(matches, surely || bounds.isExact());
+    }
+    if (condition instanceof Condition.Any any) {
+      return some(any.branches(), surely, true);
+    }
+    Condition.All all = (Condition.All) condition;
+    return !some(all.included(), surely, false) && !some(all.excluded(), !surely, true);
+  }
+
+  private boolean some(List<Condition> conditions, boolean surely, boolean wanted) {
+    for (int i = 0; i < conditions.size(); i++) {
+      if (holds(conditions.get(i), surely) == wanted) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean matches(Condition.Matches matches, boolean surely) {
+    int finding = 2 * matches.id() + (surely ? 1 : 0);
+    if (findings[finding] == UNKNOWN) {
+      int mark = sweeps.mark();
+      boolean found =
+          surely && bounds.hasChainPieces() && matches.firstPiece() >= 0
+              ? sureForward.stitches(matches, (Node.Chain) matches.pattern())
+              : (surely ? sureForward : possibleForward).matches(matches.pattern());
+      findings[finding] = found ? MATCHES : FAILS;
+      sweeps.release(mark);
+    }
+    return findings[finding] == MATCHES;
+  }
+
+  private long index(Condition condition, boolean surely) {
+    return switch (condition) {
+      case Condition.Matches matches ->
+          (surely ? sureForward : possibleForward).earliestStart(matches.pattern());
+      case Condition.All all ->
+          holds(all, surely) ? index(all.included().getFirst(), surely) : Runs.NEVER;
+      case Condition.Any any -> {
+        long earliest = Runs.NEVER;
+        for (Condition branch : any.branches()) {
+          earliest = Math.min(earliest, index(branch, surely));
+        }
+        yield earliest;
+      }
+    };
+  }
+}

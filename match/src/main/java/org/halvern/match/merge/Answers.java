@@ -1,0 +1,84 @@
+package org.halvern.match.merge;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import org.halvern.match.plan.Plan;
+import org.halvern.match.wire.ByteSource;
+import org.halvern.match.wire.Outcome;
+import org.halvern.match.wire.Result;
+
+/**
+ * What the sites said in one round. Verdicts go straight to the slots; summaries stay encoded, and
+ * are chained by patient in no set order.
+ */
+final class Answers {
+  /** Ends a patient's chain of summaries. */
+  static final int END = 0;
+
+  private final byte[][] details;
+  private final AtomicIntegerArray firstSummary;
+  private final int[] nextSummary;
+  private final int[] sliceOf;
+  private final int[] offsetOf;
+
+  Answers(
+      Plan plan, List<Questions.Slice> slices, List<Result> results, Slots slots, Workers workers) {
+    details = new byte[slices.size()][];
+    byte[][] outcomes = new byte[slices.size()][];
+    int[] firstOfSlice = new int[slices.size() + 1];
+    firstOfSlice[0] = END + 1;
+    for (int slice = 0; slice < slices.size(); slice++) {
+      outcomes[slice] = results.get(slice).getOutcomes().toByteArray();
+      firstOfSlice[slice + 1] = firstOfSlice[slice] + Outcome.countDetails(outcomes[slice]);
+    }
+    firstSummary = new AtomicIntegerArray(slots.count());
+    nextSummary = new int[firstOfSlice[slices.size()]];
+    sliceOf = new int[nextSummary.length];
+    offsetOf = new int[nextSummary.length];
+    workers.run(
+        slices.size(),
+        slice -> {
+          details[slice] = results.get(slice).getDetails().toByteArray();
+          file(plan, slice, slices.get(slice).slots(), outcomes[slice], firstOfSlice[slice], slots);
+        });
+  }
+
+  private void file(
+      Plan plan, int slice, int[] asked, byte[] outcomes, int firstFree, Slots slots) {
+    ByteSource in = new ByteSource(details[slice]);
+    int summary = firstFree;
+    for (int i = 0; i < asked.length; i++) {
+      int outcome = Outcome.get(outcomes, i);
+      if (outcome == Outcome.DETAILS) {
+        int offset = in.position();
+        int header = in.readInt();
+        if (header % 2 == 0) {
+          in.skip(header / 2);
+          sliceOf[summary] = slice;
+          offsetOf[summary] = offset;
+          nextSummary[summary] = firstSummary.getAndSet(asked[i], summary);
+          summary++;
+        } else {
+          boolean withIndex = plan.wantsIndex() && header / 2 == plan.stages().size();
+          slots.decide(asked[i], header / 2, withIndex ? in.readSigned() : 0);
+        }
+      } else if (outcome != Outcome.NOTHING) {
+        slots.decide(asked[i], outcome == Outcome.IN ? plan.stages().size() : 0, 0);
+      }
+    }
+  }
+
+  int first(int slot) {
+    return firstSummary.getPlain(slot);
+  }
+
+  int next(int summary) {
+    return nextSummary[summary];
+  }
+
+  /** Points {@code in} at the summary's first piece, and returns where the summary ends. */
+  int open(int summary, ByteSource in) {
+    int length = in.reset(details[sliceOf[summary]], offsetOf[summary]).readInt() / 2;
+    return in.position() + length;
+  }
+}

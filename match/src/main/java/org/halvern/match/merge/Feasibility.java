@@ -1,0 +1,53 @@
+package org.halvern.match.merge;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.halvern.match.plan.Condition;
+import org.halvern.match.plan.Node;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Who could meet a condition, judging only by who has which selectors anywhere. */
+final class Feasibility {
+  private final Map<Integer, RoaringBitmap> holders;
+  private final RoaringBitmap everyone;
+
+  /** A selector without an entry may be held by everyone. No bitmap is written to. */
+  Feasibility(Map<Integer, RoaringBitmap> holders, RoaringBitmap everyone) {
+    this.holders = holders;
+    this.everyone = everyone;
+  }
+
+  RoaringBitmap of(Condition condition) {
+    return switch (condition) {
+      case Condition.Matches matches -> of(matches.pattern());
+      case Condition.Any any -> any(any.branches().stream().map(this::of).toList());
+      case Condition.All all -> all(all.included().stream().map(this::of).toList());
+    };
+  }
+
+  private RoaringBitmap of(Node node) {
+    return switch (node) {
+      case Node.Chain chain -> all(chain.parts().stream().map(this::of).toList());
+      case Node.Choice choice -> any(choice.branches().stream().map(this::of).toList());
+      case Node.Span span -> of(span.inner());
+      case Node.Step step -> {
+        List<Integer> needed = new ArrayList<>(List.of(step.kept()));
+        step.required().forEach(tally -> needed.add(tally.selector()));
+        step.windows().stream()
+            .filter(Node.Window::required)
+            .forEach(window -> needed.add(window.tally().selector()));
+        yield all(
+            needed.stream().map(selector -> holders.getOrDefault(selector, everyone)).toList());
+      }
+    };
+  }
+
+  private static RoaringBitmap all(List<RoaringBitmap> sets) {
+    return sets.stream().reduce((left, right) -> RoaringBitmap.and(left, right)).orElseThrow();
+  }
+
+  private static RoaringBitmap any(List<RoaringBitmap> sets) {
+    return sets.stream().reduce((left, right) -> RoaringBitmap.or(left, right)).orElseThrow();
+  }
+}

@@ -1,0 +1,71 @@
+package org.halvern.match.merge;
+
+import com.carrotsearch.hppc.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import org.halvern.match.wire.ByteSink;
+import org.halvern.match.wire.SummaryTask;
+import org.halvern.match.wire.Task;
+
+/** Cuts what one site is asked in one round into tasks that are short, and within one lane. */
+final class Questions {
+  private static final int SLICE_PATIENTS = 4096;
+
+  /** A task, and the slot of each patient in it. */
+  record Slice(Scatter.Job job, int[] slots) {}
+
+  private final String site;
+  private final int[] laneBorders;
+  private final SummaryTask.Builder task;
+  private final int slicePatients;
+  private final List<Slice> slices = new ArrayList<>();
+  private final IntArrayList slots = new IntArrayList();
+  private final ByteSink patients = new ByteSink();
+  private int lane;
+  private int lastLocal;
+
+  Questions(String site, int[] laneBorders, int maxRuns, boolean refinement) {
+    this.site = site;
+    this.laneBorders = laneBorders;
+    task = SummaryTask.newBuilder().setMaxRuns(maxRuns).setRefinement(refinement);
+    // Patients who need many runs are dense, so fewer of them make a slice.
+    slicePatients = Math.clamp(16L * SLICE_PATIENTS / maxRuns, 64, SLICE_PATIENTS);
+  }
+
+  /** Adds a later patient, and returns where to write what is asked about them. */
+  ByteSink add(int local, int slot) {
+    if (slots.size() == slicePatients || local >= laneBorders[lane + 1]) {
+      endSlice();
+      while (local >= laneBorders[lane + 1]) {
+        lane++;
+      }
+    }
+    if (slots.isEmpty()) {
+      task.setFromPatient(local);
+      lastLocal = local;
+    }
+    slots.add(slot);
+    patients.writeUnsigned(local - lastLocal);
+    lastLocal = local;
+    return patients;
+  }
+
+  List<Slice> finish() {
+    endSlice();
+    return slices;
+  }
+
+  private void endSlice() {
+    if (!slots.isEmpty()) {
+      task.setToPatient(lastLocal + 1)
+          .setPatientCount(slots.size())
+          .setPatients(patients.toByteString());
+      slices.add(
+          new Slice(
+              new Scatter.Job(site, lane, Task.newBuilder().setSummary(task).build()),
+              slots.toArray()));
+      slots.elementsCount = 0;
+      patients.clear();
+    }
+  }
+}

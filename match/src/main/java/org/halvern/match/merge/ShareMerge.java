@@ -1,0 +1,188 @@
+package org.halvern.match.merge;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.halvern.match.plan.Plan;
+import org.halvern.match.wire.Bitmaps;
+import org.halvern.match.wire.Result;
+import org.halvern.match.wire.ShareReply;
+import org.halvern.match.wire.ShareRequest;
+import org.halvern.match.wire.SitePresence;
+
+/**
+ * Decides one share of a query's patients: a round of verdicts and summaries, then refinements for
+ * those in doubt. It leaves nothing behind at the sites, so a lost share is simply merged again.
+ */
+public final class ShareMerge {
+  private static final int SLICE_PATIENTS = 4096;
+
+  private final Plan plan;
+  private final ShareRequest request;
+  private final Network network;
+  private final Scatter scatter;
+  private final Slots slots;
+  private final Roster[] rosters;
+  private final BitSet knownToMissingSite = new BitSet();
+  private final List<Stitcher.Round> rounds = new ArrayList<>();
+  private long instantsRevealed;
+
+  /** Asks the sites that the request does not list as missing, and waits for them. */
+  public static ShareReply run(ShareRequest request, Network network) {
+    return run(Plan.fromBytes(request.getPlan()), request, network);
+  }
+
+  /** The same, for a node that has the request's plan at hand. */
+  public static ShareReply run(Plan plan, ShareRequest request, Network network) {
+    return new ShareMerge(plan, request, network).run();
+  }
+
+  private ShareMerge(Plan plan, ShareRequest request, Network network) {
+    this.plan = plan;
+    this.request = request;
+    this.network = network;
+    scatter = new Scatter(plan, network);
+    slots =
+        new Slots(plan, Bitmaps.read(request.getFeasible()), network.directory().patientCount());
+    rosters = new Roster[slots.count() == 0 ? 0 : request.getSitesCount()];
+  }
+
+  private ShareReply run() {
+    List<Integer> maxRuns = new Refinement(request.getMaxRunsList()).maxRuns();
+    network.workers().run(rosters.length, site -> rosters[site] = roster(request.getSites(site)));
+    open(maxRuns.getFirst());
+    int[] open = IntStream.range(0, slots.count()).filter(slots::isOpen).toArray();
+    for (int round = 1; open.length > 0; round++) {
+      int nextRuns = maxRuns.get(Math.min(round, maxRuns.size() - 1));
+      Stitcher.Doubts doubts =
+          new Stitcher.Doubts(new byte[slots.count()][], new byte[slots.count()], nextRuns);
+      open = stitch(open, doubts);
+      if (open.length > 0) {
+        checkState(round < maxRuns.size(), "doubt is left after an unlimited round");
+        refine(doubts);
+      }
+    }
+    return slots
+        .report()
+        .setRounds(scatter.rounds())
+        .setSummaryBytes(scatter.replyBytes())
+        .setInstantsRevealed(instantsRevealed)
+        .build();
+  }
+
+  private Roster roster(SitePresence presence) {
+    int patients = network.patientCount(presence.getSite());
+    List<long[]> holders =
+        presence.getHoldersList().stream()
+            .map(bytes -> Bitmaps.toWords(Bitmaps.read(bytes), patients))
+            .toList();
+    return new Roster(
+        presence.getSite(), network, slots, holders, plan.hasUntracked() ? Plan.UNTRACKED : 0);
+  }
+
+  /** Asks every site that may hold a positive selector, telling it what the others may hold. */
+  private void open(int maxRuns) {
+    byte[] heldOnce = new byte[slots.count()];
+    byte[] heldTwice = new byte[slots.count()];
+    for (Roster roster : rosters) {
+      for (int row = 0; row < roster.size(); row++) {
+        int slot = roster.slot(row);
+        heldTwice[slot] |= (byte) (heldOnce[slot] & roster.held(row));
+        heldOnce[slot] |= (byte) roster.held(row);
+      }
+    }
+    for (String site : request.getMissingSitesList()) {
+      Roster roster = new Roster(site, network, slots, List.of(), Plan.UNTRACKED);
+      for (int row = 0; row < roster.size(); row++) {
+        knownToMissingSite.set(roster.slot(row));
+        heldTwice[roster.slot(row)] = -1;
+      }
+    }
+    int positives =
+        plan.positives().stream()
+            .mapToInt(plan::trackingBit)
+            .reduce(0, (left, right) -> left | right);
+    Answers answers =
+        ask(
+            maxRuns,
+            false,
+            (roster, questions) -> {
+              for (int row = 0; row < roster.size(); row++) {
+                int slot = roster.slot(row);
+                if ((roster.held(row) & positives) != 0) {
+                  questions
+                      .add(roster.local(row), slot)
+                      .writeByte(heldTwice[slot] | (heldOnce[slot] & ~roster.held(row)));
+                }
+              }
+            });
+    rounds.add(new Stitcher.Round(new byte[0][], answers));
+  }
+
+  private void refine(Stitcher.Doubts doubts) {
+    Answers answers =
+        ask(
+            doubts.maxRuns(),
+            true,
+            (roster, questions) -> {
+              roster.retainSlots(slots::isOpen);
+              for (int row = 0; row < roster.size(); row++) {
+                int slot = roster.slot(row);
+                if ((roster.held(row) & doubts.selectors()[slot]) != 0) {
+                  byte[] focus = doubts.focus()[slot];
+                  questions
+                      .add(roster.local(row), slot)
+                      .writeUnsigned(focus.length)
+                      .write(focus, focus.length);
+                }
+              }
+            });
+    rounds.add(new Stitcher.Round(doubts.focus(), answers));
+  }
+
+  private Answers ask(int maxRuns, boolean refinement, BiConsumer<Roster, Questions> writer) {
+    List<List<Questions.Slice>> bySite =
+        new ArrayList<>(Collections.nCopies(rosters.length, List.of()));
+    network
+        .workers()
+        .run(
+            rosters.length,
+            site -> {
+              Roster roster = rosters[site];
+              Questions questions =
+                  new Questions(roster.site, scatter.laneBorders(roster.site), maxRuns, refinement);
+              writer.accept(roster, questions);
+              bySite.set(site, questions.finish());
+            });
+    List<Questions.Slice> slices = bySite.stream().flatMap(List::stream).toList();
+    List<Result> results = scatter.round(slices.stream().map(Questions.Slice::job).toList(), false);
+    instantsRevealed += results.stream().mapToLong(Result::getInstantsRevealed).sum();
+    return new Answers(plan, slices, results, slots, network.workers());
+  }
+
+  /** Returns the slots that are still open. */
+  private int[] stitch(int[] open, Stitcher.Doubts doubts) {
+    // Later rounds are left with the dense patients, so fewer of them make a slice.
+    int slicePatients = Math.max(1, SLICE_PATIENTS >> 3 * (rounds.size() - 1));
+    network
+        .workers()
+        .run(
+            Math.ceilDiv(open.length, slicePatients),
+            slice -> {
+              Stitcher stitcher =
+                  new Stitcher(plan, rounds, slots, request.getMissingSitesCount() > 0);
+              for (int i = slice * slicePatients;
+                  i < Math.min(open.length, (slice + 1) * slicePatients);
+                  i++) {
+                stitcher.stitch(open[i], knownToMissingSite.get(open[i]), doubts);
+              }
+            });
+    return Arrays.stream(open).filter(slots::isOpen).toArray();
+  }
+}

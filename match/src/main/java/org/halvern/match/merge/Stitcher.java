@@ -1,0 +1,99 @@
+package org.halvern.match.merge;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import java.util.List;
+import org.halvern.match.bounds.Focus;
+import org.halvern.match.bounds.Judge;
+import org.halvern.match.plan.Plan;
+import org.halvern.match.time.Runs;
+import org.halvern.match.wire.ByteSink;
+import org.halvern.match.wire.ByteSource;
+import org.halvern.match.wire.PieceCodec;
+
+/** Gives a patient's verdict from all summaries so far, or else says what to ask next. */
+final class Stitcher {
+  /**
+   * What the next round asks, by slot: an encoded focus, and the tracking bits of its selectors.
+   */
+  record Doubts(byte[][] focus, byte[] selectors, int maxRuns) {}
+
+  /** A finished round. The first has no focus: it covers the positive selectors at all times. */
+  record Round(byte[][] focus, Answers answers) {}
+
+  private static final int MIN_FOCUS_RUNS = 4;
+
+  private final Plan plan;
+  private final List<Round> rounds;
+  private final Slots slots;
+  private final boolean incomplete;
+  private final int[] positives;
+  private final Knowledge knowledge;
+  private final Judge judge;
+  private final Focus focus;
+  private final PieceCodec codec;
+  private final ByteSource in = new ByteSource(new byte[0]);
+  private final ByteSink out = new ByteSink();
+
+  Stitcher(Plan plan, List<Round> rounds, Slots slots, boolean incomplete) {
+    this.plan = plan;
+    this.rounds = rounds;
+    this.slots = slots;
+    this.incomplete = incomplete;
+    positives = plan.positives().stream().mapToInt(Integer::intValue).toArray();
+    knowledge = new Knowledge(plan);
+    judge = new Judge(plan, knowledge);
+    focus = new Focus(judge);
+    codec = new PieceCodec(plan.pieceCount());
+  }
+
+  void stitch(int slot, boolean knownToMissingSite, Doubts next) {
+    knowledge.reset(knownToMissingSite);
+    for (int round = 0; round < rounds.size(); round++) {
+      take(round, slot);
+    }
+    // An incomplete answer gives membership alone: no attrition, and no index.
+    if (judge.judge() || (incomplete && judge.isSureMember() == judge.isPossibleMember())) {
+      slots.decide(slot, judge.sureDepth(), judge.sureIndex());
+    } else if (!ask(slot, next)) {
+      checkState(knownToMissingSite, "doubt is left that no site can settle");
+      slots.leaveUndetermined(slot);
+    }
+  }
+
+  private void take(int round, int slot) {
+    Answers answers = rounds.get(round).answers();
+    for (int summary = answers.first(slot);
+        summary != Answers.END;
+        summary = answers.next(summary)) {
+      knowledge.take(in, answers.open(summary, in));
+    }
+    if (round == 0) {
+      for (int selector : positives) {
+        knowledge.close(selector, Runs.ALWAYS);
+      }
+    } else {
+      byte[] asked = rounds.get(round).focus()[slot];
+      knowledge.close(in.reset(asked, 0), asked.length);
+    }
+  }
+
+  private boolean ask(int slot, Doubts next) {
+    focus.find();
+    out.clear();
+    codec.start();
+    int selectors = 0;
+    for (int selector = 0; selector < plan.selectors().size(); selector++) {
+      if (!focus.of(selector).isEmpty()) {
+        Runs unsettled =
+            knowledge.unsettled(
+                selector, focus.of(selector), Math.max(MIN_FOCUS_RUNS, next.maxRuns() / 2));
+        codec.write(out, selector, unsettled);
+        selectors |= unsettled.isEmpty() ? 0 : plan.trackingBit(selector);
+      }
+    }
+    next.focus()[slot] = out.toArray();
+    next.selectors()[slot] = (byte) selectors;
+    return selectors != 0;
+  }
+}

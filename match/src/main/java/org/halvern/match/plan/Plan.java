@@ -1,0 +1,170 @@
+package org.halvern.match.plan;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.halvern.model.query.Cohort;
+import org.halvern.model.query.Selector;
+import org.halvern.model.query.Selectors;
+
+/**
+ * What every node needs to know of a query. Its <em>stages</em> are nested cohorts ending in the
+ * query itself, so that a patient's verdict is a <em>depth</em>: how many of them hold.
+ */
+public final class Plan {
+  /** Presence is exchanged site by site for this many selectors; a byte's last bit is the rest. */
+  public static final int MAX_TRACKED = 7;
+
+  /** In a byte of selectors, the bit that stands for all that are not tracked. */
+  public static final int UNTRACKED = 1 << MAX_TRACKED;
+
+  private final ByteString bytes;
+  private final ByteString digest;
+  private final boolean byDay;
+  private final boolean wantsIndex;
+  private final List<Condition> stages;
+  private final List<Selector> selectors;
+  private final List<Usage> usages;
+  private final List<Integer> positives;
+  private final int[] trackingBits;
+  private final int stepCount;
+  private final int patternCount;
+  private final int chainPieceCount;
+
+  private Plan(PlanBytes.Source source, ByteString bytes) {
+    this.bytes = bytes;
+    digest =
+        ByteString.copyFrom(Hashing.sha256().hashBytes(bytes.asReadOnlyByteBuffer()).asBytes());
+    byDay = source.byDay();
+    wantsIndex = source.wantsIndex();
+    Compiler compiler = new Compiler();
+    int last = source.stages().size() - 1;
+    stages =
+        IntStream.rangeClosed(0, last)
+            .mapToObj(stage -> compiler.compile(source.stages().get(stage), stage == last))
+            .collect(ImmutableList.toImmutableList());
+    selectors = List.copyOf(compiler.selectors);
+    stepCount = compiler.stepCount;
+    patternCount = compiler.patternCount;
+    chainPieceCount = compiler.chainPieceCount;
+    usages = UsageAnalysis.of(stages, selectors.size());
+    double[] breadths = selectors.stream().mapToDouble(Plan::guessBreadth).toArray();
+    positives =
+        IntStream.range(0, selectors.size())
+            .filter(selector -> usages.get(selector).positive())
+            .boxed()
+            .sorted(Comparator.comparingDouble(selector -> breadths[selector]))
+            .toList();
+    trackingBits =
+        IntStream.range(0, selectors.size())
+            .map(
+                selector ->
+                    tracked().contains(selector) ? 1 << positives.indexOf(selector) : UNTRACKED)
+            .toArray();
+  }
+
+  /** Plans nested cohorts, in which every UNDER is expanded. Without attrition there is one. */
+  public static Plan of(List<Cohort> stages, boolean byDay, boolean wantsIndex) {
+    PlanBytes.Source source = new PlanBytes.Source(stages, byDay, wantsIndex);
+    return new Plan(source, PlanBytes.write(source));
+  }
+
+  public static Plan fromBytes(ByteString bytes) {
+    return new Plan(PlanBytes.read(bytes), bytes);
+  }
+
+  /** Only decides which selectors are tried first, so a bad guess costs time and nothing else. */
+  private static double guessBreadth(Selector selector) {
+    return switch (selector) {
+      case Selector.Code _, Selector.Under _ -> 1;
+      case Selector.Prefix prefix ->
+          Math.max(
+              2, 10_000 / Math.pow(10, prefix.text().length() - prefix.text().indexOf(':') - 1));
+      case Selector.AnyOf any -> any.branches().stream().mapToDouble(Plan::guessBreadth).sum();
+      case Selector.Except except -> guessBreadth(except.accepted());
+      case Selector.Valued valued -> guessBreadth(valued.of()) / 2;
+      case Selector.Dated dated -> guessBreadth(dated.of());
+    };
+  }
+
+  public ByteString bytes() {
+    return bytes;
+  }
+
+  public ByteString digest() {
+    return digest;
+  }
+
+  public boolean byDay() {
+    return byDay;
+  }
+
+  public boolean wantsIndex() {
+    return wantsIndex;
+  }
+
+  public List<Condition> stages() {
+    return stages;
+  }
+
+  /** The last stage. */
+  public Condition query() {
+    return stages.getLast();
+  }
+
+  public List<Selector> selectors() {
+    return selectors;
+  }
+
+  public Usage usage(int selector) {
+    return usages.get(selector);
+  }
+
+  /** The selectors that are not only negated, likely narrowest first. */
+  public List<Integer> positives() {
+    return positives;
+  }
+
+  /** The first few {@link #positives}, in the order of their bits. */
+  public List<Integer> tracked() {
+    return positives.subList(0, Math.min(MAX_TRACKED, positives.size()));
+  }
+
+  /** The selector's bit in a byte of selectors. */
+  public int trackingBit(int selector) {
+    return trackingBits[selector];
+  }
+
+  /** The codes and prefixes that the plan names, each once, in a fixed order. */
+  public List<Selector.Named> codes() {
+    return Selectors.partsOf(selectors).stream()
+        .filter(Selector.Named.class::isInstance)
+        .map(Selector.Named.class::cast)
+        .distinct()
+        .toList();
+  }
+
+  public boolean hasUntracked() {
+    return selectors.size() > tracked().size();
+  }
+
+  public int stepCount() {
+    return stepCount;
+  }
+
+  public int patternCount() {
+    return patternCount;
+  }
+
+  /** Prefixes and suffixes are numbered below this. In a summary they follow the selectors. */
+  public int chainPieceCount() {
+    return chainPieceCount;
+  }
+
+  public int pieceCount() {
+    return selectors.size() + chainPieceCount;
+  }
+}

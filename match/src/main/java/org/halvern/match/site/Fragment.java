@@ -1,0 +1,101 @@
+package org.halvern.match.site;
+
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.Arrays;
+import java.util.function.IntFunction;
+import org.halvern.match.bounds.Bounds;
+import org.halvern.match.plan.Plan;
+import org.halvern.match.plan.Usage;
+import org.halvern.match.time.Runs;
+import org.halvern.model.Timelines;
+import org.halvern.model.Times;
+
+/**
+ * One site's share of a patient's timeline, as bounds on the whole: surely its own instants, and
+ * possibly anything for a selector that another site may hold. A selector is read on first use.
+ */
+final class Fragment implements Bounds {
+  private final Plan plan;
+  private final IntFunction<Timelines.Cursor> opener;
+  private final Timelines.Cursor[] cursors;
+  private final Runs[] instants;
+  private final int[] readFor;
+  private final LongArrayList buffer = new LongArrayList();
+  private int patient;
+  private int heldElsewhere;
+
+  Fragment(Plan plan, IntFunction<Timelines.Cursor> opener) {
+    this.plan = plan;
+    this.opener = opener;
+    int selectorCount = plan.selectors().size();
+    cursors = new Timelines.Cursor[selectorCount];
+    instants = new Runs[selectorCount];
+    readFor = new int[selectorCount];
+    Arrays.fill(readFor, -1);
+  }
+
+  /** Moves on to a later patient, with the tracking bits of what other sites may hold of them. */
+  void moveTo(int patient, int heldElsewhere) {
+    this.patient = patient;
+    this.heldElsewhere = heldElsewhere;
+  }
+
+  @Override
+  public Runs sure(int selector) {
+    if (readFor[selector] != patient) {
+      read(selector);
+    }
+    return instants[selector];
+  }
+
+  @Override
+  public Runs possible(int selector) {
+    return (heldElsewhere & plan.trackingBit(selector)) != 0 ? Runs.ALWAYS : sure(selector);
+  }
+
+  @Override
+  public boolean isExact() {
+    return heldElsewhere == 0;
+  }
+
+  @Override
+  public Runs chainPiece(int piece) {
+    return Runs.NONE;
+  }
+
+  @Override
+  public boolean hasChainPieces() {
+    return false;
+  }
+
+  private void read(int selector) {
+    if (cursors[selector] == null) {
+      cursors[selector] = opener.apply(selector);
+      instants[selector] = new Runs();
+    }
+    readFor[selector] = patient;
+    cursors[selector].read(patient, buffer);
+    long[] times = buffer.buffer;
+    int count = buffer.size();
+    Usage usage = plan.usage(selector);
+    if (count > 1 && !usage.inner()) {
+      long latest = times[count - 1];
+      count = usage.earliest() ? 1 : 0;
+      if (usage.latest()) {
+        times[count++] = latest;
+      }
+    }
+    instants[selector].setInstants(times, plan.byDay() ? toDistinctDays(times, count) : count);
+  }
+
+  private static int toDistinctDays(long[] times, int count) {
+    int days = 0;
+    for (int i = 0; i < count; i++) {
+      long day = Times.startOfDay(times[i]);
+      if (days == 0 || times[days - 1] != day) {
+        times[days++] = day;
+      }
+    }
+    return days;
+  }
+}

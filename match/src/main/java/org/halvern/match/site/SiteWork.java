@@ -1,0 +1,90 @@
+package org.halvern.match.site;
+
+import com.google.common.base.Suppliers;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.halvern.match.plan.Plan;
+import org.halvern.match.wire.Bitmaps;
+import org.halvern.match.wire.CatalogTask;
+import org.halvern.match.wire.CodeUnits;
+import org.halvern.match.wire.PresenceTask;
+import org.halvern.match.wire.Result;
+import org.halvern.match.wire.Task;
+import org.halvern.model.Timelines;
+import org.halvern.model.query.Selector;
+import org.roaringbitmap.BitSetUtil;
+import org.roaringbitmap.RoaringBitmap;
+
+/** One request's tasks: short slices that may run in any order, on any threads. */
+public final class SiteWork {
+  private final Plan plan;
+  private final List<Task> tasks;
+  private final Timelines timelines;
+  private final List<Supplier<Timelines.Selection>> selections;
+
+  SiteWork(Plan plan, List<Task> tasks, Timelines timelines) {
+    this.plan = plan;
+    this.tasks = tasks;
+    this.timelines = timelines;
+    selections =
+        plan.selectors().stream()
+            .<Supplier<Timelines.Selection>>map(
+                selector -> Suppliers.memoize(() -> timelines.select(selector)))
+            .toList();
+  }
+
+  public int sliceCount() {
+    return tasks.size();
+  }
+
+  /** The reply holds these results in the slices' order. */
+  public Result run(int slice) {
+    Task task = tasks.get(slice);
+    return switch (task.getKindCase()) {
+      case CATALOG -> catalog(task.getCatalog());
+      case PRESENCE -> presence(task.getPresence());
+      case SUMMARY ->
+          new Summarizer(plan, task.getSummary(), selector -> selections.get(selector).get()).run();
+      case KIND_NOT_SET -> throw new IllegalArgumentException("a task of an unknown kind");
+    };
+  }
+
+  private Result catalog(CatalogTask task) {
+    List<Selector.Named> codes = plan.codes();
+    RoaringBitmap found = new RoaringBitmap();
+    for (int code = 0; code < codes.size(); code++) {
+      if (timelines.hasEvents(codes.get(code))) {
+        found.add(code);
+      }
+    }
+    Map<String, Set<String>> units = new TreeMap<>();
+    for (int code : Bitmaps.read(task.getUnitsOf())) {
+      units.putAll(timelines.units(codes.get(code)));
+    }
+    Result.Builder result = Result.newBuilder().setCodesFound(Bitmaps.write(found));
+    units.forEach(
+        (code, stored) ->
+            result.addUnits(CodeUnits.newBuilder().setCode(code).addAllUnits(stored)));
+    return result.build();
+  }
+
+  private Result presence(PresenceTask task) {
+    RoaringBitmap among =
+        task.getAmong().isEmpty()
+            ? RoaringBitmap.bitmapOfRange(task.getFromPatient(), task.getToPatient())
+            : Bitmaps.read(task.getAmong());
+    Result.Builder result = Result.newBuilder();
+    for (int selector : task.getSelectorsList()) {
+      long[] words = Bitmaps.wordsFor(task.getToPatient());
+      selections
+          .get(selector)
+          .get()
+          .markPatients(task.getFromPatient(), task.getToPatient(), words);
+      result.addHolders(Bitmaps.write(RoaringBitmap.and(BitSetUtil.bitmapOf(words), among)));
+    }
+    return result.build();
+  }
+}

@@ -1,0 +1,141 @@
+package org.halvern.match.site;
+
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
+import org.halvern.match.bounds.ChainPieces;
+import org.halvern.match.bounds.Judge;
+import org.halvern.match.plan.Plan;
+import org.halvern.match.time.Runs;
+import org.halvern.match.time.Sweeps;
+import org.halvern.match.wire.ByteSink;
+import org.halvern.match.wire.ByteSource;
+import org.halvern.match.wire.Outcome;
+import org.halvern.match.wire.PieceCodec;
+import org.halvern.match.wire.Result;
+import org.halvern.match.wire.SummaryTask;
+import org.halvern.model.Timelines;
+
+/** Says, for each patient of one task, the verdict if this site can tell, and else a summary. */
+final class Summarizer {
+  private final Plan plan;
+  private final SummaryTask task;
+  private final int[] positives;
+  private final Fragment fragment;
+  private final Judge judge;
+  private final ChainPieces chainPieces;
+  private final ObjIntConsumer<Runs> chainPieceWriter = this::writeChainPiece;
+  private final Sweeps sweeps = new Sweeps();
+  private final PieceCodec focusCodec;
+  private final PieceCodec summaryCodec;
+  private final ByteSink summary = new ByteSink();
+  private final ByteSink details = new ByteSink();
+
+  Summarizer(Plan plan, SummaryTask task, IntFunction<Timelines.Selection> selections) {
+    this.plan = plan;
+    this.task = task;
+    positives = plan.positives().stream().mapToInt(Integer::intValue).toArray();
+    fragment =
+        new Fragment(
+            plan,
+            selector ->
+                selections
+                    .apply(selector)
+                    .cursor(task.getFromPatient(), task.getToPatient(), task.getPatientCount()));
+    judge = new Judge(plan, fragment);
+    chainPieces = new ChainPieces(judge);
+    focusCodec = new PieceCodec(plan.pieceCount());
+    summaryCodec = new PieceCodec(plan.pieceCount());
+  }
+
+  Result run() {
+    ByteSource patients = new ByteSource(task.getPatients().toByteArray());
+    byte[] outcomes = Outcome.bytesFor(task.getPatientCount());
+    int patient = task.getFromPatient();
+    for (int i = 0; i < task.getPatientCount(); i++) {
+      patient += patients.readInt();
+      Outcome.set(
+          outcomes,
+          i,
+          task.getRefinement() ? refine(patient, patients) : open(patient, patients.readByte()));
+    }
+    return Result.newBuilder()
+        .setOutcomes(UnsafeByteOperations.unsafeWrap(outcomes))
+        .setDetails(details.toByteString())
+        .setInstantsRevealed(summaryCodec.instantsWritten())
+        .build();
+  }
+
+  private int open(int patient, int heldElsewhere) {
+    fragment.moveTo(patient, heldElsewhere);
+    if (judge.judge()) {
+      return verdict();
+    }
+    startSummary();
+    boolean lossy = false;
+    for (int selector : positives) {
+      lossy |= !writeSelector(selector, fragment.sure(selector));
+    }
+    // Exact selectors already imply every prefix and suffix.
+    if (lossy) {
+      chainPieces.find(chainPieceWriter);
+    }
+    return finishSummary();
+  }
+
+  private int refine(int patient, ByteSource focus) {
+    fragment.moveTo(patient, 0);
+    int length = focus.readInt();
+    int end = focus.position() + length;
+    startSummary();
+    focusCodec.start();
+    while (focus.position() < end) {
+      Runs wanted = sweeps.fresh();
+      int selector = focusCodec.read(focus, wanted);
+      writeSelector(selector, sweeps.intersect(fragment.sure(selector), wanted));
+    }
+    return finishSummary();
+  }
+
+  private int verdict() {
+    boolean withIndex = judge.isSureMember() && plan.wantsIndex();
+    if (judge.sureDepth() == 0) {
+      return Outcome.OUT;
+    }
+    if (judge.isSureMember() && !withIndex) {
+      return Outcome.IN;
+    }
+    details.writeUnsigned(2L * judge.sureDepth() + 1);
+    if (withIndex) {
+      details.writeSigned(judge.sureIndex());
+    }
+    return Outcome.DETAILS;
+  }
+
+  private void startSummary() {
+    sweeps.release(0);
+    summary.clear();
+    summaryCodec.start();
+  }
+
+  /** Returns whether nothing was lost. K runs reveal 2K instants, so as many go as they are. */
+  private boolean writeSelector(int selector, Runs instants) {
+    boolean exact = instants.size() <= 2L * task.getMaxRuns();
+    summaryCodec.write(
+        summary, selector, exact ? instants : sweeps.cover(instants, task.getMaxRuns()));
+    return exact;
+  }
+
+  private void writeChainPiece(Runs instants, int piece) {
+    summaryCodec.write(
+        summary, plan.selectors().size() + piece, sweeps.cover(instants, task.getMaxRuns()));
+  }
+
+  private int finishSummary() {
+    if (summary.size() == 0) {
+      return Outcome.NOTHING;
+    }
+    details.writeUnsigned(2L * summary.size()).write(summary);
+    return Outcome.DETAILS;
+  }
+}

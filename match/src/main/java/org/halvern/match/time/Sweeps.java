@@ -1,0 +1,225 @@
+package org.halvern.match.time;
+
+import java.util.Arrays;
+
+/**
+ * Operations on sets of instants, each one linear sweep. Results come from a pool and last until it
+ * is released past them; one may be an argument itself, so callers do not write to them.
+ */
+public final class Sweeps {
+  private final Runs spare = new Runs();
+  private Runs[] pool = new Runs[0];
+  private int used;
+  private long[] gaps = new long[16];
+
+  /** An empty set that the caller may fill. */
+  public Runs fresh() {
+    if (used == pool.length) {
+      pool = Arrays.copyOf(pool, used + 16);
+      for (int i = used; i < pool.length; i++) {
+        pool[i] = new Runs();
+      }
+    }
+    return pool[used++].clear();
+  }
+
+  public int mark() {
+    return used;
+  }
+
+  /** Takes back every set handed out since the mark. */
+  public void release(int mark) {
+    used = mark;
+  }
+
+  /** Adds {@code other} to a set that the caller got from {@link #fresh}. */
+  public Runs uniteInto(Runs target, Runs other) {
+    return target.unite(other, spare);
+  }
+
+  public Runs union(Runs left, Runs right) {
+    if (left.isEmpty() || right.isEmpty()) {
+      return left.isEmpty() ? right : left;
+    }
+    return uniteInto(uniteInto(fresh(), left), right);
+  }
+
+  public Runs intersect(Runs left, Runs right) {
+    Runs both = fresh();
+    int l = 0;
+    int r = 0;
+    while (l < left.size() && r < right.size()) {
+      if (left.to(l) < right.from(r)) {
+        l = left.seek(right.from(r), l + 1);
+      } else if (right.to(r) < left.from(l)) {
+        r = right.seek(left.from(l), r + 1);
+      } else {
+        both.add(Math.max(left.from(l), right.from(r)), Math.min(left.to(l), right.to(r)));
+        if (left.to(l) < right.to(r)) {
+          l++;
+        } else {
+          r++;
+        }
+      }
+    }
+    return both;
+  }
+
+  public Runs subtract(Runs set, Runs removed) {
+    if (removed.isEmpty()) {
+      return set;
+    }
+    Runs rest = fresh();
+    int hole = 0;
+    for (int run = 0; run < set.size(); run++) {
+      long from = set.from(run);
+      hole = removed.seek(from, hole);
+      for (int h = hole; h < removed.size() && removed.from(h) <= set.to(run); h++) {
+        rest.add(from, removed.from(h) - 1);
+        from = removed.to(h) + 1;
+      }
+      rest.add(from, set.to(run));
+    }
+    return rest;
+  }
+
+  public Runs clip(Runs set, long from, long to) {
+    if (set.earliest() >= from && set.latest() <= to) {
+      return set;
+    }
+    Runs inside = fresh();
+    for (int run = set.seek(from, 0); run < set.size() && set.from(run) <= to; run++) {
+      inside.add(Math.max(from, set.from(run)), Math.min(to, set.to(run)));
+    }
+    return inside;
+  }
+
+  /** Every p + d, for p in the set and d from {@code min} to {@code max}. */
+  public Runs shift(Runs set, long min, long max) {
+    Runs shifted = fresh();
+    for (int run = 0; min <= max && run < set.size(); run++) {
+      shifted.add(set.from(run) + min, set.to(run) + max);
+    }
+    return shifted;
+  }
+
+  /** The set with time running backwards. */
+  public Runs mirror(Runs set) {
+    Runs mirrored = fresh();
+    for (int run = set.size() - 1; run >= 0; run--) {
+      mirrored.add(-set.to(run), -set.from(run));
+    }
+    return mirrored;
+  }
+
+  /** Every t that has at least {@code count} (1 or more) of the set from t + min to t + max. */
+  public Runs seeing(Runs set, long count, long min, long max) {
+    if (count == 1 || set.isEmpty()) {
+      return shift(set, -max, -min);
+    }
+    Runs seeing = fresh();
+    int headRun = 0;
+    long skipped = count - 1;
+    while (headRun < set.size() && skipped > set.to(headRun) - set.from(headRun)) {
+      skipped -= set.to(headRun) - set.from(headRun) + 1;
+      headRun++;
+    }
+    // Tail and head stay count - 1 instants apart, and move in step while neither leaves its run.
+    int tailRun = 0;
+    long tailOffset = 0;
+    long headOffset = skipped;
+    while (headRun < set.size()) {
+      long tail = set.from(tailRun) + tailOffset;
+      long head = set.from(headRun) + headOffset;
+      long stride = Math.min(set.to(tailRun) - tail, set.to(headRun) - head);
+      if (head - tail <= max - min) {
+        seeing.add(head - max, tail + stride - min);
+      }
+      boolean tailLeaves = tail + stride == set.to(tailRun);
+      boolean headLeaves = head + stride == set.to(headRun);
+      tailRun += tailLeaves ? 1 : 0;
+      tailOffset = tailLeaves ? 0 : tailOffset + stride + 1;
+      headRun += headLeaves ? 1 : 0;
+      headOffset = headLeaves ? 0 : headOffset + stride + 1;
+    }
+    return seeing;
+  }
+
+  /**
+   * Every t, from min to max after some p of the set, such that strictly between the two each of
+   * {@code required} reaches its rank and none of {@code forbidden} does. Exact from single
+   * instants; from longer runs it may hold more, never less.
+   */
+  public Runs reach(Runs set, long min, long max, Ranks[] required, Ranks[] forbidden) {
+    long least = min;
+    for (Ranks term : required) {
+      least = Math.max(least, term.rank() + 1);
+    }
+    Runs reached = fresh();
+    for (int run = 0; least <= max && run < set.size(); run++) {
+      long from = set.from(run);
+      while (from <= set.to(run)) {
+        // Starts that have the same forbidden instants ahead of them share one limit.
+        long to = set.to(run);
+        long limit = Runs.NEVER;
+        for (Ranks term : forbidden) {
+          to = Math.min(to, term.nextAfter(from) - 1);
+          limit = Math.min(limit, term.rankedAfter(from));
+        }
+        long opening = from + least;
+        for (Ranks term : required) {
+          opening = Math.max(opening, term.rankedAfter(from) + 1);
+        }
+        reached.add(opening, Math.min(to + max, limit));
+        from = to + 1;
+      }
+    }
+    return reached;
+  }
+
+  /** At most {@code maxRuns} runs that cover the set and end in it, cut at its widest gaps. */
+  public Runs cover(Runs set, int maxRuns) {
+    if (set.size() <= maxRuns) {
+      return set;
+    }
+    if (maxRuns == 1) {
+      return fresh().add(set.earliest(), set.latest());
+    }
+    int gapCount = set.size() - 1;
+    if (gaps.length < gapCount) {
+      gaps = new long[2 * gapCount];
+    }
+    for (int run = 0; run < gapCount; run++) {
+      gaps[run] = set.from(run + 1) - set.to(run);
+    }
+    Arrays.sort(gaps, 0, gapCount);
+    int firstCut = gapCount - (maxRuns - 1);
+    long narrowestCut = gaps[firstCut];
+    int tiedCuts = 0;
+    while (firstCut + tiedCuts < gapCount && gaps[firstCut + tiedCuts] == narrowestCut) {
+      tiedCuts++;
+    }
+    Runs cover = fresh();
+    long from = set.earliest();
+    for (int run = 0; run < gapCount; run++) {
+      long gap = set.from(run + 1) - set.to(run);
+      if (gap > narrowestCut || (gap == narrowestCut && tiedCuts-- > 0)) {
+        cover.add(from, set.to(run));
+        from = set.from(run + 1);
+      }
+    }
+    return cover.add(from, set.latest());
+  }
+
+  /** The ends of the runs, as single instants. */
+  public Runs ends(Runs set) {
+    if (set.isSingleInstants()) {
+      return set;
+    }
+    Runs ends = fresh();
+    for (int run = 0; run < set.size(); run++) {
+      ends.add(set.from(run), set.from(run)).add(set.to(run), set.to(run));
+    }
+    return ends;
+  }
+}

@@ -1,0 +1,56 @@
+package org.halvern.match.wire;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.roaringbitmap.BitSetUtil;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Bitmaps are plain words in memory and Roaring on the wire, where no bytes mean no bits. */
+public final class Bitmaps {
+  private Bitmaps() {}
+
+  public static long[] wordsFor(int bitCount) {
+    return new long[Math.ceilDiv(bitCount, Long.SIZE)];
+  }
+
+  public static boolean get(long[] words, int bit) {
+    return (words[bit >>> 6] >>> bit & 1) != 0;
+  }
+
+  public static void set(long[] words, int bit) {
+    words[bit >>> 6] |= 1L << bit;
+  }
+
+  public static ByteString write(long[] words) {
+    return write(BitSetUtil.bitmapOf(words));
+  }
+
+  public static ByteString write(RoaringBitmap bitmap) {
+    if (bitmap.isEmpty()) {
+      return ByteString.EMPTY;
+    }
+    bitmap.runOptimize();
+    ByteBuffer bytes = ByteBuffer.allocate(bitmap.serializedSizeInBytes());
+    bitmap.serialize(bytes);
+    return UnsafeByteOperations.unsafeWrap(bytes.flip());
+  }
+
+  public static RoaringBitmap read(ByteString bytes) {
+    RoaringBitmap bitmap = new RoaringBitmap();
+    try {
+      if (!bytes.isEmpty()) {
+        bitmap.deserialize(bytes.asReadOnlyByteBuffer());
+      }
+    } catch (IOException e) {
+      throw new IllegalArgumentException("a damaged bitmap", e);
+    }
+    return bitmap;
+  }
+
+  public static long[] toWords(RoaringBitmap bitmap, int bitCount) {
+    return Arrays.copyOf(BitSetUtil.toLongArray(bitmap), Math.ceilDiv(bitCount, Long.SIZE));
+  }
+}

@@ -25,9 +25,5 @@
       <groupId>org.halvern</groupId>
       <artifactId>halvern-language</artifactId>
     </dependency>
-    <dependency>
-      <groupId>org.hdrhistogram</groupId>
-      <artifactId>HdrHistogram</artifactId>
-    </dependency>
   </dependencies>
 </project>

@@ -36,6 +36,8 @@ import picocli.CommandLine.Command;
       ExportCommand.class,
       LayoutCommand.class,
       RestartCommand.class,
+      GenerateCommand.class,
+      BenchCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Halvern {

@@ -19,8 +19,6 @@ import org.halvern.model.Event;
  * smaller population with the same seed and sites is the first part of a larger one.
  */
 public final class Population {
-  public static final int MEAN_EVENTS_PER_PATIENT = 500;
-
   /** Gives the first of 60 sites about a tenth of the events. */
   private static final double SITE_SIZE_OFFSET = 2.3;
 
@@ -73,9 +71,13 @@ public final class Population {
         .toArray();
   }
 
-  /** Writes one site's events for the patients from {@code from} up to but not {@code to}. */
-  public void write(String site, int from, int to, EventSink sink) throws IOException {
+  /**
+   * Writes one site's events for the patients from {@code from} up to but not {@code to}, and
+   * returns how many.
+   */
+  public long write(String site, int from, int to, EventSink sink) throws IOException {
     int siteIndex = checkElementIndex(sites.indexOf(site), sites.size(), "site");
+    long count = 0;
     for (int index = from; index < to; index++) {
       Patient patient = patient(index);
       int slot = patient.slotOf(siteIndex);
@@ -83,8 +85,10 @@ public final class Population {
         for (Event event : fragment(patient, slot)) {
           sink.write(event);
         }
+        count += patient.eventCounts[slot];
       }
     }
+    return count;
   }
 
   /** How many events each of {@link #sites} has for a range of patients, without making them. */

@@ -1,0 +1,159 @@
+package org.halvern.bench;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
+import org.halvern.model.Refusal;
+import org.halvern.synthetic.QueryClass;
+import org.halvern.synthetic.Shape;
+import org.halvern.synthetic.Workload;
+
+/**
+ * One run: writes start, the nodes warm up, queries are timed, writes stop, answers are checked.
+ */
+public final class Benchmark {
+  /** How queries arrive. */
+  public enum Mode {
+    /** At random, at a set rate, whether or not earlier ones have been answered. */
+    OPEN,
+    /** One at a time and class by class, which tells each class's CPU time apart. */
+    SERIAL,
+    /** All at once. */
+    BURST
+  }
+
+  /**
+   * @param queriesPerHour only for {@link Mode#OPEN}
+   * @param checksPerShape 0 to check nothing
+   * @param checkedPatients how many are checked besides the chronic ones
+   */
+  public record Settings(
+      Mode mode,
+      List<Shape> shapes,
+      long querySeed,
+      int queries,
+      double queriesPerHour,
+      Duration timeout,
+      Duration warmUp,
+      double eventsPerSecond,
+      int eventsPerWrite,
+      int checksPerShape,
+      int checkedPatients) {}
+
+  /**
+   * The timed part of a run.
+   *
+   * @param cpuByClass empty where classes ran together
+   */
+  record Timing(
+      List<Outcome> outcomes,
+      long startNanos,
+      long endNanos,
+      Target.Cpu cpu,
+      Map<QueryClass, Target.Cpu> cpuByClass) {}
+
+  private static final Duration BACKGROUND_SAMPLE = Duration.ofSeconds(3);
+
+  private final Target target;
+  private final Settings settings;
+  private final Stages stages;
+  private final Arrivals arrivals;
+
+  public Benchmark(Target target, Settings settings, Stages stages) {
+    this.target = target;
+    this.settings = settings;
+    this.stages = stages;
+    this.arrivals = new Arrivals(target.client(), settings.timeout(), stages);
+  }
+
+  public Report run() throws IOException, InterruptedException, ExecutionException {
+    try (FileChannel lock =
+        FileChannel.open(
+            target.folder().resolve("bench.lock"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE)) {
+      if (lock.tryLock() == null) {
+        throw new Refusal(Refusal.Kind.CONFLICT, "another benchmark is running on this cluster");
+      }
+      return runAlone();
+    }
+  }
+
+  private Report runAlone() throws IOException, InterruptedException, ExecutionException {
+    Workload workload = new Workload(settings.querySeed(), settings.shapes());
+    // Drawn before the warm-up, whose length varies, so that a seed always times the same queries.
+    List<Workload.Item> queries =
+        Stream.generate(workload::next).limit(settings.queries()).toList();
+    Writer writer =
+        new Writer(target.client(), target.folder(), target.manifest(), settings.eventsPerWrite());
+    writer.settleEarlierRuns();
+    writer.start(settings.eventsPerSecond());
+    List<Outcome> untimed;
+    Timing timing;
+    Target.Cpu background;
+    Manifest after;
+    try {
+      untimed = arrivals.warmUp(workload, settings.warmUp());
+      timing = time(queries);
+      Target.CpuMeter meter = target.startCpuMeter();
+      Thread.sleep(BACKGROUND_SAMPLE);
+      background = meter.read();
+    } finally {
+      after = writer.stop();
+    }
+    Checker.Result checked = Checker.Result.NONE;
+    if (settings.checksPerShape() > 0) {
+      Sample sample =
+          new Sample(after.population(), settings.checkedPatients(), settings.querySeed());
+      List<Outcome> chosen = Checker.choose(timing.outcomes(), untimed, settings.checksPerShape());
+      checked =
+          new Checker(after, writer.deliveries(), sample).check(target.client(), chosen, stages);
+    }
+    List<Delivery> timedWrites =
+        writer.deliveries().values().stream()
+            .filter(
+                w ->
+                    w.dueNanos() - timing.startNanos() >= 0 && w.dueNanos() - timing.endNanos() < 0)
+            .toList();
+    return new Report(
+        settings, after, timing, background, timedWrites, writer.firstFailure(), checked);
+  }
+
+  private Timing time(List<Workload.Item> queries) throws InterruptedException {
+    Map<QueryClass, Target.Cpu> cpuByClass = new EnumMap<>(QueryClass.class);
+    Target.CpuMeter meter = target.startCpuMeter();
+    long startNanos = System.nanoTime();
+    List<Outcome> outcomes =
+        switch (settings.mode()) {
+          case OPEN ->
+              arrivals.openLoop(queries, settings.querySeed(), settings.queriesPerHour() / 3600);
+          case BURST -> arrivals.burst(queries);
+          case SERIAL -> classByClass(target, arrivals, queries, cpuByClass);
+        };
+    return new Timing(outcomes, startNanos, System.nanoTime(), meter.read(), cpuByClass);
+  }
+
+  /** Asks one query at a time, and puts the CPU time of each class into {@code cpuByClass}. */
+  public static List<Outcome> classByClass(
+      Target target,
+      Arrivals arrivals,
+      List<Workload.Item> queries,
+      Map<QueryClass, Target.Cpu> cpuByClass) {
+    List<Outcome> outcomes = new ArrayList<>();
+    for (QueryClass kind : QueryClass.values()) {
+      Target.CpuMeter meter = target.startCpuMeter();
+      outcomes.addAll(
+          arrivals.oneAtATime(
+              queries.stream().filter(q -> q.shape().queryClass() == kind).toList()));
+      cpuByClass.put(kind, meter.read());
+    }
+    return outcomes;
+  }
+}

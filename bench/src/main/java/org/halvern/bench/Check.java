@@ -1,0 +1,122 @@
+package org.halvern.bench;
+
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.DoubleAdder;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongFunction;
+import org.halvern.client.Answer;
+import org.halvern.language.ParsedQuery;
+import org.halvern.model.Event;
+import org.halvern.model.query.Query;
+import org.halvern.reference.Reference;
+import org.jspecify.annotations.Nullable;
+
+/** One answer, held against the reference patient by patient. Safe for many threads. */
+final class Check {
+  /** Past this many writes in flight for one patient, trying every subset would take too long. */
+  private static final int MOST_OPEN_WRITES = 12;
+
+  private final Outcome outcome;
+  private final Sample sample;
+  private final Reference reference;
+  private final Reference candidacy;
+  private final boolean membersAreComplete;
+  private final Set<Integer> members = new HashSet<>();
+  private final AtomicReference<@Nullable String> fault = new AtomicReference<>();
+  private final DoubleAdder candidates = new DoubleAdder();
+  private final LongAdder undecided = new LongAdder();
+
+  /**
+   * @param replay the same query asked again on the same snapshot, for its members
+   */
+  Check(Outcome outcome, Answer replay, Sample sample) {
+    this.outcome = outcome;
+    this.sample = sample;
+    Query query = ParsedQuery.parse(outcome.query().text()).query();
+    reference = new Reference(query);
+    candidacy = new Reference(Candidates.of(query));
+    Outcome again = Outcome.of(outcome.query(), 0, replay);
+    membersAreComplete = again.isComplete();
+    List<String> names =
+        replay instanceof Answer.Incomplete partial
+            ? partial.certainMembers()
+            : replay.requireComplete().members();
+    if (names.size() != again.count()) {
+      fail("the answer counts " + again.count() + " but lists " + names.size());
+    }
+    if (!again.versions().equals(outcome.versions())) {
+      fail("asked again, its snapshot has other versions");
+    }
+    if (again.count() > outcome.count() + outcome.undetermined()
+        || outcome.count() > again.count() + again.undetermined()) {
+      fail("it counted " + outcome.count() + ", and " + again.count() + " when asked again");
+    }
+    for (String name : names) {
+      int patient = sample.find(name);
+      if (patient < 0 ? sample.isEveryone() : !members.add(patient)) {
+        fail("a member is unknown or listed twice");
+      }
+    }
+  }
+
+  /** The verdict must be right for some choice among the writes that were in flight. */
+  void examine(
+      int patient, Histories.History history, LongFunction<Delivery.Visibility> visibility) {
+    BitSet held = new BitSet();
+    BitSet either = new BitSet();
+    for (int index = 0; index < history.writeCount(); index++) {
+      Delivery.Visibility seen = visibility.apply(history.writeNumber(index));
+      held.set(index, seen == Delivery.Visibility.HELD);
+      either.set(index, seen == Delivery.Visibility.EITHER);
+    }
+    List<Event> timeline = history.timeline(held);
+    boolean listed = members.contains(patient);
+    if (listed || candidacy.isMember(timeline)) {
+      candidates.add(sample.weight(patient));
+    }
+    if ((!listed && !membersAreComplete) || reference.isMember(timeline) == listed) {
+      return;
+    }
+    int[] open = either.stream().limit(MOST_OPEN_WRITES).toArray();
+    for (int subset = 1; subset < 1 << open.length; subset++) {
+      for (int i = 0; i < open.length; i++) {
+        held.set(open[i], (subset >> i & 1) == 1);
+      }
+      if (reference.isMember(history.timeline(held)) == listed) {
+        return;
+      }
+    }
+    if (either.cardinality() > open.length) {
+      undecided.increment();
+    } else {
+      fail("synthetic patient " + patient + " is wrongly " + (listed ? "in" : "out"));
+    }
+  }
+
+  Outcome outcome() {
+    return outcome;
+  }
+
+  /** The first thing found wrong, if any. */
+  @Nullable String fault() {
+    return fault.get();
+  }
+
+  /** In the whole population, as estimated from the sample. */
+  double candidates() {
+    return candidates.sum();
+  }
+
+  /** Patients whose verdict could be neither confirmed nor refuted. */
+  long undecided() {
+    return undecided.sum();
+  }
+
+  private void fail(String what) {
+    fault.compareAndSet(null, what);
+  }
+}

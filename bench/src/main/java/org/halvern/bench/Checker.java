@@ -1,0 +1,128 @@
+package org.halvern.bench;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.halvern.client.Answer;
+import org.halvern.client.HalvernClient;
+import org.halvern.client.QueryRequest;
+import org.halvern.model.Refusal;
+import org.halvern.synthetic.Shape;
+
+/**
+ * Checks a run's answers once it is over. Each chosen query is asked again on the snapshot that it
+ * named, for its members, and these are compared with brute force on regenerated histories.
+ */
+final class Checker {
+  private static final Duration REPLAY_TIMEOUT = Duration.ofSeconds(60);
+
+  /**
+   * @param unrepeatable why some chosen answers could not be asked for again
+   */
+  record Result(List<Check> checks, int patients, List<String> unrepeatable) {
+    static final Result NONE = new Result(List.of(), 0, List.of());
+
+    List<Check> wrong() {
+      return checks.stream().filter(check -> check.fault() != null).toList();
+    }
+
+    long undecided() {
+      return checks.stream().mapToLong(Check::undecided).sum();
+    }
+
+    boolean passed() {
+      return wrong().isEmpty() && undecided() == 0 && unrepeatable.isEmpty();
+    }
+  }
+
+  private final Manifest manifest;
+  private final Map<Long, Delivery> deliveries;
+  private final Set<Long> unsettled;
+  private final Sample sample;
+
+  Checker(Manifest manifest, Map<Long, Delivery> deliveries, Sample sample) {
+    this.manifest = manifest;
+    this.deliveries = deliveries;
+    this.unsettled = manifest.unsettled().boxed().collect(toUnmodifiableSet());
+    this.sample = sample;
+  }
+
+  /** Some timed answers of each shape, evenly spaced; for a shape with none, an untimed one. */
+  static List<Outcome> choose(List<Outcome> timed, List<Outcome> untimed, int perShape) {
+    Map<Shape, List<Outcome>> byShape = answeredByShape(timed);
+    answeredByShape(untimed)
+        .forEach((shape, all) -> byShape.putIfAbsent(shape, List.of(all.getLast())));
+    List<Outcome> chosen = new ArrayList<>();
+    for (List<Outcome> all : byShape.values()) {
+      int count = Math.min(perShape, all.size());
+      IntStream.rangeClosed(1, count)
+          .forEach(i -> chosen.add(all.get((int) ((long) i * all.size() / count) - 1)));
+    }
+    return chosen;
+  }
+
+  Result check(HalvernClient client, List<Outcome> chosen, Stages stages) {
+    List<Check> checks = new ArrayList<>();
+    List<String> unrepeatable = new ArrayList<>();
+    try (Stages.Stage stage = stages.begin("Fetching members", chosen.size())) {
+      for (Outcome outcome : chosen) {
+        try {
+          checks.add(new Check(outcome, replay(client, outcome), sample));
+        } catch (Refusal refusal) {
+          unrepeatable.add(outcome.query().shape().name() + ": " + refusal.getMessage());
+        }
+        stage.add(1);
+      }
+    }
+    examine(checks, stages);
+    return new Result(checks, sample.patients().length, unrepeatable);
+  }
+
+  void examine(List<Check> checks, Stages stages) {
+    Histories histories = new Histories(manifest, sample::contains);
+    int[] patients = sample.patients();
+    try (Stages.Stage stage = stages.begin("Checking", patients.length)) {
+      Arrays.stream(patients)
+          .parallel()
+          .forEach(
+              patient -> {
+                Histories.History history = histories.new History(patient);
+                for (Check check : checks) {
+                  check.examine(patient, history, number -> visibility(number, check.outcome()));
+                }
+                stage.add(1);
+              });
+    }
+  }
+
+  private static Answer replay(HalvernClient client, Outcome outcome) {
+    return client.query(
+        QueryRequest.of(outcome.query().text())
+            .atSnapshot(outcome.snapshotId())
+            .withMembers()
+            .withTimeout(REPLAY_TIMEOUT));
+  }
+
+  private Delivery.Visibility visibility(long number, Outcome query) {
+    Delivery delivery = deliveries.get(number);
+    if (delivery != null) {
+      return delivery.visibilityTo(query);
+    }
+    return unsettled.contains(number) ? Delivery.Visibility.EITHER : Delivery.Visibility.HELD;
+  }
+
+  private static Map<Shape, List<Outcome>> answeredByShape(List<Outcome> outcomes) {
+    return outcomes.stream()
+        .filter(outcome -> outcome.status() != Outcome.Status.REFUSED)
+        .collect(groupingBy(o -> o.query().shape(), LinkedHashMap::new, Collectors.toList()));
+  }
+}

@@ -1,0 +1,125 @@
+package org.halvern.bench;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import org.halvern.model.Event;
+import org.halvern.synthetic.LiveWrites;
+import org.halvern.synthetic.Population;
+import org.halvern.synthetic.Write;
+
+/** Remakes patients' timelines from the seed, with any choice of the writes that they have had. */
+public final class Histories {
+  private record Sent(LiveWrites stream, long number) {}
+
+  private record Key(String site, String id) {}
+
+  private final Population population;
+  private final ListMultimap<Integer, Sent> writesByPatient = ArrayListMultimap.create();
+
+  /** Only the patients who are {@code wanted} can be asked for. */
+  public Histories(Manifest manifest, IntPredicate wanted) {
+    population = manifest.population();
+    for (Manifest.Run run : manifest.runs()) {
+      LiveWrites stream = manifest.stream(run);
+      for (long number = run.first(); number < run.end(); number++) {
+        int subject = stream.subject(number);
+        for (int patient : new int[] {subject, LiveWrites.namesake(subject)}) {
+          if (wanted.test(patient)) {
+            writesByPatient.put(patient, new Sent(stream, number));
+          }
+        }
+      }
+    }
+  }
+
+  /** The patient's live events once every write has been applied. Safe for many threads. */
+  public List<Event> latest(int patient) {
+    if (!writesByPatient.containsKey(patient)) {
+      return population.timeline(patient);
+    }
+    History history = new History(patient);
+    BitSet all = new BitSet();
+    all.set(0, history.writeCount());
+    return history.timeline(all);
+  }
+
+  /** One patient's loaded events, and the writes that bear on them. */
+  final class History {
+    private final String name;
+    private final List<Long> numbers = new ArrayList<>();
+    private final List<Write> writes = new ArrayList<>();
+
+    /** Sorted once, so that the reference's own sort finds little to do for each query. */
+    private final List<Event> neverCorrected = new ArrayList<>();
+
+    private final Map<Key, Event> corrected = new HashMap<>();
+
+    History(int patient) {
+      name = population.name(patient);
+      Set<String> writtenIds = new HashSet<>();
+      for (Sent sent : writesByPatient.get(patient)) {
+        Write write = sent.stream().write(sent.number());
+        List<Event> events = write.parts().values().iterator().next();
+        Event first = events.getFirst();
+        if (first.revision() > 1 || first.patient().equals(name)) { // Not a namesake's new events.
+          numbers.add(sent.number());
+          writes.add(write);
+          events.forEach(event -> writtenIds.add(event.id()));
+        }
+      }
+      population
+          .fragments(patient)
+          .forEach(
+              (site, events) -> {
+                for (Event event : events) {
+                  if (writtenIds.contains(event.id())) {
+                    corrected.put(new Key(site, event.id()), event);
+                  } else {
+                    neverCorrected.add(event);
+                  }
+                }
+              });
+      neverCorrected.sort(Comparator.comparingLong(Event::time));
+    }
+
+    int writeCount() {
+      return writes.size();
+    }
+
+    long writeNumber(int index) {
+      return numbers.get(index);
+    }
+
+    /** The live events, if the writes with these indexes have been applied. */
+    List<Event> timeline(BitSet applied) {
+      if (writes.isEmpty()) {
+        return neverCorrected;
+      }
+      Map<Key, Event> newest = new HashMap<>(corrected);
+      for (int index : applied.stream().toArray()) {
+        for (var part : writes.get(index).parts().entrySet()) {
+          for (Event event : part.getValue()) {
+            newest.merge(
+                new Key(part.getKey(), event.id()),
+                event,
+                (a, b) -> a.revision() > b.revision() ? a : b);
+          }
+        }
+      }
+      List<Event> timeline = new ArrayList<>(neverCorrected);
+      newest.values().stream()
+          .filter(event -> !event.deleted() && event.patient().equals(name))
+          .forEach(timeline::add);
+      return timeline;
+    }
+  }
+}

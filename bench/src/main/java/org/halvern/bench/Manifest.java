@@ -1,0 +1,110 @@
+package org.halvern.bench;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.halvern.model.Refusal;
+import org.halvern.synthetic.LiveWrites;
+import org.halvern.synthetic.Population;
+
+/**
+ * What synthetic data a cluster has been sent, kept in its folder as JSON. A benchmark's writes
+ * change the data for good, so a later run needs this to know the right answers.
+ *
+ * @param runs consecutive stretches of the live stream, all of which may have been sent
+ * @param settledBelow writes below this number are acknowledged, except the {@code pending} ones
+ */
+public record Manifest(
+    int version,
+    long seed,
+    List<String> sites,
+    int patients,
+    List<Run> runs,
+    long settledBelow,
+    List<Long> pending) {
+
+  /** The writes from {@code first} up to but not {@code end}, and what shaped them. */
+  public record Run(long first, long end, int patients, int eventsPerWrite) {}
+
+  private static final String FILE_NAME = "synthetic.json";
+  private static final int VERSION = 1;
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  /**
+   * The manifest of a cluster that now holds this population: the stored one if there is one, grown
+   * if need be.
+   */
+  public static Manifest of(Path folder, Population population) throws IOException {
+    Manifest old =
+        read(folder)
+            .orElse(
+                new Manifest(
+                    VERSION, population.seed(), population.sites(), 1, List.of(), 0, List.of()));
+    if (old.seed != population.seed() || !old.sites.equals(population.sites())) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT,
+          "%s says that this cluster holds the patients of seed %d over %d sites; use those, or a new cluster"
+              .formatted(folder.resolve(FILE_NAME), old.seed, old.sites.size()));
+    }
+    int patients = Math.max(old.patients, population.patients());
+    return new Manifest(
+        VERSION, old.seed, old.sites, patients, old.runs, old.settledBelow, old.pending);
+  }
+
+  public static Optional<Manifest> read(Path folder) throws IOException {
+    Path file = folder.resolve(FILE_NAME);
+    if (!Files.exists(file)) {
+      return Optional.empty();
+    }
+    String unreadable = file + " is damaged or from another version of Halvern";
+    try {
+      Manifest manifest = JSON.readValue(file.toFile(), Manifest.class);
+      if (manifest.version != VERSION) {
+        throw new Refusal(Refusal.Kind.BAD_INPUT, unreadable);
+      }
+      return Optional.of(manifest);
+    } catch (JacksonException e) {
+      throw new Refusal(Refusal.Kind.BAD_INPUT, unreadable);
+    }
+  }
+
+  public void save(Path folder) throws IOException {
+    Path draft = Files.createTempFile(folder, FILE_NAME, ".tmp");
+    JSON.writeValue(draft.toFile(), this);
+    Files.move(draft, folder.resolve(FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  public Population population() {
+    return new Population(seed, sites, patients);
+  }
+
+  LiveWrites stream(Run run) {
+    return new LiveWrites(new Population(seed, sites, run.patients), run.eventsPerWrite);
+  }
+
+  /** The number of the next new write. */
+  long end() {
+    return runs.isEmpty() ? 0 : runs.getLast().end;
+  }
+
+  /** The writes that the cluster may or may not hold. */
+  LongStream unsettled() {
+    return LongStream.concat(
+        pending.stream().mapToLong(Long::longValue), LongStream.range(settledBelow, end()));
+  }
+
+  Manifest withRun(Run run, long newSettledBelow, List<Long> newPending) {
+    List<Run> longer = new ArrayList<>(runs);
+    if (run.end > run.first) {
+      longer.add(run);
+    }
+    return new Manifest(version, seed, sites, patients, longer, newSettledBelow, newPending);
+  }
+}

@@ -1,0 +1,162 @@
+package org.halvern.bench;
+
+import com.google.common.util.concurrent.Futures;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import org.halvern.client.HalvernClient;
+import org.halvern.formats.EventStreamWriter;
+import org.halvern.synthetic.Population;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Streams a population into a cluster as bulk loads of one site and a range of patients each, with
+ * nothing on disk. Loading again changes nothing, so a run that failed can just be repeated.
+ */
+public final class PopulationLoader {
+  private static final int PATIENTS_PER_BLOCK = 256;
+
+  private record Chunk(int fromPatient, int toPatient, long events) {}
+
+  private static final class SiteQueue {
+    final String site;
+    final Queue<Chunk> chunks = new ArrayDeque<>();
+    long remainingEvents;
+    int running;
+
+    SiteQueue(String site) {
+      this.site = site;
+    }
+  }
+
+  private record Task(SiteQueue queue, Chunk chunk) {}
+
+  private final Population population;
+  private final int loadsPerSite;
+  private final List<SiteQueue> queues = new ArrayList<>();
+  private final long totalEvents;
+  private final AtomicLong storedEvents = new AtomicLong();
+
+  /**
+   * Plans the loads of the patients from {@code fromPatient} on, at some of the sites.
+   *
+   * @param loadsPerSite how many loads one site gets at once
+   */
+  public PopulationLoader(
+      Population population,
+      Collection<String> sites,
+      int fromPatient,
+      long eventsPerLoad,
+      int loadsPerSite) {
+    this.population = population;
+    this.loadsPerSite = loadsPerSite;
+    int blocks = Math.ceilDiv(population.patients() - fromPatient, PATIENTS_PER_BLOCK);
+    int[] bounds =
+        IntStream.rangeClosed(0, blocks)
+            .map(block -> Math.min(population.patients(), fromPatient + block * PATIENTS_PER_BLOCK))
+            .toArray();
+    List<long[]> counts =
+        IntStream.range(0, blocks)
+            .parallel()
+            .mapToObj(block -> population.countEvents(bounds[block], bounds[block + 1]))
+            .toList();
+    for (String site : sites) {
+      int siteIndex = population.sites().indexOf(site);
+      SiteQueue queue = new SiteQueue(site);
+      int from = fromPatient;
+      long events = 0;
+      for (int block = 0; block < blocks; block++) {
+        events += counts.get(block)[siteIndex];
+        if (events >= eventsPerLoad || (block == blocks - 1 && events > 0)) {
+          queue.chunks.add(new Chunk(from, bounds[block + 1], events));
+          queue.remainingEvents += events;
+          from = bounds[block + 1];
+          events = 0;
+        }
+      }
+      queues.add(queue);
+    }
+    totalEvents = queues.stream().mapToLong(queue -> queue.remainingEvents).sum();
+  }
+
+  public long totalEvents() {
+    return totalEvents;
+  }
+
+  /**
+   * Returns how many events were new, once all are acknowledged.
+   *
+   * @param progress told the size of each finished load
+   */
+  public long load(HalvernClient client, int threads, LongConsumer progress)
+      throws ExecutionException {
+    List<Future<?>> workers = new ArrayList<>();
+    try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
+      for (int i = 0; i < threads; i++) {
+        workers.add(pool.submit(() -> work(client, progress)));
+      }
+    }
+    for (Future<?> worker : workers) {
+      Futures.getDone(worker);
+    }
+    return storedEvents.get();
+  }
+
+  private void work(HalvernClient client, LongConsumer progress) {
+    try {
+      for (Task task = next(null); task != null; task = next(task)) {
+        storedEvents.addAndGet(send(client, task.queue().site, task.chunk()).stored());
+        progress.accept(task.chunk().events());
+      }
+    } catch (RuntimeException e) {
+      abandonRest();
+      throw e;
+    }
+  }
+
+  private HalvernClient.Loaded send(HalvernClient client, String site, Chunk chunk) {
+    return client.load(
+        site,
+        out -> {
+          EventStreamWriter stream = new EventStreamWriter(out);
+          population.write(site, chunk.fromPatient(), chunk.toPatient(), stream);
+          stream.finish();
+        });
+  }
+
+  /**
+   * Serves the site with most left to do, since it decides when the whole ends. Null means that
+   * every site with work left already has all the workers it may have.
+   */
+  private synchronized @Nullable Task next(@Nullable Task finished) {
+    if (finished != null) {
+      finished.queue().running--;
+    }
+    SiteQueue queue =
+        queues.stream()
+            .filter(q -> q.running < loadsPerSite && !q.chunks.isEmpty())
+            .max(Comparator.comparingLong(q -> q.remainingEvents))
+            .orElse(null);
+    if (queue == null) {
+      return null;
+    }
+    Chunk chunk = queue.chunks.remove();
+    queue.running++;
+    queue.remainingEvents -= chunk.events();
+    return new Task(queue, chunk);
+  }
+
+  private synchronized void abandonRest() {
+    queues.clear();
+  }
+}

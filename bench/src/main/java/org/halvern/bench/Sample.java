@@ -1,0 +1,59 @@
+package org.halvern.bench;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.halvern.synthetic.Population;
+
+/** The patients whose verdicts are checked: every chronic one, and a random choice of the rest. */
+final class Sample {
+  private final BitSet chronic = new BitSet();
+  private final BitSet chosen = new BitSet();
+  private final Map<String, Integer> patientsByName = new HashMap<>();
+  private final boolean everyone;
+  private final double ordinaryWeight;
+
+  Sample(Population population, int ordinaryPatients, long seed) {
+    for (int patient : population.chronicPatients()) {
+      chronic.set(patient);
+    }
+    int ordinary = population.patients() - chronic.cardinality();
+    everyone = ordinaryPatients >= ordinary;
+    ordinaryWeight = everyone ? 1 : (double) ordinary / ordinaryPatients;
+    chosen.or(chronic);
+    if (everyone) {
+      chosen.set(0, population.patients());
+    } else {
+      new SplittableRandom(seed)
+          .ints(0, population.patients())
+          .filter(patient -> !chronic.get(patient))
+          .distinct()
+          .limit(ordinaryPatients)
+          .forEach(chosen::set);
+    }
+    chosen.stream().forEach(patient -> patientsByName.put(population.name(patient), patient));
+  }
+
+  int[] patients() {
+    return chosen.stream().toArray();
+  }
+
+  boolean contains(int patient) {
+    return chosen.get(patient);
+  }
+
+  boolean isEveryone() {
+    return everyone;
+  }
+
+  /** The patient with this pseudonym, or -1 if they are not in the sample. */
+  int find(String name) {
+    return patientsByName.getOrDefault(name, -1);
+  }
+
+  /** How many of the population this one stands for. */
+  double weight(int patient) {
+    return chronic.get(patient) ? 1 : ordinaryWeight;
+  }
+}

@@ -110,9 +110,15 @@ final class Ambiguity {
     LinkContext bare = firstKind == LinkKind.AND ? before : other;
     if (LinkKind.of(bare) == LinkKind.AND
         && (firstKind == LinkKind.SEQUENCE || otherKind == LinkKind.SEQUENCE)) {
+      boolean afterThen =
+          links.subList(0, links.indexOf(bare)).stream().anyMatch(link -> link.THEN() != null);
       message +=
-          "\nInside a sequence or under a guard, AND needs a window, as in %s EVER BEFORE IT."
-              .formatted(source.excerpt(bare));
+          "\nInside a sequence or under a guard, AND needs a window, as in %s %s."
+              .formatted(
+                  source.excerpt(bare),
+                  afterThen
+                      ? "BEFORE IT (since the step before) or EVER BEFORE IT"
+                      : "EVER BEFORE IT");
     }
     return Source.error(other.getStart(), message);
   }
@@ -185,7 +191,10 @@ final class Ambiguity {
   }
 
   private static String twoReadings(String what, String one, String other) {
-    return "%s%s can be read in two ways. Write the one you mean, with its parentheses:\n  %s\n  %s"
-        .formatted(Character.toUpperCase(what.charAt(0)), what.substring(1), one, other);
+    String subject = Character.toUpperCase(what.charAt(0)) + what.substring(1);
+    return one.equals(other)
+        ? "%s needs parentheses. Write:\n  %s".formatted(subject, one)
+        : "%s can be read in two ways. Write the one you mean, with its parentheses:\n  %s\n  %s"
+            .formatted(subject, one, other);
   }
 }

@@ -22,7 +22,6 @@ import org.halvern.model.query.Selector;
 
 /** Gives each phrase of one parsed query its meaning, or refuses it at the offending token. */
 final class Analyzer {
-  private static final BiConsumer<ParserRuleContext, Meaning> NO_STAGES = (_, _) -> {};
 
   private final Source source;
   private final Ambiguity ambiguity;
@@ -53,7 +52,7 @@ final class Analyzer {
     for (DefinitionContext definition : query.definition()) {
       Token name = definition.name().getStart();
       definitions.checkNew(name);
-      Meaning meaning = chain(definition.cohort(), NO_STAGES);
+      Meaning meaning = chain(definition.cohort());
       definitions.define(name, meaning);
       if (meaning instanceof Events events) {
         origins.name(events.selector(), name.getText());
@@ -64,6 +63,10 @@ final class Analyzer {
         query.cohort(),
         (phrase, meaning) -> stages.add(new Stage(source.excerpt(phrase), meaning.asCohort())));
     return new Analysis(List.copyOf(stages), byDay, origins);
+  }
+
+  private Meaning chain(CohortContext chain) {
+    return chain(chain, (_, _) -> {});
   }
 
   /** Tells {@code stages} each phrase that narrows the chain, with the meaning up to there. */
@@ -237,8 +240,7 @@ final class Analyzer {
     if (atom.QUOTED() != null) {
       return new Events(code(atom), Size.CODE);
     }
-    Meaning inner =
-        atom.name() != null ? definitions.find(atom.getStart()) : chain(atom.cohort(), NO_STAGES);
+    Meaning inner = atom.name() != null ? definitions.find(atom.getStart()) : chain(atom.cohort());
     return inner.withSize(inner.size().nested().checked(atom.getStart()));
   }
 

@@ -68,7 +68,7 @@ final class SelectorWords {
           "with code " + quoted(code) + " or one below it in the vocabulary";
       case Selector.AnyOf(List<Selector> branches) -> list(branches);
       case Selector.Except(Selector accepted, Selector rejected) ->
-          enclosed(accepted) + " but not " + enclosed(rejected);
+          enclosed(accepted) + " other than one " + enclosed(rejected);
       case Selector.Valued valued -> filtered(valued.of()) + " and " + filter(valued);
       case Selector.Dated dated -> filtered(dated.of()) + " and " + filter(dated);
     };

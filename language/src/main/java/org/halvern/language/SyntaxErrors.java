@@ -110,7 +110,11 @@ final class SyntaxErrors extends BaseErrorListener {
         return expected("the rest of the age", "Write AND AGE >= 65, or AND AGE BY YEAR >= 65.");
       }
       if (phrase instanceof QueryParser.ComparisonContext) {
-        return expected("a number", "Compare with a plain number, such as > 120 or <= -0.5.");
+        return expected(
+            "a number",
+            follows(EQUAL) && !is(Token.EOF)
+                ? "Compare with a plain number, such as = 1, or start a definition with DEFINE."
+                : "Compare with a plain number, such as > 120 or <= -0.5.");
       }
       if (phrase instanceof QueryParser.DefinitionContext && expected.contains(EQUAL)) {
         return expected("= after the name", "A name is one word: DEFINE liver_spike = ...;");

@@ -31,7 +31,7 @@ final class Endings {
   }
 
   Endings or(Endings other) {
-    if (isNone()) {
+    if (isNone() || other.isDone()) {
       return other;
     }
     Endings united = this;

@@ -17,15 +17,27 @@ import org.halvern.model.query.Selectors;
 final class EventTests {
   private final IdentityHashMap<Selector, Predicate<Event>> tests = new IdentityHashMap<>();
 
+  private final List<Predicate<Event>> all;
+
   EventTests(Cohort cohort) {
     tests.put(Guard.Age.BIRTH, compile(Guard.Age.BIRTH));
     for (Selector selector : Selectors.of(cohort)) {
       tests.computeIfAbsent(selector, EventTests::compile);
     }
+    all = List.copyOf(tests.values());
   }
 
   Predicate<Event> of(Selector selector) {
     return Objects.requireNonNull(tests.get(selector));
+  }
+
+  boolean anyAccepts(Event event) {
+    for (Predicate<Event> test : all) {
+      if (test.test(event)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static Predicate<Event> compile(Selector selector) {

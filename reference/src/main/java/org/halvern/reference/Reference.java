@@ -31,6 +31,11 @@ public final class Reference {
     this.tests = new EventTests(query.cohort());
   }
 
+  /** Whether the event can matter to a verdict. Dropping the others changes none. */
+  public boolean reads(Event event) {
+    return tests.anyAccepts(event);
+  }
+
   public boolean isMember(Collection<Event> patientEvents) {
     return indexInstant(patientEvents).isPresent();
   }

@@ -62,7 +62,7 @@ final class Search {
   private List<Starts> step(LongStream instants, List<Guard> guards, LongFunction<Endings> rest) {
     Starts.Builder step = new Starts.Builder(guards);
     instants
-        .filter(time -> guards.stream().allMatch(guard -> timeline.allows(guard, time)))
+        .filter(time -> timeline.allows(guards, time))
         .forEach(time -> step.add(time, rest.apply(time)));
     Starts starts = step.build();
     return starts.instants().size() == 0 ? List.of() : List.of(starts);

@@ -49,8 +49,17 @@ final class Timeline {
     return instants(edge.kept()).count(time, time) > 0 ? LongStream.of(time) : LongStream.empty();
   }
 
+  boolean allows(List<Guard> guards, long time) {
+    for (Guard guard : guards) {
+      if (!allows(guard, time)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** A {@link Guard.Between} needs two instants, so it is left to the search. */
-  boolean allows(Guard guard, long time) {
+  private boolean allows(Guard guard, long time) {
     return switch (guard) {
       case Guard.Between _ -> true;
       case Guard.Around around -> {
@@ -71,8 +80,9 @@ final class Timeline {
   private static int years(long birthTime, long time, boolean byYear) {
     LocalDateTime birth = LocalDateTime.ofEpochSecond(birthTime, 0, ZoneOffset.UTC);
     LocalDateTime now = LocalDateTime.ofEpochSecond(time, 0, ZoneOffset.UTC);
-    // In a leap year every date exists, so 28 February stays before a birthday on the 29th.
-    boolean beforeBirthday = now.withYear(2000).isBefore(birth.withYear(2000));
-    return now.getYear() - birth.getYear() - (beforeBirthday && !byYear ? 1 : 0);
+    // Counted from the first of its month, a 29 February that is lacking becomes 1 March.
+    LocalDateTime birthday =
+        birth.withDayOfMonth(1).withYear(now.getYear()).plusDays(birth.getDayOfMonth() - 1);
+    return now.getYear() - birth.getYear() - (!byYear && now.isBefore(birthday) ? 1 : 0);
   }
 }

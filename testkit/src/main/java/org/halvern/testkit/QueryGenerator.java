@@ -18,7 +18,8 @@ import org.halvern.model.query.Selectors;
  */
 public final class QueryGenerator {
   private static final int STEP_BUDGET = 24;
-  private static final List<String> OPERATORS = List.of("<", "<=", "=", ">=", ">");
+  private static final List<String> OPERATORS =
+      List.of("<", "<", "<=", "<=", "=", ">=", ">=", ">", ">");
 
   /** Shortest first, so that two indexes in order make a valid FROM..TO. */
   private static final List<String> DURATIONS =
@@ -170,8 +171,9 @@ public final class QueryGenerator {
   }
 
   private String longDuration() {
-    return DURATIONS.get(
-        Math.max(random.nextInt(DURATIONS.size()), random.nextInt(DURATIONS.size())));
+    return oneIn(4)
+        ? pick(DURATIONS)
+        : pick(DURATIONS.subList(DURATIONS.size() / 2, DURATIONS.size()));
   }
 
   /** With {@code mayMix}, it may accept the code that is stored in several units. */

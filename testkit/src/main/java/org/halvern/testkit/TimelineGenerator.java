@@ -11,7 +11,7 @@ import org.halvern.model.Event;
 
 /** Random dense timelines over the {@link TinyDomain}, with ties, values, units and births. */
 public final class TimelineGenerator {
-  private static final List<Integer> MOST_EVENTS = List.of(4, 10, 10, 20, 20, 60);
+  private static final List<Integer> MOST_EVENTS = List.of(6, 20, 30, 40, 60, 90);
   private static final List<Long> TIMES_OF_DAY =
       List.of(0L, 0L, 0L, 1L, SECONDS_PER_DAY / 2, SECONDS_PER_DAY - 1);
   private static final List<String> BIRTHS =

@@ -13,8 +13,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * The rule that a comparison with no stated unit is refused on a code stored in several. A value
- * without a unit counts as a unit of its own, since nothing says that it is on the same scale.
+ * The rule that a comparison with no stated unit is refused on a code stored in several. Having no
+ * unit is not a unit.
  */
 public final class MixedUnits {
   private static final int UNITS_SHOWN = 50;
@@ -35,10 +35,7 @@ public final class MixedUnits {
   public record Violation(Selector.Valued comparison, String code, SortedSet<String> units) {
     public String message() {
       String listed =
-          units.stream()
-              .limit(UNITS_SHOWN)
-              .map(unit -> unit.isEmpty() ? "\"\" (no unit)" : Selectors.quote(unit))
-              .collect(joining(", "));
+          units.stream().limit(UNITS_SHOWN).map(Selectors::quote).collect(joining(", "));
       return "%s is stored in several units: %s%s. Write the unit after the number, such as %s, or write ANY UNIT there to compare them all."
           .formatted(
               Selectors.quote(code),
@@ -62,13 +59,14 @@ public final class MixedUnits {
   /** {@code unitsByCode} has, over all sites, the units of each code's live events with values. */
   public Optional<Violation> find(Map<String, ? extends Set<String>> unitsByCode) {
     for (var stored : new TreeMap<>(unitsByCode).entrySet()) {
-      if (stored.getValue().size() < 2) {
+      SortedSet<String> units = new TreeSet<>(stored.getValue());
+      units.remove("");
+      if (units.size() < 2) {
         continue;
       }
       for (Selector.Valued comparison : unstated) {
         if (mayAccept(comparison.of(), stored.getKey())) {
-          return Optional.of(
-              new Violation(comparison, stored.getKey(), new TreeSet<>(stored.getValue())));
+          return Optional.of(new Violation(comparison, stored.getKey(), units));
         }
       }
     }

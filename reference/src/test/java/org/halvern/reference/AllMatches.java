@@ -1,0 +1,142 @@
+package org.halvern.reference;
+
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.halvern.model.Event;
+import org.halvern.model.query.Cohort;
+import org.halvern.model.query.Guard;
+import org.halvern.model.query.Pattern;
+import org.halvern.model.query.Range;
+import org.halvern.model.query.Selector;
+
+/** The language's meaning word for word: lists every match. Exponential, so for tiny input only. */
+record AllMatches(List<Event> events, boolean byDay) {
+  private record Match(long start, long end) {}
+
+  Optional<Long> index(Cohort cohort) {
+    return switch (cohort) {
+      case Cohort.Matching matching ->
+          matches(matching.pattern(), null).stream().map(Match::start).min(Long::compare);
+      case Cohort.Union union ->
+          union.branches().stream().flatMap(branch -> index(branch).stream()).min(Long::compare);
+      case Cohort.Intersection and ->
+          and.included().stream().allMatch(part -> index(part).isPresent())
+                  && and.excluded().stream().allMatch(part -> index(part).isEmpty())
+              ? index(and.included().getFirst())
+              : Optional.empty();
+    };
+  }
+
+  private Set<Match> matches(Pattern pattern, Long previous) {
+    Set<Match> found = new HashSet<>();
+    switch (pattern) {
+      case Pattern.Each each -> instants(each.selector()).forEach(t -> found.add(new Match(t, t)));
+      case Pattern.Edge edge -> {
+        TreeSet<Long> all = instants(edge.of());
+        for (long t : instants(edge.kept())) {
+          if (t == (edge.first() ? all.first() : all.last())) {
+            found.add(new Match(t, t));
+          }
+        }
+      }
+      case Pattern.Guarded guarded -> {
+        found.addAll(matches(guarded.operand(), previous));
+        guarded.guards().forEach(g -> found.removeIf(match -> !holds(g, previous, match.start())));
+      }
+      case Pattern.Alternatives any ->
+          any.branches().forEach(branch -> found.addAll(matches(branch, previous)));
+      case Pattern.Spanned spanned -> {
+        found.addAll(matches(spanned.pattern(), previous));
+        found.removeIf(match -> match.end() - match.start() > spanned.maxSeconds());
+      }
+      case Pattern.Sequence sequence -> {
+        found.addAll(matches(sequence.parts().getFirst(), previous));
+        for (int i = 1; i < sequence.parts().size(); i++) {
+          List<Match> before = List.copyOf(found);
+          found.clear();
+          for (Match p : before) {
+            for (Match q : matches(sequence.parts().get(i), p.end())) {
+              if (contains(sequence.gaps().get(i - 1), q.start() - p.end())) {
+                found.add(new Match(p.start(), q.end()));
+              }
+            }
+          }
+        }
+      }
+    }
+    return found;
+  }
+
+  private boolean holds(Guard guard, Long previous, long t) {
+    return switch (guard) {
+      case Guard.Around(Selector term, Guard.Count count, Range offsets) ->
+          allows(count, instants(term).stream().filter(c -> contains(offsets, c - t)).count());
+      case Guard.Between(Selector term, Guard.Count count) ->
+          allows(count, instants(term).stream().filter(c -> previous < c && c < t).count());
+      case Guard.Age age -> {
+        TreeSet<Long> births = instants(Guard.Age.BIRTH);
+        yield !births.isEmpty()
+            && age.comparison().holds(age(utc(births.first()), utc(t), age.byYear()), age.years());
+      }
+    };
+  }
+
+  private static int age(LocalDateTime birth, LocalDateTime now, boolean byYear) {
+    int years = now.getYear() - birth.getYear();
+    LocalDateTime birthday = birth.plusYears(years);
+    if (birthday.getDayOfMonth() != birth.getDayOfMonth()) {
+      birthday = birthday.plusDays(1);
+    }
+    return byYear || !now.isBefore(birthday) ? years : years - 1;
+  }
+
+  private static LocalDateTime utc(long time) {
+    return LocalDateTime.ofEpochSecond(time, 0, ZoneOffset.UTC);
+  }
+
+  private static boolean allows(Guard.Count count, long found) {
+    return count.atLeast() ? found >= count.limit() : found <= count.limit();
+  }
+
+  private static boolean contains(Range range, long distance) {
+    return range.min() <= distance && distance <= range.max();
+  }
+
+  private TreeSet<Long> instants(Selector selector) {
+    TreeSet<Long> instants = new TreeSet<>();
+    for (Event event : events) {
+      if (accepts(selector, event)) {
+        instants.add(timeOf(event));
+      }
+    }
+    return instants;
+  }
+
+  private long timeOf(Event event) {
+    return byDay ? Math.floorDiv(event.time(), 86_400) * 86_400 : event.time();
+  }
+
+  private boolean accepts(Selector selector, Event event) {
+    return switch (selector) {
+      case Selector.Code code -> event.code().equals(code.text());
+      case Selector.Prefix prefix -> event.code().startsWith(prefix.text());
+      case Selector.Under _ -> throw new IllegalArgumentException();
+      case Selector.AnyOf any -> any.branches().stream().anyMatch(part -> accepts(part, event));
+      case Selector.Except but -> accepts(but.accepted(), event) && !accepts(but.rejected(), event);
+      case Selector.Dated dated ->
+          accepts(dated.of(), event)
+              && timeOf(event) >= dated.since()
+              && timeOf(event) < dated.until();
+      case Selector.Valued valued ->
+          accepts(valued.of(), event)
+              && valued.comparison().holds(event.value(), valued.threshold())
+              && !(valued.unit() instanceof Selector.Unit.Exactly unit
+                  && !unit.text().equals(event.unit()));
+    };
+  }
+}

@@ -1,6 +1,11 @@
 package org.halvern.replication;
 
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import org.halvern.node.NodeStatus;
 
 /**
  * What an operator needs to know about one replica.
@@ -28,5 +33,26 @@ public record ReplicaStatus(
     /** Copying the group's state. */
     CATCHING_UP,
     STOPPED
+  }
+
+  /** This status as a node reports it, with what the site or the ledger has to add. */
+  public NodeStatus toNodeStatus(List<String> moreProblems, Map<String, Object> moreDetails) {
+    List<String> problems = new ArrayList<>(moreProblems);
+    if (!detail.isEmpty()) {
+      problems.addFirst(detail);
+    }
+    Map<String, Object> details = new LinkedHashMap<>();
+    details.put("memberId", memberId);
+    leaderNode.ifPresent(node -> details.put("leaderNode", node));
+    details.put("appliedPosition", applied.position());
+    details.putAll(moreDetails);
+    NodeStatus.State nodeState =
+        switch (state) {
+          case STARTING -> NodeStatus.State.STARTING;
+          case SERVING -> NodeStatus.State.SERVING;
+          case REJOINING, CATCHING_UP -> NodeStatus.State.CATCHING_UP;
+          case STOPPED -> NodeStatus.State.FAILED;
+        };
+    return new NodeStatus(nodeState, leader, problems, details);
   }
 }

@@ -1,0 +1,232 @@
+package org.halvern.replication;
+
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.halvern.model.Refusal;
+import org.halvern.replication.wire.Append;
+import org.halvern.replication.wire.AppendState;
+import org.halvern.replication.wire.PeerReply;
+import org.halvern.replication.wire.PeerRequest;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Feeds one follower the leader's log, one batch at a time. Unlike Ratis's own appenders it never
+ * sends a checkpoint, but tells the follower to copy one; it passes on each commit at once; and it
+ * notices a follower that no longer has what it acknowledged.
+ */
+final class Appender extends LogAppenderBase {
+  private static final Logger LOG = LoggerFactory.getLogger(Appender.class);
+  private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(4);
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
+  private static final int MAX_BATCH_ENTRIES = 2048;
+
+  private final Member member;
+  private final String node;
+  private volatile boolean lowOnDisk;
+  private boolean forgot;
+  private boolean reachable = true;
+
+  /** While a follower takes nothing, it is sent one entry at a time. */
+  private boolean struggling;
+
+  private long commitSent = RaftLog.INVALID_LOG_INDEX;
+  private Deadline nextHeartbeat = Deadline.now();
+
+  Appender(RaftServer.Division server, LeaderState leader, FollowerInfo follower, Member member) {
+    super(server, leader, follower);
+    this.member = member;
+    this.node = MemberIds.node(follower.getId().toString());
+    follower.setAttemptedToInstallSnapshot(); // A newcomer copies the checkpoint before it asks in.
+    member.appenders().put(node, this);
+  }
+
+  /** Whether the follower could take over as leader. */
+  boolean isFit() {
+    return isRunning()
+        && !lowOnDisk
+        && !getLeaderState().isFollowerBootstrapping(getFollower())
+        && getFollower().getLastRpcResponseTime().elapsedTimeMs()
+            < RaftSettings.ELECTION_TIMEOUT.toMillis();
+  }
+
+  @Override
+  public void run() throws InterruptedException {
+    while (isRunning()) {
+      long commit = Math.min(getRaftLog().getLastCommittedIndex(), getFollower().getMatchIndex());
+      if (hasAppendEntries() || commit > commitSent || nextHeartbeat.passed()) {
+        commitSent = commit;
+        nextHeartbeat = Deadline.after(RaftSettings.HEARTBEAT);
+        struggling = !tryExchange();
+        if (struggling) {
+          Thread.sleep(RETRY_PAUSE);
+        }
+      } else {
+        var _ =
+            getEventAwaitForSignal().await(nextHeartbeat.left().toNanos(), TimeUnit.NANOSECONDS);
+      }
+    }
+  }
+
+  @Override
+  public long getCallId() {
+    return CallId.get();
+  }
+
+  @Override
+  public Comparator<Long> getCallIdComparator() {
+    return CallId.getComparator();
+  }
+
+  private boolean tryExchange() {
+    try {
+      boolean progressed = member.isTrusted() && exchange();
+      reachable = true;
+      return progressed;
+    } catch (Refusal | IllegalStateException e) { // The latter: this leader's term has just ended.
+      if (reachable && isRunning()) {
+        LOG.warn("{} cannot reach {}: {}", member.id(), getFollowerId(), e.getMessage());
+      }
+      reachable = false;
+    } catch (IOException e) {
+      if (isRunning() && getFollower().getNextIndex() >= getRaftLog().getStartIndex()) {
+        member.fail(e); // The log is unreadable, and not because it was just purged.
+      }
+    }
+    return false;
+  }
+
+  /** Returns false if trying again at once would be useless. */
+  private boolean exchange() throws IOException {
+    FollowerInfo follower = getFollower();
+    long next = follower.getNextIndex();
+    TermIndex previous = getPrevious(next);
+    boolean inLog = next >= getRaftLog().getStartIndex() && (previous != null || next == 0);
+    if (!inLog || forgot) {
+      // A newcomer's next index starts as a guess, so it is told only after it has said its own.
+      Append.Verdict verdict =
+          forgot
+              ? Append.Verdict.FORGOT
+              : struggling ? Append.Verdict.BEHIND : Append.Verdict.FOLLOWING;
+      PeerReply reply = await(send(List.of(), null, verdict));
+      if (accept(reply).isPresent()) {
+        long followerNext = Math.min(reply.getAppend().getNextIndex(), getRaftLog().getNextIndex());
+        follower.setNextIndex(followerNext);
+        return !forgot && followerNext > next;
+      }
+      return false;
+    }
+    List<LogEntryProto> entries = entriesFrom(next);
+    PeerReply reply = await(send(entries, previous, Append.Verdict.FOLLOWING));
+    Optional<AppendEntriesReplyProto> accepted = accept(reply);
+    if (accepted.isEmpty() || forgot) {
+      return false;
+    }
+    AppendEntriesReplyProto raft = accepted.get();
+    if (raft.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY) {
+      // What either side knows to be common needs no search.
+      long common = Math.max(follower.getMatchIndex(), raft.getFollowerCommit());
+      follower.setNextIndex(
+          Math.min(Math.max(raft.getNextIndex(), common + 1), getRaftLog().getNextIndex()));
+      return follower.getNextIndex() != next;
+    }
+    // Without a previous entry the follower checked nothing, and was only told who leads.
+    if (!raft.getIsHearbeat() || !reply.getAppend().getStalled()) {
+      long match = raft.getIsHearbeat() ? next - 1 : raft.getMatchIndex();
+      follower.updateMatchIndex(match);
+      follower.updateNextIndex(match + 1);
+      getLeaderState().onFollowerSuccessAppendEntries(follower);
+    }
+    return !reply.getAppend().getStalled();
+  }
+
+  private List<LogEntryProto> entriesFrom(long first) throws IOException {
+    List<LogEntryProto> entries = new ArrayList<>();
+    long end = Math.min(getRaftLog().getNextIndex(), first + (struggling ? 1 : MAX_BATCH_ENTRIES));
+    long bytes = 0;
+    for (long index = first; index < end && bytes < RaftSettings.MAX_ENTRY_BYTES; index++) {
+      LogEntryProto entry = getRaftLog().get(index);
+      if (entry == null) {
+        throw Waits.unavailable("the log was just purged");
+      }
+      entries.add(entry);
+      bytes += entry.getSerializedSize();
+    }
+    return entries;
+  }
+
+  private CompletableFuture<PeerReply> send(
+      List<LogEntryProto> entries, @Nullable TermIndex previous, Append.Verdict verdict)
+      throws IOException {
+    AppendEntriesRequestProto raft =
+        getLeaderState()
+            .newAppendEntriesRequestProto(
+                getFollower(), entries, previous, CallId.getAndIncrement());
+    // A deposed leader's log may have changed under the reads above.
+    if (!isRunning()) {
+      throw Waits.unavailable("no longer the leader");
+    }
+    if (raft.getLeaderCommit() > getFollower().getCommitIndex()) {
+      member.parts().raftFolder().syncIfChanged(raft.getLeaderTerm());
+    }
+    Append append =
+        Append.newBuilder()
+            .setRaft(UnsafeByteOperations.unsafeWrap(raft.toByteArray()))
+            .setVerdict(verdict)
+            .build();
+    getFollower().updateLastRpcSendTime(entries.isEmpty());
+    return member
+        .parts()
+        .peers()
+        .send(node, PeerRequest.newBuilder().setAppend(append).build(), APPEND_TIMEOUT);
+  }
+
+  /** Keeps heartbeats going meanwhile, so that a slow disk does not look like a dead follower. */
+  private PeerReply await(CompletableFuture<PeerReply> reply) throws IOException {
+    Deadline deadline = Deadline.after(APPEND_TIMEOUT);
+    while (!Waits.done(reply, RaftSettings.HEARTBEAT) && !deadline.passed()) {
+      var _ =
+          send(List.of(), null, Append.Verdict.FOLLOWING)
+              .thenRun(getFollower()::updateLastRpcResponseTime);
+    }
+    return Waits.get(reply, Duration.ZERO);
+  }
+
+  /** Takes note of a reply; empty if the follower does not accept this leader. */
+  private Optional<AppendEntriesReplyProto> accept(PeerReply reply) throws IOException {
+    AppendEntriesReplyProto raft =
+        AppendEntriesReplyProto.parseFrom(reply.getRaft().asReadOnlyByteBuffer());
+    if (raft.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
+      onFollowerTerm(raft.getTerm());
+      return Optional.empty();
+    }
+    AppendState state = reply.getAppend();
+    Mark applied = new Mark(state.getAppliedPosition(), state.getAppliedHash());
+    forgot |=
+        state.getNextIndex() <= getFollower().getMatchIndex()
+            || raft.getFollowerCommit() >= getRaftLog().getNextIndex()
+            || member.parts().applier().progress().history().contradicts(applied);
+    lowOnDisk = state.getLowOnDisk();
+    getFollower().updateLastRpcResponseTime();
+    getLeaderState().onFollowerCommitIndex(getFollower(), raft.getFollowerCommit());
+    return Optional.of(raft);
+  }
+}

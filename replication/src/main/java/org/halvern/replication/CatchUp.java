@@ -1,0 +1,96 @@
+package org.halvern.replication;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import org.halvern.replication.wire.FileInfo;
+import org.halvern.replication.wire.Manifest;
+import org.halvern.replication.wire.PeerReply;
+import org.halvern.replication.wire.PeerRequest;
+import org.halvern.replication.wire.Read;
+
+/**
+ * Copies a peer's checkpoint. Files gather in one folder under names that stand for their contents,
+ * so a restart or a change of source keeps whatever is still right, and files that this replica
+ * already has are not copied at all.
+ */
+final class CatchUp {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private final Path incoming;
+  private final Peers peers;
+  private final FileCopier copier;
+  private final Checkpoints checkpoints;
+
+  CatchUp(Path incoming, Peers peers, FileCopier copier, Checkpoints checkpoints) {
+    this.incoming = incoming;
+    this.peers = peers;
+    this.copier = copier;
+    this.checkpoints = checkpoints;
+  }
+
+  /** The source's newest checkpoint, which it keeps while it is being copied. */
+  Optional<Manifest> borrow(String source) {
+    PeerReply reply = peers.call(source, PeerRequest.newBuilder().setLendCheckpoint(true), TIMEOUT);
+    if (!reply.hasManifest()) {
+      return Optional.empty();
+    }
+    Formats.require(reply.getManifest().getFormat(), "the checkpoint of " + source);
+    return Optional.of(reply.getManifest());
+  }
+
+  /** Gathers the wanted files that are here already, so that the old checkpoint may be deleted. */
+  void reuseLocalFiles(Manifest wanted) throws IOException {
+    Set<String> names =
+        wanted.getFilesList().stream().map(Checksums::contentName).collect(Collectors.toSet());
+    for (Path leftOver : Disk.list(Disk.createFolder(incoming))) {
+      if (!names.contains(String.valueOf(leftOver.getFileName()))) {
+        Files.delete(leftOver);
+      }
+    }
+    Optional<Checkpoint> own = checkpoints.newest();
+    if (own.isEmpty()) {
+      return;
+    }
+    for (FileInfo info : own.get().manifest().getFilesList()) {
+      Path file = own.get().file(info.getName());
+      Path gathered = incoming.resolve(Checksums.contentName(info));
+      if (names.contains(Checksums.contentName(info))
+          && !Files.exists(gathered)
+          && Checksums.matches(file, info)) {
+        Disk.link(file, gathered);
+      }
+    }
+  }
+
+  /**
+   * Copies the rest and publishes the checkpoint.
+   *
+   * @param onProgress told the bytes done so far; it may throw to stop
+   */
+  void copy(String source, Manifest wanted, LongConsumer onProgress) throws IOException {
+    Read from = Read.newBuilder().setCheckpointIndex(wanted.getIndex()).build();
+    Disk.createFolder(incoming);
+    long doneBytes = 0;
+    for (FileInfo info : wanted.getFilesList()) {
+      AtomicLong progress = new AtomicLong(doneBytes);
+      Path gathered = incoming.resolve(Checksums.contentName(info));
+      copier.copy(
+          source, from, info, gathered, bytes -> onProgress.accept(progress.addAndGet(bytes)));
+      doneBytes += info.getBytes();
+    }
+    Checkpoint draft = new Checkpoint(checkpoints.newDraft(), wanted);
+    for (FileInfo info : wanted.getFilesList()) {
+      Disk.link(incoming.resolve(Checksums.contentName(info)), draft.file(info.getName()));
+    }
+    Checkpoint.seal(draft.folder(), wanted);
+    checkpoints.publish(draft.folder(), wanted);
+    Disk.delete(incoming);
+  }
+}

@@ -1,0 +1,76 @@
+package org.halvern.replication;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.halvern.replication.wire.FileInfo;
+import org.halvern.replication.wire.Manifest;
+
+/** A folder that holds a manifest, and the state's files under {@code state}. */
+record Checkpoint(Path folder, Manifest manifest) {
+  private static final String MANIFEST = "manifest";
+
+  static Path stateFolder(Path folder) {
+    return folder.resolve("state");
+  }
+
+  static Checkpoint open(Path folder) throws IOException {
+    try {
+      Manifest manifest = Disk.readSealed(folder.resolve(MANIFEST), Manifest.parser());
+      Formats.require(manifest.getFormat(), folder.toString());
+      return new Checkpoint(folder, manifest);
+    } catch (NoSuchFileException e) {
+      throw new CorruptFileException(folder, "has no manifest");
+    }
+  }
+
+  /** Syncs everything in the folder, and then writes the manifest. */
+  static void seal(Path folder, Manifest manifest) throws IOException {
+    try (Stream<Path> paths = Files.walk(Files.createDirectories(stateFolder(folder)))) {
+      for (Path path : paths.toList()) {
+        Disk.sync(path);
+      }
+    }
+    Disk.writeSealed(folder.resolve(MANIFEST), manifest);
+  }
+
+  TermIndex termIndex() {
+    return TermIndex.valueOf(manifest.getTerm(), manifest.getIndex());
+  }
+
+  long index() {
+    return manifest.getIndex();
+  }
+
+  History history() {
+    return new History(manifest.getTenuresList(), manifest.getPosition());
+  }
+
+  Path file(String name) throws IOException {
+    return Checksums.resolve(stateFolder(folder), name);
+  }
+
+  void verify() throws IOException {
+    for (FileInfo info : manifest.getFilesList()) {
+      if (!Checksums.matches(file(info.getName()), info)) {
+        throw new CorruptFileException(file(info.getName()), "is missing or fails its checksum");
+      }
+    }
+  }
+
+  /** A real copy, which shares no file with this one, verified as written. */
+  void copyTo(Path target) throws IOException {
+    Checkpoint copy = new Checkpoint(target, manifest);
+    for (FileInfo info : manifest.getFilesList()) {
+      Path file = copy.file(info.getName());
+      Files.createDirectories(Objects.requireNonNull(file.getParent()));
+      Files.copy(file(info.getName()), file);
+    }
+    copy.verify();
+    seal(target, manifest);
+  }
+}

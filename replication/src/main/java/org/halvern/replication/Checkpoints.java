@@ -1,0 +1,156 @@
+package org.halvern.replication;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.halvern.replication.wire.FileInfo;
+import org.halvern.replication.wire.Manifest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's checkpoints, each in a folder named for its log index. Only the newest counts; an
+ * older one stays while a peer is copying it.
+ */
+final class Checkpoints {
+  private static final Duration LOAN = Duration.ofSeconds(30);
+  private static final String DRAFT_PREFIX = "draft-";
+
+  private final Path folder;
+  private final Map<Long, Deadline> loans = new HashMap<>();
+  private final AtomicLong drafts = new AtomicLong();
+  private volatile @Nullable Checkpoint newest;
+
+  Checkpoints(Path folder) {
+    this.folder = folder;
+  }
+
+  Optional<Checkpoint> newest() {
+    return Optional.ofNullable(newest);
+  }
+
+  long newestIndex() {
+    return newest().map(Checkpoint::index).orElse(RaftLog.INVALID_LOG_INDEX);
+  }
+
+  /** Finds the newest checkpoint on disk, without verifying its files. Nothing else may run. */
+  synchronized Optional<Checkpoint> load() throws IOException {
+    newest = null;
+    for (Path path : Disk.list(folder)) {
+      if (indexOf(path) < 0) {
+        Disk.delete(path);
+      } else if (indexOf(path) == highestIndexOnDisk()) {
+        newest = Checkpoint.open(path);
+      }
+    }
+    return newest();
+  }
+
+  /** An empty folder to fill and {@link #publish}. */
+  Path newDraft() throws IOException {
+    Path draft = Disk.createFolder(folder).resolve(DRAFT_PREFIX + drafts.incrementAndGet());
+    Disk.delete(draft);
+    Files.createDirectories(Checkpoint.stateFolder(draft));
+    return draft;
+  }
+
+  /** Lists a draft's files, reading only those that the newest checkpoint does not share. */
+  List<FileInfo> describe(Path draft) throws IOException {
+    Map<Object, FileInfo> known = new HashMap<>();
+    Checkpoint previous = newest;
+    if (previous != null) {
+      for (FileInfo info : previous.manifest().getFilesList()) {
+        Path file = previous.file(info.getName());
+        if (Files.exists(file)) {
+          known.put(Files.getAttribute(file, "fileKey"), info);
+        }
+      }
+    }
+    Path state = Checkpoint.stateFolder(draft);
+    List<FileInfo> files = new ArrayList<>();
+    try (Stream<Path> paths = Files.walk(state)) {
+      for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
+        String name = state.relativize(file).toString();
+        FileInfo same = known.get(Files.getAttribute(file, "fileKey"));
+        files.add(
+            same == null ? Checksums.describe(file, name) : same.toBuilder().setName(name).build());
+      }
+    }
+    return files;
+  }
+
+  /** Makes a sealed draft the newest checkpoint, unless there is one as new. */
+  synchronized void publish(Path draft, Manifest manifest) throws IOException {
+    if (manifest.getIndex() <= newestIndex()) {
+      Disk.delete(draft);
+      return;
+    }
+    Path target = folder.resolve(Long.toString(manifest.getIndex()));
+    Disk.rename(draft, target);
+    newest = new Checkpoint(target, manifest);
+  }
+
+  /** The newest checkpoint, which is kept as long as it is being read. */
+  synchronized Optional<Checkpoint> lend() {
+    newest().ifPresent(checkpoint -> renewLoan(checkpoint.index()));
+    return newest();
+  }
+
+  synchronized void renewLoan(long index) {
+    loans.put(index, Deadline.after(LOAN));
+  }
+
+  Path lentFile(long index, String name) throws IOException {
+    renewLoan(index);
+    return Checksums.resolve(Checkpoint.stateFolder(folder.resolve(Long.toString(index))), name);
+  }
+
+  /**
+   * Deletes the checkpoints that nobody needs.
+   *
+   * @return the index of the oldest one left, after which the log must be kept
+   */
+  long prune() throws IOException {
+    List<Path> unneeded = new ArrayList<>();
+    long oldest;
+    synchronized (this) {
+      loans.values().removeIf(Deadline::passed);
+      oldest = newestIndex();
+      for (Path path : Disk.list(folder)) {
+        long index = indexOf(path);
+        if (index >= 0 && loans.containsKey(index)) {
+          oldest = Math.min(oldest, index);
+        } else if (index >= 0 && index < newestIndex()) {
+          unneeded.add(path);
+        }
+      }
+    }
+    for (Path path : unneeded) {
+      Disk.delete(path);
+    }
+    return oldest;
+  }
+
+  synchronized void deleteAll() throws IOException {
+    newest = null;
+    loans.clear();
+    Disk.delete(folder);
+  }
+
+  private long highestIndexOnDisk() throws IOException {
+    return Disk.list(folder).stream().mapToLong(Checkpoints::indexOf).max().orElse(-1);
+  }
+
+  private static long indexOf(Path checkpoint) {
+    String name = String.valueOf(checkpoint.getFileName());
+    return name.matches("[0-9]{1,18}") ? Long.parseLong(name) : -1;
+  }
+}

@@ -1,0 +1,103 @@
+package org.halvern.replication;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.apache.ratis.util.FileUtils;
+
+/** File operations that survive a power cut. */
+final class Disk {
+  private Disk() {}
+
+  /** Syncs a file's contents, or a folder's names. */
+  static void sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+
+  static Path createFolder(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      createFolder(parent(folder));
+      Files.createDirectories(folder);
+      sync(parent(folder));
+    }
+    return folder;
+  }
+
+  static void replace(Path file, byte[] contents) throws IOException {
+    Path draft = file.resolveSibling(file.getFileName() + ".draft");
+    Files.write(draft, contents);
+    sync(draft);
+    rename(draft, file);
+  }
+
+  static void rename(Path from, Path to) throws IOException {
+    Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
+    sync(parent(to));
+  }
+
+  /** Deletes a file or a whole folder, if it exists. */
+  static void delete(Path path) throws IOException {
+    if (Files.exists(path)) {
+      FileUtils.deleteFully(path);
+      sync(parent(path));
+    }
+  }
+
+  /** Gives an immutable file a second name, copying it only across file systems. */
+  static void link(Path existing, Path name) throws IOException {
+    Files.createDirectories(parent(name));
+    try {
+      Files.createLink(name, existing);
+    } catch (FileSystemException | UnsupportedOperationException e) {
+      Files.copy(existing, name);
+    }
+  }
+
+  /** The sorted contents of a folder; none if it does not exist. */
+  static List<Path> list(Path folder) throws IOException {
+    try (Stream<Path> paths = Files.list(folder)) {
+      return paths.sorted().toList();
+    } catch (NoSuchFileException e) {
+      return List.of();
+    }
+  }
+
+  /** Writes a message followed by its CRC-32C. */
+  static void writeSealed(Path file, MessageLite message) throws IOException {
+    byte[] body = message.toByteArray();
+    ByteBuffer sealed = ByteBuffer.allocate(body.length + Integer.BYTES);
+    replace(file, sealed.put(body).putInt(crc32c(body, 0, body.length)).array());
+  }
+
+  static <T> T readSealed(Path file, Parser<T> parser) throws IOException {
+    byte[] sealed = Files.readAllBytes(file);
+    int length = sealed.length - Integer.BYTES;
+    if (length <= 0 || ByteBuffer.wrap(sealed).getInt(length) != crc32c(sealed, 0, length)) {
+      throw new CorruptFileException(file, "fails its checksum");
+    }
+    return parser.parseFrom(sealed, 0, length);
+  }
+
+  static int crc32c(byte[] bytes, int offset, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, offset, length);
+    return (int) crc.getValue();
+  }
+
+  private static Path parent(Path path) {
+    return Objects.requireNonNull(path.toAbsolutePath().getParent());
+  }
+}

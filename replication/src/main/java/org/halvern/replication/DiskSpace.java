@@ -1,0 +1,51 @@
+package org.halvern.replication;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.LongSupplier;
+
+/**
+ * Keeps a reserve on the disk, so that a replica refuses work cleanly before a write can fail, and
+ * goes on serving reads.
+ */
+final class DiskSpace {
+  private static final long MAX_RESERVE_BYTES = 32 << 20;
+  private static final long MIN_RESERVE_BYTES = 1 << 20;
+
+  /** Proposals stop this many reserves early, which leaves room for entries already under way. */
+  private static final int PROPOSAL_RESERVES = 4;
+
+  private final LongSupplier usableBytes;
+  private final long reserveBytes;
+
+  DiskSpace(long totalBytes, LongSupplier usableBytes) {
+    this.usableBytes = usableBytes;
+    this.reserveBytes = Math.clamp(totalBytes / 64, MIN_RESERVE_BYTES, MAX_RESERVE_BYTES);
+  }
+
+  static DiskSpace of(Path folder) {
+    File file = folder.toFile();
+    return new DiskSpace(file.getTotalSpace(), file::getUsableSpace);
+  }
+
+  /** Too little to take proposals. */
+  boolean isLow() {
+    return !hasRoomFor(0);
+  }
+
+  /** Too little to append to the log or stand for election. */
+  boolean isFull() {
+    return usableBytes.getAsLong() < reserveBytes;
+  }
+
+  boolean hasRoomFor(long bytes) {
+    return usableBytes.getAsLong() - bytes >= PROPOSAL_RESERVES * reserveBytes;
+  }
+
+  void requireRoomFor(long bytes) throws IOException {
+    if (!hasRoomFor(bytes)) {
+      throw new IOException("the disk has no room for " + bytes + " more bytes; free some space");
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package org.halvern.replication;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.halvern.model.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/** Finds out whether a member's log holds what the {@link Witness} vouches for. */
+final class FloorGate {
+  /** An election asks several times in a row; one answer serves them all. */
+  private static final Duration ANSWER_LIFE = Duration.ofSeconds(2);
+
+  private static final Duration WITNESS_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Member member;
+  private @Nullable CompletableFuture<Mark> floor;
+  private volatile Deadline staleAt = Deadline.now();
+  private volatile boolean below;
+  private volatile String problem = "";
+
+  FloorGate(Member member) {
+    this.member = member;
+  }
+
+  /** Whether the last check that got an answer failed. */
+  boolean isBelow() {
+    return below;
+  }
+
+  /** Why the last check failed; empty if it passed. */
+  String problem() {
+    return problem;
+  }
+
+  /** Checks against an answer at most a moment old. */
+  boolean passes() {
+    return check(recentFloor());
+  }
+
+  /** Checks against an answer given after this call began. */
+  boolean passesAfresh() {
+    return check(ask());
+  }
+
+  /** A follower that hears a leader is catching up, whatever it lacked before. */
+  void forget() {
+    below = false;
+    problem = "";
+  }
+
+  private boolean check(CompletableFuture<Mark> answer) {
+    Mark mark;
+    try {
+      mark = Waits.get(answer, WITNESS_TIMEOUT);
+    } catch (Refusal e) {
+      if (!Thread.currentThread().isInterrupted()) {
+        problem = "cannot lead until it learns how far the group got: " + e.getMessage();
+      }
+      return false;
+    }
+    if (member.parts().applier().progress().history().contradicts(mark) && member.isTrusted()) {
+      member.parts().alarms().distrust("its history differs from the acknowledged one");
+    }
+    below = member.indexHolding(mark).isEmpty();
+    problem =
+        below
+            ? "cannot lead, since its log lacks acknowledged position %d; start the replica that has it"
+                .formatted(mark.position())
+            : "";
+    return !below;
+  }
+
+  private synchronized CompletableFuture<Mark> recentFloor() {
+    CompletableFuture<Mark> known = floor;
+    boolean usable =
+        known != null
+            && (!known.isDone() || (!known.isCompletedExceptionally() && !staleAt.passed()));
+    return usable ? Objects.requireNonNull(known) : ask();
+  }
+
+  /** On a thread of its own, since Ratis interrupts an election that takes long. */
+  private synchronized CompletableFuture<Mark> ask() {
+    CompletableFuture<Mark> answer = new CompletableFuture<>();
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            Mark mark = member.parts().witness().floor();
+            staleAt = Deadline.after(ANSWER_LIFE);
+            answer.complete(mark);
+          } catch (IOException | RuntimeException e) {
+            answer.completeExceptionally(e);
+          }
+        });
+    floor = answer;
+    return answer;
+  }
+}

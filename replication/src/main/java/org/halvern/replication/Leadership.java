@@ -1,0 +1,242 @@
+package org.halvern.replication;
+
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.halvern.model.Refusal;
+import org.halvern.replication.wire.Command;
+import org.halvern.replication.wire.FileInfo;
+import org.halvern.replication.wire.Proposed;
+import org.halvern.replication.wire.Standing;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a member does while Ratis has made it the leader. */
+final class Leadership {
+  private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
+  private static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration ADMIT_TIMEOUT = Duration.ofSeconds(10);
+
+  /** A leader's own sync is part of every commit, so a hung disk must not keep the lead. */
+  private static final Duration HUNG_DISK = Duration.ofSeconds(2);
+
+  private final Member member;
+  private final Parts parts;
+  private final RaftStateMachine machine;
+  private final long run;
+  private final ClientId client = ClientId.randomId();
+  private volatile long verifiedTerm = -1;
+  private long flushedIndex = RaftLog.INVALID_LOG_INDEX;
+  private Deadline diskHungAt = Deadline.after(HUNG_DISK);
+
+  Leadership(Member member, RaftStateMachine machine, long run) {
+    this.member = member;
+    this.parts = member.parts();
+    this.machine = machine;
+    this.run = run;
+  }
+
+  /** Whether it may take proposals: its commits must be on a majority of the configured nodes. */
+  boolean isLeading() {
+    RaftConfiguration members = member.configuration();
+    int seats = members.getCurrentPeers().size();
+    return isVerified() && seats / 2 + 1 >= parts.peers().majority();
+  }
+
+  /** The supervisor's regular check: verifies a new leader, and unseats one that is unfit. */
+  void tend() {
+    if (!member.info().isLeader()) {
+      diskHungAt = Deadline.after(HUNG_DISK);
+      return;
+    }
+    long term = member.term();
+    if (term != verifiedTerm && member.info().isLeaderReady()) {
+      if (member.floorGate().passes()) {
+        verifiedTerm = term;
+      } else {
+        resign();
+      }
+    }
+    long flushed = member.log().getFlushIndex();
+    if (flushed != flushedIndex || flushed >= member.lastEntry().getIndex()) {
+      flushedIndex = flushed;
+      diskHungAt = Deadline.after(HUNG_DISK);
+    }
+    if (diskHungAt.passed() || parts.space().isLow()) {
+      successor().ifPresent(this::transferTo);
+    }
+  }
+
+  /** Stops taking proposals, and passes the lead on if anyone can take it. */
+  void resign() {
+    verifiedTerm = -1;
+    if (member.info().isLeader() && parts.peers().group().size() > 1) {
+      transferTo(successor().orElse(null));
+    }
+  }
+
+  /** Passes the lead to the follower that is furthest along, which spares the group an election. */
+  void handOver() {
+    successor().ifPresent(this::transferTo);
+  }
+
+  /** Commits a command from {@code proposer}, which has its attachments. */
+  Proposed propose(Command command, String proposer, Duration timeout) {
+    if (!isLeading()) {
+      return tryAgain("no replica leads yet");
+    }
+    if (parts.space().isLow()) {
+      if (successor().isEmpty()) {
+        throw Waits.unavailable(
+            "the disk of " + parts.peers().self() + " is full; free some space");
+      }
+      return tryAgain("the leader's disk is full");
+    }
+    List<FileInfo> files = command.getAttachmentsList();
+    if (!parts.attachments().pin(files)) {
+      var _ = Waits.done(parts.attachments().fetch(files, proposer), RaftSettings.HEARTBEAT);
+      return tryAgain("the leader is still copying the files");
+    }
+    try {
+      Applied applied = commit(command, timeout);
+      return Proposed.newBuilder()
+          .setPosition(applied.mark().position())
+          .setHash(applied.mark().hash())
+          .setResult(UnsafeByteOperations.unsafeWrap(applied.result()))
+          .build();
+    } catch (Refusal e) {
+      return tryAgain(
+          "the entry was not committed in time; most replicas may be down, full or busy");
+    } finally {
+      parts.attachments().unpin(files, member.log().getNextIndex() - 1);
+    }
+  }
+
+  /**
+   * Proves, to a replica about to discard its data, that a majority follows this leader now and
+   * that it holds all that was acknowledged. Only a write proves the first: Ratis answers reads
+   * without asking its followers.
+   */
+  Standing confirm() {
+    if (!isVerified() || !member.floorGate().passesAfresh()) {
+      parts.alarms().doubtFloor();
+      throw Waits.unavailable(parts.peers().self() + " cannot prove that it leads");
+    }
+    commit(Command.newBuilder().setBarrier(true).build(), ADMIN_TIMEOUT);
+    return member.standing();
+  }
+
+  /** Seats a new member in place of its node's earlier one, once it has caught up. */
+  void admit(String newcomer) throws IOException {
+    if (!isVerified()) {
+      throw Waits.unavailable(parts.peers().self() + " does not lead");
+    }
+    Collection<RaftPeer> seated = member.configuration().getCurrentPeers();
+    List<RaftPeer> next = new ArrayList<>(List.of(MemberIds.peer(newcomer)));
+    for (RaftPeer peer : seated) {
+      String node = MemberIds.node(peer.getId().toString());
+      if (!node.equals(MemberIds.node(newcomer)) && parts.peers().group().contains(node)) {
+        next.add(peer);
+      }
+    }
+    SetConfigurationRequest request =
+        new SetConfigurationRequest(
+            client,
+            member.server().getId(),
+            RaftFolder.GROUP_ID,
+            CallId.getAndIncrement(),
+            SetConfigurationRequest.Arguments.newBuilder()
+                .setServersInCurrentConf(List.copyOf(seated))
+                .setServersInNewConf(next)
+                .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+                .build());
+    RaftClientReply reply =
+        Waits.get(member.server().setConfigurationAsync(request).copy(), ADMIT_TIMEOUT);
+    if (!reply.isSuccess()) {
+      throw Waits.unavailable("cannot seat " + newcomer + " yet: " + reply.getException());
+    }
+    parts.alarms().ring();
+  }
+
+  private boolean isVerified() {
+    return member.info().isLeaderReady()
+        && member.term() == verifiedTerm
+        && member.isTrusted()
+        && !member.hasFailed();
+  }
+
+  private Applied commit(Command command, Duration timeout) {
+    long callId = CallId.getAndIncrement();
+    byte[] entry = command.toBuilder().setFormat(Formats.VERSION).setRun(run).build().toByteArray();
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(client)
+            .setServerId(member.server().getId())
+            .setGroupId(RaftFolder.GROUP_ID)
+            .setCallId(callId)
+            .setType(RaftClientRequest.writeRequestType())
+            .setMessage(
+                Message.valueOf(
+                    org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations.unsafeWrap(
+                        entry)))
+            .build();
+    CompletableFuture<Applied> applied = machine.expect(callId);
+    try {
+      // Ratis replies after the entry is applied, so a reply that comes first is a failure.
+      var _ =
+          member
+              .server()
+              .submitClientRequestAsync(request)
+              .whenComplete((_, _) -> applied.cancel(false));
+    } catch (IOException | RuntimeException e) {
+      applied.completeExceptionally(e);
+    }
+    return Waits.get(applied, timeout);
+  }
+
+  private Optional<RaftPeerId> successor() {
+    return member.appenders().values().stream()
+        .filter(Appender::isFit)
+        .max(Comparator.comparingLong(appender -> appender.getFollower().getMatchIndex()))
+        .map(Appender::getFollowerId);
+  }
+
+  /** Null steps down in favour of nobody. */
+  private void transferTo(@Nullable RaftPeerId successor) {
+    TransferLeadershipRequest request =
+        new TransferLeadershipRequest(
+            client,
+            member.server().getId(),
+            RaftFolder.GROUP_ID,
+            CallId.getAndIncrement(),
+            successor,
+            RaftSettings.ELECTION_TIMEOUT.toMillis());
+    try {
+      var _ = Waits.done(member.server().transferLeadershipAsync(request), ADMIN_TIMEOUT);
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("{} cannot hand over the lead: {}", member.id(), e.toString());
+    }
+  }
+
+  private static Proposed tryAgain(String why) {
+    return Proposed.newBuilder().setTryAgain(why).build();
+  }
+}

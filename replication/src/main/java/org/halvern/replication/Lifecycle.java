@@ -1,0 +1,193 @@
+package org.halvern.replication;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.halvern.replication.wire.Manifest;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The steps that start, stop and rebuild a replica's {@link Member}. The {@link Supervisor} decides
+ * when, and is the only caller. Every step may be cut short by a crash: the identity is revoked
+ * before anything is lost, and granted only over files that are complete.
+ */
+final class Lifecycle {
+  private static final Logger LOG = LoggerFactory.getLogger(Lifecycle.class);
+
+  private final Parts parts;
+  private final Housekeeper housekeeper;
+  private final String node;
+  private volatile @Nullable Member member;
+  private volatile String suspicion = "its data folder is empty or a copy";
+
+  /** A checkpoint that was verified as it arrived need not be read again. */
+  private long verifiedIndex = RaftLog.INVALID_LOG_INDEX;
+
+  Lifecycle(Parts parts, Housekeeper housekeeper) {
+    this.parts = parts;
+    this.housekeeper = housekeeper;
+    this.node = parts.peers().self();
+  }
+
+  Optional<Member> member() {
+    return Optional.ofNullable(member);
+  }
+
+  /** Why this replica was last distrusted. */
+  String suspicion() {
+    return suspicion;
+  }
+
+  /** Checks the folder and starts on what is usable in it. Without anything, no member starts. */
+  void start() throws IOException {
+    Optional<TermIndex> last;
+    try {
+      last = check();
+    } catch (CorruptFileException e) {
+      distrust(String.valueOf(e.getMessage()));
+      return;
+    }
+    Optional<String> id = parts.identity().memberId(node);
+    if (id.isPresent() || last.isPresent()) {
+      run(id.orElseGet(() -> MemberIds.fresh(node)), id.isPresent(), Optional.empty());
+    }
+  }
+
+  void stop() throws IOException {
+    Member running = member;
+    member = null;
+    housekeeper.pause();
+    if (running != null) {
+      running.close();
+    }
+  }
+
+  /** Gives up the member id for good. The data stays until the group is known to be whole. */
+  void distrust(String why) throws IOException {
+    LOG.warn("{} stops voting and serving, and will rejoin: {}", node, why);
+    suspicion = why;
+    member().ifPresent(Member::distrust);
+    parts.identity().revoke();
+  }
+
+  void found() throws IOException {
+    LOG.info("{} founds its group", node);
+    parts.raftFolder().create(0);
+    parts.identity().grant(MemberIds.founder(node));
+    start();
+  }
+
+  /** Replaces all data with the confirmed leader's checkpoint, and starts under a new id. */
+  void rebuildFrom(String leader, Consumer<String> progress) throws IOException {
+    parts.identity().revoke();
+    stop();
+    Optional<Manifest> wanted = parts.catchUp().borrow(leader);
+    if (wanted.isPresent()) {
+      parts.catchUp().reuseLocalFiles(wanted.get());
+    }
+    // The old data goes first, so that the disk need not hold two copies.
+    parts.raftFolder().delete();
+    parts.checkpoints().deleteAll();
+    parts.attachments().deleteAll();
+    parts.applier().restore();
+    if (wanted.isPresent()) {
+      copy(leader, wanted.get(), progress);
+    }
+    parts.raftFolder().create(wanted.map(Manifest::getTerm).orElse(0L));
+    parts.identity().grant(MemberIds.fresh(node));
+    parts.alarms().clearDistrust();
+    start();
+  }
+
+  /** Skips ahead to the leader's checkpoint. The member goes on voting and serving meanwhile. */
+  void skipAheadTo(String leader, Consumer<String> progress) throws IOException {
+    Optional<Manifest> wanted = parts.catchUp().borrow(leader);
+    if (wanted.isEmpty()
+        || wanted.get().getIndex() <= parts.applier().progress().last().getIndex()) {
+      return;
+    }
+    housekeeper.pause();
+    try {
+      parts.catchUp().reuseLocalFiles(wanted.get());
+      copy(leader, wanted.get(), progress);
+    } catch (IOException | RuntimeException e) {
+      member().ifPresent(housekeeper::resume);
+      throw e;
+    }
+    stop();
+    start();
+  }
+
+  /** Makes this replica the only member, under a new id. The others then rejoin it. */
+  void refound() throws IOException {
+    LOG.warn("{} has the most advanced log, and forms its group again from it", node);
+    parts.identity().revoke();
+    stop();
+    TermIndex last = check().orElseThrow(() -> new IOException("the log is gone"));
+    String id = MemberIds.fresh(node);
+    // Ratis's first entry as leader repeats these members at this index, which makes them durable.
+    LogEntryProto alone =
+        LogEntryProto.newBuilder()
+            .setTerm(last.getTerm())
+            .setIndex(last.getIndex() + 1)
+            .setConfigurationEntry(
+                RaftConfigurationProto.newBuilder().addPeers(MemberIds.peer(id).getRaftPeerProto()))
+            .build();
+    parts.identity().grant(id);
+    run(id, true, Optional.of(ByteString.copyFrom(alone.toByteArray())));
+  }
+
+  private void copy(String leader, Manifest wanted, Consumer<String> progress) throws IOException {
+    long totalMib = Math.ceilDiv(Checksums.totalBytes(wanted.getFilesList()), 1 << 20);
+    LOG.info("{} catches up from a checkpoint of {} MiB on {}", node, totalMib, leader);
+    parts
+        .catchUp()
+        .copy(
+            leader,
+            wanted,
+            bytes ->
+                progress.accept(
+                    "copied %d of %d MiB from %s".formatted(bytes >> 20, totalMib, leader)));
+    verifiedIndex = wanted.getIndex();
+  }
+
+  /** Verifies the checkpoint and repairs the log; returns the last entry that is left. */
+  private Optional<TermIndex> check() throws IOException {
+    Optional<Checkpoint> checkpoint = parts.checkpoints().load();
+    if (checkpoint.isPresent() && checkpoint.get().index() != verifiedIndex) {
+      checkpoint.get().verify();
+    }
+    verifiedIndex = RaftLog.INVALID_LOG_INDEX;
+    if (checkpoint.isEmpty() && !Files.exists(parts.raftFolder().root())) {
+      if (parts.identity().memberId(node).isPresent()) {
+        distrust("its log is gone");
+      }
+      return Optional.empty();
+    }
+    Optional<TermIndex> last =
+        parts.raftFolder().repair(checkpoint, parts.attachments(), this::distrust);
+    if (parts.identity().memberId(node).isPresent()) {
+      parts.attachments().deleteStrays();
+    }
+    return last;
+  }
+
+  private void run(String id, boolean trusted, Optional<ByteString> configuration)
+      throws IOException {
+    parts.applier().restore();
+    parts
+        .raftFolder()
+        .setConfiguration(configuration.orElse(parts.applier().progress().configuration()));
+    Member started = new Member(parts, id, trusted);
+    housekeeper.resume(started);
+    member = started;
+  }
+}

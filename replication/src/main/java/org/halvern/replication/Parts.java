@@ -1,0 +1,51 @@
+package org.halvern.replication;
+
+import java.nio.file.Path;
+
+/** What lasts as long as a replica does, through every restart of its {@link Member}. */
+record Parts(
+    Peers peers,
+    Witness witness,
+    Tuning tuning,
+    DiskSpace space,
+    IdentityFile identity,
+    RaftFolder raftFolder,
+    Checkpoints checkpoints,
+    Attachments attachments,
+    CatchUp catchUp,
+    Applier applier,
+    Alarms alarms) {
+
+  static Path folderIn(Path dataDir) {
+    return dataDir.resolve("replication");
+  }
+
+  static Checkpoints checkpointsIn(Path folder) {
+    return new Checkpoints(folder.resolve("checkpoints"));
+  }
+
+  static Parts of(
+      Path dataDir,
+      Peers peers,
+      ReplicatedState state,
+      Witness witness,
+      Tuning tuning,
+      DiskSpace space) {
+    Path folder = folderIn(dataDir);
+    FileCopier copier = new FileCopier(peers, space);
+    Checkpoints checkpoints = checkpointsIn(folder);
+    Attachments attachments = new Attachments(folder.resolve("attachments"), peers, copier);
+    return new Parts(
+        peers,
+        witness,
+        tuning,
+        space,
+        new IdentityFile(folder),
+        new RaftFolder(folder.resolve("log")),
+        checkpoints,
+        attachments,
+        new CatchUp(folder.resolve("incoming"), peers, copier, checkpoints),
+        new Applier(state, attachments, checkpoints),
+        new Alarms());
+  }
+}

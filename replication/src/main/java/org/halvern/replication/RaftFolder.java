@@ -1,0 +1,235 @@
+package org.halvern.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.Set;
+import java.util.UUID;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.halvern.replication.wire.FileInfo;
+
+/**
+ * Ratis's files. Ratis silently formats an empty folder, refuses to open a log with a torn end,
+ * does not checksum its small files and syncs no folder. This class makes up for each, before Ratis
+ * starts.
+ */
+final class RaftFolder {
+  /** A node has one group, and its peers are authenticated, so every group can have the same id. */
+  static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
+
+  /** Told before any damage is cut away, so that a crash cannot hide that there was some. */
+  @FunctionalInterface
+  interface DamageListener {
+    void found(String what) throws IOException;
+  }
+
+  private final Path root;
+  private final Path current;
+  private final Path voteFile;
+  private Set<String> syncedNames = Set.of();
+  private long syncedTerm = -1;
+
+  RaftFolder(Path root) {
+    this.root = root;
+    this.current = root.resolve(GROUP_ID.getUuid().toString()).resolve("current");
+    this.voteFile = current.resolve("raft-meta");
+  }
+
+  Path root() {
+    return root;
+  }
+
+  /** Makes an empty log for a member that has never voted. */
+  void create(long term) throws IOException {
+    delete();
+    writeTerm(term);
+  }
+
+  void delete() throws IOException {
+    Disk.delete(root);
+  }
+
+  /**
+   * Cuts the log back to its longest prefix that is intact, continues the checkpoint and has its
+   * attachments.
+   *
+   * @return the last entry of the log, or else of the checkpoint; empty if there is neither
+   */
+  Optional<TermIndex> repair(
+      Optional<Checkpoint> checkpoint, Attachments attachments, DamageListener damage)
+      throws IOException {
+    TermIndex base = checkpoint.map(Checkpoint::termIndex).orElse(TermIndex.INITIAL_VALUE);
+    TermIndex last = base;
+    boolean continuesCheckpoint = false;
+    List<LogSegmentFile> segments = LogSegmentFile.list(current);
+    for (int i = 0; i < segments.size(); i++) {
+      LogSegmentFile segment = segments.get(i);
+      List<LogSegmentFile> later = segments.subList(i + 1, segments.size());
+      boolean gap =
+          i == 0
+              ? segment.firstIndex() > base.getIndex() + 1
+              : segment.firstIndex() != segments.get(i - 1).lastIndex() + 1;
+      if (gap) {
+        damage.found("the log before " + segment.path() + " is missing");
+        cut(segment, 0, later);
+        break;
+      }
+      continuesCheckpoint |= i == 0 && segment.firstIndex() == base.getIndex() + 1;
+      LogSegmentFile.Contents contents = segment.read();
+      int endOffset = contents.endOffset();
+      boolean damaged = contents.damaged();
+      for (LogSegmentFile.Stored stored : contents.entries()) {
+        LogEntryProto entry = stored.entry();
+        if (entry.getIndex() > base.getIndex() && !adoptAttachments(entry, attachments)) {
+          damaged = true;
+          endOffset = stored.offset();
+          break;
+        }
+        last = TermIndex.valueOf(entry);
+        continuesCheckpoint |= last.equals(base);
+      }
+      if (damaged) {
+        damage.found(segment.path() + ", or a file that it names, is corrupt at byte " + endOffset);
+        cut(segment, endOffset, later);
+        break;
+      }
+      if (segment.isOpen()) {
+        // Ratis takes what it finds for synced, which after a kill it need not be.
+        truncate(segment.path(), endOffset);
+      }
+    }
+    if (!continuesCheckpoint) {
+      // The checkpoint came from a peer, and supersedes the whole log.
+      for (LogSegmentFile segment : LogSegmentFile.list(current).reversed()) {
+        Disk.delete(segment.path());
+      }
+      last = base;
+    }
+    repairTerm(last, continuesCheckpoint ? last.getTerm() : 0, damage);
+    return Optional.of(last).filter(entry -> entry.getIndex() >= 0);
+  }
+
+  /** Sets the members that hold unless the log has a later change; empty bytes set none. */
+  void setConfiguration(ByteString entry) throws IOException {
+    Path file = current.resolve("raft-meta.conf");
+    if (entry.isEmpty()) {
+      Files.deleteIfExists(file);
+    } else {
+      Files.write(file, entry.toByteArray());
+    }
+  }
+
+  /**
+   * Syncs the folder if a segment was created or the term changed. Call it before anything that was
+   * written is relied on.
+   */
+  synchronized void syncIfChanged(long term) throws IOException {
+    String[] listing = current.toFile().list();
+    Set<String> names = listing == null ? Set.of() : new HashSet<>(Arrays.asList(listing));
+    if (term != syncedTerm || !names.equals(syncedNames)) {
+      sync();
+      syncedNames = names;
+      syncedTerm = term;
+    }
+  }
+
+  void sync() throws IOException {
+    Disk.sync(current);
+  }
+
+  /** The highest index that can be purged while about this much of the newest log stays. */
+  long purgeableIndex(long keptBytes, long keptEntries) throws IOException {
+    long bytes = 0;
+    long entries = 0;
+    for (LogSegmentFile segment : LogSegmentFile.list(current).reversed()) {
+      if (!segment.isOpen()) {
+        if (bytes >= keptBytes || entries >= keptEntries) {
+          return segment.lastIndex();
+        }
+        bytes += segment.path().toFile().length();
+        entries += segment.lastIndex() - segment.firstIndex() + 1;
+      }
+    }
+    return RaftLog.INVALID_LOG_INDEX;
+  }
+
+  private static boolean adoptAttachments(LogEntryProto entry, Attachments attachments)
+      throws IOException {
+    for (FileInfo file : Commands.attachments(entry)) {
+      if (!attachments.adopt(file, entry.getIndex())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Ends the log at an offset in a segment. What is cut off is kept for a person to salvage. */
+  private void cut(LogSegmentFile segment, int endOffset, List<LogSegmentFile> later)
+      throws IOException {
+    Path aside = Disk.createFolder(root.resolve("damaged"));
+    for (LogSegmentFile file : later.reversed()) {
+      Disk.rename(file.path(), aside.resolve(file.path().getFileName()));
+    }
+    Files.copy(
+        segment.path(),
+        aside.resolve(segment.path().getFileName()),
+        StandardCopyOption.REPLACE_EXISTING);
+    Disk.rename(segment.path(), segment.pathWhenOpen());
+    truncate(segment.pathWhenOpen(), endOffset);
+  }
+
+  private static void truncate(Path segment, int bytes) throws IOException {
+    if (bytes == 0) {
+      Disk.delete(segment);
+      return;
+    }
+    try (FileChannel channel = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+      channel.truncate(bytes).force(true);
+    }
+  }
+
+  private void repairTerm(TermIndex last, long loggedTerm, DamageListener damage)
+      throws IOException {
+    long term = readTerm();
+    if (term < loggedTerm) {
+      damage.found(voteFile + " is missing or corrupt");
+    }
+    if (term < last.getTerm()) {
+      writeTerm(last.getTerm());
+    }
+  }
+
+  /** -1 if the file is unreadable. */
+  private long readTerm() throws IOException {
+    try (Reader in = Files.newBufferedReader(voteFile)) {
+      Properties vote = new Properties();
+      vote.load(in);
+      return vote.containsKey("votedFor") ? Long.parseLong(vote.getProperty("term", "")) : -1;
+    } catch (NoSuchFileException
+        | java.nio.charset.CharacterCodingException
+        | IllegalArgumentException e) {
+      return -1;
+    }
+  }
+
+  private void writeTerm(long term) throws IOException {
+    Disk.createFolder(current);
+    Disk.replace(voteFile, ("term=" + term + "\nvotedFor=\n").getBytes(UTF_8));
+  }
+}

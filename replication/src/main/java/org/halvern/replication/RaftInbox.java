@@ -1,0 +1,157 @@
+package org.halvern.replication;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.halvern.model.Refusal;
+import org.halvern.node.rpc.Failures;
+import org.halvern.replication.wire.Append;
+import org.halvern.replication.wire.AppendState;
+import org.halvern.replication.wire.FileInfo;
+import org.halvern.replication.wire.PeerReply;
+
+/** The gates that a peer's message passes before Ratis sees it. */
+final class RaftInbox {
+  private final Member member;
+  private final Parts parts;
+
+  /** Held until an append is synced, so that no reply can vouch for an entry that is not. */
+  private final ReentrantLock appending = new ReentrantLock();
+
+  RaftInbox(Member member) {
+    this.member = member;
+    this.parts = member.parts();
+  }
+
+  PeerReply vote(String caller, ByteString message) throws IOException {
+    RequestVoteRequestProto request =
+        RequestVoteRequestProto.parseFrom(message.asReadOnlyByteBuffer());
+    admit(caller, request.getServerRequest());
+    RequestVoteReplyProto reply = member.server().requestVote(request);
+    if (!request.getPreVote()) {
+      parts.raftFolder().sync();
+    }
+    return reply(reply.toByteArray()).build();
+  }
+
+  PeerReply campaign(String caller, ByteString message) throws IOException {
+    StartLeaderElectionRequestProto request =
+        StartLeaderElectionRequestProto.parseFrom(message.asReadOnlyByteBuffer());
+    admit(caller, request.getServerRequest());
+    member.requireMayCampaign();
+    return reply(member.server().startLeaderElection(request).toByteArray()).build();
+  }
+
+  PeerReply append(String caller, Append append) throws IOException {
+    AppendEntriesRequestProto request =
+        AppendEntriesRequestProto.parseFrom(append.getRaft().asReadOnlyByteBuffer());
+    admit(caller, request.getServerRequest());
+    boolean bare = !request.hasPreviousLog() && request.getEntriesCount() == 0;
+    PeerReply reply;
+    if (!bare && appending.tryLock()) {
+      try {
+        reply = appendWithFiles(caller, request);
+      } finally {
+        appending.unlock();
+      }
+    } else {
+      reply = pass(request.toBuilder().clearPreviousLog().clearEntries().build(), !bare);
+    }
+    if (request.getLeaderTerm() == member.term()) {
+      member.heardFromLeader();
+      switch (append.getVerdict()) {
+        case BEHIND -> parts.alarms().behind();
+        case FORGOT ->
+            parts.alarms().distrust("the leader found that this replica has lost log entries");
+        default -> {}
+      }
+    }
+    return reply;
+  }
+
+  /** Takes entries only up to the first whose files are not here, and starts copying those. */
+  private PeerReply appendWithFiles(String leader, AppendEntriesRequestProto request)
+      throws IOException {
+    List<FileInfo> pinned = new ArrayList<>();
+    int taken = 0;
+    try {
+      boolean full = request.getEntriesCount() > 0 && parts.space().isFull();
+      for (; !full && taken < request.getEntriesCount(); taken++) {
+        LogEntryProto entry = request.getEntries(taken);
+        List<FileInfo> files = isStored(entry) ? List.of() : Commands.attachments(entry);
+        if (!parts.attachments().pin(files)) {
+          fetch(files, leader);
+          break;
+        }
+        pinned.addAll(files);
+      }
+      if (taken == request.getEntriesCount()) {
+        return pass(request, false);
+      }
+      List<LogEntryProto> prefix = request.getEntriesList().subList(0, taken);
+      return pass(request.toBuilder().clearEntries().addAllEntries(prefix).build(), true);
+    } finally {
+      parts.attachments().unpin(pinned, taken == 0 ? -1 : request.getEntries(taken - 1).getIndex());
+    }
+  }
+
+  private boolean isStored(LogEntryProto entry) {
+    RaftLog log = member.log();
+    return entry.getIndex() <= log.getLastCommittedIndex()
+        || log.contains(TermIndex.valueOf(entry));
+  }
+
+  private void fetch(List<FileInfo> files, String leader) {
+    var _ =
+        parts
+            .attachments()
+            .fetch(files, leader)
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null
+                      && Failures.unwrap(failure) instanceof Refusal refusal
+                      && refusal.kind() == Refusal.Kind.NOT_FOUND) {
+                    parts.alarms().behind(); // The leader's checkpoint has taken the file's place.
+                  }
+                });
+  }
+
+  private PeerReply pass(AppendEntriesRequestProto request, boolean stalled) throws IOException {
+    AppendEntriesReplyProto raft = member.server().appendEntries(request);
+    parts.raftFolder().syncIfChanged(raft.getTerm());
+    Mark applied = parts.applier().progress().history().mark();
+    AppendState.Builder state =
+        AppendState.newBuilder()
+            .setNextIndex(member.lastEntry().getIndex() + 1)
+            .setAppliedPosition(applied.position())
+            .setAppliedHash(applied.hash())
+            .setStalled(stalled)
+            .setLowOnDisk(parts.space().isLow());
+    return reply(raft.toByteArray()).setAppend(state).build();
+  }
+
+  private void admit(String caller, RaftRpcRequestProto header) {
+    if (!MemberIds.node(header.getRequestorId().toStringUtf8()).equals(caller)) {
+      throw new Refusal(Refusal.Kind.FORBIDDEN, caller + " spoke under another member's id");
+    }
+    if (!member.isTrusted() || !header.getReplyId().toStringUtf8().equals(member.id())) {
+      throw Waits.unavailable("that member is gone, and its node is rejoining");
+    }
+  }
+
+  private static PeerReply.Builder reply(byte[] raft) {
+    return PeerReply.newBuilder().setRaft(UnsafeByteOperations.unsafeWrap(raft));
+  }
+}

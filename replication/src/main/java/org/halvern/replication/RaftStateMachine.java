@@ -1,0 +1,147 @@
+package org.halvern.replication;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
+import org.halvern.replication.wire.Command;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Hands what one run of Ratis commits to the {@link Applier}, and results to their proposers. */
+final class RaftStateMachine extends BaseStateMachine {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftStateMachine.class);
+
+  private final Parts parts;
+  private final long run;
+  private final Map<Long, CompletableFuture<Applied>> proposers = new ConcurrentHashMap<>();
+  private final Optional<Checkpoint> startedFrom;
+  private volatile @Nullable Throwable failure;
+  private volatile boolean stopping;
+
+  RaftStateMachine(Parts parts, long run) {
+    this.parts = parts;
+    this.run = run;
+    this.startedFrom = parts.checkpoints().newest();
+    setLastAppliedTermIndex(parts.applier().progress().last());
+  }
+
+  /** Completes when this run's call is applied. The caller completes it if it gives up. */
+  CompletableFuture<Applied> expect(long callId) {
+    CompletableFuture<Applied> applied = new CompletableFuture<>();
+    proposers.put(callId, applied);
+    var _ = applied.whenComplete((_, _) -> proposers.remove(callId));
+    return applied;
+  }
+
+  Optional<Throwable> failure() {
+    return Optional.ofNullable(failure);
+  }
+
+  /** After a failure nothing more is applied, until the next run restores the checkpoint. */
+  void fail(Throwable cause) {
+    if (failure == null && !stopping) {
+      failure = cause;
+      parts.alarms().ring();
+    }
+  }
+
+  void stop() {
+    stopping = true;
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    if (isApplying()) {
+      try {
+        Command command = Commands.of(entry).orElseThrow();
+        boolean proposedHere = command.getRun() == run;
+        if (proposedHere) {
+          parts.raftFolder().syncIfChanged(entry.getTerm()); // This copy counted to the majority.
+        }
+        Applied applied = parts.applier().apply(TermIndex.valueOf(entry), command);
+        CompletableFuture<Applied> proposer =
+            proposedHere ? proposers.get(entry.getStateMachineLogEntry().getCallId()) : null;
+        if (proposer != null) {
+          proposer.complete(applied);
+        }
+      } catch (IOException | RuntimeException | Error e) {
+        LOG.error("{} cannot apply log entry {}", parts.peers().self(), entry.getIndex(), e);
+        fail(e);
+      }
+    }
+    updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  @Override
+  public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto members) {
+    if (isApplying()) {
+      LogEntryProto entry =
+          LogEntryProto.newBuilder()
+              .setTerm(term)
+              .setIndex(index)
+              .setConfigurationEntry(members)
+              .build();
+      parts
+          .applier()
+          .skip(
+              TermIndex.valueOf(term, index),
+              Optional.of(ByteString.copyFrom(entry.toByteArray())));
+      parts.alarms().ring();
+    }
+  }
+
+  @Override
+  public void notifyTermIndexUpdated(long term, long index) {
+    if (isApplying()) {
+      parts.applier().skip(TermIndex.valueOf(term, index), Optional.empty());
+    }
+    super.notifyTermIndexUpdated(term, index);
+  }
+
+  /** A checkpoint copied from a peer counts only from the next run on, which starts from it. */
+  @Override
+  public @Nullable SnapshotInfo getLatestSnapshot() {
+    return parts
+        .checkpoints()
+        .newest()
+        .filter(newest -> newest.index() <= parts.applier().progress().last().getIndex())
+        .or(() -> startedFrom)
+        .map(from -> new FileListSnapshotInfo(List.of(), from.termIndex()))
+        .orElse(null);
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+    fail(cause);
+  }
+
+  @Override
+  public void notifyLeaderReady() {
+    parts.alarms().ring();
+  }
+
+  @Override
+  public void notifyNotLeader(Collection<TransactionContext> pending) {
+    parts.alarms().ring();
+  }
+
+  private boolean isApplying() {
+    return failure == null && !stopping;
+  }
+}

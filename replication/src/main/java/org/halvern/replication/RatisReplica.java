@@ -1,0 +1,163 @@
+package org.halvern.replication;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@link Replica} that sites and the ledger run on. */
+final class RatisReplica implements Replica {
+  private static final Logger LOG = LoggerFactory.getLogger(RatisReplica.class);
+
+  /** How often a waiting reader looks whether its wait has become pointless. */
+  private static final Duration AWAIT_SLICE = Duration.ofMillis(50);
+
+  private final Parts parts;
+  private final Housekeeper housekeeper;
+  private final Supervisor supervisor;
+  private final Proposer proposer;
+  private final PeerService service;
+  private final List<Consumer<Boolean>> listeners = new CopyOnWriteArrayList<>();
+
+  /** The term in which listeners were last told that this replica leads; -1 if that it does not. */
+  private long announcedTerm = -1;
+
+  RatisReplica(Parts parts) {
+    this.parts = parts;
+    this.housekeeper = new Housekeeper(parts);
+    this.supervisor = new Supervisor(parts, housekeeper, this::announceLeadership);
+    this.proposer = new Proposer(parts, supervisor);
+    this.service = new PeerService(parts, supervisor, housekeeper);
+    parts.peers().serve(service);
+  }
+
+  @Override
+  public void start() {
+    supervisor.start();
+  }
+
+  @Override
+  public Applied propose(byte[] command, List<Path> attachments, Duration timeout) {
+    return proposer.propose(command, attachments, timeout);
+  }
+
+  @Override
+  public Mark applied() {
+    return history().mark();
+  }
+
+  @Override
+  public void await(Mark mark, Duration timeout) {
+    Deadline deadline = Deadline.after(timeout);
+    while (true) {
+      History history = history();
+      if (!isServing()) {
+        throw Waits.unavailable(parts.peers().self() + " is not serving: " + supervisor.detail());
+      } else if (history.holds(mark)) {
+        return;
+      } else if (history.contradicts(mark)) {
+        recheckFloor();
+        throw Waits.unavailable(parts.peers().self() + " holds another history");
+      } else if (deadline.passed()) {
+        throw Waits.unavailable(
+            "%s has applied position %d, not yet %d"
+                .formatted(parts.peers().self(), history.position(), mark.position()));
+      }
+      supervisor.member().ifPresent(member -> member.commitThrough(mark));
+      parts.applier().awaitPosition(mark.position(), deadline.leftAtMost(AWAIT_SLICE));
+    }
+  }
+
+  @Override
+  public OptionalLong hashAt(long position) {
+    return history().hashAt(position);
+  }
+
+  @Override
+  public boolean isLeader() {
+    return supervisor.member().filter(member -> member.leadership().isLeading()).isPresent();
+  }
+
+  @Override
+  public boolean isServing() {
+    return supervisor.state() == ReplicaStatus.State.SERVING;
+  }
+
+  @Override
+  public ReplicaStatus status() {
+    Optional<Member> member = supervisor.member().filter(Member::isTrusted);
+    return new ReplicaStatus(
+        supervisor.state(),
+        supervisor.detail(),
+        member.map(Member::id).orElse(""),
+        isLeader(),
+        member.flatMap(Member::leaderNode),
+        applied());
+  }
+
+  @Override
+  public void onLeadership(Consumer<Boolean> listener) {
+    listeners.add(listener);
+  }
+
+  @Override
+  public void requestCheckpoint() {
+    housekeeper.requestCheckpoint();
+  }
+
+  @Override
+  public Mark backUp(Path backup) {
+    try {
+      if (!isServing()) {
+        throw new IOException(parts.peers().self() + " is not serving");
+      }
+      return housekeeper.backUp(backup);
+    } catch (IOException e) {
+      throw Waits.unavailable("cannot back up: " + e.getMessage());
+    }
+  }
+
+  @Override
+  public void reportDamage(String what) {
+    parts.alarms().distrust(what);
+  }
+
+  @Override
+  public void recheckFloor() {
+    parts.alarms().doubtFloor();
+  }
+
+  @Override
+  public void close() {
+    supervisor.stop();
+    service.close();
+    parts.attachments().close();
+  }
+
+  private History history() {
+    return parts.applier().progress().history();
+  }
+
+  private void announceLeadership() {
+    try {
+      long term = isLeader() ? supervisor.member().map(Member::term).orElse(-1L) : -1;
+      long before = announcedTerm;
+      announcedTerm = term;
+      if (term != before && before >= 0) {
+        listeners.forEach(listener -> listener.accept(false));
+      }
+      if (term != before && term >= 0) {
+        LOG.info("{} leads its group in term {}", parts.peers().self(), term);
+        listeners.forEach(listener -> listener.accept(true));
+      }
+    } catch (RuntimeException e) {
+      LOG.error("a leadership listener failed", e);
+    }
+  }
+}

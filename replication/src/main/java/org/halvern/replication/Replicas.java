@@ -1,0 +1,58 @@
+package org.halvern.replication;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.halvern.node.NodeContext;
+
+/** Makes replicas, and prepares their folders. */
+public final class Replicas {
+  private Replicas() {}
+
+  /**
+   * The replica of a site or ledger node. Its group is the nodes of the same site, or all ledger
+   * nodes. Call {@link Replica#start} once the state is ready to be restored.
+   */
+  public static Replica create(NodeContext node, ReplicatedState state, Witness witness)
+      throws IOException {
+    Path dataDir = node.dataDir();
+    if (node.firstBootstrap()) {
+      bootstrap(dataDir);
+    }
+    return new RatisReplica(
+        Parts.of(
+            dataDir, new RpcPeers(node), state, witness, Tuning.DEFAULT, DiskSpace.of(dataDir)));
+  }
+
+  /**
+   * Allows a node that has never run to found its group. Without this, an empty folder only ever
+   * rejoins. Even with it, a node joins if any peer has a history.
+   */
+  public static void bootstrap(Path dataDir) throws IOException {
+    new IdentityFile(Parts.folderIn(dataDir)).allowFounding();
+  }
+
+  /**
+   * Puts a backup into the empty folder of a stopped node. Once every node of the group is up, the
+   * group is formed again from the most advanced data that any has, if that holds the witness's
+   * floor.
+   *
+   * @return how far the backup goes
+   */
+  public static Mark restoreBackup(Path backup, Path dataDir) throws IOException {
+    Path folder = Parts.folderIn(dataDir);
+    if (!Disk.list(folder).isEmpty()) {
+      throw new IOException(folder + " is not empty; a backup is restored only into an empty node");
+    }
+    Checkpoint source = Checkpoint.open(backup);
+    Checkpoints checkpoints = Parts.checkpointsIn(folder);
+    Path draft = checkpoints.newDraft();
+    try {
+      source.copyTo(draft);
+      checkpoints.publish(draft, source.manifest());
+    } catch (IOException e) {
+      Disk.delete(folder);
+      throw e;
+    }
+    return source.history().mark();
+  }
+}

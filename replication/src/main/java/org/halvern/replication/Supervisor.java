@@ -1,0 +1,346 @@
+package org.halvern.replication;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.halvern.model.Refusal;
+import org.halvern.replication.wire.PeerRequest;
+import org.halvern.replication.wire.Standing;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The thread that keeps a replica in its group.
+ *
+ * <pre>
+ * founder   -> member    a majority is founding, and none has a history
+ * founder   -> empty     a peer has a history
+ * member    -> suspect   its folder is a copy or damaged, the leader finds that it lost entries, its
+ *                        history contradicts the floor, or the group has unseated it
+ * empty     -> newcomer  a leader is confirmed: it copies the checkpoint and takes a new id
+ * suspect   -> newcomer  the same
+ * newcomer  -> member    the leader has seated it, and it has applied that change
+ * suspect,
+ * member    -> member    all answer, nobody can be elected, and its log is the most advanced
+ * </pre>
+ */
+final class Supervisor {
+  private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
+  private static final Duration IDLE_TICK = Duration.ofMillis(500);
+  private static final Duration BUSY_TICK = Duration.ofMillis(100);
+  private static final Duration MAX_RESTART_PAUSE = Duration.ofSeconds(10);
+  private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(12);
+
+  /** Ordinary elections end well within this, and need no survey. */
+  private static final Duration SURVEY_PERIOD = Duration.ofSeconds(1);
+
+  /** A newcomer that makes no progress for this long starts over. */
+  private static final Duration NEWCOMER_PATIENCE = Duration.ofSeconds(30);
+
+  /** After this many failures at one entry, the fault is taken to lie in this replica's files. */
+  private static final int FAILURES_BEFORE_REJOINING = 3;
+
+  private final Parts parts;
+  private final Housekeeper housekeeper;
+  private final Lifecycle lifecycle;
+  private final Runnable afterEachStep;
+  private final Thread thread;
+  private volatile boolean stopping;
+  private volatile boolean checked;
+  private volatile boolean newcomer;
+  private volatile boolean copying;
+  private volatile String obstacle = "";
+  private Deadline nextStart = Deadline.now();
+  private Deadline nextSurvey = Deadline.now();
+  private Deadline newcomerGivesUp = Deadline.now();
+  private long newcomerIndex;
+  private long failedAtIndex = Long.MIN_VALUE;
+  private volatile int failures;
+
+  Supervisor(Parts parts, Housekeeper housekeeper, Runnable afterEachStep) {
+    this.parts = parts;
+    this.housekeeper = housekeeper;
+    this.lifecycle = new Lifecycle(parts, housekeeper);
+    this.afterEachStep = afterEachStep;
+    this.thread = Thread.ofPlatform().daemon().name("replica-supervisor").unstarted(this::run);
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  void stop() {
+    stopping = true;
+    parts.alarms().ring();
+    try {
+      thread.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  boolean isStopping() {
+    return stopping;
+  }
+
+  Optional<Member> member() {
+    return lifecycle.member();
+  }
+
+  ReplicaStatus.State state() {
+    Member member = member().orElse(null);
+    if (stopping) {
+      return ReplicaStatus.State.STOPPED;
+    } else if (member != null && member.isTrusted() && !member.hasFailed()) {
+      return newcomer
+          ? ReplicaStatus.State.CATCHING_UP
+          : member.hasReplayed() ? ReplicaStatus.State.SERVING : ReplicaStatus.State.STARTING;
+    } else if (copying) {
+      return ReplicaStatus.State.CATCHING_UP;
+    }
+    boolean starting =
+        !checked || parts.identity().mayFound() || (member != null && member.isTrusted());
+    return starting ? ReplicaStatus.State.STARTING : ReplicaStatus.State.REJOINING;
+  }
+
+  /** What is wrong, for the operator; empty if nothing is. */
+  String detail() {
+    return Stream.of(
+            state() == ReplicaStatus.State.REJOINING
+                ? "rejoining, since " + lifecycle.suspicion()
+                : "",
+            obstacle,
+            member().map(member -> member.floorGate().problem()).orElse(""),
+            parts.space().isLow()
+                ? "the disk is nearly full, so writes are refused; free some space"
+                : "")
+        .filter(part -> !part.isEmpty())
+        .collect(Collectors.joining("; "));
+  }
+
+  Standing standing() {
+    Standing.Kind kind =
+        !checked && failures < FAILURES_BEFORE_REJOINING
+            ? Standing.Kind.STARTING
+            : parts.identity().mayFound() ? Standing.Kind.FOUNDER : Standing.Kind.EMPTY;
+    return member()
+        .map(Member::standing)
+        .orElseGet(() -> Standing.newBuilder().setKind(kind).setNode(parts.peers().self()).build());
+  }
+
+  private void run() {
+    while (!stopping) {
+      try {
+        step();
+      } catch (IOException | RuntimeException e) {
+        String problem = e instanceof Refusal ? String.valueOf(e.getMessage()) : e.toString();
+        if (!problem.equals(obstacle) && !stopping) {
+          LOG.warn(
+              "{} will try again: {}",
+              parts.peers().self(),
+              problem,
+              e instanceof Refusal ? null : e);
+        }
+        obstacle = problem;
+      }
+      afterEachStep.run();
+      parts.alarms().await(state() == ReplicaStatus.State.SERVING ? IDLE_TICK : BUSY_TICK);
+    }
+    try {
+      member().ifPresent(member -> member.leadership().handOver());
+      lifecycle.stop();
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("{} did not stop cleanly", parts.peers().self(), e);
+    }
+    afterEachStep.run();
+  }
+
+  private void step() throws IOException {
+    Optional<String> distrusted = parts.alarms().distrusted();
+    if (distrusted.isPresent()) {
+      lifecycle.distrust(distrusted.get());
+      parts.alarms().clearDistrust();
+      newcomer = false;
+      nextSurvey = Deadline.now();
+    }
+    Optional<String> breakdown = member().flatMap(Member::breakdown);
+    if (breakdown.isPresent()) {
+      checked = false;
+      lifecycle.stop();
+      failed(breakdown.get());
+    }
+    if (!checked && nextStart.passed()) {
+      restart(lifecycle::start);
+    }
+    Member member = member().orElse(null);
+    if (member != null && member.isTrusted()) {
+      tend(member);
+    } else if (checked && parts.identity().mayFound()) {
+      tryFounding();
+    } else if (checked || failures >= FAILURES_BEFORE_REJOINING) {
+      tryRejoining();
+    }
+  }
+
+  private void tend(Member member) throws IOException {
+    if (parts.alarms().takeFloorDoubted()
+        && !member.floorGate().passesAfresh()
+        && member.floorGate().isBelow()) {
+      member.leadership().resign();
+    }
+    member.leadership().tend();
+    housekeeper.tend();
+    if (parts.alarms().takeBehind()
+        && !member.info().isLeader()
+        && member.leaderNode().isPresent()) {
+      skipAhead(member, member.leaderNode().orElseThrow());
+    } else if (newcomer) {
+      askForSeat(member);
+    } else if (member.hasLeader()) {
+      nextSurvey = Deadline.after(SURVEY_PERIOD);
+      obstacle = "";
+    } else {
+      tryRejoining();
+    }
+  }
+
+  private void tryFounding() throws IOException {
+    Survey survey = Survey.take(parts.peers(), standing());
+    obstacle = "waiting for most of " + parts.peers().group() + " to start";
+    if (survey.showsHistory()) {
+      lifecycle.distrust("its group was founded without it");
+    } else if (survey.allowsFounding()) {
+      restart(lifecycle::found);
+    }
+  }
+
+  /** For a replica without a leader, trusted or not. */
+  private void tryRejoining() throws IOException {
+    if (!nextSurvey.passed()) {
+      return;
+    }
+    Optional<Member> member = member();
+    boolean trusted = member.filter(Member::isTrusted).isPresent();
+    nextSurvey = Deadline.after(trusted ? SURVEY_PERIOD : SURVEY_PERIOD.dividedBy(4));
+    Survey survey = Survey.take(parts.peers(), standing());
+    Optional<String> leader = survey.leader().filter(node -> !node.equals(parts.peers().self()));
+    if (leader.isEmpty()) {
+      obstacle = survey.whyNoLeader(parts.peers().group());
+      // Checked by all, since the choice passes over replicas that are below the floor.
+      boolean holdsFloor = member.isPresent() && member.get().floorGate().passes();
+      if (holdsFloor && survey.refounder().equals(Optional.of(parts.peers().self()))) {
+        restart(lifecycle::refound);
+      }
+      return;
+    }
+    PeerRequest.Builder confirm = PeerRequest.newBuilder().setConfirm(true);
+    Standing confirmed = parts.peers().call(leader.get(), confirm, LEADER_TIMEOUT).getStanding();
+    if (!trusted) {
+      rebuild(leader.get());
+    } else if (!confirmed.getMembersList().contains(member.orElseThrow().id())) {
+      parts.alarms().distrust("the group has gone on without it");
+    }
+  }
+
+  private void rebuild(String leader) throws IOException {
+    copying = true;
+    newcomer = true;
+    try {
+      lifecycle.rebuildFrom(leader, this::copied);
+      checked = true;
+      newcomerGivesUp = Deadline.after(NEWCOMER_PATIENCE);
+      obstacle = "";
+    } catch (IOException | RuntimeException e) {
+      newcomer = false;
+      checked = false; // Whatever is left in the folder counts again.
+      nextSurvey = Deadline.after(SURVEY_PERIOD);
+      throw e;
+    } finally {
+      copying = false;
+    }
+  }
+
+  private void skipAhead(Member member, String leader) throws IOException {
+    checked = false; // Only seen by others in the moment between the two runs.
+    try {
+      lifecycle.skipAheadTo(
+          leader,
+          progress -> {
+            copied(progress);
+            if (member.info().isLeader()) {
+              throw Waits.unavailable("elected while catching up");
+            }
+          });
+      newcomerGivesUp = Deadline.after(NEWCOMER_PATIENCE);
+      var _ = parts.alarms().takeBehind();
+    } finally {
+      checked = member().isPresent();
+    }
+  }
+
+  private void askForSeat(Member member) {
+    long applied = parts.applier().progress().last().getIndex();
+    if (applied != newcomerIndex) {
+      newcomerIndex = applied;
+      newcomerGivesUp = Deadline.after(NEWCOMER_PATIENCE);
+    }
+    if (member.isSeated() || newcomerGivesUp.passed()) {
+      newcomer = false;
+      obstacle = "";
+      return;
+    }
+    Optional<String> leader =
+        member.hasLeader() ? member.leaderNode() : Survey.take(parts.peers(), standing()).leader();
+    if (leader.isPresent()) {
+      PeerRequest.Builder admit = PeerRequest.newBuilder().setAdmit(member.id());
+      var _ = parts.peers().call(leader.get(), admit, LEADER_TIMEOUT);
+    }
+  }
+
+  private void copied(String progress) {
+    obstacle = progress;
+    if (stopping) {
+      throw Waits.unavailable("stopping");
+    }
+  }
+
+  @FunctionalInterface
+  private interface Start {
+    void run() throws IOException;
+  }
+
+  private void restart(Start start) throws IOException {
+    checked = false;
+    try {
+      start.run();
+    } catch (Formats.UnknownFormatException e) {
+      nextStart = Deadline.after(MAX_RESTART_PAUSE);
+      throw e;
+    } catch (IOException | RuntimeException e) {
+      failed("it cannot start");
+      throw e;
+    }
+    checked = true;
+    obstacle = "";
+    nextSurvey =
+        Deadline.after(
+            member().filter(Member::isTrusted).isPresent() ? SURVEY_PERIOD : Duration.ZERO);
+  }
+
+  /** Plans the next start. A full disk is only waited out; other repeated failures mean damage. */
+  private void failed(String how) throws IOException {
+    long applied = parts.applier().progress().last().getIndex();
+    boolean diskIsLow = parts.space().isLow();
+    failures = diskIsLow ? 0 : applied == failedAtIndex ? failures + 1 : 1;
+    failedAtIndex = applied;
+    Duration pause = SURVEY_PERIOD.multipliedBy(diskIsLow ? 2 : failures - 1);
+    nextStart = Deadline.after(pause.compareTo(MAX_RESTART_PAUSE) < 0 ? pause : MAX_RESTART_PAUSE);
+    obstacle = "restarting, since " + how + "; see its log";
+    LOG.warn("{} restarts from its checkpoint, since {}", parts.peers().self(), how);
+    if (failures == FAILURES_BEFORE_REJOINING) {
+      lifecycle.distrust("it failed " + failures + " times at the same entry");
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package org.halvern.replication;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.halvern.replication.wire.PeerReply;
+import org.halvern.replication.wire.PeerRequest;
+import org.halvern.replication.wire.Standing;
+
+/**
+ * What the replicas of a group say of themselves, and what follows when none of them leads.
+ *
+ * @param answers from the nodes that answered, this one too
+ */
+record Survey(List<Standing> answers, int groupSize) {
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  private static final Comparator<Standing> BY_LOG =
+      Comparator.comparingLong(Standing::getLastTerm)
+          .thenComparingLong(Standing::getLastIndex)
+          .thenComparing(standing -> standing.getKind() == Standing.Kind.MEMBER)
+          .thenComparing(Standing::getNode);
+
+  static Survey take(Peers peers, Standing own) {
+    PeerRequest request = PeerRequest.newBuilder().setSurvey(true).build();
+    List<CompletableFuture<PeerReply>> replies =
+        peers.others().stream().map(node -> peers.send(node, request, TIMEOUT)).toList();
+    Deadline deadline = Deadline.after(TIMEOUT);
+    List<Standing> answers = new ArrayList<>(List.of(own));
+    for (CompletableFuture<PeerReply> reply : replies) {
+      if (Waits.done(reply, deadline.left()) && !reply.isCompletedExceptionally()) {
+        answers.add(reply.join().getStanding());
+      }
+    }
+    return new Survey(answers, replies.size() + 1);
+  }
+
+  /** The node with the best claim to lead. It has yet to prove it. */
+  Optional<String> leader() {
+    return answers.stream().filter(Standing::getLeader).max(BY_LOG).map(Standing::getNode);
+  }
+
+  boolean showsHistory() {
+    return answers.stream().anyMatch(answer -> answer.getLastTerm() > 0);
+  }
+
+  /** Whether a majority is founding the group, and nobody has seen it exist before. */
+  boolean allowsFounding() {
+    long founders =
+        answers.stream()
+            .filter(
+                answer ->
+                    answer.getKind() == Standing.Kind.FOUNDER
+                        || (answer.getKind() == Standing.Kind.MEMBER
+                            && MemberIds.isFounder(answer.getMemberId())))
+            .count();
+    return !showsHistory()
+        && founders > groupSize / 2
+        && answers.stream().noneMatch(answer -> answer.getKind() == Standing.Kind.STARTING);
+  }
+
+  /**
+   * The node that must form the group again from its own log, because too few members are left to
+   * elect anyone.
+   *
+   * <p>Every node must have answered. An entry that was committed is then in the most advanced log
+   * unless a majority really lost it, and that case is caught by the floor.
+   */
+  Optional<String> refounder() {
+    if (answers.size() < groupSize
+        || leader().isPresent()
+        || answers.stream().anyMatch(answer -> answer.getKind() == Standing.Kind.STARTING)
+        || canElect()) {
+      return Optional.empty();
+    }
+    return answers.stream()
+        .filter(answer -> answer.getLastTerm() > 0 && !answer.getBelowFloor())
+        .max(BY_LOG)
+        .map(Standing::getNode);
+  }
+
+  /** For the operator. */
+  String whyNoLeader(List<String> group) {
+    List<String> silent = new ArrayList<>(group);
+    answers.forEach(answer -> silent.remove(answer.getNode()));
+    if (!silent.isEmpty()) {
+      return "no replica leads, and "
+          + silent
+          + " cannot be reached; start them, even with empty disks";
+    }
+    boolean hopeless =
+        answers.stream()
+            .allMatch(answer -> answer.getKind() == Standing.Kind.EMPTY || answer.getBelowFloor());
+    return hopeless
+        ? "no replica has all of the group's data; restore a backup, and accept the loss if it is old"
+        : "no replica leads yet";
+  }
+
+  /** Whether the member with the most advanced log may lead, and has enough voters. */
+  private boolean canElect() {
+    List<Standing> members =
+        answers.stream().filter(answer -> answer.getKind() == Standing.Kind.MEMBER).toList();
+    Optional<Standing> best = members.stream().max(BY_LOG);
+    if (best.isEmpty() || best.get().getBelowFloor()) {
+      return false;
+    }
+    Set<String> voters = members.stream().map(Standing::getMemberId).collect(Collectors.toSet());
+    List<String> outgoing = best.get().getOutgoingMembersList();
+    return isMajority(voters, best.get().getMembersList())
+        && (outgoing.isEmpty() || isMajority(voters, outgoing));
+  }
+
+  private static boolean isMajority(Set<String> voters, List<String> seats) {
+    return seats.stream().filter(voters::contains).count() > seats.size() / 2;
+  }
+}

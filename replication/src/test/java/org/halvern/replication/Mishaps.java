@@ -1,0 +1,56 @@
+package org.halvern.replication;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+
+/** What happens to the disks of stopped replicas. */
+final class Mishaps {
+  private Mishaps() {}
+
+  /** Copies a folder as a backup tool would, with its times. */
+  static void copy(Path from, Path to) throws IOException {
+    Disk.delete(to);
+    for (Path file : files(from, ".*")) {
+      Path target = to.resolve(from.relativize(file));
+      Files.createDirectories(target.getParent());
+      Files.copy(file, target, StandardCopyOption.COPY_ATTRIBUTES);
+    }
+  }
+
+  /** Puts an old copy back as a volume snapshot would, so that the replica cannot tell. */
+  static void rollBack(Path oldCopy, Path dataDir, String memberId) throws IOException {
+    copy(oldCopy, dataDir);
+    new IdentityFile(Parts.folderIn(dataDir)).grant(memberId);
+  }
+
+  /** The files whose path below the folder ends in the pattern. */
+  static List<Path> files(Path folder, String pattern) throws IOException {
+    try (Stream<Path> paths = Files.walk(folder)) {
+      return paths
+          .filter(Files::isRegularFile)
+          .filter(file -> folder.relativize(file).toString().matches("(.*/)?" + pattern))
+          .sorted()
+          .toList();
+    }
+  }
+
+  static void flipBit(Path file, long offset) throws IOException {
+    try (java.io.RandomAccessFile data = new java.io.RandomAccessFile(file.toFile(), "rw")) {
+      data.seek(offset);
+      int value = data.read();
+      data.seek(offset);
+      data.write(value ^ 0x40);
+    }
+  }
+
+  static Path randomFile(Path file, int bytes) throws IOException {
+    byte[] contents = new byte[bytes];
+    new Random(file.getFileName().toString().hashCode()).nextBytes(contents);
+    return Files.write(file, contents);
+  }
+}

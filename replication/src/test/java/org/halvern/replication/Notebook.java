@@ -1,0 +1,73 @@
+package org.halvern.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** A state that remembers each distinct command once, as a file, and each attachment by a link. */
+final class Notebook implements ReplicatedState {
+  private final Path scratch;
+  private final Set<String> notes = new java.util.LinkedHashSet<>();
+  final AtomicInteger failuresToCome = new AtomicInteger();
+
+  Notebook(Path scratch) {
+    this.scratch = scratch;
+  }
+
+  synchronized List<String> notes() {
+    return List.copyOf(notes);
+  }
+
+  Path attachmentOf(String note) {
+    return scratch.resolve(note);
+  }
+
+  @Override
+  public synchronized void restore(Path checkpoint, Mark mark) throws IOException {
+    notes.clear();
+    Disk.delete(scratch);
+    Files.createDirectories(scratch);
+    if (mark.position() > 0) {
+      notes.addAll(Files.readAllLines(checkpoint.resolve("notes")));
+      linkAll(checkpoint.resolve("files"), scratch);
+    }
+  }
+
+  /** A note ends at its first space; the rest is padding. */
+  @Override
+  public synchronized byte[] apply(Entry entry) throws IOException {
+    if (failuresToCome.getAndUpdate(left -> Math.max(0, left - 1)) > 0) {
+      notes.add("half an entry");
+      throw new IOException("No space left on device");
+    }
+    int commandBytes = entry.command().remaining();
+    String note = UTF_8.decode(entry.command()).toString().split(" ", 2)[0];
+    if (notes.add(note) && !entry.attachments().isEmpty()) {
+      Disk.link(entry.attachments().getFirst(), attachmentOf(note));
+    }
+    return Integer.toString(commandBytes).getBytes(UTF_8);
+  }
+
+  @Override
+  public synchronized Capture capture(Mark mark) throws IOException {
+    List<String> frozen = notes();
+    List<Path> files = Disk.list(scratch);
+    return folder -> {
+      Files.write(folder.resolve("notes"), frozen);
+      for (Path file : files) {
+        Disk.link(file, folder.resolve("files").resolve(file.getFileName()));
+      }
+    };
+  }
+
+  private static void linkAll(Path from, Path to) throws IOException {
+    for (Path file : Disk.list(from)) {
+      Disk.link(file, to.resolve(file.getFileName()));
+    }
+  }
+}

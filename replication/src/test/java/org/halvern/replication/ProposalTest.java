@@ -1,0 +1,193 @@
+package org.halvern.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.halvern.replication.TestGroup.PATIENCE;
+import static org.halvern.replication.TestGroup.await;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.halvern.model.Refusal;
+import org.halvern.replication.wire.PeerRequest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ProposalTest {
+  @TempDir Path root;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 5})
+  void everyReplicaTakesProposalsAndAllSurviveARestart(int size) throws IOException {
+    try (TestGroup group = TestGroup.found(root, size, TestGroup.TINY)) {
+      List<Mark> marks = new ArrayList<>();
+      for (int i = 0; i < 100; i++) {
+        marks.add(group.writeAt(group.nodes.get(i % size), PATIENCE));
+      }
+      group.awaitAgreement();
+      List<String> ids = group.nodes.stream().map(group::memberId).toList();
+
+      group.kill(group.nodes);
+      group.start(group.nodes);
+      marks.add(group.write(1));
+      group.awaitAgreement();
+
+      assertThat(group.nodes.stream().map(group::memberId)).isEqualTo(ids);
+      assertThat(group.nodes).allMatch(node -> marks.stream().allMatch(group.replica(node)::holds));
+      assertThat(group.replica("a").hashAt(marks.getLast().position() + 1)).isEmpty();
+    }
+  }
+
+  @Test
+  void aCommandLargerThanALogEntryArrivesWhole() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      byte[] command = ("large" + " ".repeat(5_000_000)).getBytes(UTF_8);
+      Applied applied = group.replica(group.followers().getFirst()).propose(command, PATIENCE);
+
+      assertThat(UTF_8.decode(applied.result()).toString()).isEqualTo("5000005");
+      for (String node : group.nodes) {
+        group.replica(node).await(applied.mark(), PATIENCE);
+        assertThat(group.notebook(node).notes()).contains("large");
+      }
+    }
+  }
+
+  @Test
+  void aFollowerWritesAgainWithinFiveSecondsOfTheLeaderFallingSilent() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      String follower = group.followers().getFirst();
+      group.network.isolate(group.leader());
+
+      Mark mark = group.writeAt(follower, Duration.ofSeconds(5));
+
+      group.network.heal();
+      group.awaitAgreement();
+      assertThat(group.nodes).allMatch(node -> group.replica(node).holds(mark));
+    }
+  }
+
+  @Test
+  void aDeposedLeaderCommitsNothing() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      String deposed = group.leader();
+      List<Boolean> told = new CopyOnWriteArrayList<>();
+      group.replica(deposed).onLeadership(told::add);
+      String follower = group.followers().getFirst();
+      group.network.isolate(deposed);
+
+      assertThatThrownBy(() -> group.writeAt(deposed, Duration.ofMillis(500)))
+          .isInstanceOf(Refusal.class);
+      group.writeAt(follower, PATIENCE);
+      await("it is told", () -> told.contains(false));
+
+      group.network.heal();
+      group.awaitAgreement();
+      assertThat(group.notebook(deposed).notes()).doesNotContain("note-2");
+    }
+  }
+
+  @Test
+  void aLeaderThatIsHeardButHearsNothingIsReplaced() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      String deaf = group.leader();
+      String follower = group.followers().getFirst();
+      group.network.replyLost = packet -> packet.from().equals(deaf);
+      group.network.lost = packet -> packet.to().equals(deaf);
+
+      Mark mark = group.writeAt(follower, PATIENCE);
+
+      assertThat(group.replica(deaf).holds(mark)).isFalse();
+    }
+  }
+
+  @Test
+  void aStoppingLeaderHandsOver() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      String leader = group.leader();
+      // With pre-votes lost, no ordinary election can succeed.
+      group.network.lost = packet -> isPreVote(packet.request());
+
+      group.replica(leader).close();
+
+      assertThat(group.leader()).isNotEqualTo(leader);
+    }
+  }
+
+  @Test
+  void theLastSurvivorServesWhatItStoredButNeverHeardWasCommitted() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      String survivor = group.followers().getFirst();
+      group.kill(group.followers().getLast());
+      AtomicBoolean stored = new AtomicBoolean();
+      group.network.lost =
+          packet -> stored.getAndSet(stored.get() || packet.request().getSerializedSize() > 400);
+      Mark mark = group.write(1);
+      group.kill(group.runningNodes());
+
+      group.start(survivor);
+      await("it serves", group.replica(survivor)::isServing);
+      assertThat(group.replica(survivor).holds(mark)).isFalse();
+      Mark forged = new Mark(mark.position(), mark.hash() + 1);
+      assertThatThrownBy(() -> group.replica(survivor).await(forged, Duration.ofMillis(300)))
+          .isInstanceOf(Refusal.class);
+      assertThat(group.replica(survivor).holds(mark)).isFalse();
+
+      group.replica(survivor).await(mark, PATIENCE);
+      assertThat(group.notebook(survivor).notes()).containsAll(group.acknowledged);
+    }
+  }
+
+  @Test
+  void aFailedApplyIsUndoneAndTriedAgain() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      String leader = group.leader();
+      String id = group.memberId(leader);
+      group.notebook(leader).failuresToCome.set(1);
+
+      group.write(2);
+
+      group.awaitAgreement();
+      assertThat(group.notebook(leader).notes()).doesNotContain("half an entry");
+      assertThat(group.memberId(leader)).isEqualTo(id);
+    }
+  }
+
+  @Test
+  void fullDisksRefuseWritesKeepServingAndRecover() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      String full = group.leader();
+      group.freeBytes.put(full, 0L);
+      Mark written = group.writeAt(full, PATIENCE);
+      assertThat(group.leader()).isNotEqualTo(full);
+      assertThat(group.replica(full).holds(written)).isFalse();
+
+      group.nodes.forEach(node -> group.freeBytes.put(node, 0L));
+      assertThatThrownBy(() -> group.writeAt(full, PATIENCE))
+          .isInstanceOf(Refusal.class)
+          .hasMessageContaining("is full");
+      assertThat(group.nodes).allMatch(node -> group.replica(node).isServing());
+      assertThat(group.replica(full).status().detail()).contains("free some space");
+
+      group.freeBytes.clear();
+      group.write(1);
+      group.awaitAgreement();
+    }
+  }
+
+  private static boolean isPreVote(PeerRequest request) {
+    try {
+      return RequestVoteRequestProto.parseFrom(request.getRaftVote().toByteArray()).getPreVote();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,223 @@
+package org.halvern.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+
+/** Real replicas on real folders, with a witness that is told of every acknowledged write. */
+final class TestGroup implements AutoCloseable {
+  static final Duration PATIENCE = Duration.ofSeconds(30);
+  static final long DISK_BYTES = 1L << 30;
+  static final Tuning TINY = new Tuning(16 << 10, 4 << 10, 4 << 10);
+
+  static {
+    // Groups that run side by side reuse member ids, which only Ratis's JMX names mind.
+    System.setProperty("org.slf4j.simpleLogger.log.org.apache.ratis.util.JmxRegister", "off");
+  }
+
+  private record Running(Replica replica, Notebook notebook) {}
+
+  final List<String> nodes;
+  final TestNetwork network;
+  final Map<String, Long> freeBytes = new ConcurrentHashMap<>();
+  final AtomicReference<Mark> floor = new AtomicReference<>(Mark.START);
+  final Set<String> acknowledged = ConcurrentHashMap.newKeySet();
+  private final Path root;
+  private final Tuning tuning;
+  private final Map<String, Running> running = new ConcurrentHashMap<>();
+  private final AtomicInteger written = new AtomicInteger();
+
+  TestGroup(Path root, int size, Tuning tuning) {
+    this.root = root;
+    this.tuning = tuning;
+    this.nodes = List.of("a", "b", "c", "d", "e").subList(0, size);
+    this.network = new TestNetwork(nodes);
+  }
+
+  /** A new group in which every replica has applied a first write. */
+  static TestGroup found(Path root, int size, Tuning tuning) throws IOException {
+    TestGroup group = new TestGroup(root, size, tuning);
+    for (String node : group.nodes) {
+      Replicas.bootstrap(group.dataDir(node));
+    }
+    group.start(group.nodes);
+    group.write(1);
+    group.awaitAgreement();
+    return group;
+  }
+
+  static void await(String what, BooleanSupplier condition) {
+    Deadline deadline = Deadline.after(PATIENCE);
+    while (!condition.getAsBoolean()) {
+      assertThat(deadline.passed()).as("timed out waiting until %s", what).isFalse();
+      Waits.sleep(Duration.ofMillis(10));
+    }
+  }
+
+  /** Long enough for several elections. */
+  static void never(String what, BooleanSupplier condition) {
+    Deadline deadline = Deadline.after(RaftSettings.ELECTION_TIMEOUT.multipliedBy(3));
+    while (!deadline.passed()) {
+      assertThat(condition.getAsBoolean()).as(what).isFalse();
+      Waits.sleep(Duration.ofMillis(10));
+    }
+  }
+
+  Path dataDir(String node) {
+    return root.resolve(node);
+  }
+
+  Replica replica(String node) {
+    return running.get(node).replica();
+  }
+
+  Notebook notebook(String node) {
+    return running.get(node).notebook();
+  }
+
+  String memberId(String node) {
+    return replica(node).status().memberId();
+  }
+
+  List<String> runningNodes() {
+    return running.keySet().stream().sorted().toList();
+  }
+
+  void start(String... started) throws IOException {
+    start(List.of(started));
+  }
+
+  void start(List<String> started) throws IOException {
+    for (String node : started) {
+      Path dataDir = Files.createDirectories(dataDir(node));
+      Notebook notebook = new Notebook(dataDir.resolve("scratch"));
+      DiskSpace space = new DiskSpace(DISK_BYTES, () -> freeBytes.getOrDefault(node, DISK_BYTES));
+      Peers peers = network.peersOf(node);
+      Replica replica =
+          new RatisReplica(Parts.of(dataDir, peers, notebook, floor::get, tuning, space));
+      running.put(node, new Running(replica, notebook));
+      replica.start();
+    }
+  }
+
+  void kill(String... killed) {
+    kill(List.of(killed));
+  }
+
+  /** Stops replicas without a word to their peers. */
+  void kill(List<String> killed) {
+    killed.forEach(network::unplug);
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      killed.forEach(node -> threads.execute(running.remove(node).replica()::close));
+    }
+  }
+
+  boolean hasLeader() {
+    return running.values().stream().anyMatch(node -> node.replica().isLeader());
+  }
+
+  String leader() {
+    AtomicReference<List<String>> leaders = new AtomicReference<>();
+    await(
+        "one replica leads",
+        () -> {
+          leaders.set(runningNodes().stream().filter(node -> replica(node).isLeader()).toList());
+          return leaders.get().size() == 1;
+        });
+    return leaders.get().getFirst();
+  }
+
+  List<String> followers() {
+    String leader = leader();
+    return nodes.stream().filter(node -> !node.equals(leader)).toList();
+  }
+
+  /** Writes notes of about 300 bytes through the leader. */
+  Mark write(int count) {
+    Mark last = Mark.START;
+    for (int i = 0; i < count; i++) {
+      last = writeAt(leader(), PATIENCE);
+    }
+    return last;
+  }
+
+  Mark writeAt(String node, Duration timeout) {
+    return propose(replica(node), "note-" + written.incrementAndGet(), List.of(), timeout);
+  }
+
+  Mark propose(Replica replica, String note, List<Path> files, Duration timeout) {
+    Mark mark = replica.propose((note + " ".repeat(300)).getBytes(UTF_8), files, timeout).mark();
+    floor.accumulateAndGet(mark, (old, next) -> next.position() > old.position() ? next : old);
+    acknowledged.add(note);
+    return mark;
+  }
+
+  /** Waits until every running replica serves the same notes, the acknowledged ones among them. */
+  void awaitAgreement() {
+    try {
+      await(
+          "all replicas agree",
+          () -> {
+            List<Replica> all = runningNodes().stream().map(this::replica).toList();
+            return all.stream()
+                    .allMatch(replica -> replica.isServing() && replica.holds(floor.get()))
+                && all.stream().map(Replica::applied).distinct().count() == 1
+                && running.values().stream().map(node -> node.notebook().notes()).distinct().count()
+                    == 1;
+          });
+    } catch (AssertionError e) {
+      throw new AssertionError(describe(), e);
+    }
+    Set<String> missing = new HashSet<>(acknowledged);
+    notebook(runningNodes().getFirst()).notes().forEach(missing::remove);
+    assertThat(missing).as("acknowledged notes that are lost").isEmpty();
+  }
+
+  String describe() {
+    return "floor "
+        + floor.get()
+        + runningNodes().stream()
+            .map(node -> "\n" + node + ": " + replica(node).status())
+            .collect(Collectors.joining());
+  }
+
+  void awaitCheckpoint(String node) {
+    Mark wanted = replica(node).applied();
+    replica(node).requestCheckpoint();
+    await(node + " has a checkpoint", () -> checkpointPosition(node) >= wanted.position());
+  }
+
+  @Override
+  public void close() {
+    kill(runningNodes());
+  }
+
+  private long checkpointPosition(String node) {
+    try {
+      long position = -1;
+      for (Path folder : Disk.list(Parts.folderIn(dataDir(node)).resolve("checkpoints"))) {
+        if (!folder.getFileName().toString().startsWith("draft")) {
+          position = Math.max(position, Checkpoint.open(folder).manifest().getPosition());
+        }
+      }
+      return position;
+    } catch (IOException e) {
+      return -1; // An older one was being deleted.
+    }
+  }
+}

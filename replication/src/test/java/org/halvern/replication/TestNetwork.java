@@ -1,0 +1,99 @@
+package org.halvern.replication;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import org.halvern.replication.wire.PeerReply;
+import org.halvern.replication.wire.PeerRequest;
+
+/** Joins replicas in one process, and loses what a test tells it to. */
+final class TestNetwork {
+  /** One request on its way. */
+  record Packet(String from, String to, PeerRequest request) {}
+
+  private final List<String> group;
+  private final Map<String, Peers.Handler> handlers = new ConcurrentHashMap<>();
+  final AtomicLong chunkBytes = new AtomicLong();
+  volatile Predicate<Packet> lost = _ -> false;
+  volatile Predicate<Packet> replyLost = _ -> false;
+  volatile Predicate<Packet> repeated = _ -> false;
+
+  TestNetwork(List<String> group) {
+    this.group = group;
+  }
+
+  void isolate(String node) {
+    lost = packet -> packet.from().equals(node) || packet.to().equals(node);
+  }
+
+  void heal() {
+    lost = _ -> false;
+    replyLost = _ -> false;
+  }
+
+  /** From now on the node's process neither sends nor receives, as after a kill. */
+  void unplug(String node) {
+    handlers.remove(node);
+  }
+
+  Peers peersOf(String node) {
+    return new Peers() {
+      private Handler own;
+
+      @Override
+      public String self() {
+        return node;
+      }
+
+      @Override
+      public List<String> group() {
+        return group;
+      }
+
+      @Override
+      public void serve(Handler handler) {
+        own = handler;
+        handlers.put(node, handler);
+      }
+
+      @Override
+      public CompletableFuture<PeerReply> send(String to, PeerRequest request, Duration timeout) {
+        Handler target = handlers.get(to);
+        if (target == null || !own.equals(handlers.get(node))) {
+          return CompletableFuture.failedFuture(new IOException("connection refused"));
+        }
+        return deliver(new Packet(node, to, request), target)
+            .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+      }
+    };
+  }
+
+  private CompletableFuture<PeerReply> deliver(Packet packet, Peers.Handler target) {
+    if (lost.test(packet)) {
+      return new CompletableFuture<>();
+    }
+    if (repeated.test(packet)) {
+      CompletableFuture.delayedExecutor(30, TimeUnit.MILLISECONDS)
+          .execute(
+              () -> {
+                var _ = target.handle(packet.from(), packet.request());
+              });
+    }
+    return target
+        .handle(packet.from(), packet.request())
+        .thenCompose(
+            reply -> {
+              if (replyLost.test(packet) || !target.equals(handlers.get(packet.to()))) {
+                return new CompletableFuture<>();
+              }
+              chunkBytes.addAndGet(reply.getChunk().size());
+              return CompletableFuture.completedFuture(reply);
+            });
+  }
+}

@@ -7,6 +7,7 @@ import org.halvern.ledger.wire.LedgerMethods;
 import org.halvern.node.NodeContext;
 import org.halvern.node.NodeStatus;
 import org.halvern.replication.Replica;
+import org.halvern.replication.Replicas;
 
 /** The ledger's role in a node. */
 public final class LedgerNode {
@@ -24,7 +25,7 @@ public final class LedgerNode {
 
   static AutoCloseable start(NodeContext node, Timing timing) throws IOException {
     LedgerMachine machine = new LedgerMachine(node.dataDir().resolve("ledger"));
-    Replica replica = create(node, machine, new SiteWitness(node, machine));
+    Replica replica = Replicas.create(node, machine, new SiteWitness(node, machine));
     Batcher batcher = new Batcher(replica::propose);
     LedgerClient client = new LedgerClient(node);
     node.rpcServer()
@@ -41,10 +42,6 @@ public final class LedgerNode {
       replica.close();
       machine.close();
     };
-  }
-
-  private static Replica create(NodeContext node, LedgerMachine machine, SiteWitness witness) {
-    throw new UnsupportedOperationException("needs replication's Replicas.create");
   }
 
   private static NodeStatus status(Replica replica, LedgerMachine machine) {

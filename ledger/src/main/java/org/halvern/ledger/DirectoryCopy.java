@@ -16,27 +16,32 @@ import org.halvern.model.Snapshot;
  * only adds to them; so only the newest copy may be extended, by one thread.
  */
 final class DirectoryCopy implements Directory {
+  @SuppressWarnings("ArrayRecordComponent") // never compared
   private record SiteNumbers(int[] numbers, int count) {
     static final SiteNumbers NONE = new SiteNumbers(new int[0], 0);
+
+    SiteNumbers plus(Numbers added) {
+      int total = count + added.getNumbersCount();
+      int[] grown = total <= numbers.length ? numbers : Arrays.copyOf(numbers, total + total / 8);
+      for (int i = count; i < total; i++) {
+        grown[i] = added.getNumbers(i - count);
+      }
+      return new SiteNumbers(grown, total);
+    }
   }
 
   private final NameList names;
   private final int patientCount;
   private final Map<String, SiteNumbers> sites;
-  private final long[] knownSomewhere;
-  private final long[] shared;
 
   DirectoryCopy() {
-    this(new NameList(), Map.of(), new long[0], new long[0]);
+    this(new NameList(), Map.of());
   }
 
-  private DirectoryCopy(
-      NameList names, Map<String, SiteNumbers> sites, long[] knownSomewhere, long[] shared) {
+  private DirectoryCopy(NameList names, Map<String, SiteNumbers> sites) {
     this.names = names;
     this.patientCount = names.size();
     this.sites = sites;
-    this.knownSomewhere = knownSomewhere;
-    this.shared = shared;
   }
 
   @Override
@@ -47,11 +52,6 @@ final class DirectoryCopy implements Directory {
   @Override
   public int[] networkNumbers(String site) {
     return of(site).numbers();
-  }
-
-  @Override
-  public long[] sharedPatients() {
-    return shared;
   }
 
   @Override
@@ -73,40 +73,12 @@ final class DirectoryCopy implements Directory {
   /** This copy with the page that follows its {@link #place}. */
   DirectoryCopy plus(DirectoryPage page) {
     PackedNames.forEach(page.getNames(), names::add);
-    int words = Math.ceilDiv(names.size(), Long.SIZE);
-    DirectoryCopy next =
-        words <= shared.length
-            ? new DirectoryCopy(names, new HashMap<>(sites), knownSomewhere, shared)
-            : new DirectoryCopy(
-                names,
-                new HashMap<>(sites),
-                Arrays.copyOf(knownSomewhere, withRoom(words)),
-                Arrays.copyOf(shared, withRoom(words)));
-    page.getNetworkNumbersMap().forEach(next::append);
-    return next;
-  }
-
-  private void append(String site, Numbers added) {
-    SiteNumbers before = of(site);
-    int count = before.count() + added.getNumbersCount();
-    int[] numbers = before.numbers();
-    if (count > numbers.length) {
-      numbers = Arrays.copyOf(numbers, withRoom(count));
-    }
-    for (int i = 0; i < added.getNumbersCount(); i++) {
-      int patient = added.getNumbers(i);
-      numbers[before.count() + i] = patient;
-      shared[patient >>> 6] |= knownSomewhere[patient >>> 6] & (1L << patient);
-      knownSomewhere[patient >>> 6] |= 1L << patient;
-    }
-    sites.put(site, new SiteNumbers(numbers, count));
+    Map<String, SiteNumbers> next = new HashMap<>(sites);
+    page.getNetworkNumbersMap().forEach((site, added) -> next.put(site, of(site).plus(added)));
+    return new DirectoryCopy(names, next);
   }
 
   private SiteNumbers of(String site) {
     return sites.getOrDefault(site, SiteNumbers.NONE);
-  }
-
-  private static int withRoom(int length) {
-    return length + length / 8 + 8;
   }
 }

@@ -14,9 +14,6 @@ public interface Directory {
   /** The network number of each of a site's patients, by local number. */
   int[] networkNumbers(String site);
 
-  /** A bit for each network number, set at least for the patients whom several sites know. */
-  long[] sharedPatients();
-
   /** The patient's pseudonym. */
   String name(int networkNumber);
 }

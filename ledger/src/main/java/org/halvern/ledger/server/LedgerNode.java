@@ -12,7 +12,7 @@ import org.halvern.replication.Replicas;
 /** The ledger's role in a node. */
 public final class LedgerNode {
   /** How often the ledger's age advances, and how long a snapshot outlasts being the newest. */
-  record Timing(Duration tick, Duration retention) {
+  public record Timing(Duration tick, Duration retention) {
     static final Timing PROMISED = new Timing(Duration.ofSeconds(10), Duration.ofDays(7));
   }
 
@@ -23,7 +23,8 @@ public final class LedgerNode {
     return start(node, Timing.PROMISED);
   }
 
-  static AutoCloseable start(NodeContext node, Timing timing) throws IOException {
+  /** For tests that cannot wait a week. */
+  public static AutoCloseable start(NodeContext node, Timing timing) throws IOException {
     LedgerMachine machine = new LedgerMachine(node.dataDir().resolve("ledger"));
     Replica replica = Replicas.create(node, machine, new SiteWitness(node, machine));
     Batcher batcher = new Batcher(replica::propose);

@@ -120,7 +120,9 @@ final class Store implements AutoCloseable {
           try {
             db.compactRange(from, until);
           } catch (RocksDBException e) {
-            LoggerFactory.getLogger(Store.class).warn("Could not reclaim disk space", e);
+            if (!compactor.isShutdown()) {
+              LoggerFactory.getLogger(Store.class).warn("Could not reclaim disk space", e);
+            }
           }
         });
   }
@@ -176,6 +178,7 @@ final class Store implements AutoCloseable {
 
   @Override
   public void close() {
+    compactor.shutdown();
     db.cancelAllBackgroundWork(false);
     compactor.close();
     db.close();

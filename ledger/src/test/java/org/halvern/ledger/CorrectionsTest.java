@@ -1,0 +1,194 @@
+package org.halvern.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.halvern.ledger.Refusals.assertRefused;
+import static org.halvern.model.Refusal.Kind.BAD_INPUT;
+import static org.halvern.model.Refusal.Kind.CONFLICT;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import org.halvern.ledger.state.LedgerState;
+import org.halvern.model.SiteVersion;
+import org.halvern.model.Snapshot;
+import org.junit.jupiter.api.Test;
+
+class CorrectionsTest extends ThreeSites {
+  private static final PartOutcome RELEASED = new PartOutcome.Released();
+
+  @Test
+  void partsStayInvisibleUntilTheLastArrivesAndThenShowTogether() {
+    long atA = a.appendPart("c1", 1, "a", "b", "c");
+    assertThat(a.outcome(atA)).isEqualTo(new PartOutcome.Waiting(List.of("b", "c")));
+    long atB = b.appendPart("c1", 2, "a", "b", "c");
+    b.report();
+    assertThat(a.outcome(atA)).isEqualTo(new PartOutcome.Waiting(List.of("c")));
+    assertThat(List.of(shows(a, atA), shows(b, atB))).containsOnly(false);
+    long versionBefore = newest(a).version();
+
+    long atC = c.appendPart("c1", 3, "a", "b", "c");
+    assertThat(c.outcome(atC)).isEqualTo(RELEASED);
+
+    // Neither a nor b has been heard from since.
+    assertThat(List.of(shows(a, atA), shows(b, atB), shows(c, atC))).containsOnly(true);
+    assertThat(newest(a).version()).isEqualTo(versionBefore + 1);
+    assertThat(a.outcome(atA)).isEqualTo(RELEASED);
+  }
+
+  @Test
+  void aWaitingPartDelaysNoOtherWrite() {
+    long part = a.appendPart("c1", 1, "a", "b");
+    SiteVersion version = a.write().version();
+    assertThat(version.position()).isEqualTo(part + 1);
+    assertThat(version.waitingParts()).containsExactly(part);
+  }
+
+  @Test
+  void aCorrectionOfOneSiteTakesEffectAtOnce() {
+    assertThat(a.outcome(a.appendPart("c1", 1, "a"))).isEqualTo(RELEASED);
+  }
+
+  @Test
+  void aPartSentAgainLongAfterIsReleasedOnlyIfItIsTheSame() {
+    long first = a.appendPart("c1", 1, "a", "b");
+    a.report();
+    b.outcome(b.appendPart("c1", 2, "a", "b"));
+    a.settle(first);
+    assertThat(a.report().outcomes()).isEmpty();
+    ledger.restartFromCheckpoint();
+
+    assertThat(a.outcome(a.appendPart("c1", 1, "a", "b"))).isEqualTo(RELEASED);
+    long other = a.appendPart("c1", 9, "a", "b");
+    assertDropped(a, other, "other events");
+  }
+
+  @Test
+  void aPartThatDisagreesOnTheSitesIsDroppedAlone() {
+    long atA = a.appendPart("c1", 1, "a", "b");
+    a.report();
+    long wrong = b.appendPart("c1", 2, "a", "b", "c");
+    assertDropped(b, wrong, "[a, b]");
+    assertThat(a.outcome(atA)).isEqualTo(new PartOutcome.Waiting(List.of("b")));
+
+    assertThat(b.outcome(b.appendPart("c1", 2, "a", "b"))).isEqualTo(RELEASED);
+    assertDropped(b, wrong, "[a, b]");
+  }
+
+  @Test
+  void aWithdrawalIsForGood() {
+    long atA = a.appendPart("c1", 1, "a", "b");
+    a.report();
+    b.ledger.withdraw("c1").join();
+    a.ledger.withdraw("c1").join();
+    assertDropped(a, atA, "withdrawn");
+    a.settle(atA);
+    assertThat(a.report().version().waitingParts()).isEmpty();
+    ledger.pass(Duration.ofDays(400));
+    ledger.restartFromCheckpoint();
+    assertDropped(b, b.appendPart("c1", 2, "a", "b"), "withdrawn");
+    assertDropped(a, a.appendPart("c1", 1, "a", "b"), "withdrawn");
+  }
+
+  @Test
+  void aWithdrawalThatOvertakesEveryPartStillHolds() {
+    a.ledger.withdraw("c1").join();
+    assertDropped(a, a.appendPart("c1", 1, "a", "b"), "withdrawn");
+    assertDropped(b, b.appendPart("c1", 2, "a", "b"), "withdrawn");
+  }
+
+  @Test
+  void neitherAnOutsiderNorALatecomerCanWithdraw() {
+    long atA = a.appendPart("c1", 1, "a", "b");
+    a.report();
+    assertRefused(CONFLICT, () -> c.ledger.withdraw("c1").join());
+    b.outcome(b.appendPart("c1", 2, "a", "b"));
+    assertThat(assertRefused(CONFLICT, () -> a.ledger.withdraw("c1").join()))
+        .hasMessageContaining("has taken effect");
+    assertThat(shows(a, atA)).isTrue();
+  }
+
+  @Test
+  void nothingWaitsForASiteThatIsRetiredOrUnknown() {
+    long atA = a.appendPart("c1", 1, "a", "c");
+    a.report();
+    ledger.admin.retireSite("admin", "c");
+    assertDropped(a, atA, "site c was retired");
+    assertDropped(a, a.appendPart("c2", 1, "a", "x"), "site x");
+  }
+
+  @Test
+  void aReportThatWouldExposeAWaitingPartIsRefused() {
+    long atA = a.appendPart("c1", 1, "a", "b");
+    a.report();
+    a.settle(atA);
+    assertRefused(BAD_INPUT, a::report);
+    assertThat(shows(a, atA)).isFalse();
+  }
+
+  /** Parts, withdrawals, duplicates and restarts in random order; then a replay with no restart. */
+  @Test
+  void everySnapshotHoldsAllOfACorrectionOrNoneAndReplicasAgree() throws IOException {
+    Random random = new Random(7);
+    List<SiteLog> sites = List.of(a, b, c);
+    Map<String, Map<SiteLog, Long>> stamps = new HashMap<>();
+    Set<String> withdrawn = new HashSet<>();
+    Set<String> shown = new HashSet<>();
+    for (int step = 0; step < 2000; step++) {
+      SiteLog site = sites.get(random.nextInt(3));
+      String id = "c" + (step / 40 + random.nextInt(3));
+      int dice = random.nextInt(100);
+      if (dice < 40) {
+        stamps
+            .computeIfAbsent(id, _ -> new HashMap<>())
+            .computeIfAbsent(site, _ -> site.appendPart(id, 1, "a", "b", "c"));
+      } else if (dice < 75) {
+        site.report()
+            .outcomes()
+            .forEach(
+                (stamp, outcome) -> {
+                  if (outcome.equals(RELEASED) && random.nextBoolean()) {
+                    site.settle(stamp);
+                  }
+                });
+      } else if (dice < 78) {
+        if (site.ledger.withdraw(id).handle((_, failure) -> failure == null).join()) {
+          withdrawn.add(id);
+        }
+      } else if (dice < 99) {
+        ledger.send(ledger.log.get(random.nextInt(ledger.log.size())), Ledger.TIMEOUT);
+      } else {
+        ledger.restartFromCheckpoint();
+      }
+      Snapshot snapshot = ledger.newest();
+      stamps.forEach(
+          (correction, parts) -> {
+            long visible =
+                parts.entrySet().stream()
+                    .filter(
+                        part -> shows(snapshot.sites().get(part.getKey().name), part.getValue()))
+                    .count();
+            if (visible > 0) {
+              shown.add(correction);
+            }
+            assertThat(visible).as(correction).isEqualTo(shown.contains(correction) ? 3 : 0);
+          });
+    }
+    assertThat(shown).hasSizeGreaterThan(10).doesNotContainAnyElementsOf(withdrawn);
+    assertThat(withdrawn).hasSizeGreaterThan(5);
+    try (LedgerState replica = new LedgerState(folder.resolve("replica"))) {
+      assertThat(ledger.log.stream().map(replica::apply).toList()).isEqualTo(ledger.results);
+    }
+  }
+
+  private void assertDropped(SiteLog site, long stamp, String reason) {
+    assertThat(site.outcome(stamp))
+        .isInstanceOfSatisfying(
+            PartOutcome.Dropped.class, dropped -> assertThat(dropped.reason()).contains(reason));
+    assertThat(shows(site, stamp)).isFalse();
+  }
+}

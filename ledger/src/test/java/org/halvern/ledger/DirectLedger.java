@@ -1,0 +1,80 @@
+package org.halvern.ledger;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.halvern.ledger.state.LedgerState;
+import org.halvern.ledger.wire.Command;
+import org.halvern.ledger.wire.Genesis;
+import org.halvern.ledger.wire.Result;
+import org.halvern.ledger.wire.Tick;
+import org.halvern.model.Snapshot;
+
+/** The real state machine behind the real client, with no log or network between them. */
+final class DirectLedger implements Ledger, AutoCloseable {
+  static final Duration RETENTION = Duration.ofDays(7);
+
+  final List<Command> log = new ArrayList<>();
+  final List<Result> results = new ArrayList<>();
+  final Snapshots snapshots = new SnapshotCalls(this);
+  final LedgerAdmin admin = new LedgerAdmin(this);
+
+  private final Path folder;
+  private LedgerState state;
+  private int restarts;
+
+  DirectLedger(Path folder, String... sites) throws IOException {
+    this.folder = folder;
+    state = new LedgerState(folder.resolve("0"));
+    Genesis.Builder genesis = Genesis.newBuilder().setKey0(folder.hashCode());
+    call(Command.newBuilder().setGenesis(genesis.addAllSites(List.of(sites))));
+  }
+
+  @Override
+  public synchronized Result send(Command command, Duration timeout) {
+    log.add(command);
+    results.add(state.apply(command));
+    return results.getLast();
+  }
+
+  SiteLog site(String name) {
+    return new SiteLog(name, new SiteCalls(this, name));
+  }
+
+  Snapshot newest() {
+    return snapshots.newest(TIMEOUT).join();
+  }
+
+  /** Delivers every command so far once more, as a network that duplicates and delays might. */
+  void deliverAllAgain() {
+    List.copyOf(log).forEach(command -> send(command, TIMEOUT));
+  }
+
+  synchronized void pass(Duration time) {
+    Tick.Builder tick =
+        Tick.newBuilder()
+            .setFromAgeMillis(state.ageMillis())
+            .setElapsedMillis(time.toMillis())
+            .setRetentionMillis(RETENTION.toMillis());
+    call(Command.newBuilder().setTick(tick));
+  }
+
+  synchronized void restartFromCheckpoint() {
+    Path checkpoint = folder.resolve(String.valueOf(++restarts));
+    state.checkpoint(checkpoint);
+    state.close();
+    try {
+      state = new LedgerState(checkpoint);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    state.close();
+  }
+}

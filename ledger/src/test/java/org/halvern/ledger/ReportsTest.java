@@ -1,0 +1,132 @@
+package org.halvern.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.halvern.ledger.Refusals.assertRefused;
+import static org.halvern.model.Refusal.Kind.CONFLICT;
+import static org.halvern.model.Refusal.Kind.FORBIDDEN;
+import static org.halvern.model.Refusal.Kind.NOT_FOUND;
+import static org.halvern.model.Refusal.Kind.UNAVAILABLE;
+
+import java.time.Duration;
+import java.util.List;
+import org.halvern.ledger.wire.Command;
+import org.halvern.ledger.wire.Holdings;
+import org.halvern.model.Refusal;
+import org.halvern.model.SiteVersion;
+import org.halvern.model.Snapshot;
+import org.junit.jupiter.api.Test;
+
+class ReportsTest extends ThreeSites {
+  @Test
+  void aCoveredWriteIsInEveryLaterSnapshot() {
+    assertThat(newest(a)).isEqualTo(new SiteVersion(0, 0, 0, List.of(), 0));
+    SiteVersion covering = a.write().version();
+    b.write();
+    assertThat(covering.version()).isEqualTo(1);
+    assertThat(newest(a)).isEqualTo(covering).isEqualTo(a.ledger.floor().join());
+  }
+
+  @Test
+  void repeatedAndLateReportsChangeNothing() {
+    a.write();
+    SiteReport early = a.now();
+    SiteVersion latest = a.write().version();
+    Snapshot before = ledger.newest();
+    assertThat(a.ledger.report(early, a).join().version()).isEqualTo(latest);
+    ledger.deliverAllAgain();
+    assertThat(ledger.newest()).isEqualTo(before);
+  }
+
+  @Test
+  void aRetryThatFindsItsEventsStoredIsStillCoveredFirst() {
+    long stored = a.append();
+    SiteLog nextLeader = a.fork(new SiteCalls(ledger, "a"));
+    assertThat(shows(a, stored)).isFalse();
+    nextLeader.report();
+    assertThat(shows(a, stored)).isTrue();
+  }
+
+  @Test
+  void aNewLeaderExtendsWhatItsPredecessorReported() {
+    a.write();
+    SiteLog nextLeader = a.fork(new SiteCalls(ledger, "a"));
+    assertThat(nextLeader.write().version().position()).isEqualTo(2);
+  }
+
+  @Test
+  void aReplicaRestoredFromABackupCannotWriteAnotherEntryAtACoveredPosition() {
+    a.write();
+    SiteLog restored = a.fork(a.ledger);
+    SiteVersion acknowledged = a.write().version();
+    for (int entriesSinceRestore = 0; entriesSinceRestore < 3; entriesSinceRestore++) {
+      Refusal refusal = assertRefused(UNAVAILABLE, restored::report);
+      assertThat(((LineageRefusal) refusal).floor()).isEqualTo(acknowledged);
+      restored.append();
+    }
+    assertThat(newest(a)).isEqualTo(acknowledged);
+  }
+
+  @Test
+  void anAcceptedLossGivesANewVersionAndShutsOutTheLostHistory() {
+    a.write();
+    SiteLog restored = a.fork(new SiteCalls(ledger, "a"));
+    a.write();
+    long lost = a.write().version().version();
+    ledger.admin.expire("admin", Duration.ZERO);
+    assertThat(a.report().oldestReadablePosition()).isEqualTo(3);
+    List<Command> earlier = List.copyOf(ledger.log);
+
+    assertRefused(CONFLICT, () -> ledger.admin.acceptLoss("admin", "a", lost - 1, left(restored)));
+    ledger.admin.acceptLoss("admin", "a", lost, left(restored));
+    earlier.forEach(command -> ledger.send(command, Ledger.TIMEOUT));
+
+    assertThat(newest(a))
+        .isEqualTo(new SiteVersion(lost + 1, 1, restored.now().hash(), List.of(), 0));
+    Coverage next = restored.write();
+    assertThat(next.version().version()).isEqualTo(lost + 2);
+    assertThat(next.oldestReadablePosition()).isEqualTo(1);
+    assertRefused(UNAVAILABLE, a::write);
+    ledger.admin.expire("admin", Duration.ZERO);
+    assertThat(restored.report().oldestReadablePosition()).isEqualTo(2);
+  }
+
+  @Test
+  void aCorrectionWaitsAgainForAPartThatWasLost() {
+    a.write();
+    SiteLog restored = a.fork(a.ledger);
+    a.appendPart("c1", 1, "a", "b");
+    ledger.admin.acceptLoss("admin", "a", a.report().version().version(), left(restored));
+    assertThat(b.outcome(b.appendPart("c1", 2, "a", "b")))
+        .isEqualTo(new PartOutcome.Waiting(List.of("a")));
+  }
+
+  @Test
+  void aRetiredSiteLeavesNewSnapshotsAndIsMarkedInOldOnes() {
+    c.write();
+    Snapshot old = ledger.newest();
+    ledger.admin.retireSite("admin", "c");
+    assertThat(ledger.newest().sites()).containsOnlyKeys("a", "b");
+    Snapshots.Found found = ledger.snapshots.find(old.id(), Ledger.TIMEOUT).join();
+    assertThat(found.snapshot()).isEqualTo(old);
+    assertThat(found.retiredSites()).containsExactly("c");
+    assertRefused(FORBIDDEN, c::write);
+    assertRefused(CONFLICT, () -> ledger.admin.addSite("admin", "c"));
+    assertThat(new RecordCollection(ledger, LedgerAdmin.AUDIT_COLLECTION).list("", 9).entries())
+        .singleElement()
+        .satisfies(
+            entry -> assertThat(entry.value().toStringUtf8()).contains("retire-site", "admin"));
+  }
+
+  @Test
+  void aSiteCannotReportUntilItIsAdded() {
+    SiteLog d = ledger.site("d");
+    assertRefused(NOT_FOUND, d::write);
+    ledger.admin.addSite("admin", "d");
+    assertThat(newest(d).version()).isZero();
+    assertThat(d.report().version()).isEqualTo(newest(d));
+  }
+
+  private static Holdings left(SiteLog site) {
+    return Holdings.newBuilder().setPoint(Messages.point(site.now())).build();
+  }
+}

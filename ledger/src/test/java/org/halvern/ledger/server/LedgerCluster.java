@@ -1,0 +1,214 @@
+package org.halvern.ledger.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
+import org.halvern.ledger.LedgerClient;
+import org.halvern.ledger.SiteLog;
+import org.halvern.model.Snapshot;
+import org.halvern.node.LoopbackLayout;
+import org.halvern.node.Node;
+import org.halvern.node.NodeRole;
+import org.halvern.node.config.ClusterConfig;
+import org.halvern.node.config.ClusterDirectory;
+import org.halvern.node.config.NodeConfig;
+import org.halvern.node.config.Role;
+import org.halvern.node.http.Json;
+
+/**
+ * Three real ledger nodes, a gateway and sites of one replica, in this JVM over real sockets. Sites
+ * and the gateway run only the ledger's client. Every call between two nodes passes a {@link Wire}.
+ */
+public final class LedgerCluster implements AutoCloseable {
+  public static final List<String> LEDGERS = List.of("ledger-1", "ledger-2", "ledger-3");
+  public static final String GATEWAY = "gateway-1";
+
+  private static final HttpClient HTTP = HttpClient.newHttpClient();
+
+  /** The one-way delay on connections that the first node made to the second. */
+  public volatile BiFunction<String, String, Duration> delay = (_, _) -> Duration.ZERO;
+
+  /** Whether such connections are silent. */
+  public volatile BiPredicate<String, String> cut = (_, _) -> false;
+
+  private final Path root;
+  private final ClusterDirectory shared;
+  private final ClusterConfig config;
+  private final LedgerNode.Timing timing;
+  private final List<Wire> wires = new ArrayList<>();
+  private final Map<String, Node> nodes = new ConcurrentHashMap<>();
+  private final Map<String, LedgerClient> clients = new ConcurrentHashMap<>();
+
+  public LedgerCluster(Path root, List<String> sites) throws IOException {
+    this(root, sites, LedgerNode.Timing.PROMISED);
+  }
+
+  LedgerCluster(Path root, List<String> sites, LedgerNode.Timing timing) throws IOException {
+    this.root = root;
+    this.timing = timing;
+    shared = LoopbackLayout.create(root, sites, 1, LEDGERS.size(), 1);
+    config = shared.readConfig();
+    for (NodeConfig node : config.nodes()) {
+      writeViewOf(node);
+      start(node.name(), true);
+    }
+    leader();
+  }
+
+  public Node node(String name) {
+    return nodes.get(name);
+  }
+
+  public LedgerClient client(String node) {
+    return clients.get(node);
+  }
+
+  public SiteLog site(String name) {
+    return new SiteLog(name, client(name + "-1").site(name));
+  }
+
+  public Snapshot newest() {
+    return client(GATEWAY).snapshots().newest(Duration.ofSeconds(9)).join();
+  }
+
+  public Path dataDir(String node) {
+    return root.resolve("data").resolve(node);
+  }
+
+  public void restart(String name) throws IOException {
+    start(name, false);
+  }
+
+  public void stop(String name) {
+    nodes.remove(name).close();
+  }
+
+  /** Silences every connection to and from the node, which is how a pause looks to the others. */
+  public void isolate(String name) {
+    cut = (from, to) -> from.equals(name) || to.equals(name);
+  }
+
+  public void heal() {
+    cut = (_, _) -> false;
+  }
+
+  /** Waits until exactly one running node leads and serves. */
+  public String leader() {
+    List<String> leaders = new ArrayList<>();
+    await(
+        () -> {
+          leaders.clear();
+          LEDGERS.stream()
+              .filter(n -> serves(n) && status(n).path("leader").asBoolean())
+              .forEach(leaders::add);
+          return leaders.size() == 1;
+        });
+    return leaders.getFirst();
+  }
+
+  public boolean serves(String node) {
+    return nodes.containsKey(node) && status(node).path("state").asText().equals("serving");
+  }
+
+  public JsonNode status(String node) {
+    try {
+      return Json.MAPPER.readTree(http(node, "GET", "/v1/status", "").body());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public HttpResponse<String> http(String node, String method, String path, String body)
+      throws IOException {
+    HttpRequest request =
+        HttpRequest.newBuilder(config.url(config.node(node).orElseThrow()).resolve(path))
+            .header("Authorization", "Bearer " + shared.readAdminToken())
+            .method(method, HttpRequest.BodyPublishers.ofString(body))
+            .build();
+    return HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
+  }
+
+  public static void await(BooleanSupplier condition) {
+    long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
+    while (!condition.getAsBoolean()) {
+      assertThat(deadline - System.nanoTime()).as("time left to wait").isPositive();
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(25));
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    heal();
+    try (ExecutorService stoppers = Executors.newVirtualThreadPerTaskExecutor()) {
+      nodes.values().forEach(node -> stoppers.execute(node::close));
+    }
+    for (Wire wire : wires) {
+      wire.close();
+    }
+  }
+
+  private void start(String name, boolean first) throws IOException {
+    NodeRole role =
+        LEDGERS.contains(name)
+            ? node -> LedgerNode.start(node, timing)
+            : node -> {
+              clients.put(name, new LedgerClient(node));
+              return clients.get(name);
+            };
+    nodes.put(name, Node.start(viewOf(name), name, first, role));
+  }
+
+  private ClusterDirectory viewOf(String name) {
+    return new ClusterDirectory(root.resolve("views").resolve(name));
+  }
+
+  /** The configuration as one node reads it: each peer's port is that of a wire to the peer. */
+  private void writeViewOf(NodeConfig self) throws IOException {
+    List<NodeConfig> seen = new ArrayList<>();
+    for (NodeConfig peer : config.nodes()) {
+      int port = peer.rpcPort();
+      if (!peer.equals(self) && (self.role() != Role.SITE || peer.role() != Role.SITE)) {
+        Wire wire =
+            new Wire(
+                port,
+                () -> delay.apply(self.name(), peer.name()),
+                () -> cut.test(self.name(), peer.name()));
+        wires.add(wire);
+        port = wire.port();
+      }
+      seen.add(
+          new NodeConfig(
+              peer.name(),
+              peer.role(),
+              peer.site(),
+              peer.host(),
+              peer.httpPort(),
+              port,
+              dataDir(peer.name()),
+              0,
+              0));
+    }
+    ClusterDirectory view = viewOf(self.name());
+    view.writeConfig(new ClusterConfig(config.id(), false, config.hosts(), seen));
+    ClusterDirectory.writePrivately(view.adminTokenFile(), shared.readAdminToken());
+    ClusterDirectory.writePrivately(view.clusterSecretFile(), shared.readClusterSecret());
+  }
+}

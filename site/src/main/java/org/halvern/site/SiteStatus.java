@@ -23,25 +23,13 @@ record SiteStatus(Replica replica, SiteState state, Reporter reporter, DiskSpace
   NodeStatus get() {
     ReplicaStatus member = replica.status();
     List<String> problems = new ArrayList<>();
-    if (!member.detail().isEmpty()) {
-      problems.add(member.detail());
-    }
     disk.problem().ifPresent(problems::add);
     if (member.leader()) {
       reporter.problem().ifPresent(problems::add);
     }
     Map<String, Object> details = new LinkedHashMap<>();
-    details.put("memberId", member.memberId());
-    details.put("position", member.applied().position());
     contents().ifPresent(contents -> describe(contents, details));
-    NodeStatus.State nodeState =
-        switch (member.state()) {
-          case STARTING -> NodeStatus.State.STARTING;
-          case REJOINING, CATCHING_UP -> NodeStatus.State.CATCHING_UP;
-          case SERVING -> NodeStatus.State.SERVING;
-          case STOPPED -> NodeStatus.State.FAILED;
-        };
-    return new NodeStatus(nodeState, member.leader(), problems, details);
+    return member.toNodeStatus(problems, details);
   }
 
   void addGaugesTo(MeterRegistry metrics) {

@@ -2,9 +2,9 @@ package org.halvern.site;
 
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
+import org.halvern.node.Deadline;
 import org.halvern.replication.Replica;
 import org.halvern.site.state.SiteState;
-import org.halvern.site.write.Deadline;
 import org.halvern.storage.CorruptStoreException;
 import org.halvern.storage.StoreStats;
 
@@ -37,11 +37,11 @@ final class StoreUpkeep {
     if (!replica.isServing()) {
       return;
     }
-    if (nextCheckpoint.hasPassed()) {
+    if (nextCheckpoint.passed()) {
       nextCheckpoint = Deadline.after(CHECKPOINT_SPACING);
       checkpointIfFilesChanged();
     }
-    if (nextScrub.hasPassed()) {
+    if (nextScrub.passed()) {
       nextScrub = Deadline.after(scrubInterval);
       try {
         state.contents().store().verify();

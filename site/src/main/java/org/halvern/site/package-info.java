@@ -1,5 +1,5 @@
 /**
- * One replica of one hospital's site. {@link org.halvern.site.SiteServer} puts its parts together:
+ * One replica of one hospital's site. {@link org.halvern.site.SiteNode} puts its parts together:
  * {@code state} is what the log replicates, {@code write} takes a request to its acknowledgment,
  * {@code http} is the hospital's interface, and {@code query} answers the gateways.
  */

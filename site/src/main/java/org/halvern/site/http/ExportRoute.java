@@ -13,10 +13,10 @@ import org.halvern.ledger.Snapshots;
 import org.halvern.model.Refusal;
 import org.halvern.model.SiteVersion;
 import org.halvern.model.Snapshot;
+import org.halvern.node.Deadline;
 import org.halvern.node.NodeContext;
 import org.halvern.node.auth.Permission;
 import org.halvern.site.SiteViews;
-import org.halvern.site.write.Deadline;
 import org.halvern.storage.CorruptStoreException;
 import org.halvern.storage.StoreView;
 

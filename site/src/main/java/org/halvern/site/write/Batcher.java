@@ -8,6 +8,7 @@ import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import org.halvern.node.Deadline;
 
 /**
  * Lets concurrent callers share a round trip. A caller who finds it idle is sent at once; the rest

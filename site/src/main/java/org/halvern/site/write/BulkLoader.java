@@ -11,6 +11,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.halvern.formats.EventSource;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
+import org.halvern.node.Deadline;
 import org.halvern.replication.Mark;
 import org.halvern.site.proto.Command;
 import org.halvern.site.proto.StagedLoad;

@@ -11,6 +11,7 @@ import org.halvern.formats.EventStream;
 import org.halvern.ledger.SiteLedger;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
+import org.halvern.node.Deadline;
 import org.halvern.replication.Applied;
 import org.halvern.site.proto.Command;
 import org.halvern.site.proto.Covered;
@@ -74,7 +75,7 @@ public final class EventWriter {
         return receipt(status, covered.getVersion());
       }
       // The part was settled in the meantime. The ledger gives a repeat the same outcome.
-      if (deadline.hasPassed()) {
+      if (deadline.passed()) {
         throw new Refusal(Refusal.Kind.UNAVAILABLE, LATE);
       }
     }

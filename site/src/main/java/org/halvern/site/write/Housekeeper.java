@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.halvern.ledger.Coverage;
 import org.halvern.ledger.SiteReport;
+import org.halvern.node.Deadline;
 import org.halvern.site.proto.Command;
 import org.halvern.site.state.Contents;
 import org.halvern.site.state.SiteState;
@@ -23,7 +24,7 @@ public final class Housekeeper {
   private final Reporter reporter;
   private final Duration orphanAge;
   private final Map<Long, Deadline> orphanedAt = new HashMap<>();
-  private Deadline idleReport = Deadline.after(Duration.ZERO);
+  private Deadline idleReport = Deadline.now();
 
   /**
    * @param orphanAge a prepared load that nobody adopts for this long is dropped. Dropping one too
@@ -51,7 +52,7 @@ public final class Housekeeper {
    */
   private void report(Contents contents, Deadline deadline) {
     SiteReport progress = contents.progress();
-    boolean idleReportDue = idleReport.hasPassed();
+    boolean idleReportDue = idleReport.passed();
     if (!idleReportDue
         && progress.position() <= reporter.coveredPosition()
         && progress.unsettledParts().isEmpty()) {
@@ -71,7 +72,7 @@ public final class Housekeeper {
   private void dropOrphans(List<Long> prepared, Deadline deadline) {
     orphanedAt.keySet().retainAll(prepared);
     for (long loadId : prepared) {
-      if (orphanedAt.computeIfAbsent(loadId, _ -> Deadline.after(orphanAge)).hasPassed()) {
+      if (orphanedAt.computeIfAbsent(loadId, _ -> Deadline.after(orphanAge)).passed()) {
         log.record(Command.newBuilder().setDropLoad(loadId), deadline);
       }
     }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.halvern.ledger.SiteLedger;
+import org.halvern.node.Deadline;
 import org.halvern.site.state.SiteState;
 import org.halvern.storage.PatientTable;
 

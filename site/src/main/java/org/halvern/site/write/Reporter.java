@@ -10,6 +10,7 @@ import org.halvern.ledger.PartOutcome;
 import org.halvern.ledger.SiteLedger;
 import org.halvern.model.Refusal;
 import org.halvern.model.SiteVersion;
+import org.halvern.node.Deadline;
 import org.halvern.node.rpc.Failures;
 import org.halvern.replication.Mark;
 import org.halvern.replication.Replica;
@@ -58,7 +59,7 @@ public final class Reporter {
       } catch (Refusal refusal) {
         if (refusal instanceof LineageRefusal
             || refusal.kind() != Refusal.Kind.UNAVAILABLE
-            || deadline.hasPassed()) {
+            || deadline.passed()) {
           throw refusal;
         }
         LockSupport.parkNanos(RETRY_PAUSE.toNanos());
@@ -79,6 +80,11 @@ public final class Reporter {
       }
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "another replica reported first");
     }
+  }
+
+  /** The site's {@link SiteLedger.Lineage}. */
+  public boolean holds(long position, long hash) {
+    return replica.holds(new Mark(position, hash));
   }
 
   /** What to tell the operator if the last report failed. */
@@ -114,9 +120,7 @@ public final class Reporter {
     if (inFlight == null || inFlight.isDone()) {
       inFlight =
           ledger
-              .report(
-                  state.contents().progress(),
-                  (position, hash) -> replica.holds(new Mark(position, hash)))
+              .report(state.contents().progress(), this::holds)
               .thenApply(
                   coverage -> {
                     latest = coverage;

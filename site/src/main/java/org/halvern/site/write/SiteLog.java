@@ -2,6 +2,7 @@ package org.halvern.site.write;
 
 import java.util.function.Supplier;
 import org.halvern.model.Refusal;
+import org.halvern.node.Deadline;
 import org.halvern.replication.Applied;
 import org.halvern.replication.Mark;
 import org.halvern.replication.Replica;

@@ -4,20 +4,26 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.halvern.ledger.LedgerClient;
 import org.halvern.ledger.SiteLedger;
-import org.halvern.ledger.Snapshots;
+import org.halvern.ledger.SiteReport;
+import org.halvern.model.Refusal;
 import org.halvern.model.SiteVersion;
+import org.halvern.node.Deadline;
 import org.halvern.node.NodeContext;
 import org.halvern.replication.Mark;
 import org.halvern.replication.Replica;
-import org.halvern.replication.ReplicatedState;
+import org.halvern.replication.ReplicaStatus;
+import org.halvern.replication.Replicas;
 import org.halvern.replication.Witness;
+import org.halvern.site.backup.Backups;
+import org.halvern.site.http.BackupRoute;
 import org.halvern.site.http.ExportRoute;
 import org.halvern.site.http.WriteRoutes;
+import org.halvern.site.state.Contents;
 import org.halvern.site.state.Folders;
 import org.halvern.site.state.SiteState;
 import org.halvern.site.write.BulkLoader;
-import org.halvern.site.write.Deadline;
 import org.halvern.site.write.DiskSpace;
 import org.halvern.site.write.EventWriter;
 import org.halvern.site.write.Housekeeper;
@@ -27,32 +33,25 @@ import org.halvern.site.write.Siblings;
 import org.halvern.site.write.SiteLog;
 
 /** One running replica of a site. */
-public final class SiteServer implements AutoCloseable {
+public final class SiteNode implements AutoCloseable {
   private static final String SCRATCH_FOLDER = "scratch";
   private static final Duration FLOOR_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration CHORE_PAUSE = Duration.ofMillis(500);
 
-  /** Makes the replica that keeps a state. */
-  @FunctionalInterface
-  interface Replication {
-    Replica create(NodeContext node, ReplicatedState state, Witness witness) throws IOException;
-  }
-
+  private final LedgerClient ledgerClient;
   private final SiteState state;
   private final Replica replica;
+  private final SiteViews views;
   private final List<Chore> chores;
 
-  SiteServer(
-      NodeContext node,
-      SiteLedger ledger,
-      Snapshots snapshots,
-      Replication replication,
-      SiteSettings settings)
-      throws IOException {
+  SiteNode(NodeContext node, SiteSettings settings) throws IOException {
+    ledgerClient = new LedgerClient(node);
+    SiteLedger ledger = ledgerClient.site(node.self().requireSite());
+    Witness witness = () -> floor(ledger);
     Path scratch = node.dataDir().resolve(SCRATCH_FOLDER);
     Folders.discard(scratch);
     state = new SiteState(scratch, settings.store(), this::reportDamage);
-    replica = replication.create(node, state, () -> floor(ledger));
+    replica = Replicas.create(node, state, witness);
 
     DiskSpace disk = DiskSpace.of(node.dataDir());
     Reporter reporter = new Reporter(replica, state, ledger);
@@ -61,12 +60,14 @@ public final class SiteServer implements AutoCloseable {
     Registrar registrar = new Registrar(state, ledger);
     EventWriter writer = new EventWriter(log, registrar, ledger);
     BulkLoader loader = new BulkLoader(log, writer, registrar, disk, scratch, settings.store());
-    SiteViews views = new ReplicaViews(replica, state);
+    views = new ReplicaViews(replica, state);
 
     siblings.serve();
     new WriteRoutes(node, writer, loader, disk, settings.writeMemoryBytes(), settings.loadsAtOnce())
         .serve();
-    new ExportRoute(node, snapshots, views).serve();
+    new ExportRoute(node, ledgerClient.snapshots(), views).serve();
+    new BackupRoute(node, new Backups(node, replica, witness, scratch)).serve();
+    ledgerClient.showHoldings(this::holdings, reporter::holds);
     SiteStatus status = new SiteStatus(replica, state, reporter, disk);
     node.reportStatus(status::get);
     status.addGaugesTo(node.metrics());
@@ -79,6 +80,32 @@ public final class SiteServer implements AutoCloseable {
             new Chore(Thread.ofVirtual().factory(), CHORE_PAUSE, housekeeper::tidy),
             new Chore(
                 Thread.ofPlatform().name("upkeep").daemon().factory(), CHORE_PAUSE, upkeep::tidy));
+  }
+
+  /** A {@link org.halvern.node.NodeRole}. */
+  public static AutoCloseable start(NodeContext node) throws IOException {
+    return new SiteNode(node, SiteSettings.defaults());
+  }
+
+  SiteViews views() {
+    return views;
+  }
+
+  Contents contents() {
+    return state.contents();
+  }
+
+  Replica replica() {
+    return replica;
+  }
+
+  /** What the ledger asks before an admin may give up acknowledged writes as lost. */
+  private SiteReport holdings() {
+    ReplicaStatus.State phase = replica.status().state();
+    if (phase == ReplicaStatus.State.STARTING || phase == ReplicaStatus.State.CATCHING_UP) {
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "this replica is still loading its state");
+    }
+    return state.contents().progress();
   }
 
   /** No replica leads unless its log holds what the ledger has acknowledged for the site. */
@@ -97,5 +124,6 @@ public final class SiteServer implements AutoCloseable {
     chores.forEach(Chore::close);
     replica.close();
     state.close();
+    ledgerClient.close();
   }
 }

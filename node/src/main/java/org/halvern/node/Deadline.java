@@ -1,4 +1,4 @@
-package org.halvern.site.write;
+package org.halvern.node;
 
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
@@ -7,17 +7,26 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.halvern.model.Refusal;
 
-/** When a request stops waiting, on the monotonic clock. */
+/** A moment on the monotonic clock. */
 public record Deadline(long endNanos) {
   public static Deadline after(Duration timeout) {
     return new Deadline(System.nanoTime() + timeout.toNanos());
+  }
+
+  public static Deadline now() {
+    return after(Duration.ZERO);
   }
 
   public Duration left() {
     return Duration.ofNanos(Math.max(0, endNanos - System.nanoTime()));
   }
 
-  public boolean hasPassed() {
+  public Duration leftAtMost(Duration limit) {
+    Duration left = left();
+    return left.compareTo(limit) < 0 ? left : limit;
+  }
+
+  public boolean passed() {
     return left().isZero();
   }
 
@@ -33,7 +42,7 @@ public record Deadline(long endNanos) {
       throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new Refusal(Refusal.Kind.UNAVAILABLE, "this replica is stopping");
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "this node is stopping");
     } catch (TimeoutException e) {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, lateness);
     }

@@ -1,0 +1,175 @@
+package org.halvern.site.backup;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.ByteStreams;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import java.util.zip.Deflater;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipException;
+import java.util.zip.ZipInputStream;
+import java.util.zip.ZipOutputStream;
+import org.halvern.model.Refusal;
+import org.halvern.node.config.Names;
+import org.halvern.node.http.Json;
+import org.halvern.replication.Mark;
+import org.halvern.replication.Replicas;
+import org.halvern.site.state.Folders;
+
+/**
+ * A backup is a zip file: first {@code halvern-backup.json}, the {@link Label}, and then the files
+ * of one replica's checkpoint. It is not compressed again, since segments already are.
+ */
+public final class BackupFile {
+  private static final int FORMAT = 1;
+  private static final String LABEL_ENTRY = "halvern-backup.json";
+  private static final int MAX_LABEL_BYTES = 4096;
+  private static final int BUFFER_BYTES = 1 << 16;
+
+  /**
+   * What a backup is of.
+   *
+   * @param cluster the id of the cluster
+   * @param position how far into the site's log it goes
+   * @param files how many files follow
+   * @param bytes their total size
+   */
+  public record Label(String cluster, String site, long position, int files, long bytes) {}
+
+  @FunctionalInterface
+  private interface Destination {
+    OutputStream open(String name) throws IOException;
+  }
+
+  private BackupFile() {}
+
+  /** Ends the archive, and closes the output, only if all went well. */
+  static void write(String cluster, String site, Mark mark, Path checkpoint, OutputStream output)
+      throws IOException {
+    List<Path> files;
+    try (Stream<Path> paths = Files.walk(checkpoint)) {
+      files = paths.filter(Files::isRegularFile).sorted().toList();
+    }
+    long bytes = files.stream().mapToLong(file -> file.toFile().length()).sum();
+    ZipOutputStream zip = new ZipOutputStream(new BufferedOutputStream(output, BUFFER_BYTES));
+    zip.setLevel(Deflater.NO_COMPRESSION);
+    zip.putNextEntry(new ZipEntry(LABEL_ENTRY));
+    zip.write(
+        Json.MAPPER.writeValueAsBytes(
+            Json.MAPPER
+                .createObjectNode()
+                .put("format", FORMAT)
+                .put("cluster", cluster)
+                .put("site", site)
+                .put("position", mark.position())
+                .put("files", files.size())
+                .put("bytes", bytes)));
+    for (Path file : files) {
+      zip.putNextEntry(new ZipEntry(checkpoint.relativize(file).toString()));
+      Files.copy(file, zip);
+    }
+    zip.close();
+  }
+
+  /** Reads the whole backup, and refuses one that is cut short or damaged. */
+  public static Label verify(Path backup) throws IOException {
+    return read(backup, _ -> {}, _ -> OutputStream.nullOutputStream());
+  }
+
+  /**
+   * Puts a backup into the data folder of a stopped replica that holds nothing. If it fails, the
+   * replica still holds nothing.
+   */
+  public static Label restore(Path backup, String cluster, String site, Path dataDir)
+      throws IOException {
+    Path unpacked = dataDir.toAbsolutePath().normalize().resolve("restoring");
+    Folders.discard(unpacked);
+    try {
+      Label label =
+          read(
+              backup,
+              found -> requireOf(cluster, site, found, backup),
+              name -> createInside(unpacked, name));
+      Replicas.restoreBackup(unpacked, dataDir);
+      return label;
+    } finally {
+      Folders.discard(unpacked);
+    }
+  }
+
+  private static void requireOf(String cluster, String site, Label label, Path backup) {
+    if (!label.cluster().equals(cluster)) {
+      throw bad(backup, "is a backup of another cluster");
+    }
+    if (!label.site().equals(site)) {
+      throw bad(backup, "is a backup of site " + label.site() + ", not of " + site);
+    }
+  }
+
+  private static OutputStream createInside(Path folder, String name) throws IOException {
+    if (!name.matches("\\w[\\w.-]*(/\\w[\\w.-]*)*")) {
+      throw new ZipException("an entry has a name that no checkpoint uses");
+    }
+    Path file = folder.resolve(name);
+    Files.createDirectories(file.resolveSibling(""));
+    return Files.newOutputStream(file);
+  }
+
+  private static Label read(Path backup, Consumer<Label> check, Destination destination)
+      throws IOException {
+    try (InputStream file = new BufferedInputStream(Files.newInputStream(backup), BUFFER_BYTES);
+        ZipInputStream zip = new ZipInputStream(file)) {
+      Label label = readLabel(zip, backup);
+      check.accept(label);
+      // Nothing is compressed, so this bounds what a crafted file could make us write.
+      long bytesLeft = Math.min(label.bytes(), Files.size(backup));
+      for (int i = 0; i < label.files(); i++) {
+        ZipEntry entry = zip.getNextEntry();
+        if (entry == null) {
+          throw new EOFException("files are missing");
+        }
+        try (OutputStream output = destination.open(entry.getName())) {
+          bytesLeft -= ByteStreams.limit(zip, bytesLeft).transferTo(output);
+        }
+        if (zip.read() >= 0) {
+          throw new ZipException("it holds more than its label says");
+        }
+      }
+      return label;
+    } catch (ZipException | EOFException | JsonProcessingException | IllegalArgumentException e) {
+      throw bad(backup, "is damaged or cut short (" + e.getMessage() + ")");
+    }
+  }
+
+  private static Label readLabel(ZipInputStream zip, Path backup) throws IOException {
+    ZipEntry first = zip.getNextEntry();
+    if (first == null || !first.getName().equals(LABEL_ENTRY)) {
+      throw bad(backup, "is not a Halvern backup");
+    }
+    JsonNode json = Json.MAPPER.readTree(zip.readNBytes(MAX_LABEL_BYTES));
+    int format = json.required("format").asInt();
+    if (format != FORMAT) {
+      throw bad(backup, "has format " + format + ", and this release reads " + FORMAT);
+    }
+    return new Label(
+        json.required("cluster").asText(),
+        Names.check("site name", json.required("site").asText()),
+        json.required("position").asLong(),
+        json.required("files").asInt(),
+        json.required("bytes").asLong());
+  }
+
+  private static Refusal bad(Path backup, String problem) {
+    return new Refusal(Refusal.Kind.BAD_INPUT, backup + " " + problem);
+  }
+}

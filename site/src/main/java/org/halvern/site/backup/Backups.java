@@ -1,0 +1,32 @@
+package org.halvern.site.backup;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.halvern.node.NodeContext;
+import org.halvern.replication.Mark;
+import org.halvern.replication.Replica;
+import org.halvern.replication.Witness;
+import org.halvern.site.state.Folders;
+
+/** Backs a running replica up, without holding up its writes or queries. */
+public record Backups(NodeContext node, Replica replica, Witness ledger, Path scratch) {
+  public static final String MEDIA_TYPE = "application/zip";
+
+  private static final Duration LAG_ALLOWANCE = Duration.ofSeconds(10);
+
+  /** The backup holds every write that was acknowledged before this call. */
+  public void writeTo(OutputStream output) throws IOException {
+    replica.await(ledger.floor(), LAG_ALLOWANCE);
+    Path folder = Files.createTempDirectory(Files.createDirectories(scratch), "backup-");
+    try {
+      Path checkpoint = folder.resolve("checkpoint");
+      Mark mark = replica.backUp(checkpoint);
+      BackupFile.write(node.cluster().id(), node.self().requireSite(), mark, checkpoint, output);
+    } finally {
+      Folders.discard(folder);
+    }
+  }
+}

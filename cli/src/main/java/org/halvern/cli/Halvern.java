@@ -29,12 +29,16 @@ import picocli.CommandLine.Command;
       "3:incomplete: some sites are missing"
     },
     subcommands = {
+      DemoCommand.class,
+      UpCommand.class,
       DownCommand.class,
       StatusCommand.class,
       LoadCommand.class,
       QueryCommand.class,
       ExportCommand.class,
+      VerifyCommand.class,
       LayoutCommand.class,
+      BundleCommand.class,
       RestartCommand.class,
       GenerateCommand.class,
       BenchCommand.class,

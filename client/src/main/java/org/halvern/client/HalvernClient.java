@@ -77,6 +77,7 @@ public final class HalvernClient implements AutoCloseable {
   private final String token;
   private final Duration patience;
   private final Failover gateways;
+  private final Failover ledger;
   private final Map<String, Failover> sites = new TreeMap<>();
 
   public HalvernClient(Endpoints endpoints, String token) {
@@ -98,6 +99,7 @@ public final class HalvernClient implements AutoCloseable {
     this.token = token;
     this.patience = patience;
     this.gateways = new Failover("any gateway", endpoints.gateways(), http);
+    this.ledger = new Failover("any ledger node", endpoints.ledger(), http);
     endpoints
         .sites()
         .forEach(
@@ -170,29 +172,23 @@ public final class HalvernClient implements AutoCloseable {
 
   /** Opens a site's live events at a snapshot, or at the newest if its id is null. */
   public Export export(String site, @Nullable String snapshotId, ExportFormat format) {
-    Failover replicas = replicas(site);
     String path =
         "/v1/export"
             + (snapshotId == null ? "" : "?snapshot=" + URLEncoder.encode(snapshotId, UTF_8));
-    HttpRequest.Builder request =
-        authorized().header("Accept", format == ExportFormat.CSV ? "text/csv" : EVENT_STREAM);
-    return replicas.call(
-        patience,
-        node -> {
-          HttpResponse<InputStream> response =
-              replicas.send(
-                  request.uri(node.resolve(path)).build(),
-                  HttpResponse.BodyHandlers.ofInputStream(),
-                  SILENCE,
-                  patience);
-          if (response.statusCode() != 200) {
-            try (InputStream error = response.body()) {
-              throw Reply.parse(response.statusCode(), error.readAllBytes()).refusal();
-            }
-          }
-          String id = response.headers().firstValue("Halvern-Snapshot").orElseThrow();
-          return new Export(id, response.body());
-        });
+    String type = format == ExportFormat.CSV ? "text/csv" : EVENT_STREAM;
+    HttpResponse<InputStream> response = download(replicas(site), path, type);
+    return new Export(
+        response.headers().firstValue("Halvern-Snapshot").orElseThrow(), response.body());
+  }
+
+  /** Opens any body of a site, to be closed. Reading throws if the site fails before the end. */
+  public InputStream downloadFromSite(String site, String path) {
+    return download(replicas(site), path, "*/*").body();
+  }
+
+  /** Opens any body of a gateway, likewise. */
+  public InputStream downloadFromGateway(String path) {
+    return download(gateways, path, "*/*").body();
   }
 
   /** Any repeatable JSON call of a site. The body is anything that Jackson can write, or null. */
@@ -203,6 +199,11 @@ public final class HalvernClient implements AutoCloseable {
   /** Any repeatable JSON call of a gateway. */
   public JsonNode callGateway(String method, String path, @Nullable Object body) {
     return call(gateways, method, path, body);
+  }
+
+  /** Any repeatable JSON call of the ledger. */
+  public JsonNode callLedger(String method, String path, @Nullable Object body) {
+    return call(ledger, method, path, body);
   }
 
   /** Posts a body of any size to a gateway. */
@@ -243,6 +244,23 @@ public final class HalvernClient implements AutoCloseable {
             reply.requireSuccess();
           }
           return reply;
+        });
+  }
+
+  private HttpResponse<InputStream> download(Failover nodes, String path, String type) {
+    HttpRequest.Builder request = authorized().header("Accept", type);
+    return nodes.call(
+        patience,
+        node -> {
+          HttpRequest addressed = request.uri(node.resolve(path)).build();
+          HttpResponse<InputStream> response =
+              nodes.send(addressed, HttpResponse.BodyHandlers.ofInputStream(), SILENCE, patience);
+          if (response.statusCode() != 200) {
+            try (InputStream error = response.body()) {
+              throw Reply.parse(response.statusCode(), error.readAllBytes()).refusal();
+            }
+          }
+          return response;
         });
   }
 

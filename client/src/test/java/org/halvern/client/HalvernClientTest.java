@@ -190,7 +190,8 @@ class HalvernClientTest {
   }
 
   private static HalvernClient client(URI... nodes) {
-    return new HalvernClient(new Endpoints(List.of(nodes), Map.of("a", List.of(nodes))), "token");
+    return new HalvernClient(
+        new Endpoints(List.of(nodes), List.of(), Map.of("a", List.of(nodes))), "token");
   }
 
   private URI node(HttpHandler handler) throws IOException {

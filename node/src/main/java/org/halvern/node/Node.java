@@ -11,8 +11,8 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.halvern.node.auth.AdminTokenAuthenticator;
 import org.halvern.node.auth.TlsMaterial;
+import org.halvern.node.auth.TokenFiles;
 import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.config.ConfigException;
 import org.halvern.node.config.LiveConfig;
@@ -60,7 +60,7 @@ public final class Node implements NodeContext, AutoCloseable {
                 () -> new ConfigException(directory.configFile() + " has no node named " + name));
     this.tls =
         config.current().tls() ? Optional.of(TlsMaterial.load(directory, name)) : Optional.empty();
-    this.http = new HttpServer(self, tls, new AdminTokenAuthenticator(directory.readAdminToken()));
+    this.http = new HttpServer(self, tls, new TokenFiles(directory));
     PeerSecurity security =
         tls.isPresent()
             ? new PeerSecurity.MutualTls(tls.get())

@@ -4,11 +4,13 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import org.halvern.ledger.server.LedgerNode;
 import org.halvern.node.Node;
 import org.halvern.node.NodeRole;
 import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.config.ConfigException;
 import org.halvern.node.config.Role;
+import org.halvern.site.SiteNode;
 
 /** The process of one node. It runs until it is told to end, and then stops in good order. */
 public final class NodeMain {
@@ -54,6 +56,10 @@ public final class NodeMain {
   }
 
   private static NodeRole role(Role role) {
-    throw new UnsupportedOperationException(role.label());
+    return switch (role) {
+      case SITE -> SiteNode::start;
+      case LEDGER -> LedgerNode::start;
+      case GATEWAY -> throw new UnsupportedOperationException(role.label());
+    };
   }
 }

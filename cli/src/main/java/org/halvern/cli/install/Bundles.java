@@ -1,0 +1,90 @@
+package org.halvern.cli.install;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.halvern.node.auth.TokenFiles;
+import org.halvern.node.config.ClusterConfig;
+import org.halvern.node.config.ClusterDirectory;
+import org.halvern.node.config.ConfigException;
+import org.halvern.node.config.HostConfig;
+import org.halvern.node.config.NodeConfig;
+
+/**
+ * Writes hosts' bundles from the network operator's folder. Secrets are made once and kept there,
+ * so writing a bundle again changes only what the configuration changed.
+ */
+public final class Bundles {
+  private final ClusterDirectory source;
+  private final ClusterConfig config;
+  private final CertificateAuthority authority;
+  private final String tokenHashes;
+
+  public Bundles(ClusterDirectory source, ClusterConfig config)
+      throws IOException, GeneralSecurityException {
+    if (!config.tls()) {
+      throw new ConfigException(
+          source.configFile()
+              + ": bundles need \"tls: true\", or all hosts would share one secret");
+    }
+    this.source = source;
+    this.config = config;
+    this.authority = CertificateAuthority.openOrCreate(source, config.id());
+    source.createSecrets();
+    Map<TokenFiles.Holder, String> tokens = new LinkedHashMap<>();
+    tokens.put(TokenFiles.Holder.ADMIN, source.readAdminToken());
+    for (HostConfig host : config.hosts()) {
+      if (!Files.exists(statusTokenOf(host))) {
+        ClusterDirectory.writePrivately(statusTokenOf(host), ClusterDirectory.newSecret() + "\n");
+      }
+      tokens.put(
+          new TokenFiles.Holder("host-" + host.name(), false),
+          Files.readString(statusTokenOf(host)).strip());
+    }
+    this.tokenHashes = TokenFiles.render(tokens);
+  }
+
+  /** In a bundle, the token with which commands read the nodes' status. */
+  public static Path statusTokenFile(ClusterDirectory bundle) {
+    return bundle.root().resolve("status.token");
+  }
+
+  /**
+   * Writes or updates one bundle. Each file is replaced in one step, so its nodes may be running.
+   */
+  public void write(HostConfig host, ClusterDirectory bundle)
+      throws IOException, GeneralSecurityException {
+    if (Files.exists(bundle.configFile()) && !bundle.readConfig().id().equals(config.id())) {
+      throw new ConfigException(bundle.root() + " belongs to another cluster");
+    }
+    copyTlsFile("ca.crt", bundle);
+    for (NodeConfig node : config.nodes()) {
+      if (node.host().equals(host)) {
+        authority.ensureIssued(node);
+        copyTlsFile(node.name() + ".key", bundle);
+        copyTlsFile(node.name() + ".crt", bundle);
+      } else {
+        Files.deleteIfExists(bundle.tlsDir().resolve(node.name() + ".key"));
+        Files.deleteIfExists(bundle.tlsDir().resolve(node.name() + ".crt"));
+      }
+    }
+    copy(statusTokenOf(host), statusTokenFile(bundle));
+    ClusterDirectory.writePrivately(TokenFiles.hashesFile(bundle), tokenHashes);
+    copy(source.configFile(), bundle.configFile());
+  }
+
+  private Path statusTokenOf(HostConfig host) {
+    return source.secretsDir().resolve("hosts").resolve(host.name() + ".token");
+  }
+
+  private void copyTlsFile(String name, ClusterDirectory bundle) throws IOException {
+    copy(source.tlsDir().resolve(name), bundle.tlsDir().resolve(name));
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    ClusterDirectory.writePrivately(to, Files.readString(from));
+  }
+}

@@ -1,0 +1,104 @@
+package org.halvern.cli;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+
+/** The module boundaries. Maven alone would let a module use all that its dependencies use. */
+class ArchitectureTest {
+  private static final JavaClasses PRODUCT =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .withImportOption(location -> !location.contains("/org/halvern/testkit/"))
+          .importPackages("org.halvern");
+
+  /** What each module may use besides {@code model}. The command line may use all. */
+  private static final Map<String, Set<String>> MAY_USE =
+      Map.ofEntries(
+          Map.entry("model", Set.of()),
+          Map.entry("language", Set.of()),
+          Map.entry("reference", Set.of()),
+          Map.entry("match", Set.of()),
+          Map.entry("storage", Set.of()),
+          Map.entry("formats", Set.of()),
+          Map.entry("node", Set.of()),
+          Map.entry("replication", Set.of("node")),
+          Map.entry("ledger", Set.of("node", "replication")),
+          Map.entry("site", Set.of("node", "replication", "ledger", "storage", "match", "formats")),
+          Map.entry("gateway", Set.of("node", "ledger", "match", "language")),
+          Map.entry("client", Set.of("node", "formats")),
+          Map.entry("synthetic", Set.of("formats")),
+          Map.entry(
+              "bench", Set.of("node", "client", "formats", "synthetic", "language", "reference")));
+
+  @Test
+  void modulesUseOnlyWhatTheyMay() {
+    Set<String> violations = new TreeSet<>();
+    for (JavaClass origin : PRODUCT) {
+      String from = module(origin);
+      for (var dependency : origin.getDirectDependenciesFromSelf()) {
+        String to = module(dependency.getTargetClass().getBaseComponentType());
+        boolean free = from.equals("cli") || Set.of("", "model").contains(to) || to.equals(from);
+        if (!free && !MAY_USE.getOrDefault(from, Set.of()).contains(to)) {
+          violations.add(origin.getName() + " uses " + to);
+        }
+      }
+    }
+    assertThat(violations).isEmpty();
+    assertThat(PRODUCT.stream().map(ArchitectureTest::module)).containsAll(MAY_USE.keySet());
+  }
+
+  @Test
+  void modulesHaveNoCycles() {
+    slices().matching("org.halvern.(*)..").should().beFreeOfCycles().check(PRODUCT);
+  }
+
+  @Test
+  void matchingAndItsReferenceDoNoInputOrOutput() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("org.halvern.match..", "org.halvern.reference..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("java.net..", "java.nio.file..", "java.nio.channels..", "org.slf4j..")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void gatewaysAndTheLedgerNeverHoldAnEvent() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("org.halvern.gateway..", "org.halvern.ledger..")
+        .should()
+        .dependOnClassesThat()
+        .haveFullyQualifiedName("org.halvern.model.Event")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void consensusIsReachedOnlyThroughReplication() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("org.halvern.replication..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("org.apache.ratis.server..", "org.apache.ratis.client..")
+        .check(PRODUCT);
+  }
+
+  /** Empty for a class that is not ours. */
+  private static String module(JavaClass type) {
+    String name = type.getPackageName();
+    return name.startsWith("org.halvern.") ? Splitter.on('.').splitToList(name).get(2) : "";
+  }
+}

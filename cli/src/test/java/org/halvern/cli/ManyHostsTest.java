@@ -1,0 +1,138 @@
+package org.halvern.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.halvern.client.HalvernClient;
+import org.halvern.client.QueryRequest;
+import org.halvern.node.LoopbackLayout;
+import org.halvern.node.config.ClusterConfig;
+import org.halvern.node.config.ClusterDirectory;
+import org.halvern.node.config.NodeConfig;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+/** The install guide's steps, with TLS, and with a loopback address standing for each machine. */
+@EnabledOnOs(value = OS.LINUX, disabledReason = "other systems have a single loopback address")
+class ManyHostsTest {
+  private static final List<String> HOSTS = List.of("x", "y", "z");
+  private static Path folder;
+  private static ClusterDirectory operator;
+
+  @BeforeAll
+  static void install() throws IOException {
+    folder = TestCluster.freshFolder(ManyHostsTest.class);
+    operator = new ClusterDirectory(folder.resolve("operator"));
+    int freePort = LoopbackLayout.plan(List.of(), 1, 1, 1).nodes().getFirst().httpPort();
+    String hosts = "--hosts=x=127.0.0.2,y=127.0.0.3,z=127.0.0.4";
+    Run.of(
+            "layout",
+            "--dir",
+            operator.root(),
+            "--sites=a,b",
+            hosts,
+            "--tls",
+            "--first-port",
+            freePort)
+        .succeeded();
+    bundle();
+    for (String host : HOSTS) {
+      onHost(host, "up", "--bootstrap").succeeded();
+    }
+    awaitWhole("y");
+  }
+
+  @AfterAll
+  static void stop() {
+    HOSTS.parallelStream().forEach(host -> onHost(host, "down").succeeded());
+  }
+
+  @Test
+  void aBundleHoldsOnlyItsOwnSecrets() throws IOException {
+    List<String> expected =
+        new ArrayList<>(List.of("cluster.yaml", "token.hashes", "status.token", "ca.crt"));
+    for (NodeConfig node : operator.readConfig().nodes()) {
+      if (node.host().name().equals("x")) {
+        expected.addAll(List.of(node.name() + ".key", node.name() + ".crt"));
+      }
+    }
+    Run.of("bundle", "--dir", operator.root(), "--out", folder.resolve("copies")).succeeded();
+    try (Stream<Path> tree = Files.walk(folder.resolve("copies/x"))) {
+      List<Path> files = tree.filter(Files::isRegularFile).toList();
+      assertThat(files.stream().map(file -> file.getFileName().toString()))
+          .containsExactlyInAnyOrderElementsOf(expected);
+      for (Path file : files) {
+        assertThat(file).content().doesNotContain(operator.readAdminToken());
+      }
+    }
+    assertThat(folder.resolve("copies/x/status.token"))
+        .hasSameTextualContentAs(folder.resolve("x/status.token"))
+        .content()
+        .isNotEqualTo(Files.readString(folder.resolve("y/status.token")));
+    assertThat(Run.of("query", "--dir", folder.resolve("x"), "\"A\"").expect(Exit.FAILED).err())
+        .contains("may not run queries");
+  }
+
+  @Test
+  void aMachineIsReplacedWhileWritesAndQueriesGoOn() throws Exception {
+    try (HalvernClient before = client()) {
+      var current = new AtomicReference<>(before);
+      try (var traffic = new Traffic(current::get, "a", "b", "MOVE")) {
+        traffic.awaitRound();
+        onHost("z", "down").succeeded();
+        TestCluster.delete(folder.resolve("z"));
+        assertThat(Run.of("status", "--dir", operator.root()).out())
+            .contains("Writes and queries work", "no answer from host z");
+        traffic.awaitRound();
+
+        Path file = operator.configFile();
+        Files.writeString(file, Files.readString(file).replace("127.0.0.4", "127.0.0.5"));
+        bundle();
+        onHost("z", "up").succeeded();
+        awaitWhole("z");
+
+        // From here each majority needs the new machine.
+        try (HalvernClient after = client()) {
+          current.set(after);
+          traffic.awaitRound();
+          onHost("x", "down").succeeded();
+          traffic.awaitRound();
+          onHost("x", "up").succeeded();
+          awaitWhole("x");
+          assertThat(after.query(QueryRequest.of("\"MOVE:1\"")).requireComplete().count())
+              .isGreaterThan(4);
+          current.set(before);
+          traffic.awaitRound();
+        }
+      }
+    }
+  }
+
+  private static HalvernClient client() throws IOException {
+    ClusterConfig config = operator.readConfig();
+    return HalvernClient.forCluster(operator, config, operator.readAdminToken());
+  }
+
+  private static void bundle() {
+    Run.of("bundle", "--dir", operator.root(), "--out", folder).succeeded();
+  }
+
+  private static void awaitWhole(String askingHost) {
+    Run.of("status", "--dir", folder.resolve(askingHost), "--wait", 120).succeeded();
+  }
+
+  private static Run onHost(String host, String... words) {
+    return Run.of(
+        Stream.concat(Stream.of(words), Stream.of("--dir", folder.resolve(host), "--host", host))
+            .toArray());
+  }
+}

@@ -1,0 +1,48 @@
+package org.halvern.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.halvern.node.config.HostConfig;
+import org.halvern.node.config.Layout;
+import org.halvern.node.config.NodeConfig;
+import org.halvern.node.config.Role;
+import org.junit.jupiter.api.Test;
+
+class JvmOptionsTest {
+  @Test
+  void aCrowdedMachineGetsSmallJvms() throws IOException {
+    List<String> sites = IntStream.range(0, 60).mapToObj(i -> "s" + i).toList();
+    List<NodeConfig> nodes =
+        new Layout(_ -> List.of(HostConfig.loopback()), _ -> 1, Path.of("data"))
+            .cluster(new Layout.Shape(sites, 3, 3, 2), false)
+            .nodes();
+    var options = new JvmOptions(128_000, 32, nodes);
+
+    assertThat(options.of(nodes.getLast()))
+        .contains("-Xmx512m", "-XX:+UseSerialGC", "-XX:ActiveProcessorCount=4");
+    assertThat(nodes.stream().mapToLong(options::heapMiB).sum()).isLessThan(110_000);
+  }
+
+  @Test
+  void aNodeAloneLeavesHalfTheMemoryToItsSegments() {
+    NodeConfig node = replica(0, 0);
+    assertThat(new JvmOptions(16_384, 4, List.of(node)).of(node))
+        .contains("-Xmx8192m", "-XX:+UseG1GC", "-XX:ActiveProcessorCount=4");
+  }
+
+  @Test
+  void theConfigurationHasTheLastWord() {
+    NodeConfig node = replica(300, 1);
+    assertThat(new JvmOptions(16_384, 4, List.of(node)).of(node))
+        .contains("-Xmx300m", "-XX:ActiveProcessorCount=1");
+  }
+
+  private static NodeConfig replica(int heapMiB, int cores) {
+    return new NodeConfig(
+        "a-1", Role.SITE, "a", HostConfig.loopback(), 1, 2, Path.of("a-1"), heapMiB, cores);
+  }
+}

@@ -20,6 +20,7 @@ import org.halvern.site.backup.Backups;
 import org.halvern.site.http.BackupRoute;
 import org.halvern.site.http.ExportRoute;
 import org.halvern.site.http.WriteRoutes;
+import org.halvern.site.query.SiteQueries;
 import org.halvern.site.state.Contents;
 import org.halvern.site.state.Folders;
 import org.halvern.site.state.SiteState;
@@ -42,6 +43,7 @@ public final class SiteNode implements AutoCloseable {
   private final SiteState state;
   private final Replica replica;
   private final SiteViews views;
+  private final SiteQueries queries;
   private final List<Chore> chores;
 
   SiteNode(NodeContext node, SiteSettings settings) throws IOException {
@@ -63,6 +65,7 @@ public final class SiteNode implements AutoCloseable {
     views = new ReplicaViews(replica, state);
 
     siblings.serve();
+    queries = SiteQueries.serve(node, views);
     new WriteRoutes(node, writer, loader, disk, settings.writeMemoryBytes(), settings.loadsAtOnce())
         .serve();
     new ExportRoute(node, ledgerClient.snapshots(), views).serve();
@@ -122,6 +125,7 @@ public final class SiteNode implements AutoCloseable {
   @Override
   public void close() {
     chores.forEach(Chore::close);
+    queries.close();
     replica.close();
     state.close();
     ledgerClient.close();

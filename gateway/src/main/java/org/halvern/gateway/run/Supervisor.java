@@ -8,10 +8,7 @@ import java.util.Collections;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.halvern.gateway.sites.SiteWatch;
@@ -118,15 +115,10 @@ public final class Supervisor<R> {
 
   private void pause() throws InterruptedException {
     long nanos = Math.min(TICK_NANOS, deadlineNanos - System.nanoTime());
-    CompletableFuture<R> result = hopeful.result();
-    try {
-      if (!result.isDone()) {
-        result.get(nanos, NANOSECONDS);
-      } else if (!retired.containsAll(hopeful.missingSites())) {
-        NANOSECONDS.sleep(nanos);
-      }
-    } catch (TimeoutException | ExecutionException | CancellationException e) {
-      // The caller looks at the result itself.
+    if (!hopeful.result().isDone()) {
+      Background.await(hopeful.result(), nanos);
+    } else if (!retired.containsAll(hopeful.missingSites())) {
+      NANOSECONDS.sleep(nanos);
     }
   }
 

@@ -2,9 +2,11 @@ package org.halvern.gateway.sites;
 
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.halvern.model.Snapshot;
@@ -14,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The rounds of one query with the sites. One thread asks; any may see what it is waiting for. */
 public final class Conversation {
-  /** A smaller part would cost more in calls than it saves in time. */
-  private static final int MIN_PATIENTS_PER_LANE = 100_000;
-
   /**
    * The query that a conversation serves.
    *
@@ -30,25 +29,29 @@ public final class Conversation {
       BooleanSupplier cancelled,
       LongConsumer onReplyBytes) {}
 
+  private record Lane(String site, int number) {
+    Lane(SiteRequest request) {
+      this(request.site(), request.lane());
+    }
+  }
+
+  /** The replica that has this query's plan and selections at hand, and the time they took. */
+  private record History(Replica servedBy, long spentMicros) {}
+
   final SiteCaller caller;
   final Terms terms;
-  private final Map<String, Replica> lastServedBy = new HashMap<>();
-  private final Map<String, Long> spentMicrosBySite = new HashMap<>();
+  private final Map<Lane, History> histories = new HashMap<>();
+  private final Set<String> splitSites = new HashSet<>();
   private volatile @Nullable Round current;
-  private int rounds;
-  private long replyBytes;
 
   public Conversation(SiteCaller caller, Terms terms) {
     this.caller = caller;
     this.terms = terms;
   }
 
-  /** Into how many parts to split a request that concerns this many of a site's patients. */
-  public int lanes(String site, int patients) {
-    int wanted = patients / MIN_PATIENTS_PER_LANE;
-    return wanted < 2
-        ? 1
-        : Math.clamp(Routing.best(caller.health.replicas(site)).size(), 1, wanted);
+  /** How many replicas the site has been given, and at least one. */
+  public int replicaCount(String site) {
+    return Math.max(1, caller.health.replicas(site).size());
   }
 
   /**
@@ -63,7 +66,7 @@ public final class Conversation {
     if (requests.isEmpty()) {
       return List.of();
     }
-    rounds++;
+    requests.stream().filter(each -> each.lane() > 0).forEach(each -> splitSites.add(each.site()));
     Round round = new Round(this, requests);
     current = round;
     try {
@@ -79,14 +82,6 @@ public final class Conversation {
     return round == null ? Map.of() : round.waits();
   }
 
-  public int rounds() {
-    return rounds;
-  }
-
-  public long replyBytes() {
-    return replyBytes;
-  }
-
   SummaryCall envelope(SiteRequest request, int patienceMillis, long now) {
     String site = request.site();
     return SummaryCall.newBuilder()
@@ -94,20 +89,27 @@ public final class Conversation {
         .setVersion(SiteCalls.encode(Objects.requireNonNull(terms.snapshot.sites().get(site))))
         .setPatienceMillis(patienceMillis)
         .setAgeMicros((now - terms.startNanos) / 1000)
-        .setSpentMicros(spentMicrosBySite.getOrDefault(site, 0L) / request.lanes())
+        .setSpentMicros(spentMicros(request))
         .setRequest(request.body())
         .build();
   }
 
-  /** The replica that already has this query's plan and selections at hand. */
-  @Nullable Replica lastServedBy(String site) {
-    return lastServedBy.get(site);
+  @Nullable Replica firstChoice(SiteRequest request) {
+    History history = histories.get(new Lane(request));
+    return Routing.first(
+        caller.health.replicas(request.site()),
+        request.lane(),
+        splitSites.contains(request.site()),
+        history == null ? null : history.servedBy);
   }
 
-  void served(String site, Replica replica, long spentMicros, int bytes) {
-    lastServedBy.put(site, replica);
-    spentMicrosBySite.merge(site, spentMicros, Long::sum);
-    replyBytes += bytes;
+  void served(SiteRequest request, Replica replica, long spentMicros, int bytes) {
+    histories.put(new Lane(request), new History(replica, spentMicros(request) + spentMicros));
     terms.onReplyBytes.accept(bytes);
+  }
+
+  private long spentMicros(SiteRequest request) {
+    History history = histories.get(new Lane(request));
+    return history == null ? 0 : history.spentMicros;
   }
 }

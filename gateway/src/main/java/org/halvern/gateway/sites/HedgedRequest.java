@@ -81,7 +81,7 @@ final class HedgedRequest {
 
   void start() {
     pauseEnd = System.nanoTime();
-    send(Routing.first(replicas(), request, conversation.lastServedBy(site())), Reason.FIRST);
+    send(conversation.firstChoice(request), Reason.FIRST);
   }
 
   void tick(long now, long stragglerNanos) {
@@ -191,7 +191,7 @@ final class HedgedRequest {
       }
       cancelCalls();
       tookNanos = ended - sent;
-      conversation.served(site(), replica, answer.getSpentMicros(), answer.getReply().size());
+      conversation.served(request, replica, answer.getSpentMicros(), answer.getReply().size());
       reply = answer.getReply();
       return true;
     }

@@ -10,22 +10,21 @@ import org.jspecify.annotations.Nullable;
 final class Routing {
   private Routing() {}
 
-  /** The replicas that share the best standing, in the order given. */
-  static List<Replica> best(List<Replica> replicas) {
-    return best(replicas, _ -> true);
-  }
-
   /**
    * The replica for a request's first call. Ties go to the first in the configuration, so that a
    * lightly loaded site keeps one replica's caches and compiled code warm instead of three cool.
    */
   static @Nullable Replica first(
-      List<Replica> replicas, SiteRequest request, @Nullable Replica lastUsed) {
-    List<Replica> best = best(replicas);
-    if (request.lanes() > 1 && !best.isEmpty()) {
-      return best.get(request.lane() % best.size());
+      List<Replica> replicas, int lane, boolean split, @Nullable Replica lastUsed) {
+    List<Replica> best = best(replicas, _ -> true);
+    if (lastUsed != null && best.contains(lastUsed)) {
+      return lastUsed;
     }
-    return lastUsed != null && best.contains(lastUsed) ? lastUsed : leastBusy(best);
+    if (!split || best.isEmpty()) {
+      return leastBusy(best);
+    }
+    Replica usual = replicas.get(lane % replicas.size());
+    return best.contains(usual) ? usual : leastBusy(best);
   }
 
   /** The replica for a further call, or null if none is allowed. */

@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
  *
  * @param lane which part of the site it concerns, from 0. Parts go to different replicas, and the
  *     same part to the same replica each time, where its data is already in memory.
- * @param lanes how many parts the site has been split into
  * @param weight its size beside the round's other requests, in any unit
  */
-public record SiteRequest(String site, int lane, int lanes, long weight, ByteString body) {}
+public record SiteRequest(String site, int lane, long weight, ByteString body) {}

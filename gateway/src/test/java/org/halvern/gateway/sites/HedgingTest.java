@@ -85,7 +85,7 @@ class HedgingTest {
   }
 
   private static List<SiteRequest> whole(String... sites) {
-    return Stream.of(sites).map(site -> new SiteRequest(site, 0, 1, 1, ByteString.EMPTY)).toList();
+    return Stream.of(sites).map(site -> new SiteRequest(site, 0, 1, ByteString.EMPTY)).toList();
   }
 
   private List<String> repliers(List<SiteRequest> requests) {
@@ -158,7 +158,6 @@ class HedgingTest {
     assertThat(conversation.waits()).containsOnlyKeys("a");
     restart("a-3");
     asker.join();
-    assertThat(conversation.replyBytes()).isEqualTo("a-3b-1".length());
     assertThat(health.downAmong(SITES)).isEmpty();
   }
 
@@ -178,20 +177,12 @@ class HedgingTest {
   }
 
   @Test
-  void aLargeSiteIsSplitOverItsHealthyReplicas() throws InterruptedException {
-    assertThat(conversation().lanes("a", 50_000)).isOne();
-    assertThat(conversation().lanes("a", 2_000_000)).isEqualTo(3);
+  void aLargeSiteIsSplitOverItsHealthyReplicas() {
     List<SiteRequest> thirds =
-        IntStream.range(0, 3)
-            .mapToObj(i -> new SiteRequest("a", i, 3, 1, ByteString.EMPTY))
-            .toList();
+        IntStream.range(0, 3).mapToObj(i -> new SiteRequest("a", i, 1, ByteString.EMPTY)).toList();
     assertThat(repliers(thirds)).containsExactly("a-1", "a-2", "a-3");
     replicas.get("a-2").close();
-    await(
-        () -> {
-          health.recheck(SITES);
-          return conversation().lanes("a", 2_000_000) == 2;
-        });
+    assertThat(repliers(thirds)).hasSize(3).containsOnly("a-1", "a-3");
   }
 
   @Test

@@ -79,10 +79,11 @@ public final class RpcClient implements AutoCloseable {
         };
     ClientCall<byte[], byte[]> call = start(node, method, request, timeout, listener);
     try {
-      Object arrival;
-      while ((arrival = arrivals.take()) instanceof byte[] message) {
+      Object arrival = arrivals.take();
+      while (arrival instanceof byte[] message) {
         receiver.accept(method.reply.decoder().apply(message));
         call.request(1);
+        arrival = arrivals.take();
       }
       End end = (End) arrival;
       if (!end.status().isOk()) {

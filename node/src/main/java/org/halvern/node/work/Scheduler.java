@@ -25,8 +25,10 @@ import org.jspecify.annotations.Nullable;
 public final class Scheduler implements AutoCloseable {
   private static final int RANK_PER_NANO_SPENT = 10;
 
-  /** A job that has had less than this may run a lone slice on its own thread. */
+  /** A job that has had less than this may run a slice or two on its own thread. */
   private static final long INLINE_LIMIT_NANOS = 2_000_000;
+
+  private static final int MOST_INLINE_SLICES = 2;
 
   private final int cores;
   private final ExecutorService threads =
@@ -79,10 +81,14 @@ public final class Scheduler implements AutoCloseable {
       if (cancelled.getAsBoolean()) {
         throw new CancellationException();
       }
-      if (count == 0 || (count == 1 && runInline(this, slice))) {
+      int done = 0;
+      while (done < count && count <= MOST_INLINE_SLICES && runInline(this, slice, done)) {
+        done++;
+      }
+      if (done == count) {
         return;
       }
-      Batch batch = new Batch(this, count, slice);
+      Batch batch = new Batch(this, done, count, slice);
       submit(batch);
       batch.ended.join();
       switch (batch.failure) {
@@ -114,7 +120,8 @@ public final class Scheduler implements AutoCloseable {
     int running;
     @Nullable Throwable failure;
 
-    Batch(Job job, int count, IntConsumer slice) {
+    Batch(Job job, int first, int count, IntConsumer slice) {
+      this.next = first;
       this.job = job;
       this.count = count;
       this.slice = slice;
@@ -124,7 +131,7 @@ public final class Scheduler implements AutoCloseable {
   private record Claim(Batch batch, int index) {}
 
   /** Saves two thread wake-ups, which cost as much as a light request, when nothing else waits. */
-  private boolean runInline(Job job, IntConsumer slice) {
+  private boolean runInline(Job job, IntConsumer slice, int index) {
     synchronized (this) {
       if (busyCores > 0 || job.spentNanos > INLINE_LIMIT_NANOS || inlineBusy.getAndSet(true)) {
         return false;
@@ -132,7 +139,7 @@ public final class Scheduler implements AutoCloseable {
     }
     long start = System.nanoTime();
     try {
-      slice.accept(0);
+      slice.accept(index);
       return true;
     } finally {
       inlineBusy.set(false);

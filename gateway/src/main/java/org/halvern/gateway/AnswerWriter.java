@@ -1,0 +1,116 @@
+package org.halvern.gateway;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.List;
+import org.halvern.match.merge.Verdicts;
+
+/** Writes an answer as JSON. The lists of patients come last, and are never held as text. */
+record AnswerWriter(QueryRequest request, Answer answer, JsonGenerator json) {
+  void write() throws IOException {
+    json.writeStartObject();
+    if (answer.isComplete()) {
+      complete();
+    } else {
+      incomplete();
+    }
+    json.writeEndObject();
+  }
+
+  private void complete() throws IOException {
+    json.writeStringField("status", "complete");
+    json.writeNumberField("count", verdicts().memberCount());
+    strings("unmatchedCodes", answer.unmatchedCodes());
+    if (request.attrition()) {
+      attrition();
+    }
+    context();
+    if (request.members()) {
+      members("members");
+    }
+    if (request.index()) {
+      index();
+    }
+  }
+
+  /** Attrition, index instants and unmatched codes are left out: a missing site may change each. */
+  private void incomplete() throws IOException {
+    json.writeStringField("status", "incomplete");
+    strings("missingSites", answer.missingSites());
+    json.writeNumberField("certainCount", verdicts().memberCount());
+    json.writeNumberField("undeterminedCount", verdicts().undeterminedCount());
+    context();
+    if (request.members()) {
+      members("certainMembers");
+    }
+  }
+
+  private void context() throws IOException {
+    json.writeStringField("reading", answer.query().reading());
+    json.writeObjectFieldStart("snapshot");
+    json.writeStringField("id", answer.snapshot().id());
+    json.writeObjectFieldStart("versions");
+    for (var site : answer.snapshot().sites().entrySet()) {
+      json.writeNumberField(site.getKey(), site.getValue().version());
+    }
+    json.writeEndObject();
+    json.writeNumberField("vocabularyVersion", answer.snapshot().vocabularyVersion());
+    json.writeEndObject();
+    stats();
+  }
+
+  private void stats() throws IOException {
+    json.writeObjectFieldStart("stats");
+    json.writeNumberField("millis", answer.timing().totalMillis());
+    json.writeNumberField("queuedMillis", answer.timing().queuedMillis());
+    json.writeNumberField("snapshotMillis", answer.timing().snapshotMillis());
+    json.writeNumberField("rounds", verdicts().rounds());
+    json.writeNumberField("summaryBytes", verdicts().summaryBytes());
+    json.writeNumberField("candidates", answer.findings().candidates());
+    json.writeNumberField("instantsRevealed", verdicts().instantsRevealed());
+    json.writeNumberField("shares", answer.findings().shares());
+    json.writeEndObject();
+  }
+
+  private void attrition() throws IOException {
+    List<Long> counts = verdicts().stageCounts();
+    json.writeArrayFieldStart("attrition");
+    for (int stage = 0; stage < counts.size(); stage++) {
+      json.writeStartObject();
+      json.writeStringField("after", answer.query().stages().get(stage).label());
+      json.writeNumberField("count", counts.get(stage));
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+
+  private void members(String field) throws IOException {
+    json.writeArrayFieldStart(field);
+    verdicts().forEachMember((patient, _) -> json.writeString(answer.directory().name(patient)));
+    json.writeEndArray();
+  }
+
+  private void index() throws IOException {
+    json.writeObjectFieldStart("index");
+    verdicts()
+        .forEachMember(
+            (patient, time) ->
+                json.writeStringField(
+                    answer.directory().name(patient), Instant.ofEpochSecond(time).toString()));
+    json.writeEndObject();
+  }
+
+  private void strings(String field, Collection<String> values) throws IOException {
+    json.writeArrayFieldStart(field);
+    for (String value : values) {
+      json.writeString(value);
+    }
+    json.writeEndArray();
+  }
+
+  private Verdicts verdicts() {
+    return answer.findings().verdicts();
+  }
+}

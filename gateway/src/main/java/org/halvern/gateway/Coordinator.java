@@ -1,0 +1,111 @@
+package org.halvern.gateway;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.ImmutableSortedSet;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import org.halvern.gateway.admission.Admission;
+import org.halvern.gateway.run.Findings;
+import org.halvern.gateway.run.QueryRun;
+import org.halvern.gateway.run.Question;
+import org.halvern.gateway.run.Setting;
+import org.halvern.gateway.run.Supervisor;
+import org.halvern.gateway.sites.SiteWatch;
+import org.halvern.language.ParsedQuery;
+import org.halvern.ledger.Directories;
+import org.halvern.ledger.Snapshots;
+import org.halvern.model.Directory;
+import org.halvern.model.Snapshot;
+
+/** Takes one query from its text to its answer: parse, wait for a place, get a snapshot, run. */
+record Coordinator(
+    Lanes lanes,
+    Snapshots snapshots,
+    Directories directories,
+    Vocabularies vocabularies,
+    SiteWatch sites,
+    QueryRun.Starter runs) {
+
+  /** Kept back from the client's time limit, for the answer to reach it. */
+  private static final long DELIVERY_NANOS = MILLISECONDS.toNanos(150);
+
+  /** A query that would start with less time than this is refused instead. */
+  private static final long LEAST_RUN_NANOS = SECONDS.toNanos(1);
+
+  /** Runs outlast the deadline, so that it is always the supervisor that ends them. */
+  private static final long RUN_OVERTIME_NANOS = SECONDS.toNanos(1);
+
+  /**
+   * Blocks until there is an answer.
+   *
+   * @param token whose share of the gateway the query uses
+   * @param startNanos when the request arrived
+   * @param abandoned whether the client has left; asked now and then, on this thread
+   */
+  Answer answer(QueryRequest request, String token, long startNanos, BooleanSupplier abandoned)
+      throws InterruptedException {
+    long timeoutNanos = request.timeout().toNanos();
+    long deadline = startNanos + timeoutNanos - Math.min(DELIVERY_NANOS, timeoutNanos / 10);
+    long lastStart = deadline - Math.min(LEAST_RUN_NANOS, timeoutNanos / 4);
+    ParsedQuery written = parse(request.text());
+    try (Admission.Ticket _ = lanes.of(written).enter(token, lastStart, abandoned)) {
+      long admitted = System.nanoTime();
+      Snapshots.Found found = snapshot(request, deadline);
+      Snapshot snapshot = found.snapshot();
+      Directory directory = directories.covering(snapshot, until(deadline)).join();
+      long ready = System.nanoTime();
+
+      ParsedQuery query =
+          written.usesVocabulary()
+              ? written.expand(vocabularies.at(snapshot.vocabularyVersion()))
+              : written;
+      Question question = Question.of(query, request.attrition(), request.index());
+      Setting setting = new Setting(snapshot, directory, startNanos, deadline + RUN_OVERTIME_NANOS);
+      Supervisor.Outcome<Findings> outcome =
+          Supervisor.answer(
+              sites,
+              snapshot.sites().keySet(),
+              found.retiredSites(),
+              deadline,
+              missing -> runs.start(question, setting, missing),
+              abandoned);
+      return new Answer(
+          query,
+          snapshot,
+          directory,
+          ImmutableSortedSet.copyOf(outcome.missingSites()),
+          outcome.result(),
+          new Answer.Timing(
+              NANOSECONDS.toMillis(admitted - startNanos),
+              NANOSECONDS.toMillis(ready - admitted),
+              NANOSECONDS.toMillis(System.nanoTime() - startNanos)));
+    }
+  }
+
+  /** Under the scheduler, which bounds how many megabyte texts are being parsed at once. */
+  private ParsedQuery parse(String text) {
+    AtomicReference<ParsedQuery> parsed = new AtomicReference<>();
+    // Counting its length as time spent lets short texts pass a queue of long ones.
+    runs.resources()
+        .scheduler()
+        .job(0, 100L * text.length(), () -> false)
+        .run(1, _ -> parsed.set(ParsedQuery.parse(text)));
+    return Objects.requireNonNull(parsed.get());
+  }
+
+  private Snapshots.Found snapshot(QueryRequest request, long deadline) {
+    return request.snapshot().isPresent()
+        ? snapshots.find(request.snapshot().get(), until(deadline)).join()
+        : new Snapshots.Found(snapshots.newest(until(deadline)).join(), ImmutableSet.of());
+  }
+
+  private static Duration until(long deadline) {
+    return Duration.ofNanos(Math.max(0, deadline - System.nanoTime()));
+  }
+}

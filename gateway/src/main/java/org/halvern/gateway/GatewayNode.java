@@ -1,0 +1,108 @@
+package org.halvern.gateway;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.halvern.gateway.admission.MemoryBudget;
+import org.halvern.gateway.run.Peers;
+import org.halvern.gateway.run.QueryRun;
+import org.halvern.gateway.run.Resources;
+import org.halvern.gateway.run.ShareService;
+import org.halvern.gateway.sites.SiteCaller;
+import org.halvern.gateway.sites.SiteHealth;
+import org.halvern.ledger.Directories;
+import org.halvern.ledger.LedgerClient;
+import org.halvern.ledger.Snapshots;
+import org.halvern.node.NodeContext;
+import org.halvern.node.NodeStatus;
+import org.halvern.node.auth.Permission;
+import org.halvern.node.http.Json;
+import org.halvern.node.work.Scheduler;
+
+/** One running gateway. */
+public final class GatewayNode implements AutoCloseable {
+  private final NodeContext node;
+  private final Scheduler scheduler = new Scheduler(Runtime.getRuntime().availableProcessors());
+  private final SiteHealth health;
+  private final Future<?> beats;
+
+  /** The gateway's {@link org.halvern.node.NodeRole}. */
+  public static AutoCloseable start(NodeContext node) throws IOException {
+    LedgerClient ledger = new LedgerClient(node);
+    GatewayNode gateway =
+        new GatewayNode(
+            node,
+            ledger.snapshots(),
+            ledger.followDirectory(),
+            Vocabularies.NONE,
+            GatewaySettings.fromSystemProperties());
+    return () -> {
+      gateway.close();
+      ledger.close();
+    };
+  }
+
+  GatewayNode(
+      NodeContext node,
+      Snapshots snapshots,
+      Directories directories,
+      Vocabularies vocabularies,
+      GatewaySettings settings) {
+    this.node = node;
+    MeterRegistry metrics = node.metrics();
+    health = new SiteHealth(node.rpcClient(), node.cluster());
+    node.config().onChange(health::reconfigure);
+    MemoryBudget memory = new MemoryBudget(settings.memoryBytes());
+    metrics.gauge("halvern.gateway.query.memory.bytes", memory, MemoryBudget::usedBytes);
+    Resources resources =
+        new Resources(new SiteCaller(node.rpcClient(), health, metrics), scheduler, memory);
+    Peers peers = new Peers(node);
+    Coordinator coordinator =
+        new Coordinator(
+            new Lanes(settings, memory, metrics),
+            snapshots,
+            directories,
+            vocabularies,
+            health,
+            new QueryRun.Starter(
+                resources, peers, settings.sharePatients(), settings.refinement()));
+
+    new ShareService(resources, directories).serve(node.rpcServer());
+    new QueryRoute(coordinator, memory, metrics).addTo(node.http());
+    node.http()
+        .get(
+            "/v1/sites",
+            Permission.STATUS,
+            (request, _) -> Json.send(request, 200, Map.of("sites", health.report())));
+    node.reportStatus(this::status);
+    beats =
+        node.timer()
+            .scheduleWithFixedDelay(
+                () -> {
+                  health.beat();
+                  peers.beat();
+                },
+                0,
+                SiteHealth.BEAT.toMillis(),
+                TimeUnit.MILLISECONDS);
+  }
+
+  private NodeStatus status() {
+    List<String> problems =
+        health.downAmong(node.cluster().sites()).stream()
+            .map(
+                "no replica of site %s answers this gateway, so answers are incomplete; start one, or check the network"
+                    ::formatted)
+            .toList();
+    return new NodeStatus(NodeStatus.State.SERVING, false, problems, Map.of());
+  }
+
+  @Override
+  public void close() {
+    beats.cancel(false);
+    scheduler.close();
+  }
+}

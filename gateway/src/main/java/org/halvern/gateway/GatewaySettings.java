@@ -1,0 +1,45 @@
+package org.halvern.gateway;
+
+import java.util.Arrays;
+import java.util.stream.Stream;
+import org.halvern.match.merge.Refinement;
+
+/**
+ * A gateway's limits. docs/configuration.md lists the system properties that change them.
+ *
+ * @param lightPlaces how many light queries may run at once; most of their time is spent waiting
+ * @param memoryBytes the heap that queries may hold; the directory needs the rest
+ * @param sharePatients the fewest patients worth giving to another gateway
+ */
+record GatewaySettings(
+    int lightPlaces,
+    int heavyPlaces,
+    int queueLength,
+    long memoryBytes,
+    int sharePatients,
+    Refinement refinement) {
+
+  static GatewaySettings fromSystemProperties() {
+    String runs = System.getProperty("halvern.gateway.maxRuns");
+    return new GatewaySettings(
+        positive("halvern.gateway.lightPlaces", 64),
+        positive("halvern.gateway.heavyPlaces", 12),
+        positive("halvern.gateway.queueLength", 1024),
+        Runtime.getRuntime().maxMemory() / 2,
+        positive("halvern.gateway.sharePatients", 250_000),
+        runs == null ? Refinement.DEFAULT : refinement(runs));
+  }
+
+  private static int positive(String property, int otherwise) {
+    int value = Integer.parseInt(System.getProperty(property, String.valueOf(otherwise)));
+    if (value < 1) {
+      throw new IllegalArgumentException(property + " must be at least 1");
+    }
+    return value;
+  }
+
+  private static Refinement refinement(String runs) {
+    Stream<Integer> limited = Arrays.stream(runs.split(",", -1)).map(Integer::valueOf);
+    return new Refinement(Stream.concat(limited, Stream.of(Refinement.UNLIMITED)).toList());
+  }
+}

@@ -1,0 +1,65 @@
+package org.halvern.gateway;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.javalin.http.Context;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import org.halvern.gateway.admission.MemoryBudget;
+import org.halvern.node.auth.Permission;
+import org.halvern.node.auth.Principal;
+import org.halvern.node.http.ClientWatch;
+import org.halvern.node.http.HttpServer;
+import org.halvern.node.http.Json;
+
+/** {@code POST /v1/queries}. */
+record QueryRoute(Coordinator coordinator, MemoryBudget memory, MeterRegistry metrics) {
+  /** A query of 1 MiB fits even if JSON escapes every character of it. */
+  static final long MAX_BODY_BYTES = 8 << 20;
+
+  /** The text and the trees that are made of it. */
+  private static final int HEAP_PER_BODY_BYTE = 8;
+
+  void addTo(HttpServer http) {
+    http.post("/v1/queries", Permission.COUNT, this::handle);
+  }
+
+  private void handle(Context http, Principal principal) throws IOException, InterruptedException {
+    long start = System.nanoTime();
+    String outcome = "refused";
+    try (MemoryBudget.Account account = memory.open()) {
+      QueryRequest request = read(http, account);
+      if (request.members() || request.index()) {
+        principal.require(Permission.MEMBERS);
+      }
+      Answer answer =
+          coordinator.answer(request, principal.name(), start, () -> ClientWatch.hasLeft(http));
+      // A slow reader keeps the cohort in memory, though it no longer has a place in a lane.
+      account.charge(answer.findings().verdicts().memberCount() * (request.index() ? 10 : 2));
+      send(http, request, answer);
+      outcome = answer.isComplete() ? "complete" : "incomplete";
+    } finally {
+      metrics
+          .timer("halvern.gateway.queries", "outcome", outcome)
+          .record(System.nanoTime() - start, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private static QueryRequest read(Context http, MemoryBudget.Account account) throws IOException {
+    long statedBytes = http.req().getContentLengthLong();
+    if (statedBytes <= MAX_BODY_BYTES) {
+      account.charge(statedBytes < 0 ? MAX_BODY_BYTES : statedBytes);
+    }
+    QueryRequest request = QueryRequest.from(Json.readObject(http, MAX_BODY_BYTES));
+    account.charge((long) HEAP_PER_BODY_BYTE * request.text().length());
+    return request;
+  }
+
+  private static void send(Context http, QueryRequest request, Answer answer) throws IOException {
+    http.status(answer.isComplete() ? 200 : 503).contentType(Json.CONTENT_TYPE);
+    // Closed only on success: closing completes the JSON, which would make a part look whole.
+    JsonGenerator json = Json.FACTORY.createGenerator(http.res().getOutputStream());
+    new AnswerWriter(request, answer, json).write();
+    json.close();
+  }
+}

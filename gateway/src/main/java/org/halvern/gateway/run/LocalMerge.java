@@ -1,0 +1,111 @@
+package org.halvern.gateway.run;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.halvern.gateway.admission.MemoryBudget;
+import org.halvern.gateway.sites.Conversation;
+import org.halvern.gateway.sites.SiteRequest;
+import org.halvern.match.merge.Network;
+import org.halvern.match.merge.Presence;
+import org.halvern.match.merge.ShareMerge;
+import org.halvern.match.merge.Sites;
+import org.halvern.match.plan.Plan;
+import org.halvern.match.wire.Bitmaps;
+import org.halvern.match.wire.MatchReply;
+import org.halvern.match.wire.ShareReply;
+import org.halvern.match.wire.ShareRequest;
+import org.halvern.match.wire.Task;
+import org.halvern.model.query.Selector;
+import org.halvern.node.work.Scheduler;
+
+/** Runs the match module's rounds on this gateway's connections, cores and memory. */
+final class LocalMerge implements Sites, AutoCloseable {
+  /** A reply is held as it came, parsed, and indexed by patient. */
+  private static final int HEAP_PER_REPLY_BYTE = 3;
+
+  /** A patient's verdict, rows at a few sites, questions, and places in the answers. */
+  private static final int HEAP_PER_SHARE_PATIENT = 64;
+
+  /** Bitmaps over the whole network that a merge needs besides one for each selector. */
+  private static final int WORKING_BITMAPS = 4;
+
+  private final MemoryBudget.Account memory;
+  private final Conversation conversation;
+  private final Network network;
+
+  LocalMerge(Resources resources, Setting setting, BooleanSupplier cancelled) {
+    memory = resources.memory().open();
+    conversation =
+        new Conversation(
+            resources.sites(),
+            new Conversation.Terms(
+                setting.snapshot(),
+                setting.startNanos(),
+                setting.endNanos(),
+                cancelled,
+                bytes -> memory.charge(HEAP_PER_REPLY_BYTE * bytes)));
+    Scheduler.Job job = resources.scheduler().job(setting.ageNanos(), 0, cancelled);
+    network = new Network(setting.snapshot(), setting.directory(), this, job::run);
+  }
+
+  Presence gather(Plan plan, Set<Selector.Named> unitsOf, Set<String> missingSites) {
+    chargeBitmaps(plan.positives().size());
+    return Presence.gather(plan, unitsOf, network, missingSites);
+  }
+
+  ShareReply merge(Plan plan, ShareRequest share) {
+    chargeBitmaps(plan.tracked().size());
+    memory.charge(HEAP_PER_SHARE_PATIENT * Bitmaps.read(share.getFeasible()).getLongCardinality());
+    return ShareMerge.run(plan, share, network);
+  }
+
+  Map<String, Long> waits() {
+    return conversation.waits();
+  }
+
+  @Override
+  public int replicaCount(String site) {
+    return conversation.replicaCount(site);
+  }
+
+  @Override
+  public List<MatchReply> ask(List<Ask> asks) {
+    List<SiteRequest> requests = new ArrayList<>(asks.size());
+    for (Ask ask : asks) {
+      requests.add(
+          new SiteRequest(ask.site(), ask.lane(), patients(ask), ask.request().toByteString()));
+    }
+    return conversation.ask(requests).stream().map(LocalMerge::parse).toList();
+  }
+
+  @Override
+  public void close() {
+    memory.close();
+  }
+
+  private void chargeBitmaps(int selectors) {
+    memory.charge((long) (selectors + WORKING_BITMAPS) * network.directory().patientCount() / 8);
+  }
+
+  private static long patients(Ask ask) {
+    long patients = 0;
+    for (Task task : ask.request().getTasksList()) {
+      patients += task.getSummary().getPatientCount();
+      patients += task.getPresence().getToPatient() - task.getPresence().getFromPatient();
+    }
+    return patients;
+  }
+
+  private static MatchReply parse(ByteString reply) {
+    try {
+      return MatchReply.parseFrom(reply);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("a site sent a malformed reply", e);
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package org.halvern.gateway.run;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.halvern.gateway.wire.ShareCall;
+import org.halvern.gateway.wire.ShareNews;
+import org.halvern.ledger.Directories;
+import org.halvern.match.plan.Plan;
+import org.halvern.match.wire.ShareReply;
+import org.halvern.match.wire.ShareRequest;
+import org.halvern.model.Directory;
+import org.halvern.model.SiteVersion;
+import org.halvern.model.Snapshot;
+import org.halvern.node.config.Role;
+import org.halvern.node.rpc.RpcCall;
+import org.halvern.node.rpc.RpcMethod;
+import org.halvern.node.rpc.RpcServer;
+import org.halvern.node.summaries.SiteCalls;
+import org.halvern.node.summaries.VersionWanted;
+
+/** Merges shares of other gateways' queries. */
+public final class ShareService {
+  static final RpcMethod<ShareCall, ShareNews> MERGE =
+      RpcMethod.streaming("gateway.v1/Merge", ShareCall.parser(), ShareNews.parser(), Role.GATEWAY);
+  static final Duration NEWS_INTERVAL = Duration.ofMillis(150);
+
+  /**
+   * A gateway that is still copying the directory declines, and the asker does the share itself.
+   */
+  private static final Duration DIRECTORY_PATIENCE = Duration.ofMillis(300);
+
+  private static final int PIECE_BYTES = 1 << 20;
+
+  private final Resources resources;
+  private final Directories directories;
+
+  public ShareService(Resources resources, Directories directories) {
+    this.resources = resources;
+    this.directories = directories;
+  }
+
+  public void serve(RpcServer server) {
+    server.handle(SiteCalls.PING, (empty, _) -> CompletableFuture.completedFuture(empty));
+    server.handleStream(MERGE, this::merge);
+  }
+
+  static ShareCall encode(Setting setting, ShareRequest share) {
+    Snapshot snapshot = setting.snapshot();
+    ShareCall.Builder call =
+        ShareCall.newBuilder()
+            .setSnapshotId(snapshot.id())
+            .setSnapshotSequence(snapshot.sequence())
+            .setVocabularyVersion(snapshot.vocabularyVersion())
+            .setAgeMicros(NANOSECONDS.toMicros(setting.ageNanos()))
+            .setShare(share.toByteString());
+    snapshot
+        .sites()
+        .forEach((site, version) -> call.putSites(site, SiteCalls.encode(version).toByteString()));
+    return call.build();
+  }
+
+  private static Snapshot snapshot(ShareCall call) throws InvalidProtocolBufferException {
+    ImmutableSortedMap.Builder<String, SiteVersion> sites = ImmutableSortedMap.naturalOrder();
+    for (var site : call.getSitesMap().entrySet()) {
+      sites.put(site.getKey(), SiteCalls.decode(VersionWanted.parseFrom(site.getValue())));
+    }
+    return new Snapshot(
+        call.getSnapshotId(),
+        call.getSnapshotSequence(),
+        sites.buildOrThrow(),
+        call.getVocabularyVersion());
+  }
+
+  private void merge(ShareCall request, RpcCall call, Consumer<ShareNews> news)
+      throws InvalidProtocolBufferException, InterruptedException {
+    long now = System.nanoTime();
+    long startNanos = now - MICROSECONDS.toNanos(request.getAgeMicros());
+    long endNanos = now + call.timeLeft().toNanos();
+    Snapshot snapshot = snapshot(request);
+    Directory directory = directories.covering(snapshot, DIRECTORY_PATIENCE).join();
+    Setting setting = new Setting(snapshot, directory, startNanos, endNanos);
+    try (LocalMerge merge = new LocalMerge(resources, setting, call::isCancelled)) {
+      ShareRequest share = ShareRequest.parseFrom(request.getShare());
+      CompletableFuture<ShareReply> reply =
+          Background.start(() -> merge.merge(Plan.fromBytes(share.getPlan()), share)).result();
+      while (!Background.await(reply, NEWS_INTERVAL.toNanos())) {
+        news.accept(ShareNews.newBuilder().putAllWaitNanos(merge.waits()).build());
+      }
+      ByteString bytes = reply.join().toByteString();
+      for (int from = 0; from < bytes.size(); from += PIECE_BYTES) {
+        ByteString piece = bytes.substring(from, Math.min(bytes.size(), from + PIECE_BYTES));
+        news.accept(ShareNews.newBuilder().setReplyPiece(piece).build());
+      }
+    }
+  }
+}

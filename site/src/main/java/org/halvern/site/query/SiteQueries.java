@@ -1,0 +1,96 @@
+package org.halvern.site.query;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.micrometer.core.instrument.Counter;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.halvern.match.site.SiteMatcher;
+import org.halvern.match.site.SiteWork;
+import org.halvern.match.wire.MatchReply;
+import org.halvern.match.wire.MatchRequest;
+import org.halvern.match.wire.Result;
+import org.halvern.model.Refusal;
+import org.halvern.node.NodeContext;
+import org.halvern.node.rpc.RpcCall;
+import org.halvern.node.summaries.SiteCalls;
+import org.halvern.node.summaries.SummaryCall;
+import org.halvern.node.summaries.SummaryReply;
+import org.halvern.node.work.Scheduler;
+import org.halvern.site.SiteViews;
+import org.halvern.storage.CorruptStoreException;
+import org.halvern.storage.StoreView;
+
+/** Serves the rounds of queries on one replica. */
+public final class SiteQueries implements AutoCloseable {
+  private final String site;
+  private final SiteViews views;
+  private final SiteMatcher matcher = new SiteMatcher();
+  private final Scheduler scheduler = new Scheduler(Runtime.getRuntime().availableProcessors());
+  private final Backlog backlog = new Backlog(Runtime.getRuntime().maxMemory() / 32);
+  private final Counter calls;
+  private final Counter seconds;
+
+  private SiteQueries(NodeContext node, SiteViews views) {
+    this.site = node.self().requireSite();
+    this.views = views;
+    this.calls = node.metrics().counter("halvern.site.query.calls");
+    this.seconds = node.metrics().counter("halvern.site.query.core.seconds");
+    node.metrics().gauge("halvern.site.query.backlog", backlog, Backlog::calls);
+  }
+
+  public static SiteQueries serve(NodeContext node, SiteViews views) {
+    SiteQueries queries = new SiteQueries(node, views);
+    node.rpcServer().handle(SiteCalls.PING, (empty, _) -> CompletableFuture.completedFuture(empty));
+    node.rpcServer().handleBlocking(SiteCalls.SUMMARIZE, queries::summarize);
+    return queries;
+  }
+
+  @Override
+  public void close() {
+    scheduler.close();
+  }
+
+  private SummaryReply summarize(SummaryCall envelope, RpcCall call)
+      throws InvalidProtocolBufferException {
+    if (!envelope.getSite().equals(site)) {
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "this replica belongs to site " + site);
+    }
+    Scheduler.Job job =
+        scheduler.job(
+            MICROSECONDS.toNanos(envelope.getAgeMicros()),
+            MICROSECONDS.toNanos(envelope.getSpentMicros()),
+            call::isCancelled);
+    Duration patience = Duration.ofMillis(envelope.getPatienceMillis());
+    int bytes = envelope.getRequest().size();
+    backlog.enter(bytes);
+    try (StoreView view = views.open(SiteCalls.decode(envelope.getVersion()), patience)) {
+      MatchReply reply = match(MatchRequest.parseFrom(envelope.getRequest()), view, job);
+      return SummaryReply.newBuilder()
+          .setReply(reply.toByteString())
+          .setSpentMicros(NANOSECONDS.toMicros(job.spentNanos()))
+          .build();
+    } catch (CorruptStoreException e) {
+      views.reportDamage(String.valueOf(e.getMessage()));
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "this replica has found a damaged file");
+    } finally {
+      backlog.leave(bytes);
+      calls.increment();
+      seconds.increment(job.spentNanos() / 1e9);
+    }
+  }
+
+  private MatchReply match(MatchRequest request, StoreView view, Scheduler.Job job) {
+    Optional<SiteWork> work = matcher.prepare(request, view);
+    if (work.isEmpty()) {
+      return MatchReply.newBuilder().setPlanUnknown(true).build();
+    }
+    Result[] results = new Result[work.get().sliceCount()];
+    job.run(results.length, slice -> results[slice] = work.get().run(slice));
+    return MatchReply.newBuilder().addAllResults(Arrays.asList(results)).build();
+  }
+}

@@ -31,7 +31,12 @@ final class Endings {
   }
 
   Endings or(Endings other) {
-    if (isNone() || other.isDone()) {
+    if (isNone()) {
+      return other;
+    }
+    if (ways.size() == 1
+        && other.ways.size() == 1
+        && nowhereLater(other.ways.getFirst(), ways.getFirst())) {
       return other;
     }
     Endings united = this;

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import org.halvern.gateway.GatewayNode;
 import org.halvern.ledger.server.LedgerNode;
 import org.halvern.node.Node;
 import org.halvern.node.NodeRole;
@@ -59,7 +60,7 @@ public final class NodeMain {
     return switch (role) {
       case SITE -> SiteNode::start;
       case LEDGER -> LedgerNode::start;
-      case GATEWAY -> throw new UnsupportedOperationException(role.label());
+      case GATEWAY -> GatewayNode::start;
     };
   }
 }

@@ -1,7 +1,10 @@
 package org.halvern.ledger.server;
 
+import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import org.halvern.ledger.LedgerClient;
 import org.halvern.ledger.wire.LedgerMethods;
 import org.halvern.node.NodeContext;
@@ -34,6 +37,8 @@ public final class LedgerNode {
             LedgerMethods.CALL, new CallHandler(node.self().name(), replica, machine, batcher));
     new AdminRoutes(node, client.admin(), timing.retention()).addTo(node.http());
     node.reportStatus(() -> status(replica, machine));
+    Gauge.builder("halvern.ledger.position", () -> replica.applied().position())
+        .register(node.metrics());
     replica.start();
     Timekeeper timekeeper =
         new Timekeeper(replica, machine, batcher, () -> node.cluster().sites(), timing);
@@ -46,8 +51,10 @@ public final class LedgerNode {
   }
 
   private static NodeStatus status(Replica replica, LedgerMachine machine) {
-    return NodeStatus.of(
-        machine.isFounded() ? NodeStatus.State.SERVING : NodeStatus.State.STARTING,
-        replica.isLeader());
+    NodeStatus member = replica.status().toNodeStatus(List.of(), Map.of());
+    return member.state() == NodeStatus.State.SERVING && !machine.isFounded()
+        ? new NodeStatus(
+            NodeStatus.State.STARTING, member.leader(), member.problems(), member.details())
+        : member;
   }
 }

@@ -1,0 +1,188 @@
+package org.halvern.ledger.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.halvern.ledger.Refusals.assertRefused;
+import static org.halvern.ledger.server.LedgerCluster.GATEWAY;
+import static org.halvern.ledger.server.LedgerCluster.LEDGERS;
+import static org.halvern.ledger.server.LedgerCluster.await;
+import static org.halvern.model.Refusal.Kind.UNAVAILABLE;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.halvern.ledger.SiteLog;
+import org.halvern.model.SiteVersion;
+import org.halvern.model.Snapshot;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class LedgerFaultsTest {
+  private static final Duration PROMISED_RECOVERY = Duration.ofSeconds(5);
+
+  @TempDir Path folder;
+  private LedgerCluster cluster;
+  private SiteLog a;
+
+  @BeforeEach
+  void start() throws IOException {
+    cluster = new LedgerCluster(folder.resolve("cluster"), List.of("a", "b"));
+    a = cluster.site("a");
+    a.write();
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void writesResumeWhenTheLeaderIsCutOffAndItNeverAnswersFromThePast() {
+    cluster.newest();
+    String deposed = cluster.leader();
+    cluster.isolate(deposed);
+    SiteVersion acknowledged = writeWithinThePromise();
+
+    // The gateway alone can reach the old leader, and still takes it for the leader.
+    cluster.cut =
+        (from, to) -> !from.equals(GATEWAY) && (from.equals(deposed) || to.equals(deposed));
+    assertThat(cluster.newest().sites().get("a")).isEqualTo(acknowledged);
+  }
+
+  @Test
+  void aSiteThatAloneCannotReachTheLeaderIsRelayed() {
+    String leader = cluster.leader();
+    cluster.cut = (from, to) -> from.equals("a-1") && to.equals(leader);
+    writeWithinThePromise();
+    assertThat(writeWithinThePromise()).isEqualTo(cluster.newest().sites().get("a"));
+  }
+
+  @Test
+  void withoutAMajorityItRefusesClearlyAndAfterAFullRestartForgetsNothing() throws IOException {
+    int[] numbers = a.ledger.register(List.of("p", "q")).join();
+    String first = cluster.leader();
+    cluster.stop(first);
+    writeWithinThePromise();
+    Snapshot before = cluster.newest();
+
+    String survivor = cluster.leader();
+    cluster.stop(others(first, survivor).getFirst());
+    var snapshots = cluster.client(GATEWAY).snapshots();
+    assertThat(assertRefused(UNAVAILABLE, () -> snapshots.newest(Duration.ofSeconds(1)).join()))
+        .hasMessageContaining("majority");
+
+    cluster.stop(survivor);
+    for (String node : LEDGERS) {
+      cluster.restart(node);
+    }
+    assertThat(cluster.newest()).isEqualTo(before);
+    assertThat(a.ledger.register(List.of("q")).join()).containsExactly(numbers[1]);
+  }
+
+  /** Two nodes commit a snapshot. One is restored from a backup, and meets the node that lagged. */
+  @Test
+  void aRestoredNodeAndALaggingOneCannotForgetASnapshot() throws Exception {
+    String keeper = cluster.leader();
+    String restored = others(keeper).get(0);
+    String lagging = others(keeper).get(1);
+    cluster.stop(restored);
+    Map<Path, byte[]> files = read(cluster.dataDir(restored));
+    cluster.restart(restored);
+    a.write();
+    await(() -> cluster.serves(restored));
+    cluster.stop(lagging);
+    a.write();
+    Snapshot committed = cluster.newest();
+    cluster.stop(keeper);
+    cluster.stop(restored);
+    overwrite(cluster.dataDir(restored), files);
+    // Restarted, the gateway remembers nothing; only the site's file tells how far the ledger got.
+    for (String node : List.of(GATEWAY, "a-1")) {
+      cluster.stop(node);
+      cluster.restart(node);
+    }
+    cluster.restart(restored);
+    cluster.restart(lagging);
+
+    var snapshots = cluster.client(GATEWAY).snapshots();
+    assertRefused(UNAVAILABLE, () -> snapshots.newest(Duration.ofSeconds(6)).join());
+    cluster.restart(keeper);
+    cluster.leader();
+    assertThat(cluster.newest()).isEqualTo(committed);
+  }
+
+  @Test
+  void emptyDisksNeverFoundANewLedgerAndOneCatchesUpByItself() throws IOException {
+    a.ledger.register(List.of("p", "q")).join();
+    a.write();
+    Snapshot committed = cluster.newest();
+    String keeper = cluster.leader();
+    String emptied = others(keeper).getFirst();
+    cluster.stop(emptied);
+    overwrite(cluster.dataDir(emptied), Map.of());
+    cluster.restart(emptied);
+    await(() -> cluster.serves(emptied));
+    cluster.stop(keeper);
+    cluster.leader();
+    assertThat(cluster.newest()).isEqualTo(committed);
+
+    for (String node : others(keeper)) {
+      cluster.stop(node);
+    }
+    for (String node : List.of("a-1", GATEWAY)) {
+      cluster.stop(node);
+    }
+    cluster.restart(GATEWAY);
+    for (String node : LEDGERS) {
+      overwrite(cluster.dataDir(node), Map.of());
+      cluster.restart(node);
+    }
+    var snapshots = cluster.client(GATEWAY).snapshots();
+    assertRefused(UNAVAILABLE, () -> snapshots.newest(Duration.ofSeconds(4)).join());
+  }
+
+  private SiteVersion writeWithinThePromise() {
+    long start = System.nanoTime();
+    SiteVersion version = a.write().version();
+    assertThat(Duration.ofNanos(System.nanoTime() - start)).isLessThan(PROMISED_RECOVERY);
+    return version;
+  }
+
+  private static List<String> others(String... nodes) {
+    return LEDGERS.stream().filter(node -> !List.of(nodes).contains(node)).toList();
+  }
+
+  private static Map<Path, byte[]> read(Path folder) throws IOException {
+    Map<Path, byte[]> files = new HashMap<>();
+    try (Stream<Path> all = Files.walk(folder)) {
+      for (Path file : all.filter(Files::isRegularFile).toList()) {
+        files.put(file, Files.readAllBytes(file));
+      }
+    }
+    return files;
+  }
+
+  /** Files that are still there are rewritten in place, as when a whole disk is rolled back. */
+  private static void overwrite(Path folder, Map<Path, byte[]> files) throws IOException {
+    try (Stream<Path> all = Files.walk(folder)) {
+      for (Path path : all.sorted(Comparator.reverseOrder()).toList()) {
+        if (files.keySet().stream().noneMatch(kept -> kept.startsWith(path))) {
+          Files.delete(path);
+        }
+      }
+    }
+    for (Map.Entry<Path, byte[]> file : files.entrySet()) {
+      Files.createDirectories(file.getKey().getParent());
+      Files.write(file.getKey(), file.getValue());
+    }
+  }
+}

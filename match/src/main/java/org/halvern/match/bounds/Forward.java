@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * which finds where its matches may start, and then <em>run</em>, which finds where they end.
  */
 final class Forward {
+  private static final int ANY_HEAD = -1;
+
   private final Bounds bounds;
   private final Sweeps sweeps;
   private final StepRules rules;
@@ -24,9 +26,9 @@ final class Forward {
     entered = new Runs[stepCount];
   }
 
-  boolean matches(Node pattern) {
+  boolean matches(Node pattern, long latestStart) {
     enter(pattern, Runs.ALWAYS, null);
-    return !run(pattern, -Runs.NEVER, Runs.NEVER, Runs.NEVER, true).isEmpty();
+    return !run(pattern, ANY_HEAD, -Runs.NEVER, latestStart, Runs.NEVER, true).isEmpty();
   }
 
   /** Whether a chain surely matches, given also the prefixes and suffixes that sites matched. */
@@ -51,19 +53,22 @@ final class Forward {
       return previous;
     }
     enter(chain.parts().get(part), previous, part == 0 ? null : chain.gaps().get(part - 1));
-    return run(chain.parts().get(part), -Runs.NEVER, Runs.NEVER, Runs.NEVER, false);
+    return ends(chain.parts().get(part), Runs.NEVER);
   }
 
-  /** The start of the earliest run of starts that holds a match, or {@link Runs#NEVER}. */
+  /** Over the sure bound, the earliest start of a match, or {@link Runs#NEVER}. */
   long earliestStart(Node pattern) {
     enter(pattern, Runs.ALWAYS, null);
-    Runs starts = starts(pattern);
+    Runs starts = Runs.NONE;
+    for (Node.Step head : Node.headsOf(pattern)) {
+      starts = sweeps.union(starts, entered[head.id()]);
+    }
     int mark = sweeps.mark();
     int low = 0;
     int high = starts.size();
     while (low < high) {
       int middle = (low + high - 1) >>> 1;
-      if (run(pattern, starts.from(low), starts.to(middle), Runs.NEVER, true).isEmpty()) {
+      if (run(pattern, ANY_HEAD, starts.from(low), starts.to(middle), Runs.NEVER, true).isEmpty()) {
         low = middle + 1;
       } else {
         high = middle;
@@ -92,57 +97,59 @@ final class Forward {
     }
   }
 
-  private Runs starts(Node node) {
-    return switch (node) {
-      case Node.Step step -> entered[step.id()];
-      case Node.Chain chain -> starts(chain.parts().getFirst());
-      case Node.Span span -> starts(span.inner());
-      case Node.Choice choice -> {
-        Runs starts = Runs.NONE;
-        for (Node branch : choice.branches()) {
-          starts = sweeps.union(starts, starts(branch));
-        }
-        yield starts;
-      }
-    };
+  private Runs ends(Node node, long deadline) {
+    return run(node, ANY_HEAD, -Runs.NEVER, Runs.NEVER, deadline, false);
   }
 
-  /** The ends, up to a deadline, of the matches that start between {@code from} and {@code to}. */
-  private Runs run(Node node, long from, long to, long deadline, boolean anyWillDo) {
+  /** The ends, up to a deadline, of matches that start at step {@code head} in a time range. */
+  private Runs run(Node node, int head, long from, long to, long deadline, boolean anyWillDo) {
     if (node instanceof Node.Step step) {
-      return sweeps.clip(entered[step.id()], from, Math.min(to, deadline));
+      return isHead(step, head)
+          ? sweeps.clip(entered[step.id()], from, Math.min(to, deadline))
+          : Runs.NONE;
     }
     if (node instanceof Node.Chain chain) {
-      Runs ends = run(chain.parts().getFirst(), from, to, deadline, false);
+      Runs ends = run(chain.parts().getFirst(), head, from, to, deadline, false);
       for (int part = 1; part < chain.parts().size() && !ends.isEmpty(); part++) {
         enter(chain.parts().get(part), ends, chain.gaps().get(part - 1));
-        ends = run(chain.parts().get(part), -Runs.NEVER, Runs.NEVER, deadline, false);
+        ends = ends(chain.parts().get(part), deadline);
       }
       return ends;
     }
     if (node instanceof Node.Span span) {
-      return runSpan(span, from, to, deadline, anyWillDo);
+      return runSpan(span, head, from, to, deadline, anyWillDo);
     }
     Runs ends = Runs.NONE;
     for (Node branch : ((Node.Choice) node).branches()) {
-      ends = sweeps.union(ends, run(branch, from, to, deadline, anyWillDo));
+      ends = sweeps.union(ends, run(branch, head, from, to, deadline, anyWillDo));
     }
     return ends;
   }
 
-  /** A span ties an end to its own start, so starts are tried one at a time. */
-  private Runs runSpan(Node.Span span, long from, long to, long deadline, boolean anyWillDo) {
-    Runs anyEnds = run(span.inner(), from, to, deadline, false);
-    Runs starts =
-        sweeps.intersect(
-            sweeps.clip(starts(span), from, to), sweeps.shift(anyEnds, -span.maxSeconds(), 0));
+  /** A span ties an end to its own start, so each run of starts is tried by itself. */
+  private Runs runSpan(
+      Node.Span span, int head, long from, long to, long deadline, boolean anyWillDo) {
+    Runs nearAnEnd =
+        sweeps.clip(
+            sweeps.shift(run(span.inner(), head, from, to, deadline, false), -span.maxSeconds(), 0),
+            from,
+            to);
     Runs ends = sweeps.fresh();
-    int mark = sweeps.mark();
-    for (int run = 0; run < starts.size() && (!anyWillDo || ends.isEmpty()); run++) {
-      long limit = Math.min(deadline, starts.to(run) + span.maxSeconds());
-      sweeps.uniteInto(ends, run(span.inner(), starts.from(run), starts.to(run), limit, anyWillDo));
-      sweeps.release(mark);
+    for (Node.Step step : span.heads()) {
+      Runs starts =
+          isHead(step, head) ? sweeps.intersect(entered[step.id()], nearAnEnd) : Runs.NONE;
+      int mark = sweeps.mark();
+      for (int run = 0; run < starts.size() && (!anyWillDo || ends.isEmpty()); run++) {
+        long limit = Math.min(deadline, starts.to(run) + span.maxSeconds());
+        sweeps.uniteInto(
+            ends, run(span.inner(), step.id(), starts.from(run), starts.to(run), limit, anyWillDo));
+        sweeps.release(mark);
+      }
     }
     return ends;
+  }
+
+  private static boolean isHead(Node.Step step, int head) {
+    return head == ANY_HEAD || head == step.id();
   }
 }

@@ -45,8 +45,8 @@ public final class Judge {
     possibleDepth = bounds.isExact() ? sureDepth : depth(sureDepth, false);
     sureIndex = Runs.NEVER;
     if (isSureMember() && plan.wantsIndex()) {
-      sureIndex = index(plan.query(), true);
-      return bounds.isExact() || sureIndex == index(plan.query(), false);
+      sureIndex = sureIndex(plan.query());
+      return bounds.isExact() || !mayStartBefore(plan.query(), sureIndex);
     }
     return sureDepth == possibleDepth;
   }
@@ -112,29 +112,34 @@ public final class Judge {
     int finding = 2 * matches.id() + (surely ? 1 : 0);
     if (findings[finding] == UNKNOWN) {
       int mark = sweeps.mark();
+      boolean stitched = surely && bounds.hasChainPieces() && matches.firstPiece() >= 0;
       boolean found =
-          surely && bounds.hasChainPieces() && matches.firstPiece() >= 0
+          stitched
               ? sureForward.stitches(matches, (Node.Chain) matches.pattern())
-              : (surely ? sureForward : possibleForward).matches(matches.pattern());
+              : (surely ? sureForward : possibleForward).matches(matches.pattern(), Runs.NEVER);
       findings[finding] = found ? MATCHES : FAILS;
       sweeps.release(mark);
     }
     return findings[finding] == MATCHES;
   }
 
-  private long index(Condition condition, boolean surely) {
+  private long sureIndex(Condition condition) {
     return switch (condition) {
-      case Condition.Matches matches ->
-          (surely ? sureForward : possibleForward).earliestStart(matches.pattern());
+      case Condition.Matches matches -> sureForward.earliestStart(matches.pattern());
       case Condition.All all ->
-          holds(all, surely) ? index(all.included().getFirst(), surely) : Runs.NEVER;
-      case Condition.Any any -> {
-        long earliest = Runs.NEVER;
-        for (Condition branch : any.branches()) {
-          earliest = Math.min(earliest, index(branch, surely));
-        }
-        yield earliest;
-      }
+          holds(all, true) ? sureIndex(all.included().getFirst()) : Runs.NEVER;
+      case Condition.Any any ->
+          any.branches().stream().mapToLong(this::sureIndex).min().orElseThrow();
+    };
+  }
+
+  private boolean mayStartBefore(Condition condition, long time) {
+    return switch (condition) {
+      case Condition.Matches matches -> possibleForward.matches(matches.pattern(), time - 1);
+      case Condition.All all ->
+          holds(all, false) && mayStartBefore(all.included().getFirst(), time);
+      case Condition.Any any ->
+          any.branches().stream().anyMatch(branch -> mayStartBefore(branch, time));
     };
   }
 }

@@ -79,8 +79,12 @@ final class Knowledge implements Bounds {
   Runs unsettled(int selector, Runs focus, int maxRuns) {
     Runs open = sweeps.intersect(possible[selector], focus);
     Runs unsettled = sweeps.fresh();
+    int whole = 0;
     for (int run = 0; run < open.size(); run++) {
-      if (open.from(run) < open.to(run) || !sure[selector].contains(open.from(run))) {
+      // Even the sure end of a longer run is asked about: ALL WITHIN needs it to stand alone.
+      whole = possible[selector].seek(open.from(run), whole);
+      if (possible[selector].from(whole) < possible[selector].to(whole)
+          || !sure[selector].contains(open.from(run))) {
         unsettled.add(open.from(run), open.to(run));
       }
     }

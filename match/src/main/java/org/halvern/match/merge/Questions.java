@@ -12,6 +12,7 @@ final class Questions {
   private static final int SLICE_PATIENTS = 4096;
 
   /** A task, and the slot of each patient in it. */
+  @SuppressWarnings("ArrayRecordComponent")
   record Slice(Scatter.Job job, int[] slots) {}
 
   private final String site;

@@ -30,7 +30,7 @@ final class Roster {
         int bit = Long.numberOfTrailingZeros(wanted);
         int bits = alwaysHeld;
         for (int selector = 0; selector < tracked.length; selector++) {
-          bits |= (int) (tracked[selector][word] >>> bit & 1) << selector;
+          bits |= (int) ((tracked[selector][word] >>> bit) & 1) << selector;
         }
         if (bits != 0) {
           locals.add(first + bit);

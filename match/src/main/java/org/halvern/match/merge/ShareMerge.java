@@ -169,7 +169,7 @@ public final class ShareMerge {
   /** Returns the slots that are still open. */
   private int[] stitch(int[] open, Stitcher.Doubts doubts) {
     // Later rounds are left with the dense patients, so fewer of them make a slice.
-    int slicePatients = Math.max(1, SLICE_PATIENTS >> 3 * (rounds.size() - 1));
+    int slicePatients = Math.max(1, SLICE_PATIENTS >> (3 * (rounds.size() - 1)));
     network
         .workers()
         .run(

@@ -45,14 +45,14 @@ final class Slots {
     long found = 0;
     for (int i = 0; i < count; i++) {
       int number = numbers[first + i];
-      found |= (words[number >>> 6] >>> number & 1) << i;
+      found |= ((words[number >>> 6] >>> number) & 1) << i;
     }
     return found;
   }
 
   int slotOf(int networkNumber) {
     int word = networkNumber >>> 6;
-    return slotsBefore[word] + Long.bitCount(words[word] & (1L << networkNumber) - 1);
+    return slotsBefore[word] + Long.bitCount(words[word] & ((1L << networkNumber) - 1));
   }
 
   boolean isOpen(int slot) {

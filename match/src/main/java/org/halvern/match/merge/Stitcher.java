@@ -16,9 +16,11 @@ final class Stitcher {
   /**
    * What the next round asks, by slot: an encoded focus, and the tracking bits of its selectors.
    */
+  @SuppressWarnings("ArrayRecordComponent")
   record Doubts(byte[][] focus, byte[] selectors, int maxRuns) {}
 
   /** A finished round. The first has no focus: it covers the positive selectors at all times. */
+  @SuppressWarnings("ArrayRecordComponent")
   record Round(byte[][] focus, Answers answers) {}
 
   private static final int MIN_FOCUS_RUNS = 4;

@@ -36,7 +36,23 @@ public sealed interface Node {
 
   record Choice(List<Node> branches) implements Node {}
 
-  record Span(Node inner, long maxSeconds) implements Node {}
+  /** ALL WITHIN. Its {@code heads} are the steps at which a match can start. */
+  record Span(Node inner, long maxSeconds, List<Step> heads) implements Node {
+    Span(Node inner, long maxSeconds) {
+      this(inner, maxSeconds, headsOf(inner));
+    }
+  }
+
+  /** The steps at which a match of the node can start. */
+  static List<Step> headsOf(Node node) {
+    return switch (node) {
+      case Step step -> List.of(step);
+      case Chain chain -> headsOf(chain.parts().getFirst());
+      case Span span -> span.heads();
+      case Choice choice ->
+          choice.branches().stream().flatMap(branch -> headsOf(branch).stream()).toList();
+    };
+  }
 
   /** Which of a selector's instants a step may take. */
   enum Pick {

@@ -8,6 +8,8 @@ public final class Ranks {
   private long rank;
   private long[] instantsBefore = new long[16];
   private int cursor;
+  private boolean moving;
+  private long steadyUntil;
 
   /** Prepares for times asked about in increasing order. */
   public void reset(Runs runs, long rank) {
@@ -24,28 +26,39 @@ public final class Ranks {
     }
   }
 
-  long rank() {
-    return rank;
-  }
-
-  /** The first instant after {@code time}, or {@link Runs#NEVER}. */
-  long nextAfter(long time) {
+  /** Finds the instant of this rank after {@code time}; {@link Runs#NEVER} if there is none. */
+  long after(long time) {
     cursor = runs.seek(time + 1, cursor);
-    return cursor == runs.size() ? Runs.NEVER : Math.max(runs.from(cursor), time + 1);
-  }
-
-  /** The instant of this rank after {@code time}, or {@link Runs#NEVER}. */
-  long rankedAfter(long time) {
-    long next = nextAfter(time);
-    if (rank == 1 || next == Runs.NEVER) {
-      return next;
-    }
-    long wanted = instantsBefore[cursor] + next - runs.from(cursor) + rank - 1;
-    if (wanted >= instantsBefore[runs.size()]) {
+    moving = false;
+    steadyUntil = Runs.NEVER;
+    if (cursor == runs.size()) {
       return Runs.NEVER;
     }
-    int found = Arrays.binarySearch(instantsBefore, cursor, runs.size(), wanted);
-    int run = found >= 0 ? found : -found - 2;
-    return runs.from(run) + wanted - instantsBefore[run];
+    long next = Math.max(runs.from(cursor), time + 1);
+    int run = cursor;
+    long ranked = next;
+    if (rank > 1) {
+      long wanted = instantsBefore[cursor] + next - runs.from(cursor) + rank - 1;
+      if (wanted >= instantsBefore[runs.size()]) {
+        return Runs.NEVER;
+      }
+      int found = Arrays.binarySearch(instantsBefore, cursor, runs.size(), wanted);
+      run = found >= 0 ? found : -found - 2;
+      ranked = runs.from(run) + wanted - instantsBefore[run];
+    }
+    moving = next == time + 1;
+    steadyUntil =
+        moving ? time + Math.min(runs.to(cursor) - next, runs.to(run) - ranked) : next - 1;
+    return ranked;
+  }
+
+  /** Whether the last answer moves on with the time asked about, or else stands still. */
+  boolean isMoving() {
+    return moving;
+  }
+
+  /** The last time for which the answer goes on doing so. */
+  long steadyUntil() {
+    return steadyUntil;
   }
 }

@@ -8,7 +8,7 @@ import org.halvern.model.Times;
  * over millions of patients allocates nothing.
  *
  * <p>Runs that overlap are joined, but runs that only touch are not: a set of single instants must
- * stay one, since {@link Sweeps#reach} is exact only from single instants.
+ * stay one, since ALL WITHIN is exact only from single instants.
  */
 public final class Runs {
   /** Later than any instant; what {@link #earliest} gives for the empty set. */

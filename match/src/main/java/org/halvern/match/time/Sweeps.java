@@ -147,30 +147,32 @@ public final class Sweeps {
 
   /**
    * Every t, from min to max after some p of the set, such that strictly between the two each of
-   * {@code required} reaches its rank and none of {@code forbidden} does. Exact from single
-   * instants; from longer runs it may hold more, never less.
+   * {@code required} reaches its rank and none of {@code forbidden} does. The forbidden sets must
+   * be single instants unless the set is.
    */
   public Runs reach(Runs set, long min, long max, Ranks[] required, Ranks[] forbidden) {
-    long least = min;
-    for (Ranks term : required) {
-      least = Math.max(least, term.rank() + 1);
-    }
     Runs reached = fresh();
-    for (int run = 0; least <= max && run < set.size(); run++) {
+    for (int run = 0; run < set.size(); run++) {
       long from = set.from(run);
       while (from <= set.to(run)) {
-        // Starts that have the same forbidden instants ahead of them share one limit.
+        // Take the longest stretch of starts over which every limit stands still or moves along.
         long to = set.to(run);
-        long limit = Runs.NEVER;
-        for (Ranks term : forbidden) {
-          to = Math.min(to, term.nextAfter(from) - 1);
-          limit = Math.min(limit, term.rankedAfter(from));
-        }
-        long opening = from + least;
+        long opening = from + min;
+        long least = min;
+        long closing = Runs.NEVER;
         for (Ranks term : required) {
-          opening = Math.max(opening, term.rankedAfter(from) + 1);
+          long after = term.after(from) + 1;
+          opening = Math.max(opening, after);
+          least = term.isMoving() ? Math.max(least, after - from) : least;
+          to = Math.min(to, term.steadyUntil());
         }
-        reached.add(opening, Math.min(to + max, limit));
+        for (Ranks term : forbidden) {
+          closing = Math.min(closing, term.after(from));
+          to = Math.min(to, term.steadyUntil());
+        }
+        if (least <= max) {
+          reached.add(opening, Math.min(to + max, closing));
+        }
         from = to + 1;
       }
     }

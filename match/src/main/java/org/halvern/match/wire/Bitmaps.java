@@ -17,7 +17,7 @@ public final class Bitmaps {
   }
 
   public static boolean get(long[] words, int bit) {
-    return (words[bit >>> 6] >>> bit & 1) != 0;
+    return ((words[bit >>> 6] >>> bit) & 1) != 0;
   }
 
   public static void set(long[] words, int bit) {

@@ -24,7 +24,7 @@ public final class Outcome {
   }
 
   public static void set(byte[] outcomes, int patient, int outcome) {
-    outcomes[patient >>> 2] |= (byte) (outcome << 2 * (patient & 3));
+    outcomes[patient >>> 2] |= (byte) (outcome << (2 * (patient & 3)));
   }
 
   public static int countDetails(byte[] outcomes) {
@@ -36,6 +36,6 @@ public final class Outcome {
   }
 
   public static int get(byte[] outcomes, int patient) {
-    return outcomes[patient >>> 2] >>> 2 * (patient & 3) & 3;
+    return (outcomes[patient >>> 2] >>> (2 * (patient & 3))) & 3;
   }
 }

@@ -1,0 +1,138 @@
+package org.halvern.match;
+
+import com.google.common.collect.ImmutableSortedMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.halvern.language.ParsedQuery;
+import org.halvern.match.merge.Network;
+import org.halvern.match.merge.Presence;
+import org.halvern.match.merge.Refinement;
+import org.halvern.match.merge.ShareMerge;
+import org.halvern.match.merge.Sites;
+import org.halvern.match.merge.Verdicts;
+import org.halvern.match.plan.Plan;
+import org.halvern.match.site.SiteMatcher;
+import org.halvern.match.wire.MatchReply;
+import org.halvern.model.Directory;
+import org.halvern.model.SiteVersion;
+import org.halvern.model.Snapshot;
+import org.halvern.testkit.SiteEvent;
+
+/** Sites and a merge in one process. Slices run in a shuffled order. */
+public final class MemoryNetwork implements Directory, Sites {
+  private final List<String> names = new ArrayList<>();
+  private final Map<String, ListTimelines> timelines = new TreeMap<>();
+  private final Map<String, List<Integer>> known = new HashMap<>();
+  private final Map<String, SiteMatcher> matchers = new HashMap<>();
+  private final Random random = new Random(1);
+
+  public MemoryNetwork(List<SiteEvent> events) {
+    for (SiteEvent placed : events) {
+      if (!names.contains(placed.event().patient())) {
+        names.add(placed.event().patient());
+      }
+      int number = names.indexOf(placed.event().patient());
+      ListTimelines site = timelines.computeIfAbsent(placed.site(), _ -> new ListTimelines());
+      List<Integer> numbers = known.computeIfAbsent(placed.site(), _ -> new ArrayList<>());
+      if (!numbers.contains(number)) {
+        numbers.add(number);
+        site.patients.add(new ArrayList<>());
+      }
+      site.patients.get(numbers.indexOf(number)).add(placed.event());
+    }
+  }
+
+  public static Plan plan(ParsedQuery query, boolean attrition, boolean index) {
+    return Plan.of(
+        attrition
+            ? query.stages().stream().map(stage -> stage.cohort()).toList()
+            : List.of(query.query().cohort()),
+        query.query().byDay(),
+        index);
+  }
+
+  public Network network() {
+    ImmutableSortedMap.Builder<String, SiteVersion> versions = ImmutableSortedMap.naturalOrder();
+    known.forEach(
+        (site, numbers) -> versions.put(site, new SiteVersion(1, 1, 0, List.of(), numbers.size())));
+    return new Network(
+        new Snapshot("1", 1, versions.buildOrThrow(), 0), this, this, this::runShuffled);
+  }
+
+  public Verdicts run(Plan plan, Refinement refinement, int shares, Set<String> missing) {
+    return finish(Presence.gather(plan, Set.of(), network(), missing), refinement, shares);
+  }
+
+  public Verdicts finish(Presence presence, Refinement refinement, int shares) {
+    return new Verdicts(
+        presence,
+        presence.shares(shares, refinement).stream()
+            .map(share -> ShareMerge.run(share, network()))
+            .toList());
+  }
+
+  public SortedMap<String, Long> members(Verdicts verdicts) {
+    SortedMap<String, Long> members = new TreeMap<>();
+    verdicts.forEachMember((number, index) -> members.put(name(number), index));
+    return members;
+  }
+
+  /** As if every site's other replica, which has seen no plan, took over. */
+  public void forgetPlans() {
+    matchers.clear();
+  }
+
+  private void runShuffled(int count, IntConsumer slice) {
+    List<Integer> order = new ArrayList<>(IntStream.range(0, count).boxed().toList());
+    Collections.shuffle(order, random);
+    order.forEach(slice::accept);
+  }
+
+  @Override
+  public List<MatchReply> ask(List<Ask> asks) {
+    return asks.stream().map(this::reply).toList();
+  }
+
+  private MatchReply reply(Ask ask) {
+    MatchReply.Builder reply = MatchReply.newBuilder();
+    matchers
+        .computeIfAbsent(ask.site(), _ -> new SiteMatcher())
+        .prepare(ask.request(), timelines.get(ask.site()))
+        .ifPresentOrElse(
+            work ->
+                IntStream.range(0, work.sliceCount())
+                    .mapToObj(work::run)
+                    .forEach(reply::addResults),
+            () -> reply.setPlanUnknown(true));
+    return reply.build();
+  }
+
+  @Override
+  public int replicaCount(String site) {
+    return 3;
+  }
+
+  @Override
+  public int patientCount() {
+    return names.size();
+  }
+
+  @Override
+  public int[] networkNumbers(String site) {
+    return known.get(site).stream().mapToInt(Integer::intValue).toArray();
+  }
+
+  @Override
+  public String name(int networkNumber) {
+    return names.get(networkNumber);
+  }
+}

@@ -1,0 +1,225 @@
+package org.halvern.match.merge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.halvern.language.ParsedQuery;
+import org.halvern.match.MemoryNetwork;
+import org.halvern.match.plan.Plan;
+import org.halvern.match.time.Runs;
+import org.halvern.match.time.Sweeps;
+import org.halvern.match.wire.ByteSink;
+import org.halvern.match.wire.ByteSource;
+import org.halvern.match.wire.PieceCodec;
+import org.halvern.model.Event;
+import org.halvern.model.Times;
+import org.halvern.testkit.SiteEvent;
+import org.junit.jupiter.api.Test;
+
+/** What summaries hold, what they cost, and how they merge. */
+class SummariesTest {
+  private static final int PRESENCE_AND_ONE_ROUND = 2;
+  private static final String CHAIN = "\"A\" THEN WITHIN 5 DAYS \"B\" THEN WITHIN 5 DAYS \"C\"";
+
+  private final List<SiteEvent> events = new ArrayList<>();
+
+  private void add(String site, String code, int... days) {
+    for (int day : days) {
+      addAt(site, code, day * Times.SECONDS_PER_DAY);
+    }
+  }
+
+  private void addAt(String site, String code, long time) {
+    events.add(
+        new SiteEvent(
+            site, new Event("e" + events.size(), 1, false, "p", code, time, Double.NaN, "")));
+  }
+
+  private Verdicts run(String query) {
+    return new MemoryNetwork(events)
+        .run(
+            MemoryNetwork.plan(ParsedQuery.parse(query), false, false),
+            Refinement.DEFAULT,
+            1,
+            Set.of());
+  }
+
+  @Test
+  void aPrefixAtOneSiteDecidesWhatTheSelectorsEndsCannot() {
+    add("north", "A", 0, 100, 200);
+    add("north", "B", 50, 102, 250);
+    add("south", "C", 104);
+    Verdicts verdicts = run(CHAIN);
+    assertThat(verdicts.memberCount()).isOne();
+    assertThat(verdicts.rounds()).isEqualTo(PRESENCE_AND_ONE_ROUND);
+  }
+
+  @Test
+  void aSuffixAtOneSiteDecidesWhatTheSelectorsEndsCannot() {
+    add("north", "A", 100);
+    add("south", "B", 50, 102, 250);
+    add("south", "C", 0, 104, 300);
+    Verdicts verdicts = run(CHAIN);
+    assertThat(verdicts.memberCount()).isOne();
+    assertThat(verdicts.rounds()).isEqualTo(PRESENCE_AND_ONE_ROUND);
+  }
+
+  @Test
+  void aPrefixIsStitchedToASuffixOfAnotherSite() {
+    add("north", "A", 0, 100, 200);
+    add("north", "B", 50, 102, 250);
+    add("south", "C", 20, 104, 270);
+    add("south", "D", 40, 106, 290);
+    Verdicts verdicts = run(CHAIN + " THEN WITHIN 5 DAYS \"D\"");
+    assertThat(verdicts.memberCount()).isOne();
+    assertThat(verdicts.rounds()).isEqualTo(PRESENCE_AND_ONE_ROUND);
+  }
+
+  @Test
+  void withoutAPrefixOrSuffixTheSameInstantsNeedRefinement() {
+    add("north", "A", 0, 100, 200);
+    add("east", "B", 50, 102, 250);
+    add("south", "C", 104);
+    Verdicts verdicts = run(CHAIN);
+    assertThat(verdicts.memberCount()).isOne();
+    assertThat(verdicts.rounds()).isGreaterThan(PRESENCE_AND_ONE_ROUND);
+  }
+
+  @Test
+  void aPrefixIsNotSureWhileAnotherSiteCouldUndoIt() {
+    add("north", "A", 0, 100, 200);
+    add("north", "B", 50, 102, 250);
+    add("south", "C", 104);
+    add("east", "X", 101);
+    assertThat(
+            run("\"A\" THEN WITHIN 5 DAYS \"B\" AND NOT \"X\" BEFORE IT THEN WITHIN 5 DAYS \"C\"")
+                .memberCount())
+        .isZero();
+  }
+
+  @Test
+  void aSiteThatCanDecideRevealsNoInstant() {
+    add("north", "A", 0);
+    add("north", "B", 1);
+    add("north", "C", 2);
+    add("south", "X", 1);
+    Verdicts verdicts = run(CHAIN);
+    assertThat(verdicts.memberCount()).isOne();
+    assertThat(verdicts.instantsRevealed()).isZero();
+  }
+
+  @Test
+  void aNegatedSelectorIsRevealedOnlyInsideItsWindow() {
+    add("north", "A", 100);
+    add("south", "X", 1, 2, 3, 99, 200, 201);
+    Verdicts verdicts = run("\"A\" AND NOT \"X\" WITHIN 5 DAYS BEFORE IT");
+    assertThat(verdicts.memberCount()).isZero();
+    assertThat(verdicts.instantsRevealed()).isEqualTo(2);
+  }
+
+  @Test
+  void tenTimesTheEventsOfADensePatientCostAtMostTwiceTheBytes() {
+    for (String query :
+        List.of(
+            CHAIN,
+            "FIRST \"A\" THEN WITHIN 90 DAYS \"B\" AND NOT \"X\" BEFORE IT",
+            "\"A\" AND AT LEAST 3 \"B\" WITHIN 30 DAYS AFTER IT")) {
+      assertThat(denseBytes(query, 200_000))
+          .as(query)
+          .isLessThanOrEqualTo(2 * denseBytes(query, 20_000));
+    }
+  }
+
+  /** Each of 40 sites holds one code, so that none can decide alone. */
+  private long denseBytes(String query, int eventCount) {
+    events.clear();
+    Random random = new Random(7);
+    for (int event = 0; event < eventCount; event++) {
+      int site = event % 40;
+      addAt(
+          "site" + site,
+          String.valueOf("ABC".charAt(site % 3)),
+          random.nextLong(3650 * Times.SECONDS_PER_DAY));
+    }
+    Verdicts verdicts = run(query);
+    assertThat(verdicts.memberCount()).isOne();
+    return verdicts.summaryBytes();
+  }
+
+  @Test
+  void aLargePlanIsSentAgainToAReplicaThatLacksIt() {
+    add("north", "A", 0);
+    add("south", "code4711", 1);
+    String codes =
+        IntStream.range(0, 15_000)
+            .mapToObj(code -> "\"code" + code + "\"")
+            .collect(Collectors.joining(" OR "));
+    MemoryNetwork network = new MemoryNetwork(events);
+    Presence presence =
+        Presence.gather(
+            MemoryNetwork.plan(ParsedQuery.parse("\"A\" THEN (" + codes + ")"), false, false),
+            Set.of(),
+            network.network(),
+            Set.of());
+    network.forgetPlans();
+    Verdicts verdicts = network.finish(presence, Refinement.DEFAULT, 1);
+    assertThat(verdicts.memberCount()).isOne();
+    assertThat(verdicts.rounds()).isEqualTo(PRESENCE_AND_ONE_ROUND + 1);
+    assertThat(presence.catalog().matched()).hasSize(2);
+  }
+
+  @Test
+  void orderAndRepeatsOfSummariesChangeNoBound() {
+    Plan plan = MemoryNetwork.plan(ParsedQuery.parse(CHAIN), false, false);
+    Random random = new Random(3);
+    for (int trial = 0; trial < 500; trial++) {
+      List<byte[]> summaries = new ArrayList<>();
+      for (int site = 0; site < 5; site++) {
+        summaries.add(randomSummary(plan, random));
+      }
+      List<String> expected = merged(plan, summaries);
+      summaries.addAll(List.copyOf(summaries.subList(0, random.nextInt(5))));
+      Collections.shuffle(summaries, random);
+      assertThat(merged(plan, summaries)).isEqualTo(expected);
+    }
+  }
+
+  private static byte[] randomSummary(Plan plan, Random random) {
+    ByteSink out = new ByteSink();
+    PieceCodec codec = new PieceCodec(plan.pieceCount());
+    codec.start();
+    for (int piece = 0; piece < plan.pieceCount(); piece++) {
+      Runs instants = new Runs();
+      random.longs(random.nextInt(6), -20, 20).sorted().forEach(time -> instants.add(time, time));
+      codec.write(out, piece, new Sweeps().cover(instants, 1 + random.nextInt(3)));
+    }
+    return out.toArray();
+  }
+
+  private static List<String> merged(Plan plan, List<byte[]> summaries) {
+    Knowledge knowledge = new Knowledge(plan);
+    knowledge.reset(false);
+    summaries.forEach(summary -> knowledge.take(new ByteSource(summary), summary.length));
+    List<Runs> bounds = new ArrayList<>();
+    for (int selector = 0; selector < plan.selectors().size(); selector++) {
+      knowledge.close(selector, Runs.ALWAYS);
+      bounds.add(knowledge.sure(selector));
+      bounds.add(knowledge.possible(selector));
+    }
+    IntStream.range(0, plan.chainPieceCount()).mapToObj(knowledge::chainPiece).forEach(bounds::add);
+    return bounds.stream()
+        .map(
+            runs ->
+                IntStream.range(0, runs.size())
+                    .mapToObj(run -> runs.from(run) + ".." + runs.to(run))
+                    .toList()
+                    .toString())
+        .toList();
+  }
+}

@@ -25,6 +25,7 @@
     <module>synthetic</module>
     <module>bench</module>
     <module>cli</module>
+    <module>peer</module>
   </modules>
 
   <properties>

@@ -59,8 +59,6 @@ public final class Benchmark {
       Target.Cpu cpu,
       Map<QueryClass, Target.Cpu> cpuByClass) {}
 
-  private static final Duration BACKGROUND_SAMPLE = Duration.ofSeconds(3);
-
   private final Target target;
   private final Settings settings;
   private final Stages stages;
@@ -102,9 +100,7 @@ public final class Benchmark {
     try {
       untimed = arrivals.warmUp(workload, settings.warmUp());
       timing = time(queries);
-      Target.CpuMeter meter = target.startCpuMeter();
-      Thread.sleep(BACKGROUND_SAMPLE);
-      background = meter.read();
+      background = target.backgroundCpu();
     } finally {
       after = writer.stop();
     }

@@ -1,5 +1,6 @@
 package org.halvern.bench;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -83,6 +84,12 @@ public record Manifest(
 
   public Population population() {
     return new Population(seed, sites, patients);
+  }
+
+  /** Whether the cluster is known to hold every write. */
+  @JsonIgnore
+  public boolean isSettled() {
+    return unsettled().findAny().isEmpty();
   }
 
   LiveWrites stream(Run run) {

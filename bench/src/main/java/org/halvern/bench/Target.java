@@ -1,6 +1,7 @@
 package org.halvern.bench;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.halvern.client.HalvernClient;
@@ -13,6 +14,8 @@ import org.halvern.client.HalvernClient;
  */
 public record Target(
     HalvernClient client, Path folder, Manifest manifest, Supplier<Map<String, Long>> cpuMillis) {
+
+  private static final Duration BACKGROUND_SAMPLE = Duration.ofSeconds(3);
 
   /** Measures the nodes' CPU time from its creation on. */
   public final class CpuMeter {
@@ -40,11 +43,13 @@ public record Target(
     public double cores() {
       return millis / 1000.0 / elapsedSeconds;
     }
+  }
 
-    public Cpu plus(Cpu other) {
-      return new Cpu(
-          millis + other.millis, elapsedSeconds + other.elapsedSeconds, whole && other.whole);
-    }
+  /** What the nodes use over a few seconds in which the caller asks nothing. */
+  public Cpu backgroundCpu() throws InterruptedException {
+    CpuMeter meter = new CpuMeter();
+    Thread.sleep(BACKGROUND_SAMPLE);
+    return meter.read();
   }
 
   public CpuMeter startCpuMeter() {

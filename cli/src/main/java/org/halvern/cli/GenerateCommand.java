@@ -72,15 +72,17 @@ final class GenerateCommand extends HalvernCommand {
 
     @Option(
         names = "--loads-per-site",
+        defaultValue = "2",
         paramLabel = "N",
         description = "Loads at once at one site (default: ${DEFAULT-VALUE}).")
-    int loadsPerSite = 2;
+    int loadsPerSite;
 
     @Option(
         names = "--events-per-load",
+        defaultValue = "4000000",
         paramLabel = "N",
         description = "The size of each load (default: ${DEFAULT-VALUE}).")
-    long eventsPerLoad = 4_000_000;
+    long eventsPerLoad;
   }
 
   private static final class Destination {

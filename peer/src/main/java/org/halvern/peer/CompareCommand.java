@@ -1,0 +1,156 @@
+package org.halvern.peer;
+
+import static org.halvern.cli.WorkloadOptions.require;
+
+import com.google.common.collect.Maps;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.halvern.bench.Arrivals;
+import org.halvern.bench.Benchmark;
+import org.halvern.bench.Histories;
+import org.halvern.bench.Outcome;
+import org.halvern.bench.Stages;
+import org.halvern.bench.Target;
+import org.halvern.cli.Exit;
+import org.halvern.cli.HalvernCommand;
+import org.halvern.cli.WorkloadOptions;
+import org.halvern.client.HalvernClient;
+import org.halvern.model.Refusal;
+import org.halvern.synthetic.QueryClass;
+import org.halvern.synthetic.Shape;
+import org.halvern.synthetic.Workload;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs the workload on DuckDB and then on a cluster, so that neither disturbs the other. */
+@Command(
+    name = "compare",
+    mixinStandardHelpOptions = true,
+    sortOptions = false,
+    description = "Times a cluster on this machine against DuckDB, on the same data and queries.")
+public final class CompareCommand extends HalvernCommand {
+  @Mixin private final WorkloadOptions options = new WorkloadOptions();
+
+  @Option(
+      names = "--queries",
+      paramLabel = "N",
+      description = "How many are timed (default: ${DEFAULT-VALUE}).")
+  private int queryCount = 500;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "For each query, on both (default: ${DEFAULT-VALUE}).")
+  private int timeoutSeconds = 30;
+
+  @Option(
+      names = "--memory-gib",
+      paramLabel = "N",
+      description =
+          "DuckDB's memory: about 6 for each 100 million events, and more for heavy queries (default: ${DEFAULT-VALUE}).")
+  private int memoryGiB = 16;
+
+  @Option(
+      names = "--spill-gib",
+      paramLabel = "N",
+      description = "DuckDB's temporary files (default: ${DEFAULT-VALUE}).")
+  private int spillGiB = 4;
+
+  public static void main(String[] args) {
+    System.exit(
+        new CommandLine(new CompareCommand())
+            .setExecutionExceptionHandler(
+                (failure, command, _) -> {
+                  if (failure instanceof Refusal || failure instanceof SQLException) {
+                    command.getErr().println("compare: " + failure.getMessage());
+                    return Exit.FAILED;
+                  }
+                  throw failure;
+                })
+            .execute(args));
+  }
+
+  @Override
+  public Integer call() throws IOException, SQLException, InterruptedException {
+    require(queryCount > 0 && timeoutSeconds > 0, "--queries and --timeout must be at least 1");
+    Target target = options.target();
+    try (HalvernClient client = target.client()) {
+      require(
+          target.manifest().isSettled(),
+          "an earlier benchmark left writes unacknowledged; run halvern bench once to finish them");
+      Stages stages = WorkloadOptions.progressBars(err());
+      Workload workload = new Workload(options.querySeed(), options.shapes());
+      List<Workload.Item> queries = Stream.generate(workload::next).limit(queryCount).toList();
+      List<Trial> trials = runDuckDb(target, workload, queries, stages);
+
+      Arrivals arrivals = new Arrivals(client, Duration.ofSeconds(timeoutSeconds), stages);
+      arrivals.warmUp(workload, options.warmUp());
+      Map<QueryClass, Target.Cpu> cpu = new EnumMap<>(QueryClass.class);
+      List<Outcome> outcomes =
+          new ArrayList<>(Benchmark.classByClass(target, arrivals, queries(trials, true), cpu));
+      outcomes.addAll(arrivals.oneAtATime(queries(trials, false)));
+      Comparison comparison =
+          new Comparison(
+              workload.shapes(),
+              trials,
+              Maps.uniqueIndex(outcomes, Outcome::query),
+              cpu,
+              target.backgroundCpu());
+      comparison.print(out());
+      return comparison.passed() ? Exit.DONE : Exit.FAILED;
+    }
+  }
+
+  private List<Trial> runDuckDb(
+      Target target, Workload workload, List<Workload.Item> queries, Stages stages)
+      throws IOException, SQLException {
+    try (Pool pool = new Pool(memoryGiB, spillGiB)) {
+      int patients = target.manifest().patients();
+      Histories histories = new Histories(target.manifest(), _ -> true);
+      long events;
+      try (Stages.Stage stage = stages.begin("Loading DuckDB", patients)) {
+        events =
+            pool.load(
+                patients,
+                patient -> {
+                  stage.add(1);
+                  return histories.latest(patient);
+                });
+      }
+      out()
+          .printf(
+              Locale.ROOT,
+              "%,d events of %,d patients at %d sites; DuckDB %s; %d cores%n%n",
+              events,
+              patients,
+              target.manifest().sites().size(),
+              pool.version(),
+              Runtime.getRuntime().availableProcessors());
+      Tuner tuner = new Tuner(pool, workload, timeoutSeconds);
+      Map<Shape, Strategy> strategies = new HashMap<>();
+      List<Trial> trials = new ArrayList<>();
+      try (Stages.Stage stage = stages.begin("Tuning and timing DuckDB", queries.size())) {
+        for (Workload.Item query : queries) {
+          Strategy best = strategies.computeIfAbsent(query.shape(), tuner::best);
+          trials.add(Trial.run(pool, query, best, timeoutSeconds));
+          stage.add(1);
+        }
+      }
+      return trials;
+    }
+  }
+
+  private static List<Workload.Item> queries(List<Trial> trials, boolean finished) {
+    return trials.stream().filter(t -> t.finished() == finished).map(Trial::query).toList();
+  }
+}

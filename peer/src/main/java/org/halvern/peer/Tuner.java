@@ -1,0 +1,30 @@
+package org.halvern.peer;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.halvern.synthetic.Shape;
+import org.halvern.synthetic.Workload;
+
+/** Finds DuckDB's fastest strategy for a shape, on queries that are not timed. It also warms it. */
+record Tuner(Pool pool, Workload workload, int timeoutSeconds) {
+  private static final int QUERIES_PER_SHAPE = 3;
+
+  Strategy best(Shape shape) {
+    List<Workload.Item> queries =
+        Stream.generate(() -> workload.next(shape)).limit(QUERIES_PER_SHAPE).toList();
+    Strategy best = Strategy.ASOF_NARROWED;
+    double bestMillis = Double.POSITIVE_INFINITY;
+    for (Strategy strategy : Strategy.values()) {
+      double millis = 0;
+      for (int i = 0; i < queries.size() && millis < bestMillis; i++) {
+        int limitSeconds = (int) Math.min(timeoutSeconds, Math.ceil((bestMillis - millis) / 1000));
+        millis += Trial.run(pool, queries.get(i), strategy, limitSeconds).millis();
+      }
+      if (millis < bestMillis) {
+        best = strategy;
+        bestMillis = millis;
+      }
+    }
+    return best;
+  }
+}

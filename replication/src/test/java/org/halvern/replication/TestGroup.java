@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -17,6 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Real replicas on real folders, with a witness that is told of every acknowledged write. */
@@ -62,9 +64,15 @@ final class TestGroup implements AutoCloseable {
   }
 
   static void await(String what, BooleanSupplier condition) {
+    await(what, condition, () -> "");
+  }
+
+  static void await(String what, BooleanSupplier condition, Supplier<String> evidence) {
     Deadline deadline = Deadline.after(PATIENCE);
     while (!condition.getAsBoolean()) {
-      assertThat(deadline.passed()).as("timed out waiting until %s", what).isFalse();
+      assertThat(deadline.passed())
+          .as(() -> "timed out waiting until " + what + "\n" + evidence.get())
+          .isFalse();
       Waits.sleep(Duration.ofMillis(10));
     }
   }
@@ -84,6 +92,10 @@ final class TestGroup implements AutoCloseable {
 
   Replica replica(String node) {
     return running.get(node).replica();
+  }
+
+  Optional<Replica> replicaIfRunning(String node) {
+    return Optional.ofNullable(running.get(node)).map(Running::replica);
   }
 
   Notebook notebook(String node) {
@@ -138,7 +150,8 @@ final class TestGroup implements AutoCloseable {
         () -> {
           leaders.set(runningNodes().stream().filter(node -> replica(node).isLeader()).toList());
           return leaders.get().size() == 1;
-        });
+        },
+        this::describe);
     return leaders.get().getFirst();
   }
 
@@ -169,20 +182,16 @@ final class TestGroup implements AutoCloseable {
 
   /** Waits until every running replica serves the same notes, the acknowledged ones among them. */
   void awaitAgreement() {
-    try {
-      await(
-          "all replicas agree",
-          () -> {
-            List<Replica> all = runningNodes().stream().map(this::replica).toList();
-            return all.stream()
-                    .allMatch(replica -> replica.isServing() && replica.holds(floor.get()))
-                && all.stream().map(Replica::applied).distinct().count() == 1
-                && running.values().stream().map(node -> node.notebook().notes()).distinct().count()
-                    == 1;
-          });
-    } catch (AssertionError e) {
-      throw new AssertionError(describe(), e);
-    }
+    await(
+        "all replicas agree",
+        () -> {
+          List<Replica> all = runningNodes().stream().map(this::replica).toList();
+          return all.stream().allMatch(replica -> replica.isServing() && replica.holds(floor.get()))
+              && all.stream().map(Replica::applied).distinct().count() == 1
+              && running.values().stream().map(node -> node.notebook().notes()).distinct().count()
+                  == 1;
+        },
+        this::describe);
     Set<String> missing = new HashSet<>(acknowledged);
     notebook(runningNodes().getFirst()).notes().forEach(missing::remove);
     assertThat(missing).as("acknowledged notes that are lost").isEmpty();

@@ -1,0 +1,89 @@
+package org.halvern.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.halvern.replication.wire.Identity;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Pins what is stored, and checks the reader of Ratis's log against what Ratis writes. */
+class FormatTest {
+  @TempDir Path root;
+
+  @Test
+  void aHashDependsOnEveryTenureBeforeIt() {
+    History first = History.EMPTY.extend(7, 1).extend(7, 1);
+    History other = History.EMPTY.extend(7, 1).extend(8, 1);
+
+    assertThat(first.mark()).isEqualTo(new Mark(2, 1234L));
+    assertThat(other.hashAt(1)).isEqualTo(first.hashAt(1));
+    assertThat(other.contradicts(first.mark())).isTrue();
+    assertThat(other.extend(9, 2).mark()).isNotEqualTo(first.extend(9, 2).mark());
+    assertThat(first.extend(7, 2).holds(first.mark())).isTrue();
+    assertThat(first.contradicts(first.extend(7, 1).mark())).isFalse();
+  }
+
+  @Test
+  void theChecksumIsBothStandardCrcs() throws IOException {
+    Path file = Files.writeString(root.resolve("check"), "123456789");
+
+    assertThat(Checksums.describe(file, "check").getChecksum()).isEqualTo(0xe3069283_cbf43926L);
+  }
+
+  @Test
+  void aPeerCannotNameAFileOutsideTheFolder() {
+    assertThatThrownBy(() -> Checksums.resolve(root, "a/../../identity"))
+        .isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> Checksums.resolve(root.resolve("a"), root.resolve("b").toString()))
+        .isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void aFolderOfALaterReleaseIsLeftAlone() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      group.kill("b");
+      Path identity = Parts.folderIn(group.dataDir("b")).resolve("identity");
+      Disk.writeSealed(identity, Identity.newBuilder().setFormat(2).build());
+
+      group.start("b");
+
+      TestGroup.never("it serves", group.replica("b")::isServing);
+      assertThat(group.replica("b").status().detail()).contains("has format 2");
+      assertThat(Disk.readSealed(identity, Identity.parser()).getFormat()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void aFlippedBitIsDamageAndACutOffWriteIsNot() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 1, Tuning.DEFAULT)) {
+      group.write(5);
+    }
+    Path path = Mishaps.files(root, "log_inprogress_0").getFirst();
+    LogSegmentFile segment = new LogSegmentFile(path, 0, -1);
+    int end = segment.read().endOffset();
+    byte[] intact = Arrays.copyOf(Files.readAllBytes(path), 8192);
+    List<LogSegmentFile.Stored> entries = segment.read().entries();
+    assertThat(entries).hasSizeGreaterThan(6);
+
+    // A damaged length of the very last entry can pass for a cut-off write.
+    for (int offset = 0; offset < entries.getLast().offset(); offset++) {
+      byte[] flipped = intact.clone();
+      flipped[offset] ^= (byte) (1 << (offset % 8));
+      Files.write(path, flipped);
+      assertThat(segment.read().damaged()).as("a flip at byte %d", offset).isTrue();
+    }
+    for (int sector = 0; sector < end; sector += 512) {
+      byte[] torn = intact.clone();
+      Arrays.fill(torn, sector, end, (byte) 0);
+      Files.write(path, torn);
+      assertThat(segment.read().damaged()).as("a write cut off at byte %d", sector).isFalse();
+      assertThat(segment.read().endOffset()).isLessThanOrEqualTo(sector);
+    }
+  }
+}

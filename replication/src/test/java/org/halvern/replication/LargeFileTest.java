@@ -1,0 +1,165 @@
+package org.halvern.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.halvern.replication.TestGroup.PATIENCE;
+import static org.halvern.replication.TestGroup.await;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.halvern.model.Refusal;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Attachments and checkpoints on their way between replicas. */
+class LargeFileTest {
+  private static final int FILE_BYTES = 12 * FileCopier.CHUNK_BYTES + 17;
+
+  @TempDir Path root;
+
+  @Test
+  void noReplicaStoresAnEntryWithoutItsFiles() throws Exception {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      String leader = group.leader();
+      String withFile = group.followers().getFirst();
+      String without = group.followers().getLast();
+      Path file = Mishaps.randomFile(root.resolve("bulk"), FILE_BYTES);
+      // One follower can get only the file, and the other only the entry.
+      group.network.lost =
+          packet ->
+              (packet.from().equals(without) && packet.request().hasRead())
+                  || (packet.to().equals(withFile)
+                      && packet.request().getAppend().getRaft().size() > 300);
+
+      assertThatThrownBy(
+              () ->
+                  group.propose(
+                      group.replica(leader), "bulk", List.of(file), Duration.ofSeconds(2)))
+          .isInstanceOf(Refusal.class);
+      assertThat(group.nodes).noneMatch(node -> group.notebook(node).notes().contains("bulk"));
+
+      group.network.heal();
+      group.propose(group.replica(withFile), "bulk", List.of(file), PATIENCE);
+      group.kill(leader);
+      group.write(1);
+      group.awaitAgreement();
+      assertThat(group.notebook(without).attachmentOf("bulk")).hasSameBinaryContentAs(file);
+    }
+  }
+
+  @Test
+  void aLostAttachmentIsDamage() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      Path file = attach(group, "bulk");
+      String follower = group.followers().getFirst();
+      String oldId = group.memberId(follower);
+      group.kill(follower);
+      Mishaps.flipBit(Mishaps.files(group.dataDir(follower), "attachments/.*").getFirst(), 5);
+
+      group.start(follower);
+
+      group.awaitAgreement();
+      assertThat(group.memberId(follower)).isNotEqualTo(oldId);
+      assertThat(group.notebook(follower).attachmentOf("bulk")).hasSameBinaryContentAs(file);
+    }
+  }
+
+  @Test
+  void catchUpResumesAfterARestart() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, TestGroup.TINY)) {
+      Path file = attach(group, "bulk");
+      String follower = group.followers().getFirst();
+      group.awaitCheckpoint(group.leader());
+      group.kill(follower);
+      Disk.delete(group.dataDir(follower));
+      AtomicBoolean cut = new AtomicBoolean();
+      group.network.lost =
+          packet -> {
+            if (packet.request().getRead().getOffset() >= 11 * FileCopier.CHUNK_BYTES) {
+              group.network.unplug(follower);
+              cut.set(true);
+            }
+            return false;
+          };
+      group.start(follower);
+      await("the copy is cut off", cut::get);
+      assertThat(group.replica(follower).isServing()).isFalse();
+      group.kill(follower);
+      group.network.heal();
+      group.network.chunkBytes.set(0);
+
+      group.start(follower);
+
+      group.awaitAgreement();
+      assertThat(group.network.chunkBytes.get()).isLessThan(FILE_BYTES / 2);
+      assertThat(group.notebook(follower).attachmentOf("bulk")).hasSameBinaryContentAs(file);
+    }
+  }
+
+  @Test
+  void aLaggingReplicaCopiesOnlyTheFilesItLacksAndTheLogIsTruncated() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, TestGroup.TINY)) {
+      Path file = attach(group, "bulk");
+      String leader = group.leader();
+      String follower = group.followers().getFirst();
+      group.awaitCheckpoint(follower);
+      group.kill(follower);
+      Path logFolder = Mishaps.files(group.dataDir(leader), "raft-meta").getFirst().getParent();
+      for (int i = 0; i < 5; i++) {
+        group.replica(leader).propose(("padding" + " ".repeat(400_000)).getBytes(UTF_8), PATIENCE);
+        group.write(20);
+      }
+      await(
+          "the log is truncated",
+          () -> {
+            group.write(1);
+            group.replica(leader).requestCheckpoint();
+            return Stream.of(logFolder.toFile().list())
+                .noneMatch(name -> name.matches("log_[0-9]-.*"));
+          });
+      group.network.chunkBytes.set(0);
+
+      group.start(follower);
+
+      group.awaitAgreement();
+      assertThat(group.network.chunkBytes.get()).isBetween(1L, 100_000L);
+      assertThat(group.notebook(follower).attachmentOf("bulk")).hasSameBinaryContentAs(file);
+    }
+  }
+
+  @Test
+  void aCorruptSourceIsFoundOutAndRepairedToo() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 5, TestGroup.TINY)) {
+      String leader = group.leader();
+      String oldId = group.memberId(leader);
+      String follower = group.followers().getFirst();
+      Path file = Mishaps.randomFile(root.resolve("bulk"), 100_000);
+      group.propose(group.replica(follower), "bulk", List.of(file), PATIENCE);
+      group.awaitAgreement();
+      group.awaitCheckpoint(leader);
+      Mishaps.flipBit(group.notebook(leader).attachmentOf("bulk"), 77);
+      group.kill(follower);
+      Disk.delete(group.dataDir(follower));
+
+      group.start(follower);
+
+      group.awaitAgreement();
+      assertThat(group.memberId(leader)).isNotEqualTo(oldId);
+      for (String node : group.nodes) {
+        assertThat(group.notebook(node).attachmentOf("bulk")).hasSameBinaryContentAs(file);
+      }
+    }
+  }
+
+  private Path attach(TestGroup group, String note) throws IOException {
+    Path file = Mishaps.randomFile(root.resolve(note), FILE_BYTES);
+    group.propose(group.replica(group.leader()), note, List.of(file), PATIENCE);
+    group.awaitAgreement();
+    return file;
+  }
+}

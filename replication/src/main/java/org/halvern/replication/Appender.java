@@ -20,6 +20,7 @@ import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.halvern.model.Refusal;
+import org.halvern.node.Deadline;
 import org.halvern.replication.wire.Append;
 import org.halvern.replication.wire.AppendState;
 import org.halvern.replication.wire.PeerReply;
@@ -148,14 +149,13 @@ final class Appender extends LogAppenderBase {
           Math.min(Math.max(raft.getNextIndex(), common + 1), getRaftLog().getNextIndex()));
       return follower.getNextIndex() != next;
     }
-    // Without a previous entry the follower checked nothing, and was only told who leads.
-    if (!raft.getIsHearbeat() || !reply.getAppend().getStalled()) {
-      long match = raft.getIsHearbeat() ? next - 1 : raft.getMatchIndex();
+    long match = reply.getAppend().getMatchIndex();
+    if (match >= 0) {
       follower.updateMatchIndex(match);
       follower.updateNextIndex(match + 1);
       getLeaderState().onFollowerSuccessAppendEntries(follower);
     }
-    return !reply.getAppend().getStalled();
+    return !reply.getAppend().getStalled() && match >= next - 1 + entries.size();
   }
 
   private List<LogEntryProto> entriesFrom(long first) throws IOException {

@@ -16,6 +16,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.halvern.model.Refusal;
+import org.halvern.node.Deadline;
 import org.halvern.replication.wire.FileInfo;
 import org.halvern.replication.wire.Read;
 import org.slf4j.Logger;

@@ -69,12 +69,20 @@ final class CatchUp {
     }
   }
 
+  long missingBytes(Manifest wanted) {
+    return wanted.getFilesList().stream()
+        .mapToLong(
+            file ->
+                file.getBytes() - incoming.resolve(Checksums.contentName(file)).toFile().length())
+        .sum();
+  }
+
   /**
-   * Copies the rest and publishes the checkpoint.
+   * Copies the rest.
    *
    * @param onProgress told the bytes done so far; it may throw to stop
    */
-  void copy(String source, Manifest wanted, LongConsumer onProgress) throws IOException {
+  void gather(String source, Manifest wanted, LongConsumer onProgress) throws IOException {
     Read from = Read.newBuilder().setCheckpointIndex(wanted.getIndex()).build();
     Disk.createFolder(incoming);
     long doneBytes = 0;
@@ -85,6 +93,10 @@ final class CatchUp {
           source, from, info, gathered, bytes -> onProgress.accept(progress.addAndGet(bytes)));
       doneBytes += info.getBytes();
     }
+  }
+
+  /** Makes the gathered files the newest checkpoint. */
+  void install(Manifest wanted) throws IOException {
     Checkpoint draft = new Checkpoint(checkpoints.newDraft(), wanted);
     for (FileInfo info : wanted.getFilesList()) {
       Disk.link(incoming.resolve(Checksums.contentName(info)), draft.file(info.getName()));

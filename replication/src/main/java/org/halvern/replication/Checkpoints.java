@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.halvern.node.Deadline;
 import org.halvern.replication.wire.FileInfo;
 import org.halvern.replication.wire.Manifest;
 import org.jspecify.annotations.Nullable;

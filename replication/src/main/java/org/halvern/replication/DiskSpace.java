@@ -43,6 +43,12 @@ final class DiskSpace {
     return usableBytes.getAsLong() - bytes >= PROPOSAL_RESERVES * reserveBytes;
   }
 
+  void requireNotLow(String node) {
+    if (isLow()) {
+      throw Waits.unavailable("the disk of " + node + " is full; free some space");
+    }
+  }
+
   void requireRoomFor(long bytes) throws IOException {
     if (!hasRoomFor(bytes)) {
       throw new IOException("the disk has no room for " + bytes + " more bytes; free some space");

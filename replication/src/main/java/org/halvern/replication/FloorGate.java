@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.halvern.model.Refusal;
+import org.halvern.node.Deadline;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out whether a member's log holds what the {@link Witness} vouches for. */

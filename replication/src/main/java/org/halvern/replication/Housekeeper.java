@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
+import org.halvern.node.Deadline;
 import org.halvern.replication.wire.Manifest;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,9 +58,13 @@ final class Housekeeper {
 
   /** Returns once no work is under way. */
   void pause() {
-    member = null;
+    member = null; // Work that has not begun is skipped.
     working.lock();
-    working.unlock();
+    try {
+      nextPrune = Deadline.now();
+    } finally {
+      working.unlock();
+    }
   }
 
   /** Starts whatever is due, in the background. */

@@ -21,6 +21,7 @@ import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.halvern.model.Refusal;
+import org.halvern.node.Deadline;
 import org.halvern.replication.wire.Command;
 import org.halvern.replication.wire.FileInfo;
 import org.halvern.replication.wire.Proposed;
@@ -44,6 +45,7 @@ final class Leadership {
   private final long run;
   private final ClientId client = ClientId.randomId();
   private volatile long verifiedTerm = -1;
+  private volatile CompletableFuture<Void> successorCalled = new CompletableFuture<>();
   private long flushedIndex = RaftLog.INVALID_LOG_INDEX;
   private Deadline diskHungAt = Deadline.after(HUNG_DISK);
 
@@ -81,7 +83,7 @@ final class Leadership {
       diskHungAt = Deadline.after(HUNG_DISK);
     }
     if (diskHungAt.passed() || parts.space().isLow()) {
-      successor().ifPresent(this::transferTo);
+      successor().ifPresent(successor -> Waits.done(transferTo(successor), ADMIN_TIMEOUT));
     }
   }
 
@@ -89,13 +91,24 @@ final class Leadership {
   void resign() {
     verifiedTerm = -1;
     if (member.info().isLeader() && parts.peers().group().size() > 1) {
-      transferTo(successor().orElse(null));
+      var _ = Waits.done(transferTo(successor().orElse(null)), ADMIN_TIMEOUT);
     }
   }
 
   /** Passes the lead to the follower that is furthest along, which spares the group an election. */
   void handOver() {
-    successor().ifPresent(this::transferTo);
+    Optional<RaftPeerId> successor = successor();
+    if (successor.isPresent()) {
+      // A stopping node's port is closed, so it would never hear who won.
+      CompletableFuture<Void> called = new CompletableFuture<>();
+      successorCalled = called;
+      var _ =
+          Waits.done(CompletableFuture.anyOf(transferTo(successor.get()), called), ADMIN_TIMEOUT);
+    }
+  }
+
+  void onSuccessorCalled() {
+    successorCalled.complete(null);
   }
 
   /** Commits a command from {@code proposer}, which has its attachments. */
@@ -105,8 +118,7 @@ final class Leadership {
     }
     if (parts.space().isLow()) {
       if (successor().isEmpty()) {
-        throw Waits.unavailable(
-            "the disk of " + parts.peers().self() + " is full; free some space");
+        parts.space().requireNotLow(parts.peers().self());
       }
       return tryAgain("the leader's disk is full");
     }
@@ -220,7 +232,7 @@ final class Leadership {
   }
 
   /** Null steps down in favour of nobody. */
-  private void transferTo(@Nullable RaftPeerId successor) {
+  private CompletableFuture<?> transferTo(@Nullable RaftPeerId successor) {
     TransferLeadershipRequest request =
         new TransferLeadershipRequest(
             client,
@@ -230,9 +242,10 @@ final class Leadership {
             successor,
             RaftSettings.ELECTION_TIMEOUT.toMillis());
     try {
-      var _ = Waits.done(member.server().transferLeadershipAsync(request), ADMIN_TIMEOUT);
+      return member.server().transferLeadershipAsync(request);
     } catch (IOException | RuntimeException e) {
       LOG.warn("{} cannot hand over the lead: {}", member.id(), e.toString());
+      return CompletableFuture.failedFuture(e);
     }
   }
 

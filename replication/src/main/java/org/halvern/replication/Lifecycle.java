@@ -88,18 +88,19 @@ final class Lifecycle {
   /** Replaces all data with the confirmed leader's checkpoint, and starts under a new id. */
   void rebuildFrom(String leader, Consumer<String> progress) throws IOException {
     parts.identity().revoke();
-    stop();
+    housekeeper.pause();
     Optional<Manifest> wanted = parts.catchUp().borrow(leader);
     if (wanted.isPresent()) {
       parts.catchUp().reuseLocalFiles(wanted.get());
+      // The old data stays as long as it can, in case the leader's disk is the next to go.
+      if (!parts.space().hasRoomFor(parts.catchUp().missingBytes(wanted.get()))) {
+        discard();
+      }
+      gather(leader, wanted.get(), progress);
     }
-    // The old data goes first, so that the disk need not hold two copies.
-    parts.raftFolder().delete();
-    parts.checkpoints().deleteAll();
-    parts.attachments().deleteAll();
-    parts.applier().restore();
+    discard();
     if (wanted.isPresent()) {
-      copy(leader, wanted.get(), progress);
+      install(wanted.get());
     }
     parts.raftFolder().create(wanted.map(Manifest::getTerm).orElse(0L));
     parts.identity().grant(MemberIds.fresh(node));
@@ -117,7 +118,8 @@ final class Lifecycle {
     housekeeper.pause();
     try {
       parts.catchUp().reuseLocalFiles(wanted.get());
-      copy(leader, wanted.get(), progress);
+      gather(leader, wanted.get(), progress);
+      install(wanted.get());
     } catch (IOException | RuntimeException e) {
       member().ifPresent(housekeeper::resume);
       throw e;
@@ -145,17 +147,30 @@ final class Lifecycle {
     run(id, true, Optional.of(ByteString.copyFrom(alone.toByteArray())));
   }
 
-  private void copy(String leader, Manifest wanted, Consumer<String> progress) throws IOException {
+  private void discard() throws IOException {
+    stop();
+    parts.raftFolder().delete();
+    parts.checkpoints().deleteAll();
+    parts.attachments().deleteAll();
+    parts.applier().restore(); // The state lets go of its links to the old files.
+  }
+
+  private void gather(String leader, Manifest wanted, Consumer<String> progress)
+      throws IOException {
     long totalMib = Math.ceilDiv(Checksums.totalBytes(wanted.getFilesList()), 1 << 20);
     LOG.info("{} catches up from a checkpoint of {} MiB on {}", node, totalMib, leader);
     parts
         .catchUp()
-        .copy(
+        .gather(
             leader,
             wanted,
             bytes ->
                 progress.accept(
                     "copied %d of %d MiB from %s".formatted(bytes >> 20, totalMib, leader)));
+  }
+
+  private void install(Manifest wanted) throws IOException {
+    parts.catchUp().install(wanted);
     verifiedIndex = wanted.getIndex();
   }
 

@@ -3,6 +3,7 @@ package org.halvern.replication;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.CodedInputStream;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -135,7 +136,7 @@ record LogSegmentFile(Path path, long firstIndex, long lastIndex) {
       return Optional.empty();
     }
     try {
-      InputStream in = new java.io.ByteArrayInputStream(bytes, offset, checksumAt - offset);
+      InputStream in = new ByteArrayInputStream(bytes, offset, checksumAt - offset);
       return Optional.of(new Stored(LogEntryProto.parseDelimitedFrom(in), offset));
     } catch (IOException e) {
       return Optional.empty();

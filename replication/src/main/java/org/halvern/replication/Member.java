@@ -19,6 +19,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.halvern.node.Deadline;
 import org.halvern.replication.wire.Command;
 import org.halvern.replication.wire.Standing;
 

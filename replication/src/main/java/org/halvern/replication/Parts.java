@@ -24,6 +24,10 @@ record Parts(
     return new Checkpoints(folder.resolve("checkpoints"));
   }
 
+  static RaftFolder raftFolderIn(Path folder) {
+    return new RaftFolder(folder.resolve("log"));
+  }
+
   static Parts of(
       Path dataDir,
       Peers peers,
@@ -41,7 +45,7 @@ record Parts(
         tuning,
         space,
         new IdentityFile(folder),
-        new RaftFolder(folder.resolve("log")),
+        raftFolderIn(folder),
         checkpoints,
         attachments,
         new CatchUp(folder.resolve("incoming"), peers, copier, checkpoints),

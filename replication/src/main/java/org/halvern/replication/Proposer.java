@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.halvern.model.Refusal;
+import org.halvern.node.Deadline;
 import org.halvern.node.rpc.Failures;
 import org.halvern.replication.wire.Command;
 import org.halvern.replication.wire.Hold;

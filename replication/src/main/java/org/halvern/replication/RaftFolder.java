@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.channels.FileChannel;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -53,6 +54,10 @@ final class RaftFolder {
 
   Path root() {
     return root;
+  }
+
+  boolean hasSegments() throws IOException {
+    return !LogSegmentFile.list(current).isEmpty();
   }
 
   /** Makes an empty log for a member that has never voted. */
@@ -221,9 +226,7 @@ final class RaftFolder {
       Properties vote = new Properties();
       vote.load(in);
       return vote.containsKey("votedFor") ? Long.parseLong(vote.getProperty("term", "")) : -1;
-    } catch (NoSuchFileException
-        | java.nio.charset.CharacterCodingException
-        | IllegalArgumentException e) {
+    } catch (NoSuchFileException | CharacterCodingException | IllegalArgumentException e) {
       return -1;
     }
   }

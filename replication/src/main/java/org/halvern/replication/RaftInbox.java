@@ -14,7 +14,6 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.RaftLog;
 import org.halvern.model.Refusal;
 import org.halvern.node.rpc.Failures;
 import org.halvern.replication.wire.Append;
@@ -84,6 +83,11 @@ final class RaftInbox {
   /** Takes entries only up to the first whose files are not here, and starts copying those. */
   private PeerReply appendWithFiles(String leader, AppendEntriesRequestProto request)
       throws IOException {
+    if (request.getEntriesCount() > 0 && holds(request.getEntriesList().getLast())) {
+      // Given a repeated batch, Ratis would forget any change of members that follows it.
+      TermIndex last = TermIndex.valueOf(request.getEntriesList().getLast());
+      return pass(request.toBuilder().clearEntries().setPreviousLog(last.toProto()).build(), false);
+    }
     List<FileInfo> pinned = new ArrayList<>();
     int taken = 0;
     try {
@@ -108,9 +112,11 @@ final class RaftInbox {
   }
 
   private boolean isStored(LogEntryProto entry) {
-    RaftLog log = member.log();
-    return entry.getIndex() <= log.getLastCommittedIndex()
-        || log.contains(TermIndex.valueOf(entry));
+    return entry.getIndex() <= member.log().getLastCommittedIndex() || holds(entry);
+  }
+
+  private boolean holds(LogEntryProto entry) {
+    return member.log().contains(TermIndex.valueOf(entry));
   }
 
   private void fetch(List<FileInfo> files, String leader) {
@@ -132,8 +138,15 @@ final class RaftInbox {
     AppendEntriesReplyProto raft = member.server().appendEntries(request);
     parts.raftFolder().syncIfChanged(raft.getTerm());
     Mark applied = parts.applier().progress().history().mark();
+    boolean checked =
+        raft.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
+            && (request.hasPreviousLog() || request.getEntriesCount() > 0);
+    long match =
+        request.getEntriesCount() > 0 ? raft.getMatchIndex() : request.getPreviousLog().getIndex();
     AppendState.Builder state =
         AppendState.newBuilder()
+            // After a failed write, Ratis holds entries in memory that are not on disk.
+            .setMatchIndex(checked ? Math.min(match, member.log().getFlushIndex()) : -1)
             .setNextIndex(member.lastEntry().getIndex() + 1)
             .setAppliedPosition(applied.position())
             .setAppliedHash(applied.hash())
@@ -146,8 +159,10 @@ final class RaftInbox {
     if (!MemberIds.node(header.getRequestorId().toStringUtf8()).equals(caller)) {
       throw new Refusal(Refusal.Kind.FORBIDDEN, caller + " spoke under another member's id");
     }
-    if (!member.isTrusted() || !header.getReplyId().toStringUtf8().equals(member.id())) {
-      throw Waits.unavailable("that member is gone, and its node is rejoining");
+    if (!member.isTrusted()
+        || member.hasFailed()
+        || !header.getReplyId().toStringUtf8().equals(member.id())) {
+      throw Waits.unavailable("that member is restarting or rejoining");
     }
   }
 

@@ -77,8 +77,10 @@ public final class RaftTransport implements ServerFactory, RaftServerRpc {
   public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
       throws IOException {
     ByteString message = UnsafeByteOperations.unsafeWrap(request.toByteArray());
-    return StartLeaderElectionReplyProto.parseFrom(
-        call(request.getServerRequest(), PeerRequest.newBuilder().setRaftCampaign(message)));
+    ByteBuffer reply =
+        call(request.getServerRequest(), PeerRequest.newBuilder().setRaftCampaign(message));
+    member.leadership().onSuccessorCalled();
+    return StartLeaderElectionReplyProto.parseFrom(reply);
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import org.halvern.node.Deadline;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -104,6 +105,11 @@ final class RatisReplica implements Replica {
   @Override
   public void onLeadership(Consumer<Boolean> listener) {
     listeners.add(listener);
+  }
+
+  @Override
+  public void requireRoom() {
+    parts.space().requireNotLow(parts.peers().self());
   }
 
   @Override

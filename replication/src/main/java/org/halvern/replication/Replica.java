@@ -74,6 +74,9 @@ public interface Replica extends AutoCloseable {
   /** Calls {@code listener} on each change of {@link #isLeader}, in order. It must not block. */
   void onLeadership(Consumer<Boolean> listener);
 
+  /** Refuses while this replica's disk is nearly full. Call it before and during large writes. */
+  void requireRoom();
+
   /** Asks for a checkpoint soon, for instance to let go of files that compaction replaced. */
   void requestCheckpoint();
 

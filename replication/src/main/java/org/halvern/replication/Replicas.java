@@ -1,7 +1,10 @@
 package org.halvern.replication;
 
+import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.function.Supplier;
 import org.halvern.node.NodeContext;
 
 /** Makes replicas, and prepares their folders. */
@@ -18,9 +21,24 @@ public final class Replicas {
     if (node.firstBootstrap()) {
       bootstrap(dataDir);
     }
-    return new RatisReplica(
-        Parts.of(
-            dataDir, new RpcPeers(node), state, witness, Tuning.DEFAULT, DiskSpace.of(dataDir)));
+    Replica replica =
+        new RatisReplica(
+            Parts.of(
+                dataDir,
+                new RpcPeers(node),
+                state,
+                witness,
+                Tuning.DEFAULT,
+                DiskSpace.of(dataDir)));
+    Map<String, Supplier<Number>> gauges =
+        Map.of(
+            "leader", () -> replica.isLeader() ? 1 : 0,
+            "serving", () -> replica.isServing() ? 1 : 0,
+            "position", () -> replica.applied().position(),
+            "disk.free.bytes", dataDir.toFile()::getUsableSpace);
+    gauges.forEach(
+        (name, value) -> Gauge.builder("halvern.replica." + name, value).register(node.metrics()));
+    return replica;
   }
 
   /**
@@ -40,11 +58,12 @@ public final class Replicas {
    */
   public static Mark restoreBackup(Path backup, Path dataDir) throws IOException {
     Path folder = Parts.folderIn(dataDir);
-    if (!Disk.list(folder).isEmpty()) {
-      throw new IOException(folder + " is not empty; a backup is restored only into an empty node");
+    Checkpoints checkpoints = Parts.checkpointsIn(folder);
+    if (checkpoints.load().isPresent() || Parts.raftFolderIn(folder).hasSegments()) {
+      throw new IOException(folder + " holds data; a backup is restored only into an empty node");
     }
     Checkpoint source = Checkpoint.open(backup);
-    Checkpoints checkpoints = Parts.checkpointsIn(folder);
+    Disk.delete(folder);
     Path draft = checkpoints.newDraft();
     try {
       source.copyTo(draft);

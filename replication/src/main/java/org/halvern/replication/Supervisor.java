@@ -3,9 +3,11 @@ package org.halvern.replication;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.halvern.model.Refusal;
+import org.halvern.node.Deadline;
 import org.halvern.replication.wire.PeerRequest;
 import org.halvern.replication.wire.Standing;
 import org.slf4j.Logger;
@@ -55,6 +57,7 @@ final class Supervisor {
   private Deadline nextStart = Deadline.now();
   private Deadline nextSurvey = Deadline.now();
   private Deadline newcomerGivesUp = Deadline.now();
+  private boolean leaving;
   private long newcomerIndex;
   private long failedAtIndex = Long.MIN_VALUE;
   private volatile int failures;
@@ -75,6 +78,9 @@ final class Supervisor {
     stopping = true;
     parts.alarms().ring();
     try {
+      if (thread.isAlive() && !thread.join(BUSY_TICK)) {
+        interruptStep();
+      }
       thread.join();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -130,10 +136,19 @@ final class Supervisor {
         .orElseGet(() -> Standing.newBuilder().setKind(kind).setNode(parts.peers().self()).build());
   }
 
+  /** A step may wait long for a peer, and can be cut short anywhere, as by a crash. */
+  private synchronized void interruptStep() {
+    if (!leaving) {
+      thread.interrupt();
+    }
+  }
+
   private void run() {
     while (!stopping) {
       try {
         step();
+        afterEachStep.run();
+        parts.alarms().await(state() == ReplicaStatus.State.SERVING ? IDLE_TICK : BUSY_TICK);
       } catch (IOException | RuntimeException e) {
         String problem = e instanceof Refusal ? String.valueOf(e.getMessage()) : e.toString();
         if (!problem.equals(obstacle) && !stopping) {
@@ -144,9 +159,13 @@ final class Supervisor {
               e instanceof Refusal ? null : e);
         }
         obstacle = problem;
+        afterEachStep.run();
+        LockSupport.parkNanos(BUSY_TICK.toNanos());
       }
-      afterEachStep.run();
-      parts.alarms().await(state() == ReplicaStatus.State.SERVING ? IDLE_TICK : BUSY_TICK);
+    }
+    synchronized (this) {
+      leaving = true;
+      var _ = Thread.interrupted();
     }
     try {
       member().ifPresent(member -> member.leadership().handOver());
@@ -185,6 +204,9 @@ final class Supervisor {
   }
 
   private void tend(Member member) throws IOException {
+    if (parts.applier().progress().last().getIndex() > failedAtIndex) {
+      failures = 0;
+    }
     if (parts.alarms().takeFloorDoubted()
         && !member.floorGate().passesAfresh()
         && member.floorGate().isBelow()) {
@@ -230,7 +252,8 @@ final class Supervisor {
       obstacle = survey.whyNoLeader(parts.peers().group());
       // Checked by all, since the choice passes over replicas that are below the floor.
       boolean holdsFloor = member.isPresent() && member.get().floorGate().passes();
-      if (holdsFloor && survey.refounder().equals(Optional.of(parts.peers().self()))) {
+      boolean chosen = survey.refounder().equals(Optional.of(parts.peers().self()));
+      if (holdsFloor && chosen && member.get().floorGate().passesAfresh()) {
         restart(lifecycle::refound);
       }
       return;
@@ -250,11 +273,12 @@ final class Supervisor {
     try {
       lifecycle.rebuildFrom(leader, this::copied);
       checked = true;
+      failures = 0;
       newcomerGivesUp = Deadline.after(NEWCOMER_PATIENCE);
       obstacle = "";
     } catch (IOException | RuntimeException e) {
       newcomer = false;
-      checked = false; // Whatever is left in the folder counts again.
+      checked = member().isPresent(); // Whatever is left in the folder counts again.
       nextSurvey = Deadline.after(SURVEY_PERIOD);
       throw e;
     } finally {
@@ -319,7 +343,9 @@ final class Supervisor {
       nextStart = Deadline.after(MAX_RESTART_PAUSE);
       throw e;
     } catch (IOException | RuntimeException e) {
-      failed("it cannot start");
+      if (!stopping) {
+        failed("it cannot start");
+      }
       throw e;
     }
     checked = true;

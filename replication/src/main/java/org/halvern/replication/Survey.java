@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.halvern.node.Deadline;
 import org.halvern.replication.wire.PeerReply;
 import org.halvern.replication.wire.PeerRequest;
 import org.halvern.replication.wire.Standing;

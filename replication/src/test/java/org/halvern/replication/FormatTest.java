@@ -21,7 +21,7 @@ class FormatTest {
     History first = History.EMPTY.extend(7, 1).extend(7, 1);
     History other = History.EMPTY.extend(7, 1).extend(8, 1);
 
-    assertThat(first.mark()).isEqualTo(new Mark(2, 1234L));
+    assertThat(first.mark()).isEqualTo(new Mark(2, -1537866542598541756L));
     assertThat(other.hashAt(1)).isEqualTo(first.hashAt(1));
     assertThat(other.contradicts(first.mark())).isTrue();
     assertThat(other.extend(9, 2).mark()).isNotEqualTo(first.extend(9, 2).mark());

@@ -1,6 +1,7 @@
 package org.halvern.replication;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -40,7 +41,7 @@ final class Mishaps {
   }
 
   static void flipBit(Path file, long offset) throws IOException {
-    try (java.io.RandomAccessFile data = new java.io.RandomAccessFile(file.toFile(), "rw")) {
+    try (RandomAccessFile data = new RandomAccessFile(file.toFile(), "rw")) {
       data.seek(offset);
       int value = data.read();
       data.seek(offset);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -12,7 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** A state that remembers each distinct command once, as a file, and each attachment by a link. */
 final class Notebook implements ReplicatedState {
   private final Path scratch;
-  private final Set<String> notes = new java.util.LinkedHashSet<>();
+  private final Set<String> notes = new LinkedHashSet<>();
   final AtomicInteger failuresToCome = new AtomicInteger();
 
   Notebook(Path scratch) {

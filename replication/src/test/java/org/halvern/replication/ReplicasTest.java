@@ -14,6 +14,7 @@ import java.util.Map;
 import org.halvern.model.Refusal;
 import org.halvern.node.LoopbackLayout;
 import org.halvern.node.Node;
+import org.halvern.node.config.ClusterConfig;
 import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.replication.wire.PeerRequest;
@@ -45,10 +46,10 @@ class ReplicasTest {
     Node moving = nodes.remove("x-3");
     moving.close();
     Disk.delete(moving.dataDir());
-    org.halvern.node.config.ClusterConfig old = directory.readConfig();
+    ClusterConfig old = directory.readConfig();
     NodeConfig moved = LoopbackLayout.plan(List.of("x"), 3, 1, 1).node("x-3").orElseThrow();
     directory.writeConfig(
-        new org.halvern.node.config.ClusterConfig(
+        new ClusterConfig(
             old.id(),
             old.tls(),
             old.hosts(),

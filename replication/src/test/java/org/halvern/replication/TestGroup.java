@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.halvern.node.Deadline;
 
 /** Real replicas on real folders, with a witness that is told of every acknowledged write. */
 final class TestGroup implements AutoCloseable {

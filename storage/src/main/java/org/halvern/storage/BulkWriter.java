@@ -1,22 +1,132 @@
 package org.halvern.storage;
 
+import com.carrotsearch.hppc.LongIntHashMap;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.halvern.model.Event;
+import org.halvern.model.Refusal;
+import org.halvern.storage.codec.KeyIndex;
+import org.roaringbitmap.RoaringBitmap;
 
-/** Turns a stream of events into a flat folder of immutable, synced files. Needs no store. */
+/**
+ * Turns a stream of events into a flat folder of immutable, synced files, which any replica can
+ * {@link EventStore#prepare} and adopt at any stamp. It needs no store, and holds one segment's
+ * worth of events at a time. For one thread at a time. After a failure, delete the folder.
+ */
 public final class BulkWriter implements AutoCloseable {
-  public BulkWriter(Path folder, PatientNumbers numbers, StoreOptions options) {}
+  /** The most rows with one id in a segment. Checking them against a store takes their square. */
+  public static final int MAX_ROWS_OF_ONE_ID = 10_000;
 
-  /** Throws a CONFLICT Refusal if the stream contradicts itself. */
-  public void add(Event event) {
-    throw new UnsupportedOperationException("not built yet");
+  private final Path folder;
+  private final PatientNumbers numbers;
+  private final BulkChunk open;
+  private final IdJoin earlierChunks;
+  private final Map<Segment, BulkManifest.Chunk> written = new LinkedHashMap<>();
+
+  public BulkWriter(Path folder, PatientNumbers numbers, StoreOptions options) {
+    StoreFiles.createFolder(folder);
+    this.folder = folder;
+    this.numbers = numbers;
+    open = new BulkChunk(options.segmentRows());
+    earlierChunks = new IdJoin(options);
   }
 
-  /** Completes and syncs the folder. Throws a CONFLICT Refusal if the stream contradicts itself. */
+  /** Throws a {@link Refusal} if the stream so far turns out to contradict itself. */
+  public void add(Event event) {
+    if (open.shouldEndBefore(event)) {
+      endChunk();
+    }
+    open.add(event);
+  }
+
+  /** Completes and syncs the folder. Throws a {@link Refusal} if the stream contradicts itself. */
   public void finish() {
-    throw new UnsupportedOperationException("not built yet");
+    if (!open.isEmpty()) {
+      endChunk();
+    }
+    BulkManifest.write(folder, List.copyOf(written.values()));
+  }
+
+  private void endChunk() {
+    BulkManifest.Chunk chunk = open.writeTo(folder, numbers);
+    List<Segment> earlier = new ArrayList<>(written.keySet());
+    Segment segment = Segment.mapFresh(folder, chunk.segment(), false);
+    written.put(segment, chunk);
+    settleWithin(segment);
+    earlierChunks.join(
+        segment, earlier, (row, other, itsRow) -> settle(segment, row, other, itsRow));
+  }
+
+  /** Rows with one id have one key, and so are neighbours in the index. */
+  private void settleWithin(Segment segment) {
+    KeyIndex.Scan scan = segment.idIndex.new Scan();
+    for (int count = scan.next(); count > 0; count = scan.next()) {
+      long[] entries = scan.entries();
+      for (int first = 0, end = 1; first < count; first = end++) {
+        while (end < count && KeyIndex.keyOf(entries[end]) == KeyIndex.keyOf(entries[first])) {
+          end++;
+        }
+        if (end - first > MAX_ROWS_OF_ONE_ID) {
+          throw new Refusal(
+              Refusal.Kind.TOO_LARGE,
+              "more than %d rows have the id \"%s\"; give each event an id of its own"
+                  .formatted(MAX_ROWS_OF_ONE_ID, segment.id(KeyIndex.rowOf(entries[first]))));
+        }
+        if (end - first > 1) {
+          settleNeighbours(segment, entries, first, end);
+        }
+      }
+    }
+  }
+
+  private void settleNeighbours(Segment segment, long[] entries, int first, int end) {
+    Map<String, LongIntHashMap> rowsByIdAndRevision = new HashMap<>();
+    Map<String, Integer> highest = new HashMap<>();
+    for (int i = first; i < end; i++) {
+      int row = KeyIndex.rowOf(entries[i]);
+      String id = segment.id(row);
+      LongIntHashMap revisions =
+          rowsByIdAndRevision.computeIfAbsent(id, unused -> new LongIntHashMap());
+      if (!revisions.putIfAbsent(segment.revision(row), row)) {
+        settle(segment, row, segment, revisions.get(segment.revision(row)));
+      } else {
+        highest.merge(id, row, (top, next) -> settle(segment, next, segment, top) ? next : top);
+      }
+    }
+  }
+
+  /** Shadows one of two rows with the same id, and says whether the later one survives. */
+  private boolean settle(Segment later, int laterRow, Segment earlier, int earlierRow) {
+    long revision = later.revision(laterRow);
+    int order = Long.compare(revision, earlier.revision(earlierRow));
+    if (order == 0 && !later.content(laterRow).equals(earlier.content(earlierRow))) {
+      throw new Refusal(
+          Refusal.Kind.CONFLICT,
+          "two rows have the id \"%s\" and revision %d but differ; give the later a higher revision"
+              .formatted(later.id(laterRow), revision));
+    }
+    if (order > 0) {
+      shadowed(earlier).add(earlierRow);
+    } else {
+      shadowed(later).add(laterRow);
+    }
+    return order > 0;
+  }
+
+  private RoaringBitmap shadowed(Segment segment) {
+    return Objects.requireNonNull(written.get(segment)).shadowed();
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    open.close();
+    earlierChunks.close();
+    written.keySet().forEach(Segment::release);
+    written.clear();
+  }
 }

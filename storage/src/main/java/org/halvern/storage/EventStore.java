@@ -3,72 +3,251 @@ package org.halvern.storage;
 import java.nio.file.Path;
 import java.util.List;
 import org.halvern.model.Event;
+import org.halvern.model.Refusal;
+import org.jspecify.annotations.Nullable;
 
-/** One site replica's events. */
+/**
+ * One site replica's events. The site's replicated log is its write-ahead log: only a {@link
+ * #checkpoint} is durable, and the log is replayed from there after a restart.
+ *
+ * <p>One thread applies, settles, adopts and checkpoints, with stamps that start at 1 and never
+ * fall. Any thread may call the rest. A failed disk throws {@link java.io.UncheckedIOException} and
+ * leaves the contents as they were; a damaged file throws {@link CorruptStoreException}.
+ */
 public final class EventStore implements AutoCloseable {
-  /** An empty store. Whatever is in the working folder is deleted. */
-  public static EventStore create(Path workFolder, StoreOptions options) {
-    throw new UnsupportedOperationException("not built yet");
+  /** With more tails than this awaiting a flush, a write flushes them itself to bound the heap. */
+  private static final int MAX_FULL_TAILS = 4;
+
+  private final Path folder;
+  private final StoreOptions options;
+  private final StoreHead head;
+  private final PatientTable patients = new PatientTable();
+  private final IdJoin idJoin;
+  private final ReadCache cache;
+  private final Maintenance maintenance;
+
+  /** The patient table as last written, which checkpoints share until it grows. */
+  private @Nullable FileRef patientsFile;
+
+  private int patientsInFile;
+
+  private EventStore(Path folder, StoreOptions options, StoreHead head) {
+    this.folder = folder;
+    this.options = options;
+    this.head = head;
+    idJoin = new IdJoin(options);
+    cache = new ReadCache(options.cacheBytes());
+    maintenance = new Maintenance(head, folder, options, idJoin);
   }
 
-  /** The store as of a checkpoint, verified. Whatever is in the working folder is deleted. */
+  /** An empty store. Whatever is in the working folder is deleted. */
+  public static EventStore create(Path workFolder, StoreOptions options) {
+    StoreFiles.emptyFolder(workFolder);
+    return new EventStore(workFolder, options, new StoreHead(StoreState.empty(), List.of()));
+  }
+
+  /**
+   * The store as of a checkpoint, with every checksum verified. Whatever is in the working folder
+   * is deleted. The store does not need the checkpoint's folder afterwards.
+   */
   public static EventStore open(Path workFolder, Path checkpoint, StoreOptions options) {
-    throw new UnsupportedOperationException("not built yet");
+    StoreFiles.emptyFolder(workFolder);
+    Checkpoint saved = Checkpoint.open(checkpoint, workFolder);
+    var store = new EventStore(workFolder, options, new StoreHead(saved.state(), saved.releases()));
+    try {
+      String name = saved.patients().name();
+      store.patients.load(checkpoint, saved.patients());
+      StoreFiles.share(checkpoint.resolve(name), workFolder.resolve(name));
+      store.patientsFile = saved.patients();
+      store.patientsInFile = store.patients.size();
+      return store;
+    } catch (RuntimeException e) {
+      store.close();
+      throw e;
+    }
   }
 
   public PatientTable patients() {
-    throw new UnsupportedOperationException("not built yet");
+    return patients;
   }
 
   /** What {@link #apply} would do now. Patients need not be registered. */
   public Outcome check(List<Event> events) {
-    throw new UnsupportedOperationException("not built yet");
+    try (StoreHead.Pin pin = head.pin()) {
+      return new LiveBatch(pin.state, patients, events).outcome();
+    }
   }
 
+  /** Stores a batch, whose patients are registered, whole or not at all. Stamps may be shared. */
   public Outcome apply(long stamp, List<Event> events) {
-    throw new UnsupportedOperationException("not built yet");
+    return store(stamp, events, false);
   }
 
+  /**
+   * Like {@link #apply}, for a part of a correction, which needs a stamp of its own. Until it is
+   * settled it reserves its revisions against other content, but never counts as stored.
+   */
   public Outcome applyPart(long stamp, List<Event> events) {
-    throw new UnsupportedOperationException("not built yet");
+    return store(stamp, events, true);
   }
 
+  private Outcome store(long stamp, List<Event> events, boolean isPart) {
+    if (head.state().fullTails().size() > MAX_FULL_TAILS) {
+      maintenance.flush();
+    }
+    synchronized (head) {
+      if (isPart && stamp == head.state().stamp()) {
+        throw new IllegalArgumentException("a part needs a stamp of its own, not " + stamp);
+      }
+      StoreState state = head.state().at(stamp);
+      var batch = new LiveBatch(state, patients, events);
+      if (batch.outcome() instanceof Outcome.Applied) {
+        state = batch.store();
+        state = isPart ? state.withParts(state.waiting().with(stamp), state.withdrawn()) : state;
+      }
+      boolean tailIsFull = state.tails().getLast().rows() >= options.tailRows();
+      head.publish(tailIsFull ? state.withFreshTail() : state);
+      return batch.outcome();
+    }
+  }
+
+  /** Ends a part's wait. Settling a part that is not waiting does nothing. */
   public void settle(long stamp, long partStamp, boolean released) {
-    throw new UnsupportedOperationException("not built yet");
+    synchronized (head) {
+      StoreState state = head.state().at(stamp);
+      if (state.waiting().contains(partStamp)) {
+        Stamps withdrawn = released ? state.withdrawn() : state.withdrawn().with(partStamp);
+        state = state.withParts(state.waiting().without(partStamp), withdrawn);
+        if (released) {
+          head.noteRelease(partStamp, stamp);
+        }
+      }
+      head.publish(state);
+    }
   }
 
+  /** Does the slow part of adopting what a {@link BulkWriter} wrote. Writes go on meanwhile. */
   public PreparedBulk prepare(Path bulkFolder) {
-    throw new UnsupportedOperationException("not built yet");
+    maintenance.noteBulkLoad();
+    try (StoreHead.Pin pin = head.pin()) {
+      return new PreparedBulk(bulkFolder, folder, pin.state, idJoin);
+    }
   }
 
+  /**
+   * Stores a bulk load whole or not at all, with the outcome that {@link #apply} would give its
+   * events. Its patients are registered either way. The caller still closes {@code bulk}.
+   */
   public Outcome adopt(long stamp, PreparedBulk bulk) {
-    throw new UnsupportedOperationException("not built yet");
+    maintenance.noteBulkLoad();
+    synchronized (head) {
+      return bulk.adoptInto(head, stamp, patients);
+    }
   }
 
-  public void checkpoint(Path folder) {
-    throw new UnsupportedOperationException("not built yet");
+  /**
+   * Fills a folder with links to immutable files that hold all that was applied, and syncs it.
+   * Files of the same name, other than the manifest, have the same bytes in every checkpoint.
+   */
+  public void checkpoint(Path target) {
+    flushEverything();
+    FileRef names = currentPatientsFile();
+    StoreHead.Pin pin;
+    List<StoreHead.Release> releases;
+    synchronized (head) {
+      releases = head.releases();
+      pin = head.pin();
+    }
+    try (pin) {
+      if (CompactionPolicy.rowsOf(pin.state.tails()) > 0) {
+        throw new IllegalStateException("a batch was applied during a checkpoint");
+      }
+      new Checkpoint(pin.state, releases, names).writeTo(target, folder.resolve(names.name()));
+    }
   }
 
+  private FileRef currentPatientsFile() {
+    FileRef previous = patientsFile;
+    int count = patients.size();
+    if (previous != null && patientsInFile == count) {
+      return previous;
+    }
+    FileRef written = patients.writeTo(folder);
+    patientsFile = written;
+    patientsInFile = count;
+    if (previous != null) {
+      StoreFiles.delete(folder.resolve(previous.name()));
+    }
+    return written;
+  }
+
+  /**
+   * The batches stamped at most {@code position}, all of which have been applied, except the given
+   * parts. It is cheap to open, and must be closed.
+   */
   public StoreView view(long position, List<Long> waitingParts) {
-    throw new UnsupportedOperationException("not built yet");
+    StoreHead.Pin pin = head.pin();
+    if (position < pin.state.horizon()) {
+      pin.close();
+      throw new Refusal(Refusal.Kind.EXPIRED, "this snapshot has expired; run the query afresh");
+    }
+    Stamps waiting = Stamps.of(waitingParts.stream().mapToLong(Long::longValue));
+    return new StoreView(
+        pin, new Visibility(position, waiting, pin.state.withdrawn()), patients, cache);
   }
 
+  /** Gives up the versions before a position, so that compaction can free what only they see. */
   public void expireBefore(long position) {
-    throw new UnsupportedOperationException("not built yet");
+    synchronized (head) {
+      head.publish(head.state().withHorizon(position));
+    }
   }
 
+  /** Checks every segment's checksum again. After a failure the store refuses all use. */
   public void verify() {
-    throw new UnsupportedOperationException("not built yet");
+    try (StoreHead.Pin pin = head.pin()) {
+      pin.state.segments().forEach(layer -> head.verify(layer.segment()));
+    }
   }
 
+  /** Rewrites, before it returns, all that is stored now into disjoint segments. */
   public void compact() {
-    throw new UnsupportedOperationException("not built yet");
+    flushEverything();
+    maintenance.compactEverything();
+  }
+
+  private void flushEverything() {
+    synchronized (head) {
+      head.publish(head.state().withFreshTail());
+    }
+    maintenance.flush();
   }
 
   public StoreStats stats() {
-    throw new UnsupportedOperationException("not built yet");
+    StoreState state = head.state();
+    long tailRows = CompactionPolicy.rowsOf(state.tails());
+    return new StoreStats(
+        state.segments().size(),
+        CompactionPolicy.rowsOf(state.segments()) + tailRows,
+        tailRows,
+        state.segments().stream().mapToLong(layer -> layer.segment().diskBytes).sum(),
+        state.segments().stream().mapToLong(layer -> layer.segment().queryBytes).sum(),
+        maintenance.hasWork());
   }
 
+  Maintenance maintenance() {
+    return maintenance;
+  }
+
+  StoreHead head() {
+    return head;
+  }
+
+  /** Stops background work. Views that are still open stay readable until they are closed. */
   @Override
-  public void close() {}
+  public void close() {
+    maintenance.close();
+    idJoin.close();
+    head.close();
+  }
 }

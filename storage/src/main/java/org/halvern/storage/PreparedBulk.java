@@ -1,14 +1,108 @@
 package org.halvern.storage;
 
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.roaringbitmap.RoaringBitmap;
 
-/** A bulk folder, verified and checked against the store, ready to be adopted once. */
+/**
+ * A bulk folder, verified and compared with the store, so that adopting it need only look at what
+ * was written since. It can be adopted once, and the folder must stay until then.
+ */
 public final class PreparedBulk implements AutoCloseable {
+  private final Path folder;
+  private final List<PreparedChunk> chunks = new ArrayList<>();
+  private final long comparedAt;
+  private final Set<RowSource> comparedWith;
+  private final Optional<Outcome.Conflict> conflict;
+  private boolean spent;
+
+  PreparedBulk(Path folder, Path workFolder, StoreState state, IdJoin join) {
+    this.folder = folder;
+    comparedAt = state.stamp();
+    comparedWith = sourcesOf(state);
+    try {
+      for (BulkManifest.Chunk files : BulkManifest.read(folder)) {
+        files.patients().verify(folder.resolve(files.patients().name()), StoreFiles.PATIENTS);
+        chunks.add(new PreparedChunk(Segment.borrow(folder, files.segment(), workFolder), files));
+        chunks.getLast().compareWith(state, join);
+      }
+      conflict = judge(new Admission(state), comparedAt);
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
   /** A conflict with the store as it was, for refusing early. Only adoption decides. */
   public Optional<Outcome.Conflict> conflict() {
-    throw new UnsupportedOperationException("not built yet");
+    return conflict;
+  }
+
+  /** Makes the load part of the store. The caller holds the head's monitor. */
+  synchronized Outcome adoptInto(StoreHead head, long stamp, PatientTable patients) {
+    if (spent) {
+      throw new IllegalStateException("this bulk load was already adopted or closed");
+    }
+    StoreState state = head.state().at(stamp);
+    chunks.forEach(chunk -> patients.load(folder, chunk.files.patients()));
+    spent = true;
+    List<Segment> changed =
+        state.segments().stream()
+            .map(Layer::segment)
+            .filter(other -> !comparedWith.contains(other) && other.newestStamp() >= comparedAt)
+            .toList();
+    Set<RowSource> present = sourcesOf(state);
+    chunks.forEach(chunk -> chunk.catchUp(state, changed, present));
+    var admission = new Admission(state);
+    Optional<Outcome.Conflict> found = judge(admission, stamp);
+    if (found.isPresent()) {
+      head.publish(state);
+      return found.get();
+    }
+    long stored = 0;
+    List<Layer> added = new ArrayList<>();
+    for (PreparedChunk chunk : chunks) {
+      RoaringBitmap stillborn = chunk.stillborn();
+      int newRows = chunk.segment.rows - stillborn.getCardinality();
+      if (newRows > 0 && chunk.segment.tryRetain()) {
+        chunk.segment.adoptAt(stamp);
+        added.add(Layer.of(chunk.segment, Kills.NONE.with(stamp, stillborn)));
+        stored += newRows;
+      }
+    }
+    StoreState killed = stored == 0 ? state : state.mapLayers(layer -> supersede(layer, stamp));
+    head.publish(killed.plusSegments(added).mapLayers(admission::addKills));
+    return new Outcome.Applied(stored);
+  }
+
+  private Optional<Outcome.Conflict> judge(Admission admission, long stamp) {
+    for (PreparedChunk chunk : chunks) {
+      Optional<Outcome.Conflict> found = chunk.judge(admission, stamp);
+      if (found.isPresent()) {
+        return found;
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Layer supersede(Layer layer, long stamp) {
+    var victims = new RoaringBitmap();
+    chunks.forEach(chunk -> victims.or(chunk.victimsIn(layer.source())));
+    return layer.with(layer.kills().with(stamp, victims));
+  }
+
+  private static Set<RowSource> sourcesOf(StoreState state) {
+    return state.segments().stream().map(Layer::source).collect(Collectors.toSet());
   }
 
   @Override
-  public void close() {}
+  public synchronized void close() {
+    spent = true;
+    chunks.forEach(chunk -> chunk.segment.release());
+    chunks.clear();
+  }
 }

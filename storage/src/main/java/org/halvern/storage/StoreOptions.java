@@ -10,6 +10,6 @@ package org.halvern.storage;
  */
 public record StoreOptions(int tailRows, int segmentRows, long cacheBytes, boolean background) {
   public static StoreOptions defaults() {
-    return new StoreOptions(1 << 14, 1 << 22, Runtime.getRuntime().maxMemory() / 6, true);
+    return new StoreOptions(16_000, 4_000_000, Runtime.getRuntime().maxMemory() / 6, true);
   }
 }

@@ -5,7 +5,7 @@ package org.halvern.storage;
  *
  * @param rows stored revisions, superseded ones and retractions included
  * @param queryBytes the part of {@code diskBytes} that queries read
- * @param compacting whether background work is running
+ * @param compacting whether background compaction has work left
  */
 public record StoreStats(
     int segments, long rows, long tailRows, long diskBytes, long queryBytes, boolean compacting) {}

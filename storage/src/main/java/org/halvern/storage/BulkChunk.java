@@ -1,0 +1,80 @@
+package org.halvern.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.halvern.model.Event;
+import org.halvern.model.NameTable;
+import org.roaringbitmap.RoaringBitmap;
+
+/** The stretch of a bulk load that is being collected, with its patients still known by name. */
+final class BulkChunk implements AutoCloseable {
+  private static final int MAX_PATIENTS = 1 << 19;
+
+  private final int usualRows;
+  private final RowBuffer rows = new RowBuffer(1 << 12);
+  private NameTable names = new NameTable();
+  private String lastName = "";
+  private int lastPatient;
+
+  BulkChunk(int usualRows) {
+    this.usualRows = usualRows;
+  }
+
+  boolean isEmpty() {
+    return rows.size() == 0;
+  }
+
+  /** Whether to end here. A cut between patients keeps a sorted file's segments disjoint. */
+  boolean shouldEndBefore(Event event) {
+    return rows.isOutOfRoom()
+        || names.size() >= MAX_PATIENTS
+        || rows.size() >= usualRows + usualRows / 4
+        || (rows.size() >= usualRows && !event.patient().equals(lastName));
+  }
+
+  void add(Event event) {
+    Content.requireStorable(event);
+    if (!event.deleted() && (names.size() == 0 || !event.patient().equals(lastName))) {
+      lastName = event.patient();
+      lastPatient = names.intern(lastName);
+    }
+    Content content = Content.of(event, lastPatient);
+    rows.add(
+        event.id().getBytes(UTF_8),
+        event.revision(),
+        0,
+        lastPatient,
+        rows.series(content.code(), content.unit()),
+        content.time(),
+        content.value());
+  }
+
+  /** Writes the chunk's files, and starts the next chunk. */
+  BulkManifest.Chunk writeTo(Path folder, PatientNumbers registry) {
+    int[] numbers = new int[0];
+    if (names.size() > 0) {
+      List<String> distinct =
+          IntStream.range(0, names.size()).mapToObj(names.names()::get).toList();
+      int[] registered = registry.numbersOf(distinct);
+      rows.renumberPatients(patient -> registered[patient]);
+      numbers = registered;
+    }
+    var chunk =
+        new BulkManifest.Chunk(
+            SegmentWriter.write(rows, 0, folder),
+            PatientTable.write(folder, names.names(), numbers),
+            new RoaringBitmap());
+    rows.clear();
+    names = new NameTable();
+    lastPatient = 0;
+    return chunk;
+  }
+
+  @Override
+  public void close() {
+    rows.close();
+  }
+}

@@ -1,0 +1,62 @@
+package org.halvern.storage;
+
+import java.io.DataInputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.halvern.storage.codec.SealedFile;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * The list of a bulk folder's files. It is written last, so a folder that has it is complete.
+ *
+ * <pre>
+ * body = count:i32 (segment:FileRef patients:FileRef shadowed:RoaringBitmap)*
+ * </pre>
+ */
+final class BulkManifest {
+  private static final String NAME = "bulk.manifest";
+
+  /**
+   * One stretch of the stream.
+   *
+   * @param shadowed rows that the same load repeats or supersedes
+   */
+  record Chunk(FileRef segment, FileRef patients, RoaringBitmap shadowed) {}
+
+  private BulkManifest() {}
+
+  static void write(Path folder, List<Chunk> chunks) {
+    Path file = folder.resolve(NAME);
+    SealedFile.BodyWriter body =
+        out -> {
+          out.writeInt(chunks.size());
+          for (Chunk chunk : chunks) {
+            chunk.segment.write(out);
+            chunk.patients.write(out);
+            chunk.shadowed.runOptimize();
+            chunk.shadowed.serialize(out);
+          }
+        };
+    StoreFiles.on(file, () -> SealedFile.write(file, StoreFiles.BULK_MANIFEST, body));
+    StoreFiles.syncFolder(folder);
+  }
+
+  static List<Chunk> read(Path folder) {
+    Path file = folder.resolve(NAME);
+    return StoreFiles.on(
+        file,
+        () -> {
+          SealedFile.verify(file, StoreFiles.BULK_MANIFEST);
+          try (DataInputStream in = SealedFile.stream(file)) {
+            List<Chunk> chunks = new ArrayList<>();
+            for (int left = in.readInt(); left > 0; left--) {
+              var chunk = new Chunk(FileRef.read(in), FileRef.read(in), new RoaringBitmap());
+              chunk.shadowed.deserialize(in);
+              chunks.add(chunk);
+            }
+            return chunks;
+          }
+        });
+  }
+}

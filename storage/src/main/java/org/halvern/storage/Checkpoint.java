@@ -1,0 +1,97 @@
+package org.halvern.storage;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.halvern.storage.codec.SealedFile;
+
+/**
+ * A flat folder of immutable files that holds a whole store, and the manifest that lists them.
+ *
+ * <pre>
+ * body = stamp:i64 horizon:i64 waiting:Stamps withdrawn:Stamps count:i32 (part:i64 settledAt:i64)*
+ *        patients:FileRef count:i32 (segment:FileRef adoptedAt:i64 Kills)*
+ * </pre>
+ *
+ * @param state a state with no rows in its tails
+ */
+record Checkpoint(StoreState state, List<StoreHead.Release> releases, FileRef patients) {
+  private static final String MANIFEST = "store.manifest";
+
+  /** Links the files into the folder, writes the manifest and syncs. */
+  void writeTo(Path folder, Path patientsFile) {
+    StoreFiles.createFolder(folder);
+    StoreFiles.share(patientsFile, folder.resolve(patients.name()));
+    for (Layer layer : state.segments()) {
+      StoreFiles.share(layer.segment().file, folder.resolve(layer.segment().ref.name()));
+    }
+    Path file = folder.resolve(MANIFEST);
+    StoreFiles.on(file, () -> SealedFile.write(file, StoreFiles.CHECKPOINT_MANIFEST, this::write));
+    StoreFiles.syncFolder(folder);
+  }
+
+  private void write(DataOutputStream out) throws IOException {
+    out.writeLong(state.stamp());
+    out.writeLong(state.horizon());
+    state.waiting().write(out);
+    state.withdrawn().write(out);
+    out.writeInt(releases.size());
+    for (StoreHead.Release release : releases) {
+      out.writeLong(release.part());
+      out.writeLong(release.settledAt());
+    }
+    patients.write(out);
+    out.writeInt(state.segments().size());
+    for (Layer layer : state.segments()) {
+      layer.segment().ref.write(out);
+      out.writeLong(layer.segment().adoptedAt());
+      layer.kills().write(out);
+    }
+  }
+
+  /** Verifies the manifest and the segments, and maps links to them made in the working folder. */
+  static Checkpoint open(Path folder, Path workFolder) {
+    Path file = folder.resolve(MANIFEST);
+    List<Layer> segments = new ArrayList<>();
+    try {
+      return StoreFiles.on(
+          file,
+          () -> {
+            SealedFile.verify(file, StoreFiles.CHECKPOINT_MANIFEST);
+            try (DataInputStream in = SealedFile.stream(file)) {
+              return read(in, folder, workFolder, segments);
+            }
+          });
+    } catch (RuntimeException e) {
+      StoreHead.release(segments);
+      throw e;
+    }
+  }
+
+  private static Checkpoint read(
+      DataInputStream in, Path folder, Path workFolder, List<Layer> segments) throws IOException {
+    long stamp = in.readLong();
+    long horizon = in.readLong();
+    Stamps waiting = Stamps.read(in);
+    Stamps withdrawn = Stamps.read(in);
+    List<StoreHead.Release> releases = new ArrayList<>();
+    for (int left = in.readInt(); left > 0; left--) {
+      releases.add(new StoreHead.Release(in.readLong(), in.readLong()));
+    }
+    FileRef patients = FileRef.read(in);
+    for (int left = in.readInt(); left > 0; left--) {
+      FileRef ref = FileRef.read(in);
+      long adoptedAt = in.readLong();
+      Kills kills = Kills.read(in);
+      Segment segment = Segment.borrow(folder, ref, workFolder);
+      segment.adoptAt(adoptedAt);
+      segments.add(Layer.of(segment, kills));
+    }
+    List<Layer> tails = List.of(Layer.emptyTail());
+    var state = new StoreState(List.copyOf(segments), tails, waiting, withdrawn, stamp, horizon);
+    return new Checkpoint(state, releases, patients);
+  }
+}

@@ -1,0 +1,153 @@
+package org.halvern.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BinaryOperator;
+import org.halvern.model.query.Selector;
+
+/**
+ * A selector, flattened to sorted, disjoint ranges of codes that each have one filter. Segments
+ * sort their codes the same way, so any selector is resolved in one pass over them.
+ */
+final class CodeFilter {
+  /** From this code on, until the next step's, events must pass this filter. */
+  @SuppressWarnings("ArrayRecordComponent") // Steps are never compared.
+  record Step(byte[] from, EventFilter filter) {}
+
+  /** Above every code, since UTF-8 has no such byte. */
+  private static final byte ABOVE_ALL = (byte) 0xFF;
+
+  private static final AtomicLong SERIALS = new AtomicLong();
+
+  /** Stands for this object in cache keys, which must not keep it alive. */
+  final long serial = SERIALS.incrementAndGet();
+
+  /** Before the first step and from the last on, nothing passes. */
+  final List<Step> steps;
+
+  private CodeFilter(List<Step> steps) {
+    this.steps = steps;
+  }
+
+  static CodeFilter of(Selector selector) {
+    return new CodeFilter(flatten(selector));
+  }
+
+  /** The lowest code that is named. It is never the empty code, which retractions have. */
+  static byte[] firstCode(Selector.Named code) {
+    return code.text().isEmpty() ? new byte[] {0} : code.text().getBytes(UTF_8);
+  }
+
+  /** Above every code that is named, and no higher than any other code above them. */
+  static byte[] endCode(Selector.Named code) {
+    byte[] text = code.text().getBytes(UTF_8);
+    byte[] end = Arrays.copyOf(text, text.length + 1);
+    end[text.length] = code instanceof Selector.Prefix ? ABOVE_ALL : 0;
+    return end;
+  }
+
+  private static List<Step> flatten(Selector selector) {
+    return switch (selector) {
+      case Selector.Named code -> ofNames(List.of(code));
+      case Selector.AnyOf(List<Selector> branches) -> ofBranches(branches);
+      case Selector.Except(Selector accepted, Selector rejected) ->
+          combine(
+              flatten(accepted),
+              flatten(rejected),
+              (kept, dropped) -> EventFilter.both(kept, EventFilter.not(dropped)));
+      case Selector.Valued valued -> restrict(flatten(valued.of()), filterOf(valued));
+      case Selector.Dated(Selector of, long since, long until) ->
+          restrict(flatten(of), new EventFilter.Period(since, until));
+      case Selector.Under _ ->
+          throw new IllegalArgumentException("UNDER must be expanded before storage sees it");
+    };
+  }
+
+  private static EventFilter filterOf(Selector.Valued valued) {
+    EventFilter values = EventFilter.comparing(valued.comparison(), valued.threshold());
+    return valued.unit() instanceof Selector.Unit.Exactly(String unit)
+        ? EventFilter.both(new EventFilter.UnitIs(unit), values)
+        : values;
+  }
+
+  private static List<Step> ofBranches(List<Selector> branches) {
+    List<Selector.Named> names = new ArrayList<>();
+    List<List<Step>> parts = new ArrayList<>();
+    for (Selector branch : branches) {
+      if (branch instanceof Selector.Named name) {
+        names.add(name);
+      } else {
+        parts.add(flatten(branch));
+      }
+    }
+    parts.add(ofNames(names));
+    return unite(parts);
+  }
+
+  private static List<Step> unite(List<List<Step>> parts) {
+    int half = parts.size() / 2;
+    return half == 0
+        ? parts.getFirst()
+        : combine(
+            unite(parts.subList(0, half)),
+            unite(parts.subList(half, parts.size())),
+            EventFilter::either);
+  }
+
+  private static List<Step> ofNames(List<Selector.Named> names) {
+    List<byte[][]> ranges = new ArrayList<>(names.size());
+    names.forEach(name -> ranges.add(new byte[][] {firstCode(name), endCode(name)}));
+    ranges.sort((a, b) -> Arrays.compareUnsigned(a[0], b[0]));
+    List<Step> steps = new ArrayList<>(2 * ranges.size());
+    for (byte[][] range : ranges) {
+      if (steps.isEmpty() || Arrays.compareUnsigned(steps.getLast().from, range[0]) < 0) {
+        steps.add(new Step(range[0], EventFilter.Constant.ALL));
+        steps.add(new Step(range[1], EventFilter.Constant.NONE));
+      } else if (Arrays.compareUnsigned(steps.getLast().from, range[1]) < 0) {
+        steps.set(steps.size() - 1, new Step(range[1], EventFilter.Constant.NONE));
+      }
+    }
+    return steps;
+  }
+
+  private static List<Step> restrict(List<Step> steps, EventFilter filter) {
+    // Steps that shared a filter go on sharing one, so that their series can be read as one run.
+    Map<EventFilter, EventFilter> restricted = new HashMap<>();
+    return steps.stream()
+        .map(
+            step ->
+                new Step(
+                    step.from,
+                    restricted.computeIfAbsent(step.filter, old -> EventFilter.both(old, filter))))
+        .toList();
+  }
+
+  private static List<Step> combine(
+      List<Step> left, List<Step> right, BinaryOperator<EventFilter> operator) {
+    List<Step> steps = new ArrayList<>();
+    EventFilter onLeft = EventFilter.Constant.NONE;
+    EventFilter onRight = EventFilter.Constant.NONE;
+    EventFilter current = EventFilter.Constant.NONE;
+    for (int l = 0, r = 0; l < left.size() || r < right.size(); ) {
+      int order =
+          l == left.size() || r == right.size()
+              ? (l == left.size() ? 1 : -1)
+              : Arrays.compareUnsigned(left.get(l).from, right.get(r).from);
+      byte[] from = order <= 0 ? left.get(l).from : right.get(r).from;
+      onLeft = order <= 0 ? left.get(l++).filter : onLeft;
+      onRight = order >= 0 ? right.get(r++).filter : onRight;
+      EventFilter next = operator.apply(onLeft, onRight);
+      if (!next.equals(current)) {
+        steps.add(new Step(from, next));
+        current = next;
+      }
+    }
+    return steps;
+  }
+}

@@ -1,0 +1,33 @@
+package org.halvern.storage;
+
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.halvern.storage.codec.SealedFile;
+
+/** A manifest's mention of a file. The checksum tells it from another intact file of its kind. */
+record FileRef(String name, int checksum) {
+  static FileRef read(DataInput in) throws IOException {
+    String name = in.readUTF();
+    if (!name.matches("[0-9a-f-]+\\.[a-z]+")) {
+      throw new SealedFile.DamageException("it lists a name that the store does not give");
+    }
+    return new FileRef(name, in.readInt());
+  }
+
+  void write(DataOutput out) throws IOException {
+    out.writeUTF(name);
+    out.writeInt(checksum);
+  }
+
+  /** Throws {@link CorruptStoreException} unless {@code file} has the bytes that were written. */
+  void verify(Path file, SealedFile.Format format) {
+    StoreFiles.on(
+        file,
+        () -> {
+          SealedFile.expect("the file with checksum", checksum, SealedFile.verify(file, format));
+          return file;
+        });
+  }
+}

@@ -1,0 +1,211 @@
+package org.halvern.storage;
+
+import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.sorting.IndirectSort;
+import com.google.common.collect.ImmutableList;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.halvern.storage.codec.Bits;
+import org.halvern.storage.codec.PackedColumn;
+import org.roaringbitmap.PeekableIntIterator;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * The kills that a segment or tail has suffered since it was written. Immutable. A row may have
+ * several, because a waiting part and a plain write can both supersede it.
+ */
+final class Kills {
+  static final Kills NONE = new Kills(new int[0], new long[0], List.of(), new long[0]);
+
+  /** The kills of one bulk load, which may be millions. */
+  record Mass(long stamp, RoaringBitmap rows) {}
+
+  /** Kills being collected, in any order. */
+  static final class Batch {
+    private final IntArrayList rows = new IntArrayList();
+    private final LongArrayList stamps = new LongArrayList();
+
+    void add(int row, long stamp) {
+      rows.add(row);
+      stamps.add(stamp);
+    }
+  }
+
+  /** Receives kills. */
+  @FunctionalInterface
+  interface Visitor {
+    void visit(int row, long stamp);
+  }
+
+  private final int[] rows;
+  private final long[] stamps;
+  private final List<Mass> masses;
+
+  /** One bit for each block of 64 rows that has a kill, so that most blocks cost one test. */
+  private final long[] touchedBlocks;
+
+  private Kills(int[] rows, long[] stamps, List<Mass> masses, long[] touchedBlocks) {
+    this.rows = rows;
+    this.stamps = stamps;
+    this.masses = masses;
+    this.touchedBlocks = touchedBlocks;
+  }
+
+  boolean isEmpty() {
+    return rows.length == 0 && masses.isEmpty();
+  }
+
+  /** How many kills are held one by one, at 12 bytes of heap each. */
+  int singles() {
+    return rows.length;
+  }
+
+  List<Mass> masses() {
+    return masses;
+  }
+
+  long count() {
+    return rows.length + masses.stream().mapToLong(mass -> mass.rows.getCardinality()).sum();
+  }
+
+  Kills with(Batch batch) {
+    int added = batch.rows.size();
+    if (added == 0) {
+      return this;
+    }
+    int[] order =
+        IndirectSort.mergesort(
+            0, added, (a, b) -> Integer.compare(batch.rows.get(a), batch.rows.get(b)));
+    int[] allRows = new int[rows.length + added];
+    long[] allStamps = new long[allRows.length];
+    long[] touched = touchedUpTo(batch.rows.get(order[added - 1]));
+    int copied = 0;
+    for (int i = 0; i <= added; i++) {
+      // A new kill goes after the row's older ones, which forEachSince relies on.
+      int upTo = i == added ? rows.length : firstAtOrAfter(batch.rows.get(order[i]) + 1);
+      System.arraycopy(rows, copied, allRows, copied + i, upTo - copied);
+      System.arraycopy(stamps, copied, allStamps, copied + i, upTo - copied);
+      copied = upTo;
+      if (i < added) {
+        allRows[copied + i] = batch.rows.get(order[i]);
+        allStamps[copied + i] = batch.stamps.get(order[i]);
+        Bits.set(touched, allRows[copied + i] >>> PackedColumn.BLOCK_SHIFT);
+      }
+    }
+    return new Kills(allRows, allStamps, masses, touched);
+  }
+
+  /** Adds a kill of each of these rows, and takes the bitmap over. */
+  Kills with(long stamp, RoaringBitmap killed) {
+    if (killed.isEmpty()) {
+      return this;
+    }
+    killed.runOptimize();
+    long[] touched = touchedUpTo(killed.last());
+    for (long row = killed.first(); row >= 0; ) {
+      Bits.set(touched, (int) row >>> PackedColumn.BLOCK_SHIFT);
+      row = killed.nextValue((int) (row | (PackedColumn.BLOCK - 1)) + 1);
+    }
+    List<Mass> all =
+        ImmutableList.<Mass>builder().addAll(masses).add(new Mass(stamp, killed)).build();
+    return new Kills(rows, stamps, all, touched);
+  }
+
+  /** The rows of a block that have a kill which the version sees. */
+  long deadLanes(int block, Visibility visibility) {
+    return touches(block) ? findDeadLanes(block, visibility) : 0;
+  }
+
+  private long findDeadLanes(int block, Visibility visibility) {
+    int first = block << PackedColumn.BLOCK_SHIFT;
+    int end = first + PackedColumn.BLOCK;
+    long dead = 0;
+    for (int at = firstAtOrAfter(first); at < rows.length && rows[at] < end; at++) {
+      if (visibility.sees(stamps[at])) {
+        dead |= 1L << rows[at];
+      }
+    }
+    for (Mass mass : masses) {
+      if (visibility.sees(mass.stamp)) {
+        PeekableIntIterator killed = mass.rows.getIntIterator();
+        killed.advanceIfNeeded(first);
+        while (killed.hasNext() && killed.peekNext() < end) {
+          dead |= 1L << killed.next();
+        }
+      }
+    }
+    return dead;
+  }
+
+  void forEachOf(int row, LongConsumer action) {
+    if (!touches(row >>> PackedColumn.BLOCK_SHIFT)) {
+      return;
+    }
+    for (int at = firstAtOrAfter(row); at < rows.length && rows[at] == row; at++) {
+      action.accept(stamps[at]);
+    }
+    for (Mass mass : masses) {
+      if (mass.rows.contains(row)) {
+        action.accept(mass.stamp);
+      }
+    }
+  }
+
+  /** Passes on the single kills that were added to {@code earlier} to make these. */
+  void forEachSince(Kills earlier, Visitor visitor) {
+    int known = 0;
+    for (int at = 0; at < rows.length; at++) {
+      if (known < earlier.rows.length && earlier.rows[known] == rows[at]) {
+        known++;
+      } else {
+        visitor.visit(rows[at], stamps[at]);
+      }
+    }
+  }
+
+  void write(DataOutput out) throws IOException {
+    out.writeInt(rows.length);
+    for (int at = 0; at < rows.length; at++) {
+      out.writeInt(rows[at]);
+      out.writeLong(stamps[at]);
+    }
+    out.writeInt(masses.size());
+    for (Mass mass : masses) {
+      out.writeLong(mass.stamp);
+      mass.rows.serialize(out);
+    }
+  }
+
+  static Kills read(DataInput in) throws IOException {
+    var singles = new Batch();
+    for (int left = in.readInt(); left > 0; left--) {
+      singles.add(in.readInt(), in.readLong());
+    }
+    Kills kills = NONE.with(singles);
+    for (int left = in.readInt(); left > 0; left--) {
+      long stamp = in.readLong();
+      var killed = new RoaringBitmap();
+      killed.deserialize(in);
+      kills = kills.with(stamp, killed);
+    }
+    return kills;
+  }
+
+  private boolean touches(int block) {
+    return block >>> 6 < touchedBlocks.length && Bits.get(touchedBlocks, block);
+  }
+
+  private long[] touchedUpTo(int row) {
+    int words = Bits.wordsFor((row >>> PackedColumn.BLOCK_SHIFT) + 1);
+    return Arrays.copyOf(touchedBlocks, Math.max(touchedBlocks.length, words));
+  }
+
+  private int firstAtOrAfter(int row) {
+    return Sorted.lowerBound(rows, rows.length, row);
+  }
+}

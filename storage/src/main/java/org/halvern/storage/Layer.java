@@ -1,0 +1,24 @@
+package org.halvern.storage;
+
+/** The first {@code rows} rows of a segment or tail, with the kills they have suffered so far. */
+record Layer(RowSource source, int rows, Kills kills) {
+  static Layer of(Segment segment, Kills kills) {
+    return new Layer(segment, segment.rows, kills);
+  }
+
+  static Layer emptyTail() {
+    return new Layer(new Tail(), 0, Kills.NONE);
+  }
+
+  Segment segment() {
+    return (Segment) source;
+  }
+
+  Tail tail() {
+    return (Tail) source;
+  }
+
+  Layer with(Kills changed) {
+    return new Layer(source, rows, changed);
+  }
+}

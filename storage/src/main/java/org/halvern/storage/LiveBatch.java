@@ -1,0 +1,86 @@
+package org.halvern.storage;
+
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.halvern.model.Event;
+import org.jspecify.annotations.Nullable;
+
+/** A batch of events, judged whole against one state before any of it is stored. */
+final class LiveBatch {
+  private record Revision(String id, long number) {}
+
+  private record Admitted(Event event, Content content, LongArrayList killers) {}
+
+  private final StoreState state;
+  private final Admission admission;
+  private final List<Admitted> admitted = new ArrayList<>();
+  private final Outcome outcome;
+
+  /** The batch will be born at the state's stamp. */
+  LiveBatch(StoreState state, PatientTable patients, List<Event> events) {
+    this.state = state;
+    admission = new Admission(state);
+    Event conflicting = admit(events, patients);
+    outcome =
+        conflicting == null
+            ? new Outcome.Applied(admitted.size())
+            : new Outcome.Conflict(conflicting.id(), conflicting.revision());
+  }
+
+  Outcome outcome() {
+    return outcome;
+  }
+
+  /** Returns the first event that conflicts, if one does. */
+  private @Nullable Event admit(List<Event> events, PatientTable patients) {
+    Map<String, Long> highest = HashMap.newHashMap(events.size());
+    for (Event event : events) {
+      Content.requireStorable(event);
+      highest.merge(event.id(), event.revision(), Math::max);
+    }
+    Map<Revision, Event> seen = HashMap.newHashMap(events.size());
+    for (Event event : events) {
+      Event copy = seen.putIfAbsent(new Revision(event.id(), event.revision()), event);
+      if (copy != null) {
+        if (!copy.equals(event) && !(copy.deleted() && event.deleted())) {
+          return event;
+        }
+        continue;
+      }
+      Content content = Content.of(event, patients.numberOf(event.patient()));
+      Admission.Verdict verdict =
+          admission.judge(new EventId(event.id()), event.revision(), content);
+      if (verdict == Admission.Verdict.CONFLICT) {
+        return event;
+      }
+      if (verdict == Admission.Verdict.NEW && highest.remove(event.id(), event.revision())) {
+        var killers = new LongArrayList(0);
+        admission.supersede(event.revision(), state.stamp(), killers::add);
+        admitted.add(new Admitted(event, content, killers));
+      }
+    }
+    return null;
+  }
+
+  /** Appends a batch that has no conflict to the open tail, and returns the state that shows it. */
+  StoreState store() {
+    for (Admitted row : admitted) {
+      if (!row.content.isRetraction() && row.content.patient() == PatientTable.ABSENT) {
+        throw new IllegalStateException("a patient was not registered before their first event");
+      }
+    }
+    Layer open = state.tails().getLast();
+    Tail tail = open.tail();
+    for (Admitted row : admitted) {
+      int number = tail.append(row.event.id(), row.event.revision(), state.stamp(), row.content);
+      for (long killer : row.killers.toArray()) {
+        admission.kill(tail, number, killer);
+      }
+    }
+    var grown = new Layer(tail, open.rows() + admitted.size(), open.kills());
+    return state.mapLayers(layer -> admission.addKills(layer.equals(open) ? grown : layer));
+  }
+}

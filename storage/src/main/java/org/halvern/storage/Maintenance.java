@@ -1,0 +1,179 @@
+package org.halvern.storage;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs flushes and compactions, one of each at a time, so that a long compaction holds up no flush.
+ * Clocks here decide only when work is done, never what a read or a write returns.
+ */
+final class Maintenance implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Maintenance.class);
+  private static final Duration TICK = Duration.ofSeconds(1);
+  private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(30);
+  private static final Duration BETWEEN_SWEEPS = Duration.ofSeconds(30);
+  private static final Duration KEEP_ID_FILTERS = Duration.ofMinutes(2);
+
+  private final StoreHead head;
+  private final Path folder;
+  private final int segmentRows;
+  private final IdJoin idJoin;
+  private final CompactionPolicy policy;
+  private final Object flushing = new Object();
+  private final Object compacting = new Object();
+  private final ScheduledThreadPoolExecutor threads =
+      new ScheduledThreadPoolExecutor(2, Thread.ofPlatform().name("store-", 1).daemon().factory());
+  private volatile boolean closing;
+  private volatile long lastBulkNanos = System.nanoTime();
+  private long lastSweepNanos = System.nanoTime();
+  private long sweptHorizon;
+
+  Maintenance(StoreHead head, Path folder, StoreOptions options, IdJoin idJoin) {
+    this.head = head;
+    this.folder = folder;
+    this.idJoin = idJoin;
+    segmentRows = options.segmentRows();
+    policy = new CompactionPolicy(segmentRows);
+    threads.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    if (options.background()) {
+      repeat(this::flush, TICK);
+      repeat(this::compactAsNeeded, TICK);
+    }
+  }
+
+  void noteBulkLoad() {
+    lastBulkNanos = System.nanoTime();
+  }
+
+  /** Whether background compaction has work left, now or after a lull. */
+  boolean hasWork() {
+    return policy.next(head.state().segments(), Duration.ofDays(1)).isPresent();
+  }
+
+  /** Writes the full tails out as segments. */
+  void flush() {
+    synchronized (flushing) {
+      List<Layer> tails = head.state().fullTails();
+      if (!tails.isEmpty()) {
+        try (Rewrite rewrite = rewriteOf(tails)) {
+          rewrite.copyTails();
+          rewrite.install(head);
+        }
+      }
+    }
+  }
+
+  void compactEverything() {
+    rewriteAll(segments -> policy.everything(segments, head.retention()));
+  }
+
+  /**
+   * Does the rewrite that the policy asks for after such a lull, and says whether there was one.
+   */
+  boolean compactOnce(Duration lull) {
+    return rewriteAll(segments -> policy.next(segments, lull).stream().toList());
+  }
+
+  private void compactAsNeeded() {
+    while (compactOnce(since(lastBulkNanos))) {
+      LOG.debug("compacted to {} segments", head.state().segments().size());
+    }
+    if (since(lastBulkNanos).compareTo(KEEP_ID_FILTERS) > 0) {
+      idJoin.close();
+    }
+    Retention retention = head.retention();
+    if (retention.horizon() > sweptHorizon && since(lastSweepNanos).compareTo(BETWEEN_SWEEPS) > 0) {
+      rewriteAll(all -> policy.reclaimable(all, retention).stream().map(List::of).toList());
+      sweptHorizon = retention.horizon();
+      lastSweepNanos = System.nanoTime();
+    }
+  }
+
+  private boolean rewriteAll(Function<List<Layer>, List<List<Layer>>> planner) {
+    synchronized (compacting) {
+      List<List<Layer>> jobs;
+      try (StoreHead.Pin pin = head.pin()) {
+        jobs = planner.apply(pin.state.segments());
+      }
+      jobs.forEach(this::rewriteSegments);
+      return !jobs.isEmpty();
+    }
+  }
+
+  private void rewriteSegments(List<Layer> planned) {
+    Set<RowSource> sources = planned.stream().map(Layer::source).collect(Collectors.toSet());
+    try (StoreHead.Pin pin = head.pin()) {
+      List<Layer> inputs =
+          pin.state.segments().stream().filter(layer -> sources.contains(layer.source())).toList();
+      requireRoomFor(inputs.stream().mapToLong(layer -> layer.segment().diskBytes).sum());
+      // Otherwise a rewrite would give damaged bytes a fresh checksum.
+      inputs.forEach(layer -> head.verify(layer.segment()));
+      try (Rewrite rewrite = rewriteOf(inputs)) {
+        rewrite.copySegments();
+        rewrite.install(head);
+      }
+    }
+  }
+
+  /** A compaction that filled the disk would make writes fail, so it waits instead. */
+  private void requireRoomFor(long bytes) {
+    StoreFiles.on(
+        folder,
+        () -> {
+          if (Files.getFileStore(folder).getUsableSpace() < bytes + bytes / 4) {
+            throw new IOException("compaction waits for " + bytes + " bytes of free disk");
+          }
+          return folder;
+        });
+  }
+
+  private Rewrite rewriteOf(List<Layer> inputs) {
+    return new Rewrite(inputs, head.retention(), folder, segmentRows, () -> closing);
+  }
+
+  private void repeat(Runnable task, Duration delay) {
+    Runnable once =
+        () -> {
+          Duration next = PAUSE_AFTER_FAILURE;
+          try {
+            task.run();
+            next = TICK;
+          } catch (CancellationException e) {
+            LOG.debug("compaction stopped, since the store is closing", e);
+          } catch (RuntimeException | OutOfMemoryError e) {
+            LOG.warn("background work in {} failed, and will be tried again", folder, e);
+          }
+          repeat(task, next);
+        };
+    synchronized (threads) {
+      if (!closing) {
+        var unused = threads.schedule(once, delay.toMillis(), TimeUnit.MILLISECONDS);
+      }
+    }
+  }
+
+  private static Duration since(long nanos) {
+    return Duration.ofNanos(System.nanoTime() - nanos);
+  }
+
+  @Override
+  public void close() {
+    synchronized (threads) {
+      closing = true;
+      threads.shutdown();
+    }
+    Uninterruptibles.awaitTerminationUninterruptibly(threads);
+  }
+}

@@ -1,0 +1,109 @@
+package org.halvern.storage;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * One segment of a bulk load, compared with the store ahead of its adoption. Stored revisions only
+ * rise, so two findings hold for good: that a row is stale, and that a stored row is superseded
+ * once the load is in. Every other row that met its id is a <i>suspect</i>, to be judged on
+ * adoption.
+ */
+final class PreparedChunk {
+  /** Rows of a stored segment that this chunk supersedes, and the rows that do so. */
+  private record Superseded(RoaringBitmap victims, RoaringBitmap successors) {}
+
+  final Segment segment;
+  final BulkManifest.Chunk files;
+  private final RoaringBitmap stale = new RoaringBitmap();
+  private final RoaringBitmap suspects = new RoaringBitmap();
+  private final Map<RowSource, Superseded> superseded = new HashMap<>();
+
+  PreparedChunk(Segment segment, BulkManifest.Chunk files) {
+    this.segment = segment;
+    this.files = files;
+  }
+
+  void compareWith(StoreState state, IdJoin join) {
+    List<Segment> stored = state.segments().stream().map(Layer::segment).toList();
+    join.join(segment, stored, (row, other, itsRow) -> compare(row, other, itsRow, state));
+    suspectTails(state);
+  }
+
+  private void compare(int row, Segment stored, int storedRow, StoreState state) {
+    long born = stored.born(storedRow);
+    if (state.withdrawn().contains(born)) {
+      return;
+    }
+    int order = Long.compare(segment.revision(row), stored.revision(storedRow));
+    if (state.waiting().contains(born)
+        || (order == 0 && !segment.content(row).equals(stored.content(storedRow)))) {
+      suspects.add(row);
+    } else if (order <= 0) {
+      stale.add(row);
+    } else {
+      Superseded rows =
+          superseded.computeIfAbsent(
+              stored, unused -> new Superseded(new RoaringBitmap(), new RoaringBitmap()));
+      rows.victims.add(storedRow);
+      rows.successors.add(row);
+    }
+  }
+
+  /** Suspects the rows that a write or a compaction since the comparison may have affected. */
+  void catchUp(StoreState state, List<Segment> changed, Set<RowSource> present) {
+    suspectTails(state);
+    for (Segment other : changed) {
+      IdJoin.joinDirectly(segment, other, (row, unused, itsRow) -> suspects.add(row));
+    }
+    superseded.forEach(
+        (stored, rows) -> {
+          if (!present.contains(stored)) {
+            suspects.or(rows.successors);
+          }
+        });
+  }
+
+  private void suspectTails(StoreState state) {
+    for (Layer tail : state.tails()) {
+      for (int row = 0; row < tail.rows(); row++) {
+        segment.find(new EventId(tail.source().id(row)), suspects::add);
+      }
+    }
+  }
+
+  /** Judges the suspects, leaving their kills in {@code admission}, until one conflicts. */
+  Optional<Outcome.Conflict> judge(Admission admission, long stamp) {
+    suspects.andNot(stale);
+    for (int row : suspects) {
+      var id = new EventId(segment.id(row));
+      long revision = segment.revision(row);
+      switch (admission.judge(id, revision, segment.content(row))) {
+        case CONFLICT -> {
+          return Optional.of(new Outcome.Conflict(id.text, revision));
+        }
+        case STALE -> stale.add(row);
+        case NEW -> {
+          if (!files.shadowed().contains(row)) {
+            admission.supersede(revision, stamp, killer -> admission.kill(segment, row, killer));
+          }
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The rows that are never live: they are killed at their own birth. */
+  RoaringBitmap stillborn() {
+    return RoaringBitmap.or(stale, files.shadowed());
+  }
+
+  RoaringBitmap victimsIn(RowSource stored) {
+    Superseded rows = superseded.get(stored);
+    return rows == null ? new RoaringBitmap() : rows.victims;
+  }
+}

@@ -1,0 +1,77 @@
+package org.halvern.storage;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.time.Duration;
+import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
+import org.halvern.model.query.Selector;
+import org.jspecify.annotations.Nullable;
+
+/** What one round of a query worked out, kept briefly for its other slices and its next round. */
+final class ReadCache {
+  private static final Duration KEPT = Duration.ofSeconds(15);
+  private static final int BYTES_PER_ENTRY = 200;
+  private static final int BYTES_PER_STEP = 100;
+
+  enum Kind {
+    RUNS,
+    SLOTS,
+    MOMENTS,
+    TAIL_HITS
+  }
+
+  /**
+   * Names a result.
+   *
+   * @param source the {@link RowSource#serial} that it is about
+   * @param selector the {@link CodeFilter#serial} that it is for
+   * @param version null if the result holds at every version
+   */
+  record Key(Kind kind, long source, long selector, @Nullable Visibility version) {}
+
+  private record Weighed(Object value, int bytes) {}
+
+  private final Cache<Selector, CodeFilter> selectors;
+  private final Cache<Key, Weighed> results;
+
+  ReadCache(long bytes) {
+    selectors =
+        bounded(bytes / 4)
+            .<Selector, CodeFilter>weigher(
+                (selector, filter) -> BYTES_PER_ENTRY + BYTES_PER_STEP * filter.steps.size())
+            .build();
+    results =
+        bounded(bytes - bytes / 4)
+            .<Key, Weighed>weigher((key, result) -> BYTES_PER_ENTRY + result.bytes)
+            .build();
+  }
+
+  private static Caffeine<Object, Object> bounded(long bytes) {
+    return Caffeine.newBuilder()
+        .maximumWeight(bytes)
+        .expireAfterAccess(KEPT)
+        .executor(Runnable::run);
+  }
+
+  CodeFilter flatten(Selector selector) {
+    return selectors.get(selector, CodeFilter::of);
+  }
+
+  boolean has(Key key) {
+    return results.asMap().containsKey(key);
+  }
+
+  /** {@code compute} must not use the cache. */
+  @SuppressWarnings("unchecked") // A key's kind fixes the type of its value.
+  <T> T get(Key key, Supplier<T> compute, ToIntFunction<T> bytes) {
+    Weighed result =
+        results.get(
+            key,
+            unused -> {
+              T value = compute.get();
+              return new Weighed(value, bytes.applyAsInt(value));
+            });
+    return (T) result.value;
+  }
+}

@@ -1,0 +1,212 @@
+package org.halvern.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.carrotsearch.hppc.LongArrayList;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+
+/**
+ * One flush or compaction: copies what must be kept of some layers into new segments over disjoint
+ * ranges of patients, then swaps those in. Writes go on meanwhile.
+ */
+final class Rewrite implements AutoCloseable {
+  private final List<Layer> inputs;
+  private final Retention retention;
+  private final Path folder;
+  private final int segmentRows;
+  private final BooleanSupplier cancelled;
+  private final RowBuffer rows;
+  private final List<Segment> outputs = new ArrayList<>();
+  private final LongArrayList rowKills = new LongArrayList();
+  private final LongConsumer addRowKill = rowKills::add;
+  private long newestStamp;
+
+  /** The inputs are all segments, pinned by the caller, or all full tails. */
+  Rewrite(
+      List<Layer> inputs,
+      Retention retention,
+      Path folder,
+      int segmentRows,
+      BooleanSupplier cancelled) {
+    this.inputs = inputs;
+    this.retention = retention;
+    this.folder = folder;
+    this.segmentRows = segmentRows;
+    this.cancelled = cancelled;
+    rows = new RowBuffer((int) Math.min(CompactionPolicy.rowsOf(inputs), largestOutput()));
+  }
+
+  void copyTails() {
+    for (Layer layer : inputs) {
+      Tail tail = layer.tail();
+      newestStamp = Math.max(newestStamp, tail.born(layer.rows() - 1));
+      for (int number = 0; number < layer.rows(); number++) {
+        Tail.Row row = tail.row(number);
+        rowKills.elementsCount = 0;
+        layer.kills().forEachOf(number, addRowKill);
+        if (isKept(row.born)) {
+          Content content = row.content;
+          rows.add(
+              row.id.getBytes(UTF_8),
+              row.revision,
+              retention.simplify(row.born),
+              row.patient,
+              rows.series(content.code(), content.unit()),
+              content.time(),
+              content.value());
+          endRow();
+        }
+      }
+    }
+    writeSegment();
+  }
+
+  void copySegments() {
+    List<Segment> segments = inputs.stream().map(Layer::segment).toList();
+    newestStamp = segments.stream().mapToLong(Segment::newestStamp).max().orElseThrow();
+    int[] cuts = PatientRanges.cut(segments, segmentRows);
+    for (int range = 0; range + 1 < cuts.length; range++) {
+      for (Layer layer : inputs) {
+        copyRange(layer, cuts[range], cuts[range + 1]);
+      }
+      writeSegment();
+    }
+  }
+
+  private void copyRange(Layer layer, int fromPatient, int toPatient) {
+    if (cancelled.getAsBoolean()) {
+      throw new CancellationException();
+    }
+    Segment segment = layer.segment();
+    int fromMoment = segment.moments.firstOf(segment.moments.slotAtOrAfter(fromPatient));
+    int toMoment = segment.moments.firstOf(segment.moments.slotAtOrAfter(toPatient));
+    for (int series = 0; fromMoment < toMoment && series < segment.series.size(); series++) {
+      int end = segment.series.firstRow(series + 1);
+      int from = segment.postings.lowerBound(segment.series.firstRow(series), end, fromMoment);
+      copyRows(layer, series, from, segment.postings.lowerBound(from, end, toMoment));
+    }
+  }
+
+  private void copyRows(Layer layer, int series, int from, int to) {
+    Segment segment = layer.segment();
+    SeriesTable.Draft draft = null;
+    for (int row = from; row < to; row++) {
+      rowKills.elementsCount = 0;
+      segment.foldedKills.forEachOf(row, addRowKill);
+      layer.kills().forEachOf(row, addRowKill);
+      long born = segment.born(row);
+      if (!isKept(born)) {
+        continue;
+      }
+      if (draft == null || rows.size() == 0) {
+        draft = rows.series(segment.series.codes.get(series), segment.series.unit(series));
+      }
+      rows.add(
+          segment.ids.get(row),
+          segment.revision(row),
+          retention.simplify(born),
+          segment.patient(row),
+          draft,
+          segment.time(row),
+          segment.values.get(row));
+      endRow();
+    }
+  }
+
+  private boolean isKept(long born) {
+    for (int i = 0; i < rowKills.size(); i++) {
+      if (retention.isFinal(rowKills.get(i), born)) {
+        return false;
+      }
+    }
+    return !retention.withdrawn().contains(born);
+  }
+
+  private void endRow() {
+    for (int i = 0; i < rowKills.size(); i++) {
+      if (!retention.withdrawn().contains(rowKills.get(i))) {
+        rows.addKill(rowKills.get(i));
+      }
+    }
+    if (rows.size() >= largestOutput() || rows.isOutOfRoom()) {
+      writeSegment();
+    }
+  }
+
+  private int largestOutput() {
+    return segmentRows + segmentRows / 4;
+  }
+
+  private void writeSegment() {
+    if (rows.size() > 0) {
+      outputs.add(Segment.mapFresh(folder, SegmentWriter.write(rows, newestStamp, folder), true));
+      outputs.getLast().siblings = outputs.getFirst().serial;
+      rows.clear();
+    }
+  }
+
+  /**
+   * Swaps the outputs in, carrying over the kills that the inputs suffered meanwhile. It gives up
+   * if a bulk load killed some of them, as there may be too many to carry while writes wait.
+   */
+  void install(StoreHead head) {
+    List<Layer> replaced;
+    synchronized (head) {
+      StoreState state = head.state();
+      Map<RowSource, Kills> copiedKills = new HashMap<>();
+      inputs.forEach(layer -> copiedKills.put(layer.source(), layer.kills()));
+      var carried = new Admission(state);
+      for (Layer layer : state.layers()) {
+        Kills copied = copiedKills.get(layer.source());
+        if (copied != null) {
+          if (copied.masses().size() != layer.kills().masses().size()) {
+            return;
+          }
+          layer.kills().forEachSince(copied, (row, kill) -> carry(layer, row, kill, carried));
+        }
+      }
+      replaced =
+          state.segments().stream().filter(l -> copiedKills.containsKey(l.source())).toList();
+      head.publish(
+          state
+              .withLayers(
+                  state.segments().stream().filter(l -> !replaced.contains(l)).toList(),
+                  state.tails().stream().filter(l -> !copiedKills.containsKey(l.source())).toList())
+              .plusSegments(
+                  outputs.stream().map(s -> carried.addKills(Layer.of(s, Kills.NONE))).toList()));
+      outputs.clear();
+    }
+    StoreHead.release(replaced);
+  }
+
+  private void carry(Layer from, int row, long kill, Admission carried) {
+    RowSource source = from.source();
+    var id = new EventId(source.id(row));
+    int patient = source.patient(row);
+    long born = retention.simplify(source.born(row));
+    for (Segment output : outputs) {
+      if (output.moments.firstPatient <= patient && patient <= output.moments.lastPatient) {
+        output.find(
+            id,
+            copy -> {
+              if (output.revision(copy) == source.revision(row) && output.born(copy) == born) {
+                carried.kill(output, copy, kill);
+              }
+            });
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    rows.close();
+    outputs.forEach(Segment::release);
+  }
+}

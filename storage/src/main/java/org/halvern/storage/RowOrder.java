@@ -1,0 +1,144 @@
+package org.halvern.storage;
+
+import com.google.common.math.LongMath;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.List;
+import org.halvern.storage.codec.Bits;
+import org.halvern.storage.codec.KeyIndex;
+import org.halvern.storage.codec.OffHeap;
+
+/**
+ * Sorts a buffer's rows into a segment's order, numbering moments on the way: a counting sort by
+ * patient, a sort of each patient's times, and a stable counting sort by series.
+ */
+final class RowOrder {
+  /** A series has a bitmap when that costs at most a byte for each of its rows. */
+  private static final int SLOTS_PER_ROW_FOR_BITMAP = 8;
+
+  /** A segment is dense when at least one in this many of its slots would be used. */
+  private static final int SLOTS_PER_PATIENT_IF_DENSE = 4;
+
+  private final RowBuffer rows;
+  private final List<SeriesTable.Draft> sortedSeries;
+  private int firstPatient = Integer.MAX_VALUE;
+  private int lastPatient;
+  private long earliest = Long.MAX_VALUE;
+
+  /** The largest step that all times share: a day at a site that records only dates. */
+  private long timeStep;
+
+  RowOrder(RowBuffer rows) {
+    this.rows = rows;
+    rows.retimeRetractions();
+    sortedSeries =
+        rows.allSeries().stream().filter(s -> s.rows > 0).sorted(SeriesTable.Draft.ORDER).toList();
+    long someTime = rows.time(0);
+    for (int row = 0; row < rows.size(); row++) {
+      firstPatient = Math.min(firstPatient, rows.patient(row));
+      lastPatient = Math.max(lastPatient, rows.patient(row));
+      earliest = Math.min(earliest, rows.time(row));
+      long distance = Math.abs(rows.time(row) - someTime);
+      if (timeStep == 0 || (timeStep > 1 && distance % timeStep != 0)) {
+        timeStep = LongMath.gcd(timeStep, distance);
+      }
+    }
+    timeStep = Math.max(timeStep, 1);
+  }
+
+  List<SeriesTable.Draft> sortedSeries() {
+    return sortedSeries;
+  }
+
+  /**
+   * Fills {@code order} with one {@link KeyIndex#entry} of moment and buffer row for each row of
+   * the segment, and returns the moments. Both memories hold a long for each row.
+   */
+  Moments.Writer sortInto(OffHeap order, OffHeap scratch) {
+    int[] ends = groupByPatient(scratch);
+    int patients = 0;
+    for (int i = 0; i < ends.length; i++) {
+      patients += ends[i] > (i == 0 ? 0 : ends[i - 1]) ? 1 : 0;
+    }
+    boolean dense = ends.length <= (long) patients * SLOTS_PER_PATIENT_IF_DENSE;
+    int slots = dense ? lastPatient - Moments.originOf(firstPatient) + 1 : patients;
+    var moments = new Moments.Writer(firstPatient, lastPatient, dense, earliest, timeStep);
+    var dealer = new Dealer(order, slots);
+    long[] timeline = new long[0];
+    int start = 0;
+    for (int i = 0; i < ends.length; i++) {
+      int count = ends[i] - start;
+      if (count > 0) {
+        timeline = count <= timeline.length ? timeline : new long[count];
+        MemorySegment.copy(
+            scratch.memory(), Bits.LONG, (long) start * Long.BYTES, timeline, 0, count);
+        Arrays.sort(timeline, 0, count);
+        deal(timeline, count, moments.startPatient(firstPatient + i, count), moments, dealer);
+      }
+      start = ends[i];
+    }
+    return moments;
+  }
+
+  /** Writes each row's time and number, grouped by patient, and returns where each group ends. */
+  private int[] groupByPatient(OffHeap grouped) {
+    int[] next = new int[lastPatient - firstPatient + 1];
+    for (int row = 0; row < rows.size(); row++) {
+      next[rows.patient(row) - firstPatient]++;
+    }
+    for (int i = 0, start = 0; i < next.length; i++) {
+      int count = next[i];
+      next[i] = start;
+      start += count;
+    }
+    for (int row = 0; row < rows.size(); row++) {
+      grouped.setLong(
+          next[rows.patient(row) - firstPatient]++, KeyIndex.entry(rows.time(row) - earliest, row));
+    }
+    return next;
+  }
+
+  private void deal(long[] timeline, int count, int slot, Moments.Writer moments, Dealer dealer) {
+    int moment = 0;
+    for (int i = 0; i < count; i++) {
+      long time = KeyIndex.keyOf(timeline[i]);
+      if (i == 0 || time != KeyIndex.keyOf(timeline[i - 1])) {
+        moment = moments.add(earliest + time);
+      }
+      dealer.deal(KeyIndex.rowOf(timeline[i]), slot, moment);
+    }
+  }
+
+  /** Deals rows, which come in the order of their moments, out to their series. */
+  private final class Dealer {
+    private final OffHeap order;
+    private final int[] nextRow = new int[rows.allSeries().size()];
+    private final int[] lastSlot = new int[nextRow.length];
+
+    Dealer(OffHeap order, int slots) {
+      this.order = order;
+      Arrays.fill(lastSlot, -1);
+      int firstRow = 0;
+      for (SeriesTable.Draft series : sortedSeries) {
+        nextRow[series.number] = firstRow;
+        firstRow += series.rows;
+        if (series.rows >= Math.max(Long.BYTES, slots / SLOTS_PER_ROW_FOR_BITMAP)) {
+          series.bitmap = new long[Bits.wordsFor(slots)];
+        }
+      }
+    }
+
+    void deal(int row, int slot, int moment) {
+      int number = rows.seriesOf(row);
+      order.setLong(nextRow[number]++, KeyIndex.entry(moment, row));
+      if (lastSlot[number] != slot) {
+        lastSlot[number] = slot;
+        SeriesTable.Draft series = rows.allSeries().get(number);
+        series.patients++;
+        if (series.bitmap != null) {
+          Bits.set(series.bitmap, slot);
+        }
+      }
+    }
+  }
+}

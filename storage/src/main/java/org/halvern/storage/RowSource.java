@@ -1,0 +1,26 @@
+package org.halvern.storage;
+
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
+
+/** Numbered rows, as writes see them. */
+abstract sealed class RowSource permits Segment, Tail {
+  private static final AtomicLong SERIALS = new AtomicLong();
+
+  /** Stands for this object in cache keys, which must not keep it alive. */
+  final long serial = SERIALS.incrementAndGet();
+
+  /** Passes on each row that has this id. */
+  abstract void find(EventId id, IntConsumer rows);
+
+  abstract String id(int row);
+
+  abstract long revision(int row);
+
+  abstract long born(int row);
+
+  abstract Content content(int row);
+
+  /** The patient that the row is filed under, which for a retraction is arbitrary. */
+  abstract int patient(int row);
+}

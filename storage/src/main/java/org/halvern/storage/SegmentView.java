@@ -1,0 +1,109 @@
+package org.halvern.storage;
+
+import org.halvern.storage.codec.Bits;
+import org.halvern.storage.codec.PackedColumn;
+import org.halvern.storage.codec.ValueColumn;
+
+/** A segment at one version. It answers for a block of 64 rows at a time, one bit a row. */
+final class SegmentView {
+  final Segment segment;
+  final Visibility visibility;
+
+  /** Whether every row is live, so that what is computed here holds for other such versions too. */
+  final boolean allLive;
+
+  private final Kills kills;
+  private final boolean seesAllBirths;
+  private final boolean hasFoldedKills;
+
+  SegmentView(Layer layer, Visibility visibility) {
+    this.visibility = visibility;
+    segment = layer.segment();
+    kills = layer.kills();
+    seesAllBirths = visibility.seesAll(segment.oldestStamp(), segment.newestStamp());
+    hasFoldedKills = segment.foldedKills.size() > 0;
+    allLive = seesAllBirths && !hasFoldedKills && kills.isEmpty();
+  }
+
+  long live(int block) {
+    if (allLive) {
+      return -1L;
+    }
+    long live = ~kills.deadLanes(block, visibility);
+    if (hasFoldedKills) {
+      live &= ~segment.foldedKills.deadLanes(block, visibility);
+    }
+    return seesAllBirths ? live : live & born(block);
+  }
+
+  private long born(int block) {
+    long oldest = segment.adoptedAt() + segment.births.base(block);
+    if (visibility.seesAll(oldest, oldest + segment.births.spread(block))) {
+      return -1L;
+    }
+    long born = 0;
+    for (int lane = 0; lane < PackedColumn.BLOCK; lane++) {
+      if (visibility.sees(segment.born((block << PackedColumn.BLOCK_SHIFT) + lane))) {
+        born |= 1L << lane;
+      }
+    }
+    return born;
+  }
+
+  /** The live rows of a block, of those in [fromRow, toRow), that pass the filter. */
+  long accepted(EventFilter filter, int block, int fromRow, int toRow) {
+    long lanes = Bits.within(block, fromRow, toRow) & live(block);
+    return filter == EventFilter.Constant.ALL ? lanes : passing(filter, block, lanes);
+  }
+
+  /** Those of the given lanes that pass a filter which does not read the unit. */
+  long passing(EventFilter filter, int block, long lanes) {
+    if (lanes == 0) {
+      return 0;
+    }
+    if (filter instanceof EventFilter.Values values) {
+      return lanes & segment.values.lanesIn(block, values.packed);
+    }
+    return switch (filter) {
+      case EventFilter.Both(var a, var b) -> passing(b, block, passing(a, block, lanes));
+      case EventFilter.Either(var a, var b) -> passing(a, block, lanes) | passing(b, block, lanes);
+      case EventFilter.Not(var rejected) -> lanes & ~passing(rejected, block, lanes);
+      case EventFilter.Period period -> during(period, block, lanes);
+      default -> filter == EventFilter.Constant.ALL ? lanes : 0;
+    };
+  }
+
+  private long during(EventFilter.Period period, int block, long lanes) {
+    long passing = 0;
+    for (long rest = lanes; rest != 0; rest &= rest - 1) {
+      int lane = Long.numberOfTrailingZeros(rest);
+      long time = segment.time((block << PackedColumn.BLOCK_SHIFT) + lane);
+      passing |= (period.since() <= time && time < period.until() ? 1L : 0L) << lane;
+    }
+    return passing;
+  }
+
+  /** Whether the series in [first, end) have a live row, or if asked, one with a value. */
+  boolean hasLiveRow(int firstSeries, int endSeries, boolean withValue) {
+    int from = segment.series.firstRow(firstSeries);
+    int to = segment.series.firstRow(endSeries);
+    for (int block = firstBlock(from); block < endBlock(from, to); block++) {
+      long lanes = accepted(EventFilter.Constant.ALL, block, from, to);
+      if (withValue) {
+        lanes &= segment.values.lanesIn(block, ValueColumn.Range.ANY_VALUE);
+      }
+      if (lanes != 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  static int firstBlock(int fromRow) {
+    return fromRow >>> PackedColumn.BLOCK_SHIFT;
+  }
+
+  static int endBlock(int fromRow, int toRow) {
+    return fromRow < toRow ? Bits.wordsFor(toRow) : 0;
+  }
+}

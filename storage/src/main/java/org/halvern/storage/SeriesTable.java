@@ -1,0 +1,161 @@
+package org.halvern.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.halvern.storage.codec.Bits;
+import org.halvern.storage.codec.PackedColumn;
+import org.halvern.storage.codec.PackedColumnWriter;
+import org.halvern.storage.codec.SealedFileWriter;
+import org.halvern.storage.codec.Sections;
+import org.halvern.storage.codec.TextColumn;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A segment's series, sorted by the bytes of code and unit. Their rows follow one another, so a
+ * prefix is one range of rows. A frequent series also has a bitmap of the slots that have it.
+ *
+ * <pre>
+ * series = codes:TextColumn, distinctUnits:TextColumn, unitOfSeries:PackedColumn, firstRow:u32*,
+ *          patients:PackedColumn, valuedRows:PackedColumn, bitmapsBefore:PackedColumn, word:u64*
+ * </pre>
+ */
+final class SeriesTable {
+  final TextColumn codes;
+  private final TextColumn units;
+  private final PackedColumn unitOfSeries;
+  private final MemorySegment firstRows;
+  private final PackedColumn patients;
+  private final PackedColumn valuedRows;
+  private final PackedColumn bitmapsBefore;
+  private final MemorySegment bitmaps;
+
+  SeriesTable(Sections sections) {
+    codes = new TextColumn(sections);
+    units = new TextColumn(sections);
+    unitOfSeries = new PackedColumn(sections.next());
+    firstRows = sections.next();
+    patients = new PackedColumn(sections.next());
+    valuedRows = new PackedColumn(sections.next());
+    bitmapsBefore = new PackedColumn(sections.next());
+    bitmaps = sections.next();
+  }
+
+  int size() {
+    return codes.size();
+  }
+
+  String unit(int series) {
+    return units.get((int) unitOfSeries.get(series));
+  }
+
+  /** The series' first row; for {@link #size}, the number of rows. */
+  int firstRow(int series) {
+    return firstRows.getAtIndex(Bits.INT, series);
+  }
+
+  int seriesOf(int row) {
+    int low = 0;
+    for (int left = size(); left > 0; left >>>= 1) {
+      int half = left >>> 1;
+      low += firstRow(low + half + 1) <= row ? left - half : 0;
+    }
+    return low;
+  }
+
+  int patients(int series) {
+    return (int) patients.get(series);
+  }
+
+  boolean hasValues(int series) {
+    return valuedRows.get(series) > 0;
+  }
+
+  /** How many earlier series have a bitmap, which is the number of this one's if it has one. */
+  int bitmapsBefore(int series) {
+    return (int) bitmapsBefore.get(series);
+  }
+
+  boolean hasBitmap(int series) {
+    return bitmapsBefore(series + 1) > bitmapsBefore(series);
+  }
+
+  /** Adds a bitmap's slots to {@code slots}, which has one bit for each of the segment's. */
+  void orBitmap(int bitmap, long[] slots) {
+    long first = (long) bitmap * slots.length;
+    for (int word = 0; word < slots.length; word++) {
+      slots[word] |= bitmaps.getAtIndex(Bits.LONG, first + word);
+    }
+  }
+
+  /** A series of a segment that is being built. */
+  static final class Draft {
+    static final Comparator<Draft> ORDER =
+        Comparator.<Draft, byte[]>comparing(draft -> draft.codeBytes, Arrays::compareUnsigned)
+            .thenComparing(draft -> draft.unit.getBytes(UTF_8), Arrays::compareUnsigned);
+
+    final int number;
+    final String code;
+    final String unit;
+    final byte[] codeBytes;
+    int rows;
+    int valuedRows;
+    int patients;
+    long @Nullable [] bitmap;
+
+    Draft(int number, String code, String unit) {
+      this.number = number;
+      this.code = code;
+      this.unit = unit;
+      codeBytes = code.getBytes(UTF_8);
+    }
+  }
+
+  static void write(List<Draft> sorted, SealedFileWriter out) {
+    TextColumn.write(sorted.stream().map(series -> series.codeBytes).toList(), out);
+    String[] units =
+        sorted.stream().map(series -> series.unit).distinct().sorted().toArray(String[]::new);
+    TextColumn.write(Arrays.stream(units).map(unit -> unit.getBytes(UTF_8)).toList(), out);
+    writeColumn(sorted, series -> Arrays.binarySearch(units, series.unit), out);
+    int firstRow = 0;
+    for (Draft series : sorted) {
+      out.putInt(firstRow);
+      firstRow += series.rows;
+    }
+    out.putInt(firstRow);
+    out.endSection();
+    writeColumn(sorted, series -> series.patients, out);
+    writeColumn(sorted, series -> series.valuedRows, out);
+    writeBitmaps(sorted, out);
+  }
+
+  private static void writeBitmaps(List<Draft> sorted, SealedFileWriter out) {
+    try (var before = new PackedColumnWriter()) {
+      int count = 0;
+      for (Draft series : sorted) {
+        before.add(count);
+        count += series.bitmap == null ? 0 : 1;
+      }
+      before.add(count);
+      before.writeTo(out);
+    }
+    for (Draft series : sorted) {
+      if (series.bitmap != null) {
+        Arrays.stream(series.bitmap).forEach(out::putLong);
+      }
+    }
+    out.endSection();
+  }
+
+  private static void writeColumn(
+      List<Draft> sorted, ToLongFunction<Draft> field, SealedFileWriter out) {
+    try (var column = new PackedColumnWriter()) {
+      sorted.forEach(series -> column.add(field.applyAsLong(series)));
+      column.writeTo(out);
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package org.halvern.storage;
+
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.stream.LongStream;
+
+/** An immutable set of stamps. */
+final class Stamps {
+  static final Stamps NONE = new Stamps(new long[0]);
+
+  private final long[] sorted;
+
+  private Stamps(long[] sorted) {
+    this.sorted = sorted;
+  }
+
+  static Stamps of(LongStream stamps) {
+    return new Stamps(stamps.sorted().distinct().toArray());
+  }
+
+  static Stamps read(DataInput in) throws IOException {
+    long[] sorted = new long[in.readInt()];
+    for (int i = 0; i < sorted.length; i++) {
+      sorted[i] = in.readLong();
+    }
+    return new Stamps(sorted);
+  }
+
+  void write(DataOutput out) throws IOException {
+    out.writeInt(sorted.length);
+    for (long stamp : sorted) {
+      out.writeLong(stamp);
+    }
+  }
+
+  LongStream stream() {
+    return Arrays.stream(sorted);
+  }
+
+  Stamps with(long stamp) {
+    return of(LongStream.concat(stream(), LongStream.of(stamp)));
+  }
+
+  Stamps without(long stamp) {
+    return new Stamps(stream().filter(kept -> kept != stamp).toArray());
+  }
+
+  boolean contains(long stamp) {
+    return Arrays.binarySearch(sorted, stamp) >= 0;
+  }
+
+  /** Whether a stamp lies in [oldest, newest]. */
+  boolean anyBetween(long oldest, long newest) {
+    int found = Arrays.binarySearch(sorted, oldest);
+    int next = found >= 0 ? found : -found - 1;
+    return next < sorted.length && sorted[next] <= newest;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Stamps stamps && Arrays.equals(sorted, stamps.sorted);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(sorted);
+  }
+}

@@ -1,0 +1,115 @@
+package org.halvern.storage;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The store's current state. Whoever replaces it holds this object's monitor; readers take no lock.
+ * The head is one user of each segment in the state.
+ */
+final class StoreHead {
+  /** A released part. Versions before {@code settledAt} may still list it as waiting. */
+  record Release(long part, long settledAt) {}
+
+  private final Deque<Release> releases;
+  private volatile StoreState state;
+  private volatile boolean closed;
+  private volatile @Nullable CorruptStoreException corruption;
+
+  StoreHead(StoreState state, List<Release> releases) {
+    this.state = state;
+    this.releases = new ArrayDeque<>(releases);
+  }
+
+  /** The current state. Its files may be read only under the monitor, or through {@link #pin}. */
+  StoreState state() {
+    if (closed) {
+      throw new IllegalStateException("the store is closed");
+    }
+    CorruptStoreException found = corruption;
+    if (found != null) {
+      throw found;
+    }
+    return state;
+  }
+
+  synchronized void publish(StoreState next) {
+    state = next;
+    while (!releases.isEmpty() && releases.getFirst().settledAt <= next.horizon()) {
+      releases.removeFirst();
+    }
+  }
+
+  synchronized void noteRelease(long part, long settledAt) {
+    releases.addLast(new Release(part, settledAt));
+  }
+
+  synchronized List<Release> releases() {
+    return List.copyOf(releases);
+  }
+
+  synchronized Retention retention() {
+    LongStream unsure =
+        LongStream.concat(state.waiting().stream(), releases.stream().mapToLong(Release::part));
+    return new Retention(state.horizon(), Stamps.of(unsure), state.withdrawn());
+  }
+
+  /** Verifies a segment. Once one has failed, the store refuses everything. */
+  void verify(Segment segment) {
+    try {
+      segment.verify();
+    } catch (CorruptStoreException e) {
+      corruption = e;
+      throw e;
+    }
+  }
+
+  /** The current state, with its segments kept open. */
+  Pin pin() {
+    while (true) {
+      StoreState current = state();
+      List<Layer> segments = current.segments();
+      int retained = 0;
+      while (retained < segments.size() && segments.get(retained).segment().tryRetain()) {
+        retained++;
+      }
+      if (retained == segments.size()) {
+        return new Pin(current);
+      }
+      // A compaction has just replaced a segment, so a newer state is there to be read.
+      release(segments.subList(0, retained));
+    }
+  }
+
+  synchronized void close() {
+    if (!closed) {
+      closed = true;
+      release(state.segments());
+    }
+  }
+
+  static void release(List<Layer> segments) {
+    segments.forEach(layer -> layer.segment().release());
+  }
+
+  /** A state whose segments stay mapped until this is closed. */
+  static final class Pin implements AutoCloseable {
+    final StoreState state;
+    private final AtomicBoolean released = new AtomicBoolean();
+
+    private Pin(StoreState state) {
+      this.state = state;
+    }
+
+    @Override
+    public void close() {
+      if (!released.getAndSet(true)) {
+        release(state.segments());
+      }
+    }
+  }
+}

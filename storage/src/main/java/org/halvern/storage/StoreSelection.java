@@ -1,0 +1,136 @@
+package org.halvern.storage;
+
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.halvern.model.Timelines;
+
+/** One selector over every layer of a view. A segment resolves it only when first read. */
+final class StoreSelection implements Timelines.Selection {
+  private static final int SEGMENTS_SAMPLED = 4;
+
+  private final List<SegmentView> segments;
+  private final List<TailHits> tails;
+  private final CodeFilter selector;
+  private final ReadCache cache;
+  private final AtomicReferenceArray<SegmentSelection> resolved;
+
+  /** The segments come in the order of their first patients. */
+  StoreSelection(
+      List<SegmentView> segments, List<TailView> tails, CodeFilter selector, ReadCache cache) {
+    this.segments = segments;
+    this.selector = selector;
+    this.cache = cache;
+    this.tails = tails.stream().map(this::hitsIn).filter(hits -> hits.size() > 0).toList();
+    resolved = new AtomicReferenceArray<>(segments.size());
+  }
+
+  private TailHits hitsIn(TailView tail) {
+    long serial = tail.layer().source().serial;
+    return cache.get(
+        new ReadCache.Key(ReadCache.Kind.TAIL_HITS, serial, selector.serial, tail.visibility()),
+        () -> new TailHits(tail, selector),
+        hits -> hits.size() * (Integer.BYTES + Long.BYTES));
+  }
+
+  private SegmentSelection in(int segment) {
+    SegmentSelection selection = resolved.get(segment);
+    if (selection == null) {
+      selection = new SegmentSelection(segments.get(segment), selector, cache);
+      resolved.set(segment, selection);
+    }
+    return selection;
+  }
+
+  /** Resolves the segments at a few evenly spaced rows, and scales what they hold. */
+  @Override
+  public long estimatedEvents() {
+    long allRows = segments.stream().mapToLong(view -> view.segment.rows).sum();
+    long estimate = tails.stream().mapToLong(TailHits::size).sum();
+    long stride = segments.size() <= SEGMENTS_SAMPLED ? 1 : allRows / SEGMENTS_SAMPLED;
+    long rowsBefore = stride / 2;
+    for (int i = 0; i < segments.size(); i++) {
+      int rows = segments.get(i).segment.rows;
+      long samples = (rowsBefore + rows) / stride - rowsBefore / stride;
+      estimate += samples == 0 ? 0 : Math.round((double) in(i).rows() / rows * samples * stride);
+      rowsBefore += rows;
+    }
+    return estimate;
+  }
+
+  @Override
+  public void markPatients(int fromPatient, int toPatient, long[] bits) {
+    for (int i = 0; i < segments.size() && momentsOf(i).firstPatient < toPatient; i++) {
+      if (momentsOf(i).lastPatient >= fromPatient) {
+        in(i).markPatients(fromPatient, toPatient, bits);
+      }
+    }
+    tails.forEach(hits -> hits.markPatients(fromPatient, toPatient, bits));
+  }
+
+  @Override
+  public Timelines.Cursor cursor(int fromPatient, int toPatient, int expectedPatients) {
+    double share = (double) expectedPatients / Math.max(1, toPatient - fromPatient);
+    return new MergingCursor(fromPatient, Math.clamp(share, 0, 1));
+  }
+
+  private Moments momentsOf(int segment) {
+    return segments.get(segment).segment.moments;
+  }
+
+  /** Merges the layers that hold a patient, opening each segment when it reaches its range. */
+  private final class MergingCursor implements Timelines.Cursor {
+    private final double shareAsked;
+    private InstantSource[] open;
+    private int nextSegment;
+
+    /** The first patient of the next segment. */
+    private int reopenAt;
+
+    MergingCursor(int fromPatient, double shareAsked) {
+      this.shareAsked = shareAsked;
+      open = tails.stream().map(hits -> hits.source(fromPatient)).toArray(InstantSource[]::new);
+    }
+
+    @Override
+    public void read(int patient, LongArrayList instants) {
+      instants.elementsCount = 0;
+      if (patient >= reopenAt) {
+        reopen(patient);
+      }
+      for (InstantSource source : open) {
+        if (source.nextPatient <= patient) {
+          int before = instants.elementsCount;
+          source.append(patient, instants);
+          if (before > 0 && instants.elementsCount > before) {
+            Sorted.merge(instants, before);
+          }
+        }
+      }
+    }
+
+    private void reopen(int patient) {
+      List<InstantSource> sources = new ArrayList<>(Arrays.asList(open));
+      sources.removeIf(source -> source.nextPatient == InstantSource.EXHAUSTED);
+      for (; nextSegment < segments.size(); nextSegment++) {
+        if (momentsOf(nextSegment).firstPatient > patient) {
+          break;
+        }
+        InstantSource source =
+            momentsOf(nextSegment).lastPatient < patient
+                ? null
+                : in(nextSegment).source(shareAsked);
+        if (source != null) {
+          // The segment opened last is usually the large one, and merging is cheapest with it
+          // first.
+          sources.addFirst(source);
+        }
+      }
+      open = sources.toArray(InstantSource[]::new);
+      reopenAt =
+          nextSegment < segments.size() ? momentsOf(nextSegment).firstPatient : Integer.MAX_VALUE;
+    }
+  }
+}

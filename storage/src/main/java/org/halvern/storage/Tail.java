@@ -1,0 +1,107 @@
+package org.halvern.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The newest rows, on the heap. One thread appends while any number read; a reader ignores rows
+ * numbered past the count in its {@link Layer}, so it never sees half a batch.
+ */
+final class Tail extends RowSource {
+  /** A row, chained to the one before it with the same code and the one with the same id. */
+  static final class Row {
+    final int number;
+    final String id;
+    final long revision;
+    final long born;
+    final int patient;
+    final Content content;
+    private @Nullable Row previousOfCode;
+    private @Nullable Row previousOfId;
+
+    private Row(int number, String id, long revision, long born, int patient, Content content) {
+      this.number = number;
+      this.id = id;
+      this.revision = revision;
+      this.born = born;
+      this.patient = patient;
+      this.content = content;
+    }
+  }
+
+  private final NavigableMap<byte[], Row> newestOfCode =
+      new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
+  private final Map<String, Row> newestOfId = new ConcurrentHashMap<>();
+  private volatile Row[] rows = new Row[16];
+  private int size;
+  private int lastPatient;
+
+  /** Returns the new row's number. */
+  int append(String id, long revision, long born, Content content) {
+    lastPatient = content.isRetraction() ? lastPatient : content.patient();
+    var row = new Row(size, id, revision, born, lastPatient, content);
+    byte[] code = content.code().getBytes(UTF_8);
+    row.previousOfCode = newestOfCode.get(code);
+    row.previousOfId = newestOfId.get(id);
+    if (size == rows.length) {
+      rows = Arrays.copyOf(rows, 2 * size);
+    }
+    rows[size] = row;
+    newestOfCode.put(code, row);
+    newestOfId.put(id, row);
+    return size++;
+  }
+
+  Row row(int number) {
+    return rows[number];
+  }
+
+  /** Passes on the rows whose codes lie in [from, to). */
+  void forEachOfCodes(byte[] from, byte[] to, Consumer<Row> action) {
+    for (Row newest : newestOfCode.subMap(from, to).values()) {
+      for (Row row = newest; row != null; row = row.previousOfCode) {
+        action.accept(row);
+      }
+    }
+  }
+
+  @Override
+  void find(EventId id, IntConsumer found) {
+    for (Row row = newestOfId.get(id.text); row != null; row = row.previousOfId) {
+      found.accept(row.number);
+    }
+  }
+
+  @Override
+  String id(int row) {
+    return rows[row].id;
+  }
+
+  @Override
+  long revision(int row) {
+    return rows[row].revision;
+  }
+
+  @Override
+  long born(int row) {
+    return rows[row].born;
+  }
+
+  @Override
+  Content content(int row) {
+    return rows[row].content;
+  }
+
+  @Override
+  int patient(int row) {
+    return rows[row].patient;
+  }
+}

@@ -1,0 +1,82 @@
+package org.halvern.storage;
+
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.halvern.storage.codec.Bits;
+
+/** The distinct (patient, time) pairs of a tail that a selector accepts, in order. Immutable. */
+final class TailHits {
+  private static final Comparator<Content> ORDER =
+      (a, b) ->
+          a.patient() == b.patient()
+              ? Long.compare(a.time(), b.time())
+              : Integer.compare(a.patient(), b.patient());
+
+  /** Ends with {@link InstantSource#EXHAUSTED}. */
+  private final int[] patients;
+
+  private final long[] times;
+  private final int size;
+
+  TailHits(TailView tail, CodeFilter selector) {
+    List<Content> hits = new ArrayList<>();
+    List<CodeFilter.Step> steps = selector.steps;
+    for (int i = 0; i + 1 < steps.size(); i++) {
+      EventFilter filter = steps.get(i).filter();
+      if (filter != EventFilter.Constant.NONE) {
+        tail.forEachLive(
+            steps.get(i).from(),
+            steps.get(i + 1).from(),
+            row -> {
+              if (filter.accepts(row.content.unit(), row.content.value(), row.content.time())) {
+                hits.add(row.content);
+              }
+            });
+      }
+    }
+    hits.sort(ORDER);
+    patients = new int[hits.size() + 1];
+    times = new long[hits.size()];
+    int count = 0;
+    for (int i = 0; i < hits.size(); i++) {
+      if (i == 0 || ORDER.compare(hits.get(i - 1), hits.get(i)) != 0) {
+        patients[count] = hits.get(i).patient();
+        times[count++] = hits.get(i).time();
+      }
+    }
+    patients[count] = InstantSource.EXHAUSTED;
+    size = count;
+  }
+
+  int size() {
+    return size;
+  }
+
+  void markPatients(int fromPatient, int toPatient, long[] bits) {
+    for (int at = firstAtOrAfter(fromPatient); patients[at] < toPatient; at++) {
+      Bits.set(bits, patients[at]);
+    }
+  }
+
+  InstantSource source(int fromPatient) {
+    return new InstantSource() {
+      private int at = firstAtOrAfter(fromPatient);
+
+      @Override
+      void append(int patient, LongArrayList instants) {
+        for (; patients[at] <= patient; at++) {
+          if (patients[at] == patient) {
+            instants.add(times[at]);
+          }
+        }
+        nextPatient = patients[at];
+      }
+    };
+  }
+
+  private int firstAtOrAfter(int patient) {
+    return Sorted.lowerBound(patients, size, patient);
+  }
+}

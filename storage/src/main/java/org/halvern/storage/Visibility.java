@@ -1,0 +1,19 @@
+package org.halvern.storage;
+
+/**
+ * The stamps that one version sees.
+ *
+ * @param waiting the correction parts that had not been released at that version
+ * @param withdrawn the parts that no version sees
+ */
+record Visibility(long position, Stamps waiting, Stamps withdrawn) {
+  boolean sees(long stamp) {
+    return stamp <= position && !waiting.contains(stamp) && !withdrawn.contains(stamp);
+  }
+
+  boolean seesAll(long oldest, long newest) {
+    return newest <= position
+        && !waiting.anyBetween(oldest, newest)
+        && !withdrawn.anyBetween(oldest, newest);
+  }
+}

@@ -1,0 +1,65 @@
+package org.halvern.storage.codec;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+
+/** Little-endian words and bit fields, in memory maps and in plain bitsets. */
+public final class Bits {
+  public static final ValueLayout.OfLong LONG =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  public static final ValueLayout.OfInt INT =
+      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
+  /** The widest field that one unaligned load covers wherever in a byte it starts. */
+  static final int WIDEST_UNALIGNED_FIELD = 57;
+
+  private Bits() {}
+
+  /** How many bits an unsigned number needs. */
+  public static int widthOf(long unsigned) {
+    return Long.SIZE - Long.numberOfLeadingZeros(unsigned);
+  }
+
+  /** A word with its lowest 0 to 64 bits set. */
+  public static long lowMask(int width) {
+    return ~(-1L << width) | -(width >>> 6);
+  }
+
+  /** The field at a bit offset. Eight bytes must be readable from its first byte on. */
+  public static long field(MemorySegment memory, long bitOffset, long mask) {
+    return (memory.get(LONG, bitOffset >>> 3) >>> (bitOffset & 7)) & mask;
+  }
+
+  public static int wordsFor(int bits) {
+    return (bits + 63) >>> 6;
+  }
+
+  /** The bits of a word of a bitset that lie in [from, to). The word must touch that range. */
+  public static long within(int word, int from, int to) {
+    int first = word << 6;
+    return lowMask(Math.min(to - first, Long.SIZE)) & (-1L << Math.max(from - first, 0));
+  }
+
+  public static void set(long[] bits, int index) {
+    bits[index >>> 6] |= 1L << index;
+  }
+
+  public static boolean get(long[] bits, int index) {
+    return (bits[index >>> 6] & (1L << index)) != 0;
+  }
+
+  /** The first set bit in [from, to), or {@code to}. */
+  public static int nextSet(long[] bits, int from, int to) {
+    if (from >= to) {
+      return to;
+    }
+    int word = from >>> 6;
+    int lastWord = (to - 1) >>> 6;
+    long rest = bits[word] & (-1L << from);
+    while (rest == 0 && word < lastWord) {
+      rest = bits[++word];
+    }
+    return Math.min(to, (word << 6) + Long.numberOfTrailingZeros(rest));
+  }
+}

@@ -1,0 +1,151 @@
+package org.halvern.storage.codec;
+
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.function.IntConsumer;
+
+/**
+ * Finds rows by a 36-bit hash key, in about 41 bits a row. Entries are sorted by key. A key's top
+ * bits choose a bucket of 8 to 16 entries and are not stored.
+ *
+ * <pre>
+ * index = rows:u64, (restOfKey, row):bits*, firstEntryOfBucket:PackedColumn     (three sections)
+ * </pre>
+ */
+public final class KeyIndex {
+  /** A new id shares its key with one of 900 million others about once in 76 times. */
+  public static final int KEY_BITS = 36;
+
+  /** An entry, as writers and joins hold it, is its key above a row number of this many bits. */
+  public static final int ROW_BITS = 24;
+
+  private static final int ROWS_PER_BUCKET_BITS = 4;
+
+  private final int size;
+  private final int rowBits;
+  private final int restBits;
+  private final int entryBits;
+  private final MemorySegment entries;
+  private final PackedColumn buckets;
+
+  public KeyIndex(Sections sections) {
+    size = (int) sections.nextNumbers()[0];
+    rowBits = rowBits(size);
+    restBits = restBits(size);
+    entryBits = restBits + rowBits;
+    entries = sections.next();
+    buckets = new PackedColumn(sections.next());
+  }
+
+  public static long entry(long key, int row) {
+    return key << ROW_BITS | row;
+  }
+
+  public static long keyOf(long entry) {
+    return entry >>> ROW_BITS;
+  }
+
+  public static int rowOf(long entry) {
+    return (int) entry & ((1 << ROW_BITS) - 1);
+  }
+
+  /** Writes the index of {@code keys[row]}, using {@code scratch}, as large, to sort. */
+  public static void write(OffHeap keys, int rows, OffHeap scratch, SealedFileWriter out) {
+    int restBits = restBits(rows);
+    int rowBits = rowBits(rows);
+    int[] ends = new int[(1 << (KEY_BITS - restBits)) + 1];
+    for (int row = 0; row < rows; row++) {
+      ends[(int) (keys.getLong(row) >>> restBits) + 1]++;
+    }
+    for (int bucket = 1; bucket < ends.length; bucket++) {
+      ends[bucket] += ends[bucket - 1];
+    }
+    for (int row = 0; row < rows; row++) {
+      long key = keys.getLong(row);
+      scratch.setLong(
+          ends[(int) (key >>> restBits)]++, (key & Bits.lowMask(restBits)) << rowBits | row);
+    }
+    out.putSection(rows);
+    var packer = new BitPacker(out::putLong);
+    long[] sorted = new long[1 << ROWS_PER_BUCKET_BITS];
+    try (var buckets = new PackedColumnWriter()) {
+      int start = 0;
+      for (int end : ends) {
+        buckets.add(start);
+        if (end - start > sorted.length) {
+          sorted = new long[end - start];
+        }
+        for (int i = start; i < end; i++) {
+          sorted[i - start] = scratch.getLong(i);
+        }
+        Arrays.sort(sorted, 0, end - start);
+        for (int i = 0; i < end - start; i++) {
+          packer.add(sorted[i], restBits + rowBits);
+        }
+        start = end;
+      }
+      packer.finish();
+      out.endSection();
+      buckets.writeTo(out);
+    }
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** Passes on each row that has this key. */
+  public void find(long key, IntConsumer rows) {
+    int bucket = (int) (key >>> restBits);
+    long rest = key & Bits.lowMask(restBits);
+    int end = (int) buckets.get(bucket + 1);
+    for (int at = (int) buckets.get(bucket); at < end; at++) {
+      long stored = stored(at);
+      if (stored >>> rowBits == rest) {
+        rows.accept((int) (stored & Bits.lowMask(rowBits)));
+      }
+    }
+  }
+
+  private long stored(int at) {
+    return Bits.field(entries, (long) at * entryBits, Bits.lowMask(entryBits));
+  }
+
+  private static int rowBits(int rows) {
+    return Bits.widthOf(rows - 1L);
+  }
+
+  private static int restBits(int rows) {
+    return KEY_BITS - Math.max(0, rowBits(rows) - ROWS_PER_BUCKET_BITS);
+  }
+
+  /** Reads entries in the order of their keys, some thousands at a time. */
+  public final class Scan {
+    private long[] batch = new long[1 << 12];
+    private int bucket;
+    private int at;
+
+    /** Reads the next whole buckets, so that equal keys stay together. Returns 0 at the end. */
+    public int next() {
+      int count = 0;
+      long rowMask = Bits.lowMask(rowBits);
+      for (; at < size && count < batch.length / 2; bucket++) {
+        int end = (int) buckets.get(bucket + 1);
+        if (count + end - at > batch.length) {
+          batch = Arrays.copyOf(batch, count + end - at);
+        }
+        long top = (long) bucket << restBits;
+        for (; at < end; at++) {
+          long stored = stored(at);
+          batch[count++] = entry(top | stored >>> rowBits, (int) (stored & rowMask));
+        }
+      }
+      return count;
+    }
+
+    /** The entries that {@link #next} read. */
+    public long[] entries() {
+      return batch;
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package org.halvern.storage.codec;
+
+import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.Arrays;
+
+/** Collects a {@link PackedColumn} off the heap, so that several can be filled in one pass. */
+public final class PackedColumnWriter implements AutoCloseable {
+  private final OffHeap words = OffHeap.confined(1 << 10);
+  private final LongArrayList bases = new LongArrayList();
+  private final IntArrayList firstWords = new IntArrayList();
+  private final long[] block = new long[PackedColumn.BLOCK];
+  private int wordCount;
+  private final BitPacker packer = new BitPacker(word -> words.setLong(wordCount++, word));
+  private int size;
+
+  public int size() {
+    return size;
+  }
+
+  public void add(long value) {
+    block[size++ % PackedColumn.BLOCK] = value;
+    if (size % PackedColumn.BLOCK == 0) {
+      packBlock();
+    }
+  }
+
+  /** Writes the column as one section. Nothing may be added afterwards. */
+  public void writeTo(SealedFileWriter out) {
+    int filled = size % PackedColumn.BLOCK;
+    if (filled > 0) {
+      Arrays.fill(block, filled, block.length, block[0]);
+      packBlock();
+    }
+    int blocks = isConstant() ? Math.min(1, bases.size()) : bases.size();
+    out.put(words.memory().asSlice(0, (long) wordCount * Long.BYTES));
+    for (int i = 0; i < blocks; i++) {
+      out.putLong(bases.get(i));
+      out.putInt(firstWords.get(i));
+    }
+    out.putLong(0);
+    out.putInt(wordCount);
+    out.putInt(blocks);
+    out.putInt(size);
+    out.endSection();
+  }
+
+  private boolean isConstant() {
+    return wordCount == 0 && Arrays.stream(bases.toArray()).allMatch(b -> b == bases.get(0));
+  }
+
+  private void packBlock() {
+    long smallest = Long.MAX_VALUE;
+    long largest = Long.MIN_VALUE;
+    for (long value : block) {
+      smallest = Math.min(smallest, value);
+      largest = Math.max(largest, value);
+    }
+    int needed = Bits.widthOf(largest - smallest);
+    int width = needed > Bits.WIDEST_UNALIGNED_FIELD ? Long.SIZE : needed;
+    bases.add(smallest);
+    firstWords.add(wordCount);
+    if (width > 0) {
+      words.reserve((long) (wordCount + width) * Long.BYTES);
+      for (long value : block) {
+        packer.add(value - smallest, width);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    words.close();
+  }
+}

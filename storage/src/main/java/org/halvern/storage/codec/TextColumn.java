@@ -1,0 +1,107 @@
+package org.halvern.storage.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.List;
+
+/**
+ * UTF-8 texts, searchable in place if they are sorted by their bytes.
+ *
+ * <pre>
+ * texts = start:u32* end:u32, byte*     (two sections)
+ * </pre>
+ */
+public final class TextColumn {
+  private static final VarHandle KEY_WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final ValueLayout.OfLong TEXT_WORD = Bits.LONG.withOrder(ByteOrder.BIG_ENDIAN);
+
+  private final MemorySegment starts;
+  private final MemorySegment bytes;
+  private final int size;
+
+  public TextColumn(Sections sections) {
+    starts = sections.next();
+    bytes = sections.next();
+    size = (int) (starts.byteSize() / Integer.BYTES) - 1;
+  }
+
+  public static void write(List<byte[]> texts, SealedFileWriter out) {
+    int start = 0;
+    for (byte[] text : texts) {
+      out.putInt(start);
+      start = Math.addExact(start, text.length);
+    }
+    out.putInt(start);
+    out.endSection();
+    texts.forEach(text -> out.write(text, 0, text.length));
+    out.endSection();
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public String get(int index) {
+    int start = start(index);
+    byte[] text = new byte[start(index + 1) - start];
+    MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, start, text, 0, text.length);
+    return new String(text, UTF_8);
+  }
+
+  /**
+   * The first text at or after {@code from} that is not below the key. It gallops, so that a sorted
+   * list of keys is found in one cheap pass however long it is.
+   */
+  public int lowerBound(byte[] key, int from) {
+    int low = from;
+    int high = size;
+    if (from > 0) {
+      int step = 1;
+      while (low + step <= size && isBelow(low + step - 1, key)) {
+        low += step;
+        step <<= 1;
+      }
+      high = Math.min(size, low + step - 1);
+    }
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (isBelow(middle, key)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private boolean isBelow(int index, byte[] key) {
+    long start = start(index);
+    int length = (int) (start(index + 1) - start);
+    int shared = Math.min(length, key.length);
+    int at = 0;
+    for (; at + Long.BYTES <= shared; at += Long.BYTES) {
+      int order =
+          Long.compareUnsigned(bytes.get(TEXT_WORD, start + at), (long) KEY_WORDS.get(key, at));
+      if (order != 0) {
+        return order < 0;
+      }
+    }
+    for (; at < shared; at++) {
+      int order = Byte.compareUnsigned(bytes.get(ValueLayout.JAVA_BYTE, start + at), key[at]);
+      if (order != 0) {
+        return order < 0;
+      }
+    }
+    return length < key.length;
+  }
+
+  private int start(int index) {
+    return starts.getAtIndex(Bits.INT, index);
+  }
+}

@@ -1,0 +1,121 @@
+package org.halvern.storage;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.halvern.model.Event;
+import org.halvern.model.Times;
+import org.halvern.model.query.Comparison;
+import org.halvern.model.query.Selector;
+
+/** Events and selectors from small domains, so that ties, repeats and conflicts are common. */
+final class RandomData {
+  private static final List<String> UNITS = List.of("", "", "mg", "µg");
+  private static final List<String> PREFIXES = List.of("", "A", "A:", "A:1", "B:", "é", "😀", "Z");
+  private static final double[] ODD_VALUES = {
+    0, -0.0, 1e-300, -1e300, Math.PI, 0.1 + 0.2, 0.3, Double.MAX_VALUE, Double.MIN_VALUE, 1L << 53
+  };
+
+  final SplittableRandom random;
+  final int patients;
+  private final int ids;
+  private final int codes;
+  private final long timeStep;
+  private final long contentSeed;
+  private int usualRevision = 1;
+
+  RandomData(long seed) {
+    random = new SplittableRandom(seed);
+    patients = pick(List.of(1, 5, 70, 400, 3000));
+    ids = pick(List.of(6, 60, 600, 6000));
+    codes = pick(List.of(2, 8, 200));
+    timeStep = pick(List.of(1L, Times.SECONDS_PER_DAY));
+    contentSeed = random.nextLong();
+  }
+
+  static String name(int patient) {
+    return "p" + patient;
+  }
+
+  static int number(String name) {
+    return Integer.parseInt(name.substring(1));
+  }
+
+  <T> T pick(List<T> options) {
+    return options.get(random.nextInt(options.size()));
+  }
+
+  List<Event> batch(int largest) {
+    usualRevision += random.nextInt(8) == 0 ? 1 : 0;
+    int size = random.nextInt(largest + 1);
+    int oddOneOut = random.nextInt(5) == 0 ? random.nextInt(size + 1) : -1;
+    return IntStream.range(0, size).mapToObj(i -> event(i == oddOneOut)).toList();
+  }
+
+  /** An id and revision fix the content, except in an odd one out, which may then conflict. */
+  private Event event(boolean oddOneOut) {
+    int number = random.nextInt(ids);
+    String id = (number % 7 == 0 ? "long-ïd-" : "e") + number;
+    long revision = Math.max(1, usualRevision + random.nextInt(-2, 3));
+    var content =
+        new SplittableRandom(
+            oddOneOut ? random.nextLong() : contentSeed + number * 1000L + revision);
+    if (content.nextInt(8) == 0) {
+      return Event.retraction(id, revision);
+    }
+    return new Event(
+        id,
+        revision,
+        false,
+        name(content.nextInt(patients)),
+        code(content),
+        time(content),
+        content.nextInt(3) == 0 ? Double.NaN : value(content),
+        UNITS.get(content.nextInt(UNITS.size())));
+  }
+
+  private String code(SplittableRandom from) {
+    int number = from.nextInt(1 + from.nextInt(codes));
+    return List.of("A:", "B:", "A:1", "é", "😀", "\uFFFD").get(number % 6) + number / 6;
+  }
+
+  private long time(SplittableRandom from) {
+    if (timeStep == 1 && from.nextInt(100) == 0) {
+      return from.nextBoolean() ? Times.EARLIEST : Times.LATEST;
+    }
+    return from.nextInt(-20, 200) * timeStep;
+  }
+
+  private static double value(SplittableRandom from) {
+    return from.nextInt(60) == 0
+        ? ODD_VALUES[from.nextInt(ODD_VALUES.length)]
+        : from.nextInt(-20, 21) / (from.nextBoolean() ? 1.0 : 10.0);
+  }
+
+  Selector.Named named() {
+    return random.nextInt(3) == 0
+        ? new Selector.Prefix(pick(PREFIXES))
+        : new Selector.Code(code(random));
+  }
+
+  Selector selector(int depth) {
+    return switch (depth == 0 ? 0 : random.nextInt(7)) {
+      case 0 -> named();
+      case 1 -> new Selector.AnyOf(Stream.generate(() -> selector(depth - 1)).limit(3).toList());
+      case 2 ->
+          new Selector.AnyOf(
+              Stream.<Selector>generate(() -> new Selector.Code(code(random))).limit(60).toList());
+      case 3 -> new Selector.Except(selector(depth - 1), selector(depth - 1));
+      case 4 -> new Selector.Dated(selector(depth - 1), time(random), time(random));
+      default ->
+          new Selector.Valued(
+              selector(depth - 1),
+              pick(List.of(Comparison.values())),
+              value(random),
+              random.nextBoolean()
+                  ? new Selector.Unit.Any()
+                  : new Selector.Unit.Exactly(pick(UNITS)));
+    };
+  }
+}

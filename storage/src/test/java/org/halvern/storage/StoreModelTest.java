@@ -1,0 +1,221 @@
+package org.halvern.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.halvern.model.Event;
+import org.halvern.model.Refusal;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Random histories on tiny segments, against {@link ModelStore}. The model never compacts, so equal
+ * outcomes also show that replicas agree whatever their layouts. For a longer run, set the system
+ * property {@code seeds}.
+ */
+final class StoreModelTest {
+  private record Version(long position, List<Long> waitingParts) {}
+
+  private record Load(List<Event> events, PreparedBulk prepared) {}
+
+  private record Running(Rewrite rewrite, StoreHead.Pin pin) {}
+
+  @TempDir private Path folder;
+  private final ModelStore model = new ModelStore();
+  private final List<Version> versions = new ArrayList<>();
+  private final Set<Long> releasedByLedger = new HashSet<>();
+  private final List<Load> loads = new ArrayList<>();
+  private RandomData data;
+  private StoreOptions options;
+  private EventStore store;
+  private Running running;
+  private long stamp;
+  private int folders;
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("seeds", 60));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void behavesLikeTheModel(long seed) throws IOException {
+    data = new RandomData(seed);
+    options =
+        new StoreOptions(
+            data.pick(List.of(1, 20, 300)), data.pick(List.of(100, 400, 5000)), 1 << 20, false);
+    store = EventStore.create(folder.resolve("work"), options);
+    for (int step = 0; step < 120; step++) {
+      step();
+      publishVersion();
+      if (data.random.nextInt(4) == 0) {
+        check(data.random.nextBoolean() ? versions.getLast() : data.pick(versions));
+      }
+    }
+    finishRewrite();
+    loads.forEach(load -> load.prepared.close());
+    store.compact();
+    check(versions.getFirst());
+    check(versions.getLast());
+    store.close();
+    try (Stream<Path> left = Files.list(folder.resolve("work"))) {
+      assertThat(left).noneMatch(file -> file.toString().endsWith(".segment"));
+    }
+  }
+
+  private void step() {
+    switch (data.random.nextInt(20)) {
+      case 0, 1, 2 -> write(true);
+      case 3, 4 -> settle();
+      case 5, 6 -> prepareLoad();
+      case 7, 8 -> adoptLoad();
+      case 9 -> expire();
+      case 10, 11 -> startRewrite();
+      case 12 -> finishRewrite();
+      case 13, 14 -> maintain();
+      default -> write(false);
+    }
+  }
+
+  private void write(boolean isPart) {
+    List<Event> events = data.batch(data.pick(List.of(3, 30, 200)));
+    Outcome checked = store.check(events);
+    events.stream()
+        .filter(event -> !event.deleted())
+        .forEach(e -> store.patients().register(e.patient(), RandomData.number(e.patient())));
+    if (running == null || running.pin != null || store.head().state().fullTails().size() < 4) {
+      stamp++;
+      Outcome outcome = isPart ? store.applyPart(stamp, events) : store.apply(stamp, events);
+      assertThat(outcome).isEqualTo(checked);
+      assertThat(storedBy(outcome)).isEqualTo(model.apply(stamp, events, isPart));
+    }
+  }
+
+  private static long storedBy(Outcome outcome) {
+    return outcome instanceof Outcome.Applied(long stored) ? stored : ModelStore.CONFLICT;
+  }
+
+  /** The ledger releases a part first, and the site settles it some time later. */
+  private void settle() {
+    if (!model.waiting.isEmpty()) {
+      long part = data.pick(List.copyOf(model.waiting));
+      boolean released = releasedByLedger.contains(part);
+      if (!released && data.random.nextInt(3) > 0) {
+        releasedByLedger.add(part);
+      } else {
+        store.settle(++stamp, part, released);
+        model.settle(part, released);
+      }
+    }
+  }
+
+  private void prepareLoad() {
+    List<Event> events = data.batch(data.pick(List.of(10, 700)));
+    Path bulk = folder.resolve("bulk" + folders++);
+    PatientNumbers numbers = names -> names.stream().mapToInt(RandomData::number).toArray();
+    try (var writer = new BulkWriter(bulk, numbers, options)) {
+      events.forEach(writer::add);
+      writer.finish();
+      loads.add(new Load(events, store.prepare(bulk)));
+    } catch (Refusal refusal) {
+      assertThat(refusal.kind()).isEqualTo(Refusal.Kind.CONFLICT);
+      assertThat(new ModelStore().apply(1, events, false)).isEqualTo(ModelStore.CONFLICT);
+    }
+  }
+
+  private void adoptLoad() {
+    if (!loads.isEmpty()) {
+      Load load = loads.remove(data.random.nextInt(loads.size()));
+      try (PreparedBulk prepared = load.prepared) {
+        assertThat(storedBy(store.adopt(++stamp, prepared)))
+            .isEqualTo(model.apply(stamp, load.events, false));
+      }
+    }
+  }
+
+  private void expire() {
+    if (!versions.isEmpty()) {
+      long horizon = data.pick(versions).position;
+      store.expireBefore(horizon);
+      versions.removeIf(version -> version.position < horizon);
+      assertThatThrownBy(() -> store.view(horizon - 1, List.of()).close())
+          .isInstanceOf(Refusal.class);
+    }
+  }
+
+  /** Copies some layers now and installs the result later, as a background thread would. */
+  private void startRewrite() {
+    finishRewrite();
+    boolean flush = data.random.nextBoolean();
+    StoreHead head = store.head();
+    List<Layer> inputs =
+        flush
+            ? head.state().fullTails()
+            : head.state().segments().stream().filter(unused -> data.random.nextBoolean()).toList();
+    if (!inputs.isEmpty()) {
+      Path work = folder.resolve("work");
+      var rewrite = new Rewrite(inputs, head.retention(), work, options.segmentRows(), () -> false);
+      running = new Running(rewrite, flush ? null : head.pin());
+      if (flush) {
+        rewrite.copyTails();
+      } else {
+        rewrite.copySegments();
+      }
+    }
+  }
+
+  private void finishRewrite() {
+    if (running != null) {
+      running.rewrite.install(store.head());
+      running.rewrite.close();
+      if (running.pin != null) {
+        running.pin.close();
+      }
+      running = null;
+    }
+  }
+
+  private void maintain() {
+    finishRewrite();
+    switch (data.random.nextInt(4)) {
+      case 0 -> store.compact();
+      case 1 -> reopen();
+      default -> {
+        store.maintenance().flush();
+        for (int rewrites = 0; store.maintenance().compactOnce(Duration.ofDays(1)); rewrites++) {
+          assertThat(rewrites).as("compaction comes to rest").isLessThan(200);
+        }
+      }
+    }
+  }
+
+  private void reopen() {
+    Path checkpoint = folder.resolve("checkpoint" + folders++);
+    store.checkpoint(checkpoint);
+    loads.forEach(load -> load.prepared.close());
+    loads.clear();
+    store.close();
+    store = EventStore.open(folder.resolve("work"), checkpoint, options);
+  }
+
+  private void publishVersion() {
+    List<Long> waiting = model.waiting.stream().filter(p -> !releasedByLedger.contains(p)).toList();
+    versions.add(new Version(stamp, waiting));
+  }
+
+  private void check(Version version) {
+    try (StoreView view = store.view(version.position, version.waitingParts)) {
+      ViewCheck.check(view, model.live(version.position, version.waitingParts), data);
+    }
+  }
+}

@@ -21,5 +21,15 @@
       <groupId>org.halvern</groupId>
       <artifactId>halvern-language</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.halvern</groupId>
+      <artifactId>halvern-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.halvern</groupId>
+      <artifactId>halvern-reference</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -9,10 +9,12 @@ import java.util.concurrent.TimeUnit;
 import org.halvern.gateway.admission.MemoryBudget;
 import org.halvern.gateway.run.Peers;
 import org.halvern.gateway.run.QueryRun;
+import org.halvern.gateway.run.Question;
 import org.halvern.gateway.run.Resources;
 import org.halvern.gateway.run.ShareService;
 import org.halvern.gateway.sites.SiteCaller;
 import org.halvern.gateway.sites.SiteHealth;
+import org.halvern.language.ParsedQuery;
 import org.halvern.ledger.Directories;
 import org.halvern.ledger.LedgerClient;
 import org.halvern.ledger.Snapshots;
@@ -31,6 +33,7 @@ public final class GatewayNode implements AutoCloseable {
 
   /** The gateway's {@link org.halvern.node.NodeRole}. */
   public static AutoCloseable start(NodeContext node) throws IOException {
+    Thread.ofPlatform().name("warm-up").daemon().start(GatewayNode::loadTheParser);
     LedgerClient ledger = new LedgerClient(node);
     GatewayNode gateway =
         new GatewayNode(
@@ -88,6 +91,18 @@ public final class GatewayNode implements AutoCloseable {
                 0,
                 SiteHealth.BEAT.toMillis(),
                 TimeUnit.MILLISECONDS);
+  }
+
+  /** The first query in a process would otherwise wait a third of a second for its classes. */
+  private static void loadTheParser() {
+    ParsedQuery sample =
+        ParsedQuery.parse(
+            """
+            DEFINE start = FIRST ("a" OR "b*");
+            start THEN WITHIN 9 DAYS "c" > 1 AND NOT "d" BEFORE IT
+            """);
+    var _ = sample.reading();
+    var _ = Question.of(sample, /* attrition= */ false, /* index= */ false);
   }
 
   private NodeStatus status() {

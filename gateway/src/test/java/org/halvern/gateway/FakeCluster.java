@@ -1,0 +1,179 @@
+package org.halvern.gateway;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ImmutableSet;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.halvern.ledger.Directories;
+import org.halvern.ledger.Snapshots;
+import org.halvern.match.site.SiteMatcher;
+import org.halvern.match.site.SiteWork;
+import org.halvern.match.wire.MatchReply;
+import org.halvern.match.wire.MatchRequest;
+import org.halvern.model.Directory;
+import org.halvern.model.Refusal;
+import org.halvern.model.Snapshot;
+import org.halvern.node.LoopbackLayout;
+import org.halvern.node.Node;
+import org.halvern.node.config.ClusterConfig;
+import org.halvern.node.config.ClusterDirectory;
+import org.halvern.node.config.NodeConfig;
+import org.halvern.node.config.Role;
+import org.halvern.node.http.Json;
+import org.halvern.node.rpc.PeerSecurity;
+import org.halvern.node.rpc.RpcCall;
+import org.halvern.node.rpc.RpcServer;
+import org.halvern.node.rpc.Transport;
+import org.halvern.node.summaries.SiteCalls;
+import org.halvern.node.summaries.SummaryCall;
+import org.halvern.node.summaries.SummaryReply;
+import org.halvern.testkit.MemorySites;
+import org.halvern.testkit.TinyDomain;
+
+/** Two real gateways on real sockets, before sites and a ledger that live in memory. */
+final class FakeCluster implements Snapshots, AutoCloseable {
+  static final List<String> SITES = List.of("a", "b", "c");
+
+  record Reply(int status, JsonNode body) {}
+
+  /** Sites that hold their calls, though they answer pings. */
+  final Set<String> stalledSites = ConcurrentHashMap.newKeySet();
+
+  /** Gateways whose calls every site holds. */
+  final Set<String> stalledGateways = ConcurrentHashMap.newKeySet();
+
+  /** Gateways that stop for good when they are next given a share, as if paused. */
+  final Set<String> frozenGateways = ConcurrentHashMap.newKeySet();
+
+  final AtomicInteger heldCalls = new AtomicInteger();
+  volatile ImmutableSet<String> retiredSites = ImmutableSet.of();
+
+  private final MemorySites data;
+  private final ClusterDirectory directory;
+  private final ClusterConfig config;
+  private final Transport transport;
+  private final Map<String, RpcServer> replicas = new HashMap<>();
+  private final Map<String, Node> gateways = new HashMap<>();
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final CompletableFuture<Directory> never = new CompletableFuture<>();
+
+  FakeCluster(Path folder, MemorySites data, GatewaySettings settings) throws IOException {
+    this.data = data;
+    directory = LoopbackLayout.create(folder, SITES, 2, 1, 2);
+    config = directory.readConfig();
+    transport = new Transport(new PeerSecurity.SharedSecret("", directory.readClusterSecret()), 1);
+    for (String site : SITES) {
+      startSite(site);
+    }
+    for (NodeConfig gateway : config.nodes(Role.GATEWAY)) {
+      String name = gateway.name();
+      Directories directories =
+          (_, _) -> frozenGateways.contains(name) ? never : CompletableFuture.completedFuture(data);
+      gateways.put(
+          name,
+          Node.start(
+              directory,
+              name,
+              false,
+              node ->
+                  new GatewayNode(node, this, directories, _ -> TinyDomain.VOCABULARY, settings)));
+    }
+  }
+
+  void startSite(String site) throws IOException {
+    for (NodeConfig node : config.replicas(site)) {
+      RpcServer server = new RpcServer(transport, node, () -> config);
+      SiteMatcher matcher = new SiteMatcher();
+      server.handle(SiteCalls.PING, (empty, _) -> CompletableFuture.completedFuture(empty));
+      server.handleBlocking(SiteCalls.SUMMARIZE, (asked, call) -> summarize(matcher, asked, call));
+      server.start();
+      replicas.put(node.name(), server);
+    }
+  }
+
+  void stopSite(String site) {
+    config.replicas(site).forEach(node -> replicas.get(node.name()).close());
+  }
+
+  Node gateway(String name) {
+    return gateways.get(name);
+  }
+
+  private SummaryReply summarize(SiteMatcher matcher, SummaryCall asked, RpcCall call)
+      throws InvalidProtocolBufferException, InterruptedException {
+    while (!call.isCancelled()
+        && (stalledSites.contains(asked.getSite())
+            || stalledGateways.contains(call.caller().name()))) {
+      heldCalls.incrementAndGet();
+      Thread.sleep(20);
+      heldCalls.decrementAndGet();
+    }
+    MatchRequest request = MatchRequest.parseFrom(asked.getRequest());
+    SiteWork work = matcher.prepare(request, data.timelines(asked.getSite())).orElse(null);
+    MatchReply.Builder reply = MatchReply.newBuilder().setPlanUnknown(work == null);
+    for (int slice = 0; work != null && slice < work.sliceCount(); slice++) {
+      reply.addResults(work.run(slice));
+    }
+    return SummaryReply.newBuilder().setReply(reply.build().toByteString()).build();
+  }
+
+  @Override
+  public CompletableFuture<Snapshot> newest(Duration timeout) {
+    return CompletableFuture.completedFuture(data.snapshot());
+  }
+
+  @Override
+  public CompletableFuture<Found> find(String id, Duration timeout) {
+    return id.equals(data.snapshot().id())
+        ? CompletableFuture.completedFuture(new Found(data.snapshot(), retiredSites))
+        : CompletableFuture.failedFuture(new Refusal(Refusal.Kind.NOT_FOUND, "no such snapshot"));
+  }
+
+  /** Sends a query to the first gateway. Cancelling the future hangs up. */
+  CompletableFuture<Reply> submit(Map<String, Object> body) throws IOException {
+    URI url = config.url(gateway("gateway-1").self()).resolve("/v1/queries");
+    HttpRequest request =
+        HttpRequest.newBuilder(url)
+            .header("Authorization", "Bearer " + directory.readAdminToken())
+            .POST(HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)))
+            .build();
+    return http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
+        .thenApply(FakeCluster::reply);
+  }
+
+  Reply query(Map<String, Object> body) throws IOException {
+    return submit(body).join();
+  }
+
+  private static Reply reply(HttpResponse<byte[]> response) {
+    try {
+      return new Reply(response.statusCode(), Json.MAPPER.readTree(response.body()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    never.cancel(false);
+    http.shutdownNow();
+    gateways.values().forEach(Node::close);
+    replicas.values().forEach(RpcServer::close);
+    transport.close();
+  }
+}

@@ -1,0 +1,240 @@
+package org.halvern.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ImmutableSet;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.halvern.gateway.FakeCluster.Reply;
+import org.halvern.match.merge.Refinement;
+import org.halvern.model.Refusal;
+import org.halvern.reference.Reference;
+import org.halvern.testkit.MemorySites;
+import org.halvern.testkit.QueryGenerator;
+import org.halvern.testkit.SiteEvent;
+import org.halvern.testkit.TimelineGenerator;
+import org.halvern.testkit.TinyDomain;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(90)
+class GatewayTest {
+  private static final List<SiteEvent> EVENTS =
+      new TimelineGenerator(7).patients(200, FakeCluster.SITES);
+  private static final String QUERY = "\"A\" THEN WITHIN 2 DAYS \"B\" AND NOT \"C\" BEFORE IT";
+
+  private FakeCluster cluster;
+  private MeterRegistry metrics;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws IOException {
+    GatewaySettings settings = new GatewaySettings(8, 2, 1024, 64 << 20, 10, Refinement.DEFAULT);
+    cluster = new FakeCluster(folder, new MemorySites(EVENTS), settings);
+    metrics = cluster.gateway("gateway-1").metrics();
+  }
+
+  @AfterEach
+  void nothingIsLeftRunning() throws InterruptedException {
+    try {
+      await(() -> cluster.heldCalls.get() == 0);
+      await(() -> metrics.get("halvern.gateway.query.memory.bytes").gauge().value() == 0);
+    } finally {
+      cluster.close();
+    }
+  }
+
+  private static void await(BooleanSupplier condition) throws InterruptedException {
+    long giveUp = System.nanoTime() + 5_000_000_000L;
+    while (!condition.getAsBoolean()) {
+      assertThat(System.nanoTime() - giveUp).as("the wait ran out").isNegative();
+      Thread.sleep(10);
+    }
+  }
+
+  private static SortedMap<String, Long> truth(String query) {
+    return new Reference(TinyDomain.parse(query).query()).members(SiteEvent.pooled(EVENTS));
+  }
+
+  private static List<String> strings(JsonNode array) {
+    return array.valueStream().map(JsonNode::textValue).toList();
+  }
+
+  private static void assertExact(Reply reply) {
+    assertThat(reply.status()).as("%s", reply.body()).isEqualTo(200);
+    assertThat(strings(reply.body().get("members")))
+        .isNotEmpty()
+        .containsExactlyInAnyOrderElementsOf(truth(QUERY).keySet());
+  }
+
+  private static void assertIncomplete(Reply reply, String missingSite) {
+    JsonNode body = reply.body();
+    assertThat(reply.status()).isEqualTo(503);
+    assertThat(body.path("status").asText()).as("%s", body).isEqualTo("incomplete");
+    assertThat(strings(body.get("missingSites"))).containsExactly(missingSite);
+    assertThat(body.fieldNames()).toIterable().doesNotContain("count", "members", "index");
+    assertThat(strings(body.get("certainMembers")))
+        .isNotEmpty()
+        .hasSize(body.get("certainCount").asInt())
+        .isSubsetOf(truth(QUERY).keySet());
+    assertThat(body.get("certainCount").asInt() + body.get("undeterminedCount").asInt())
+        .isGreaterThanOrEqualTo(truth(QUERY).size());
+  }
+
+  private Reply members() throws IOException {
+    return cluster.query(Map.of("query", QUERY, "members", true));
+  }
+
+  private void awaitSecondGateway() throws IOException {
+    while (members().body().at("/stats/shares").asInt() < 2) {
+      Thread.yield();
+    }
+  }
+
+  private double shares(String outcome) {
+    return metrics.counter("halvern.gateway.remote.shares", "outcome", outcome).count();
+  }
+
+  @Test
+  void randomQueriesAgreeWithBruteForceInEveryOption() throws IOException {
+    awaitSecondGateway();
+    QueryGenerator queries = new QueryGenerator(11);
+    for (int i = 0; i < 100; i++) {
+      String query = queries.next();
+      Reply reply =
+          cluster.query(Map.of("query", query, "members", true, "index", true, "attrition", true));
+      SortedMap<String, Long> expected;
+      try {
+        expected = truth(query);
+      } catch (Refusal mixedUnits) {
+        assertThat(reply.status()).as(query).isEqualTo(400);
+        continue;
+      }
+      JsonNode body = reply.body();
+      assertThat(reply.status()).as("%s: %s", query, body).isEqualTo(200);
+      SortedMap<String, Long> index = new TreeMap<>();
+      body.get("index")
+          .forEachEntry((name, at) -> index.put(name, Instant.parse(at.asText()).getEpochSecond()));
+      assertThat(index).as(query).isEqualTo(expected);
+      assertThat(strings(body.get("members"))).containsExactlyInAnyOrderElementsOf(index.keySet());
+      assertThat(body.get("count").asInt()).isEqualTo(expected.size());
+      assertThat(body.get("attrition").findValues("count").getLast()).isEqualTo(body.get("count"));
+    }
+    assertThat(shares("merged")).isGreaterThan(20);
+  }
+
+  @Test
+  void thePlainAnswerNamesNoPatientAndShowsTypos() throws IOException {
+    JsonNode body = cluster.query(Map.of("query", "(" + QUERY + ") OR \"typo\" OR \"x:*\"")).body();
+    assertThat(body.fieldNames())
+        .toIterable()
+        .containsExactly("status", "count", "unmatchedCodes", "reading", "snapshot", "stats");
+    assertThat(strings(body.get("unmatchedCodes"))).containsExactly("typo", "x:*");
+    assertThat(body.at("/snapshot/versions").fieldNames())
+        .toIterable()
+        .containsExactly("a", "b", "c");
+    assertThat(body.at("/stats/summaryBytes").asLong()).isPositive();
+  }
+
+  @Test
+  void badRequestsAreRefusedWithTheirCause() throws IOException {
+    Reply syntax = cluster.query(Map.of("query", "\"a\"\nTHEN WITHIN 3 \"b\""));
+    assertThat(syntax.status()).isEqualTo(400);
+    assertThat(syntax.body().get("line").asInt()).isEqualTo(2);
+    assertThat(cluster.query(Map.of("query", QUERY, "snapshot", "nope")).status()).isEqualTo(404);
+    assertThat(cluster.query(Map.of()).status()).isEqualTo(400);
+    Map<String, Object> wrong =
+        Map.of("snapshop", "1", "members", "yes", "timeoutMs", 0.5, "snapshot", 1);
+    for (var field : wrong.entrySet()) {
+      Reply reply = cluster.query(Map.of("query", QUERY, field.getKey(), field.getValue()));
+      assertThat(reply.status()).isEqualTo(400);
+      assertThat(reply.body().get("error").asText()).startsWith('"' + field.getKey() + '"');
+    }
+  }
+
+  @Test
+  void aDeadSiteGivesAQuickIncompleteAnswerAndIsUsedTheMomentItReturns() throws IOException {
+    assertExact(members());
+    cluster.stopSite("b");
+    Reply without = members();
+    assertIncomplete(without, "b");
+    assertThat(without.body().at("/stats/millis").asInt()).isLessThan(2000);
+    cluster.startSite("b");
+    assertExact(members());
+  }
+
+  @Test
+  void aStalledSiteIsAwaitedToTheDeadline() throws IOException {
+    assertExact(members());
+    cluster.stalledSites.add("c");
+    Reply reply = cluster.query(Map.of("query", QUERY, "members", true, "timeoutMs", 2000));
+    assertIncomplete(reply, "c");
+    assertThat(reply.body().at("/stats/millis").asInt()).isBetween(1800, 2000);
+  }
+
+  @Test
+  void aSiteRetiredSinceTheSnapshotIsMissing() throws IOException {
+    String id = members().body().at("/snapshot/id").asText();
+    cluster.retiredSites = ImmutableSet.of("a");
+    assertIncomplete(cluster.query(Map.of("query", QUERY, "members", true, "snapshot", id)), "a");
+  }
+
+  @Test
+  void theShareOfAPausedGatewayIsReassigned() throws IOException {
+    awaitSecondGateway();
+    cluster.frozenGateways.add("gateway-2");
+    assertExact(members());
+    assertThat(shares("reassigned")).isOne();
+  }
+
+  @Test
+  void theShareOfAGatewayCutOffFromTheSitesIsReassigned() throws IOException {
+    awaitSecondGateway();
+    cluster.stalledGateways.add("gateway-2");
+    assertExact(members());
+    assertThat(shares("reassigned")).isOne();
+  }
+
+  @Test
+  void theShareOfAGatewayThatDiesInMidQueryIsReassigned() throws Exception {
+    awaitSecondGateway();
+    cluster.stalledGateways.add("gateway-2");
+    CompletableFuture<Reply> reply = cluster.submit(Map.of("query", QUERY, "members", true));
+    await(() -> cluster.heldCalls.get() > 0);
+    cluster.gateway("gateway-2").close();
+    assertExact(reply.join());
+  }
+
+  @Test
+  void aClientThatHangsUpStopsTheWorkAtTheSites() throws Exception {
+    cluster.stalledSites.add("c");
+    CompletableFuture<Reply> reply = cluster.submit(Map.of("query", QUERY, "timeoutMs", 600_000));
+    await(() -> cluster.heldCalls.get() > 0);
+    reply.cancel(true);
+    await(() -> metrics.find("halvern.gateway.queries").tag("outcome", "refused").timer() != null);
+  }
+
+  @Test
+  void fourHundredAtOnceAreAllAnswered() throws IOException {
+    List<CompletableFuture<Reply>> replies = new ArrayList<>();
+    for (int i = 0; i < 400; i++) {
+      replies.add(cluster.submit(Map.of("query", QUERY, "timeoutMs", 60_000)));
+    }
+    int count = truth(QUERY).size();
+    assertThat(replies)
+        .allSatisfy(
+            reply -> assertThat(reply.join().body().path("count").asInt()).isEqualTo(count));
+  }
+}

@@ -8,15 +8,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
 import org.halvern.node.rpc.Failures;
 import org.halvern.replication.wire.Command;
-import org.halvern.replication.wire.Hold;
 import org.halvern.replication.wire.PeerReply;
 import org.halvern.replication.wire.PeerRequest;
 import org.halvern.replication.wire.Propose;
@@ -29,11 +25,6 @@ final class Proposer {
 
   private static final int MAX_ATTACHMENTS = 4096;
   private static final Duration RETRY_PAUSE = Duration.ofMillis(25);
-  private static final Duration HOLD_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration HOLD_RETRY_PAUSE = Duration.ofMillis(200);
-
-  /** How long copying may fail on too many peers before the proposal is refused. */
-  private static final Duration HOLD_PATIENCE = Duration.ofSeconds(15);
 
   private final Parts parts;
   private final Supervisor supervisor;
@@ -64,7 +55,8 @@ final class Proposer {
         command.setInline(ByteString.copyFrom(bytes));
       }
       if (command.getAttachmentsCount() > 0) {
-        spread(Hold.newBuilder().addAllFiles(command.getAttachmentsList()).build(), deadline);
+        new Spread(parts.peers(), command.getAttachmentsList(), deadline)
+            .awaitMajority(supervisor::isStopping);
       }
       return commit(command.build(), deadline);
     } catch (IOException e) {
@@ -119,46 +111,6 @@ final class Proposer {
         throw refusal;
       }
       return Proposed.newBuilder().setTryAgain("the leader " + leader + " does not answer").build();
-    }
-  }
-
-  /**
-   * Waits until a majority holds the files. Safety does not depend on this, since no replica stores
-   * the entry without them; but the log would stand still while they are copied.
-   */
-  private void spread(Hold hold, Deadline deadline) {
-    Peers peers = parts.peers();
-    CountDownLatch majority = new CountDownLatch(peers.majority() - 1);
-    AtomicReference<Deadline> hopelessAt = new AtomicReference<>(Deadline.after(HOLD_PATIENCE));
-    AtomicReference<String> obstacle = new AtomicReference<>("the copy is too slow");
-    for (String peer : peers.others()) {
-      Thread.startVirtualThread(
-          () -> {
-            do {
-              try {
-                if (peers
-                    .call(peer, PeerRequest.newBuilder().setHold(hold), HOLD_TIMEOUT)
-                    .getHeld()) {
-                  majority.countDown();
-                  return;
-                }
-                hopelessAt.set(Deadline.after(HOLD_PATIENCE));
-              } catch (Refusal e) {
-                obstacle.set(String.valueOf(e.getMessage()));
-                Waits.sleep(HOLD_RETRY_PAUSE);
-              }
-            } while (majority.getCount() > 0 && !deadline.passed() && !hopelessAt.get().passed());
-          });
-    }
-    try {
-      while (!majority.await(HOLD_RETRY_PAUSE.toMillis(), TimeUnit.MILLISECONDS)) {
-        if (deadline.passed() || hopelessAt.get().passed() || supervisor.isStopping()) {
-          hopelessAt.set(Deadline.now());
-          throw Waits.unavailable("the files did not reach most replicas: " + obstacle.get());
-        }
-      }
-    } catch (InterruptedException e) {
-      throw Waits.interrupted();
     }
   }
 }

@@ -58,7 +58,7 @@ final class Admission {
   }
 
   void kill(RowSource source, int row, long stamp) {
-    kills.computeIfAbsent(source, unused -> new Kills.Batch()).add(row, stamp);
+    kills.computeIfAbsent(source, _ -> new Kills.Batch()).add(row, stamp);
   }
 
   /** The layer with the kills collected for it. */

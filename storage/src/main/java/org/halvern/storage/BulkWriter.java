@@ -91,7 +91,7 @@ public final class BulkWriter implements AutoCloseable {
       int row = KeyIndex.rowOf(entries[i]);
       String id = segment.id(row);
       LongIntHashMap revisions =
-          rowsByIdAndRevision.computeIfAbsent(id, unused -> new LongIntHashMap());
+          rowsByIdAndRevision.computeIfAbsent(id, _ -> new LongIntHashMap());
       if (!revisions.putIfAbsent(segment.revision(row), row)) {
         settle(segment, row, segment, revisions.get(segment.revision(row)));
       } else {

@@ -62,7 +62,7 @@ final class IdJoin implements AutoCloseable {
   static void joinDirectly(Segment added, Segment stored, Match match) {
     boolean swap = stored.rows < added.rows;
     Segment smaller = swap ? stored : added;
-    Match found = swap ? (storedRow, unused, row) -> match.found(row, stored, storedRow) : match;
+    Match found = swap ? (storedRow, _, row) -> match.found(row, stored, storedRow) : match;
     KeyIndex.Scan scan = smaller.idIndex.new Scan();
     for (int count = scan.next(); count > 0; count = scan.next()) {
       lookUp(smaller, scan.entries(), count, swap ? added : stored, found);

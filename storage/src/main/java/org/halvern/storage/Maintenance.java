@@ -159,7 +159,7 @@ final class Maintenance implements AutoCloseable {
         };
     synchronized (threads) {
       if (!closing) {
-        var unused = threads.schedule(once, delay.toMillis(), TimeUnit.MILLISECONDS);
+        var _ = threads.schedule(once, delay.toMillis(), TimeUnit.MILLISECONDS);
       }
     }
   }

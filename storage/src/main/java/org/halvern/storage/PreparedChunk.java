@@ -48,7 +48,7 @@ final class PreparedChunk {
     } else {
       Superseded rows =
           superseded.computeIfAbsent(
-              stored, unused -> new Superseded(new RoaringBitmap(), new RoaringBitmap()));
+              stored, _ -> new Superseded(new RoaringBitmap(), new RoaringBitmap()));
       rows.victims.add(storedRow);
       rows.successors.add(row);
     }
@@ -58,7 +58,7 @@ final class PreparedChunk {
   void catchUp(StoreState state, List<Segment> changed, Set<RowSource> present) {
     suspectTails(state);
     for (Segment other : changed) {
-      IdJoin.joinDirectly(segment, other, (row, unused, itsRow) -> suspects.add(row));
+      IdJoin.joinDirectly(segment, other, (row, _, itsRow) -> suspects.add(row));
     }
     superseded.forEach(
         (stored, rows) -> {

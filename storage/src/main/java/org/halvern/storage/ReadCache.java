@@ -68,7 +68,7 @@ final class ReadCache {
     Weighed result =
         results.get(
             key,
-            unused -> {
+            _ -> {
               T value = compute.get();
               return new Weighed(value, bytes.applyAsInt(value));
             });

@@ -91,7 +91,7 @@ public final class StoreView implements Timelines, AutoCloseable {
   }
 
   private static void addUnit(Map<String, Set<String>> units, String code, String unit) {
-    units.computeIfAbsent(code, unused -> new TreeSet<>()).add(unit);
+    units.computeIfAbsent(code, _ -> new TreeSet<>()).add(unit);
   }
 
   /** Streams every live event, in no set order. */

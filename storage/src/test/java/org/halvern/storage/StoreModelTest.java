@@ -161,7 +161,7 @@ final class StoreModelTest {
     List<Layer> inputs =
         flush
             ? head.state().fullTails()
-            : head.state().segments().stream().filter(unused -> data.random.nextBoolean()).toList();
+            : head.state().segments().stream().filter(_ -> data.random.nextBoolean()).toList();
     if (!inputs.isEmpty()) {
       Path work = folder.resolve("work");
       var rewrite = new Rewrite(inputs, head.retention(), work, options.segmentRows(), () -> false);

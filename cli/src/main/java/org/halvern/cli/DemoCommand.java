@@ -30,7 +30,7 @@ final class DemoCommand extends HalvernCommand {
 
   private static final List<String> SITES = List.of("north", "south", "west");
   private static final int PATIENTS = 1000;
-  private static final long SEED = 1;
+  private static final long SEED = 3;
 
   @Override
   public Integer call() throws IOException {

@@ -21,9 +21,17 @@ record ReplicaViews(Replica replica, SiteState state) implements SiteViews {
     if (contents.progress().position() < mark.position()
         || !replica.holds(mark)
         || contents.isReplaced()) {
-      throw new Refusal(Refusal.Kind.UNAVAILABLE, "this replica is reloading its state");
+      throw reloading();
     }
-    return contents.store().view(version.position(), version.waitingParts());
+    try {
+      return contents.store().view(version.position(), version.waitingParts());
+    } catch (IllegalStateException e) {
+      throw contents.isReplaced() ? reloading() : e;
+    }
+  }
+
+  private static Refusal reloading() {
+    return new Refusal(Refusal.Kind.UNAVAILABLE, "this replica is reloading its state");
   }
 
   @Override

@@ -25,7 +25,6 @@ import org.halvern.site.state.Contents;
 import org.halvern.site.state.Folders;
 import org.halvern.site.state.SiteState;
 import org.halvern.site.write.BulkLoader;
-import org.halvern.site.write.DiskSpace;
 import org.halvern.site.write.EventWriter;
 import org.halvern.site.write.Housekeeper;
 import org.halvern.site.write.Registrar;
@@ -55,23 +54,23 @@ public final class SiteNode implements AutoCloseable {
     state = new SiteState(scratch, settings.store(), this::reportDamage);
     replica = Replicas.create(node, state, witness);
 
-    DiskSpace disk = DiskSpace.of(node.dataDir());
     Reporter reporter = new Reporter(replica, state, ledger);
     Siblings siblings = new Siblings(node, replica, state, reporter);
     SiteLog log = new SiteLog(replica, siblings);
     Registrar registrar = new Registrar(state, ledger);
     EventWriter writer = new EventWriter(log, registrar, ledger);
-    BulkLoader loader = new BulkLoader(log, writer, registrar, disk, scratch, settings.store());
+    BulkLoader loader = new BulkLoader(log, writer, registrar, scratch, settings.store());
     views = new ReplicaViews(replica, state);
 
     siblings.serve();
     queries = SiteQueries.serve(node, views);
-    new WriteRoutes(node, writer, loader, disk, settings.writeMemoryBytes(), settings.loadsAtOnce())
+    new WriteRoutes(
+            node, writer, loader, replica, settings.writeMemoryBytes(), settings.loadsAtOnce())
         .serve();
     new ExportRoute(node, ledgerClient.snapshots(), views).serve();
     new BackupRoute(node, new Backups(node, replica, witness, scratch)).serve();
     ledgerClient.showHoldings(this::holdings, reporter::holds);
-    SiteStatus status = new SiteStatus(replica, state, reporter, disk);
+    SiteStatus status = new SiteStatus(replica, state, reporter);
     node.reportStatus(status::get);
     status.addGaugesTo(node.metrics());
     replica.start();

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.halvern.model.Refusal;
 import org.halvern.node.NodeStatus;
@@ -14,26 +15,22 @@ import org.halvern.replication.Replica;
 import org.halvern.replication.ReplicaStatus;
 import org.halvern.site.state.Contents;
 import org.halvern.site.state.SiteState;
-import org.halvern.site.write.DiskSpace;
 import org.halvern.site.write.Reporter;
+import org.halvern.storage.CorruptStoreException;
 import org.halvern.storage.StoreStats;
 
 /** What a site replica tells its operator, in its status and its metrics. */
-record SiteStatus(Replica replica, SiteState state, Reporter reporter, DiskSpace disk) {
+record SiteStatus(Replica replica, SiteState state, Reporter reporter) {
   NodeStatus get() {
     ReplicaStatus member = replica.status();
     List<String> problems = new ArrayList<>();
-    disk.problem().ifPresent(problems::add);
     if (member.leader()) {
       reporter.problem().ifPresent(problems::add);
     }
-    Map<String, Object> details = new LinkedHashMap<>();
-    contents().ifPresent(contents -> describe(contents, details));
-    return member.toNodeStatus(problems, details);
+    return member.toNodeStatus(problems, read(SiteStatus::describe).orElse(Map.of()));
   }
 
   void addGaugesTo(MeterRegistry metrics) {
-    gauge(metrics, "position", contents -> contents.progress().position());
     gauge(metrics, "patients", contents -> contents.store().patients().size());
     gauge(metrics, "rows", contents -> contents.store().stats().rows());
     gauge(metrics, "segments", contents -> contents.store().stats().segments());
@@ -41,7 +38,8 @@ record SiteStatus(Replica replica, SiteState state, Reporter reporter, DiskSpace
     gauge(metrics, "unsettled.parts", contents -> contents.progress().unsettledParts().size());
   }
 
-  private static void describe(Contents contents, Map<String, Object> details) {
+  private static Map<String, Object> describe(Contents contents) {
+    Map<String, Object> details = new LinkedHashMap<>();
     StoreStats store = contents.store().stats();
     details.put("patients", contents.store().patients().size());
     details.put("rows", store.rows());
@@ -51,17 +49,19 @@ record SiteStatus(Replica replica, SiteState state, Reporter reporter, DiskSpace
     details.put("compacting", store.compacting());
     details.put("stagedLoads", contents.loads().size());
     details.put("unsettledParts", contents.progress().unsettledParts().size());
+    return details;
   }
 
-  private void gauge(MeterRegistry metrics, String name, ToLongFunction<Contents> read) {
-    Gauge.builder("halvern.site." + name, () -> contents().map(read::applyAsLong).orElse(0L))
+  private void gauge(MeterRegistry metrics, String name, ToLongFunction<Contents> value) {
+    Gauge.builder("halvern.site." + name, () -> read(value::applyAsLong).orElse(0L))
         .register(metrics);
   }
 
-  private Optional<Contents> contents() {
+  /** Empty while the contents are being replaced or are damaged, which the replica reports. */
+  private <T> Optional<T> read(Function<Contents, T> reader) {
     try {
-      return Optional.of(state.contents());
-    } catch (Refusal restoring) {
+      return Optional.of(reader.apply(state.contents()));
+    } catch (Refusal | CorruptStoreException | IllegalStateException _) {
       return Optional.empty();
     }
   }

@@ -34,20 +34,24 @@ final class StoreUpkeep {
 
   /** Does whatever is due. For one thread. */
   void tidy() {
-    if (!replica.isServing()) {
-      return;
+    try {
+      if (replica.isServing()) {
+        doWhatIsDue();
+      }
+    } catch (CorruptStoreException e) {
+      // From the scrub, or from any call once a compaction has met the damage.
+      replica.reportDamage(String.valueOf(e.getMessage()));
     }
+  }
+
+  private void doWhatIsDue() {
     if (nextCheckpoint.passed()) {
       nextCheckpoint = Deadline.after(CHECKPOINT_SPACING);
       checkpointIfFilesChanged();
     }
     if (nextScrub.passed()) {
       nextScrub = Deadline.after(scrubInterval);
-      try {
-        state.contents().store().verify();
-      } catch (CorruptStoreException e) {
-        replica.reportDamage(String.valueOf(e.getMessage()));
-      }
+      state.contents().store().verify();
     }
   }
 

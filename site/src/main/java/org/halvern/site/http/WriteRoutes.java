@@ -12,9 +12,9 @@ import org.halvern.node.NodeContext;
 import org.halvern.node.auth.Permission;
 import org.halvern.node.http.Json;
 import org.halvern.node.http.RequestBody;
+import org.halvern.replication.Replica;
 import org.halvern.site.write.BulkLoader;
 import org.halvern.site.write.Correction;
-import org.halvern.site.write.DiskSpace;
 import org.halvern.site.write.EventWriter;
 import org.halvern.site.write.Receipt;
 
@@ -30,7 +30,7 @@ public final class WriteRoutes {
   private final String site;
   private final EventWriter writer;
   private final BulkLoader loader;
-  private final DiskSpace disk;
+  private final Replica replica;
   private final MemoryBudget memory;
   private final LongJobs loads;
 
@@ -41,14 +41,14 @@ public final class WriteRoutes {
       NodeContext node,
       EventWriter writer,
       BulkLoader loader,
-      DiskSpace disk,
+      Replica replica,
       long memoryBytes,
       int loadsAtOnce) {
     this.node = node;
     this.site = node.self().requireSite();
     this.writer = writer;
     this.loader = loader;
-    this.disk = disk;
+    this.replica = replica;
     this.memory = new MemoryBudget(memoryBytes);
     this.loads = new LongJobs("load", loadsAtOnce);
   }
@@ -66,7 +66,7 @@ public final class WriteRoutes {
       WriteRequest body =
           WriteRequest.parse(RequestBody.open(request, WriteRequest.MAX_BODY_BYTES), share::add);
       body.correction().ifPresent(this::checkSites);
-      disk.requireRoom();
+      replica.requireRoom();
       Receipt receipt =
           body.correction().isPresent()
               ? writer.writePart(body.correction().get(), body.events())
@@ -85,7 +85,7 @@ public final class WriteRoutes {
           Refusal.Kind.BAD_INPUT,
           "the body must be of type " + EventStream.MEDIA_TYPE + ", as the load command sends it");
     }
-    disk.requireRoom();
+    replica.requireRoom();
     EventStreamReader events = new EventStreamReader(RequestBody.open(request, MAX_LOAD_BYTES));
     BulkLoader.Loaded loaded = loads.run(() -> loader.load(events));
     Json.send(

@@ -1,9 +1,9 @@
 package org.halvern.site.state;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -23,13 +23,16 @@ public final class Folders {
   }
 
   /** A failure only wastes space until the next start, so it is logged and not thrown. */
-  public static void discard(Path folder) {
+  public static void discard(Path path) {
     try {
-      if (Files.exists(folder)) {
-        MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
+      if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+        list(path).forEach(Folders::discard);
       }
+      Files.deleteIfExists(path);
+    } catch (NoSuchFileException _) {
+      // A closed store deletes its own files as its last readers leave.
     } catch (IOException e) {
-      LOG.warn("Could not delete {}", folder, e);
+      LOG.warn("Could not delete {}: {}", path, e.toString());
     }
   }
 }

@@ -43,21 +43,14 @@ public final class BulkLoader {
   private final SiteLog log;
   private final EventWriter writer;
   private final Registrar registrar;
-  private final DiskSpace disk;
   private final Path scratch;
   private final StoreOptions options;
 
   public BulkLoader(
-      SiteLog log,
-      EventWriter writer,
-      Registrar registrar,
-      DiskSpace disk,
-      Path scratch,
-      StoreOptions options) {
+      SiteLog log, EventWriter writer, Registrar registrar, Path scratch, StoreOptions options) {
     this.log = log;
     this.writer = writer;
     this.registrar = registrar;
-    this.disk = disk;
     this.scratch = scratch;
     this.options = options;
   }
@@ -81,7 +74,7 @@ public final class BulkLoader {
       return new Loaded(log.acknowledge(logged, Deadline.after(COMMIT_TIMEOUT)), events);
     } catch (UncheckedIOException e) {
       LOG.warn("A bulk load failed", e);
-      disk.requireRoom();
+      log.replica().requireRoom();
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "this replica could not write the load to disk");
     } finally {
       Folders.discard(folder);
@@ -95,7 +88,7 @@ public final class BulkLoader {
       for (Event event = rest.next(); event != null; event = rest.next()) {
         bulk.add(event);
         if (++events % EVENTS_BETWEEN_DISK_CHECKS == 0) {
-          disk.requireRoom();
+          log.replica().requireRoom();
         }
       }
       bulk.finish();

@@ -1,0 +1,237 @@
+package org.halvern.site;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.halvern.site.Events.event;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.halvern.formats.EventStream;
+import org.halvern.model.Event;
+import org.halvern.site.NodeClient.Reply;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Writes, corrections, loads and exports on one healthy cluster. Each test has ids of its own. */
+class WritePathTest {
+  private static final List<String> BOTH = List.of("a", "b");
+  private static TestCluster cluster;
+  private static NodeClient a;
+  private static NodeClient b;
+
+  @BeforeAll
+  static void start(@TempDir Path root) throws Exception {
+    cluster = new TestCluster(root, BOTH, 3, TestCluster.SMALL);
+    a = cluster.at(cluster.followersOf("a").getFirst());
+    b = cluster.at(cluster.leaderOf("b"));
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void anyReplicaAcknowledgesAndTheNextSnapshotHoldsTheWrite() {
+    for (int i = 1; i <= 3; i++) {
+      Event event = event("any" + i, 1, "p" + i);
+      long version = cluster.at("a-" + i).write(event).version();
+
+      Reply export = cluster.at("a-" + (i % 3 + 1)).export();
+      assertThat(export.events()).contains(event);
+      assertThat(Long.parseLong(export.header("Halvern-Version"))).isGreaterThanOrEqualTo(version);
+    }
+  }
+
+  @Test
+  void theHighestRevisionCountsAndOlderSnapshotsKeepTheirs() {
+    a.write(event("rev", 2, "p1")).expect(200);
+    a.write(event("rev", 1, "p0")).expect(200);
+    String before = a.export().header("Halvern-Snapshot");
+    a.write(event("rev", 3, "p2")).expect(200);
+    assertThat(live(a, "rev")).containsExactly(event("rev", 3, "p2"));
+
+    a.write(Event.retraction("rev", 4)).expect(200);
+    a.write(event("rev", 3, "p2")).expect(200);
+
+    assertThat(live(a, "rev")).isEmpty();
+    assertThat(a.export(before).events()).contains(event("rev", 2, "p1"));
+  }
+
+  @Test
+  void aRepeatSucceedsAndAConflictRefusesTheWholeRequest() {
+    long first = a.write(event("con1", 1, "p1")).version();
+    assertThat(a.write(event("con1", 1, "p1")).version()).isGreaterThanOrEqualTo(first);
+
+    Reply refused = a.write(event("con2", 1, "p1"), event("con1", 1, "p2")).expect(409);
+    a.write(event("con3", 1, "p1"), event("con3", 1, "p2")).expect(409);
+
+    assertThat(refused.error()).contains("\"con1\"");
+    assertThat(live(a, "con")).containsExactly(event("con1", 1, "p1"));
+  }
+
+  @Test
+  void aRequestMayHaveFiftyThousandEvents() {
+    List<Event> events = Events.many("big", 50_000);
+
+    b.write(events).expect(200);
+
+    assertThat(live(b, "big").equals(Set.copyOf(events))).isTrue();
+  }
+
+  @Test
+  void concurrentRequestsShareEntriesAndExactlyOneOfEachRivalPairWins() throws Exception {
+    long before = a.status().path("appliedPosition").asLong();
+    List<Future<Reply>> replies = new ArrayList<>();
+    try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int i = 0; i < 600; i++) {
+        NodeClient replica = cluster.at("a-" + (i % 3 + 1));
+        Event event = event("race" + i / 2, 1, "rival" + i);
+        replies.add(clients.submit(() -> replica.write(event)));
+      }
+    }
+
+    Set<Event> winners = new HashSet<>();
+    for (int i = 0; i < replies.size(); i++) {
+      if (replies.get(i).get().status() == 200) {
+        winners.add(event("race" + i / 2, 1, "rival" + i));
+      } else {
+        replies.get(i).get().expect(409);
+      }
+    }
+    assertThat(live(a, "race")).hasSize(300).isEqualTo(winners);
+    assertThat(a.status().path("appliedPosition").asLong() - before).isLessThan(600);
+  }
+
+  @Test
+  void aCorrectionIsInvisibleUntilItsLastPartAndThenInBothSitesAtOnce() {
+    a.write(event("move", 1, "p1")).expect(200);
+    Reply waiting = a.part("c-move", BOTH, Event.retraction("move", 2)).expect(202);
+    String before = a.export().header("Halvern-Snapshot");
+    assertThat(waiting.json().toString()).isEqualTo("{\"waitingFor\":[\"b\"]}");
+
+    b.part("c-move", BOTH, event("move", 1, "p1")).expect(200);
+
+    assertThat(live(a, "move")).isEmpty();
+    assertThat(live(b, "move")).containsExactly(event("move", 1, "p1"));
+    a.part("c-move", BOTH, Event.retraction("move", 2)).expect(200);
+    TestCluster.eventually("the part is settled", () -> unsettledParts(a) == 0);
+    a.part("c-move", BOTH, Event.retraction("move", 2)).expect(200);
+    a.withdraw("c-move").expect(409);
+    assertThat(a.export(before).events()).contains(event("move", 1, "p1"));
+    assertThat(b.export(before).events()).doesNotContain(event("move", 1, "p1"));
+  }
+
+  @Test
+  void aWaitingPartReservesItsRevisionsUntilItIsWithdrawnAtAnySite() {
+    a.part("c-hold", BOTH, event("hold", 2, "p1")).expect(202);
+    a.write(event("hold", 2, "p2")).expect(409);
+    a.write(event("hold", 1, "p0")).expect(200);
+    assertThat(live(a, "hold")).containsExactly(event("hold", 1, "p0"));
+
+    b.withdraw("c-hold").expect(200);
+
+    a.write(event("hold", 2, "p2")).expect(200);
+    b.part("c-hold", BOTH, event("hold", 1, "p1")).expect(409);
+    b.withdraw("c-hold").expect(200);
+    assertThat(live(a, "hold")).containsExactly(event("hold", 2, "p2"));
+    assertThat(live(b, "hold")).isEmpty();
+  }
+
+  @Test
+  void aWriteThatMatchesAWaitingPartIsStoredInItsOwnRight() {
+    a.part("c-twin", BOTH, event("twin", 1, "p1")).expect(202);
+    a.write(event("twin", 1, "p1")).expect(200);
+    assertThat(live(a, "twin")).containsExactly(event("twin", 1, "p1"));
+
+    a.withdraw("c-twin").expect(200);
+    TestCluster.eventually("the part is settled", () -> unsettledParts(a) == 0);
+
+    assertThat(live(a, "twin")).containsExactly(event("twin", 1, "p1"));
+  }
+
+  @Test
+  void aPartThatDisagreesIsRefusedAndTheRightOneStillCompletes() {
+    a.part("c-odd", BOTH, event("odd1", 1, "p1"), event("odd2", 1, "p1")).expect(202);
+
+    b.part("c-odd", List.of("b"), event("odd1", 1, "p2")).expect(409);
+    a.part("c-odd", BOTH, event("odd3", 1, "p1")).expect(409);
+    a.part("c-odd", List.of("b"), event("odd3", 1, "p1")).expect(400);
+    a.part("c-odd", List.of("a", "nowhere"), event("odd3", 1, "p1")).expect(400);
+    a.part("c-odd", List.of("b", "a"), event("odd2", 1, "p1"), event("odd1", 1, "p1")).expect(202);
+    b.part("c-odd", BOTH, event("odd1", 1, "p1")).expect(200);
+
+    assertThat(live(a, "odd")).extracting(Event::id).containsExactlyInAnyOrder("odd1", "odd2");
+    assertThat(live(b, "odd")).containsExactly(event("odd1", 1, "p1"));
+  }
+
+  @Test
+  void loadsRunSideBySideOnAnyReplicaAndLoadingAgainChangesNothing() {
+    List<List<Event>> files =
+        IntStream.range(0, 6).mapToObj(i -> Events.many("par" + i + "-", i * 700 + 10)).toList();
+
+    IntStream.range(0, 6)
+        .parallel()
+        .forEach(i -> cluster.at("a-" + (i % 3 + 1)).load(files.get(i)).expect(200));
+    Reply again = a.load(files.getLast()).expect(200);
+
+    assertThat(again.json().path("events").asLong()).isEqualTo(3510);
+    assertThat(again.json().path("stored").asLong()).isZero();
+    Set<Event> all = Set.copyOf(files.stream().flatMap(List::stream).toList());
+    for (int i = 1; i <= 3; i++) {
+      assertThat(live(cluster.at("a-" + i), "par").equals(all)).isTrue();
+    }
+  }
+
+  @Test
+  void aLoadThatIsCutShortOrConflictsSavesNothing() {
+    a.write(event("half7999", 1, "someone else")).expect(200);
+    byte[] stream = EventStream.encode(Events.many("half", 8000));
+
+    assertThat(a.load(Arrays.copyOf(stream, stream.length - 1)).expect(400).error())
+        .contains("cut short");
+    assertThat(a.load(stream).expect(409).error()).contains("\"half7999\"");
+
+    assertThat(live(a, "half")).containsExactly(event("half7999", 1, "someone else"));
+    TestCluster.eventually("nothing is staged", () -> a.status().path("stagedLoads").asInt() == 0);
+  }
+
+  @Test
+  void anExportIsAnEventFileByDefault() {
+    a.write(new Event("csv,1", 2, false, "p1", "X:1", 86_400, 1.5, "U/L")).expect(200);
+
+    assertThat(a.send("GET", "/v1/export", "").expect(200).latin1())
+        .startsWith("id,revision,deleted,patient,code,time,value,unit\n")
+        .contains("\"csv,1\",2,,p1,X:1,1970-01-02T00:00:00Z,1.5,U/L\n");
+    a.export("no-such-snapshot").expect(404);
+  }
+
+  @Test
+  void everyRouteNeedsAToken() {
+    NodeClient stranger = new NodeClient(a.http(), a.url(), "wrong");
+
+    stranger.write(event("token", 1, "p1")).expect(401);
+    stranger.load(List.of()).expect(401);
+    stranger.withdraw("c-token").expect(401);
+    stranger.export().expect(401);
+    stranger.send("GET", "/v1/backup", "").expect(401);
+  }
+
+  private static int unsettledParts(NodeClient replica) {
+    return replica.status().required("unsettledParts").asInt();
+  }
+
+  private static Set<Event> live(NodeClient replica, String idPrefix) {
+    return Set.copyOf(
+        replica.export().events().stream().filter(e -> e.id().startsWith(idPrefix)).toList());
+  }
+}

@@ -1,0 +1,79 @@
+package org.halvern.site.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
+import org.halvern.model.Refusal;
+import org.halvern.node.Deadline;
+import org.junit.jupiter.api.Test;
+
+class BatcherTest {
+  private final List<List<Integer>> batches = new CopyOnWriteArrayList<>();
+
+  @Test
+  void concurrentCallersShareBatchesAndGetTheirOwnResults() throws Exception {
+    Batcher<Integer, Integer> batcher =
+        new Batcher<>(new Batcher.Limits(1, 50, Duration.ofMillis(20)), this::negate);
+
+    try (ExecutorService callers = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<Integer>> results =
+          IntStream.range(0, 500).mapToObj(i -> callers.submit(() -> call(batcher, i))).toList();
+      for (int i = 0; i < results.size(); i++) {
+        assertThat(results.get(i).get()).isEqualTo(-i);
+      }
+    }
+
+    assertThat(batches).hasSizeLessThan(100).allMatch(batch -> batch.size() <= 50);
+  }
+
+  @Test
+  void aCallerWhoGaveUpLeavesTheQueue() {
+    Semaphore entered = new Semaphore(0);
+    Semaphore mayFinish = new Semaphore(0);
+    Batcher<Integer, Integer> batcher =
+        new Batcher<>(
+            new Batcher.Limits(1, 50, Duration.ZERO),
+            items -> {
+              entered.release();
+              mayFinish.acquireUninterruptibly();
+              return negate(items);
+            });
+    Thread.startVirtualThread(() -> call(batcher, 1));
+    entered.acquireUninterruptibly();
+
+    assertThatThrownBy(() -> batcher.call(2, 1, Deadline.after(Duration.ofMillis(10)), "late"))
+        .isInstanceOf(Refusal.class)
+        .hasMessage("late");
+    mayFinish.release(2);
+    call(batcher, 3);
+
+    assertThat(batches).containsExactly(List.of(1), List.of(3));
+  }
+
+  @Test
+  void aFailedBatchFailsItsCallersAndNoOthers() {
+    Batcher<Integer, Integer> batcher =
+        new Batcher<>(
+            new Batcher.Limits(1, 50, Duration.ZERO), items -> List.of(6 / items.getFirst()));
+
+    assertThatThrownBy(() -> call(batcher, 0)).isInstanceOf(ArithmeticException.class);
+    assertThat(call(batcher, 2)).isEqualTo(3);
+  }
+
+  private List<Integer> negate(List<Integer> items) {
+    batches.add(items);
+    return items.stream().map(item -> -item).toList();
+  }
+
+  private static int call(Batcher<Integer, Integer> batcher, int item) {
+    return batcher.call(item, 1, Deadline.after(Duration.ofSeconds(30)), "late");
+  }
+}

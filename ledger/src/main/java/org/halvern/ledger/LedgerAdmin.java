@@ -37,7 +37,7 @@ public final class LedgerAdmin {
     return ledger.call(about(site).setFloor(NOTHING)).getStanding();
   }
 
-  /** Snapshots name the site from now on, at version 0 until it reports. */
+  /** Snapshots name the site from its first report on. */
   public void addSite(String who, String site) {
     act(who, "add-site", site, about(site).setAddSite(NOTHING));
   }

@@ -118,11 +118,13 @@ class ReportsTest extends ThreeSites {
   }
 
   @Test
-  void aSiteCannotReportUntilItIsAdded() {
+  void anAddedSiteEntersSnapshotsWithItsFirstReport() {
     SiteLog d = ledger.site("d");
     assertRefused(NOT_FOUND, d::write);
     ledger.admin.addSite("admin", "d");
-    assertThat(newest(d).version()).isZero();
+    assertThat(ledger.newest().sites()).doesNotContainKey("d");
+    ledger.restartFromCheckpoint();
+    assertThat(ledger.newest().sites()).doesNotContainKey("d");
     assertThat(d.report().version()).isEqualTo(newest(d));
   }
 

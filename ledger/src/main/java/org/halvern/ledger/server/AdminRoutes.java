@@ -143,6 +143,7 @@ final class AdminRoutes {
             .put("oldestReadablePosition", site.getOldestReadablePosition())
             .put("patients", site.getVersion().getPatientCount())
             .put("lossesAccepted", site.getLosses())
+            .put("joining", site.getJoining())
             .put("retired", site.getRetired());
     ArrayNode waiting = body.putArray("waitingCorrections");
     site.getOutcomesList().stream()

@@ -140,7 +140,7 @@ public final class LedgerState implements AutoCloseable {
       case NEWEST_SNAPSHOT -> result.setCut(publish());
       case FIND_SNAPSHOT -> result.setCut(chain.find(command.getFindSnapshot()));
       case READ_DIRECTORY -> result.setDirectoryPage(directory.after(command.getReadDirectory()));
-      case ADD_SITE -> sites.add(site);
+      case ADD_SITE -> sites.add(site, true);
       case RETIRE_SITE -> {
         sites.named(site).retired = true;
         corrections.abandon(sites.named(site));
@@ -172,7 +172,7 @@ public final class LedgerState implements AutoCloseable {
 
   private void found(Genesis genesis) {
     if (!isFounded()) {
-      genesis.getSitesList().forEach(sites::add);
+      genesis.getSitesList().forEach(site -> sites.add(site, false));
       store.put(GENESIS, genesis);
       openChain(genesis);
       publish();

@@ -29,6 +29,7 @@ final class Reports {
    */
   void take(Site site, Report report) {
     check(site, report.getPoint(), report.getPartsList());
+    site.joining = false;
     if (report.getBaseLosses() != site.losses
         || report.getBase().getPosition() != site.point.getPosition()
         || report.getBase().getHash() != site.point.getHash()
@@ -55,6 +56,7 @@ final class Reports {
               .formatted(site.name, site.version().getVersion(), loss.getLostVersion()));
     }
     corrections.forgetParts(site);
+    site.joining = false;
     site.losses++;
     moveTo(site, loss.getRestored(), loss.getPartsList());
   }

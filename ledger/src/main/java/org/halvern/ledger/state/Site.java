@@ -17,6 +17,10 @@ final class Site {
   final NavigableMap<Long, Outcome> parts = new TreeMap<>();
 
   Point point;
+
+  /** An added site stays out of snapshots until it first reports, or it would count as missing. */
+  boolean joining;
+
   boolean retired;
   int losses;
   long lossPosition;
@@ -35,6 +39,7 @@ final class Site {
     name = version.getSite();
     point = version.getPoint();
     standing.getOutcomesList().forEach(outcome -> parts.put(outcome.getStamp(), outcome));
+    joining = standing.getJoining();
     retired = standing.getRetired();
     losses = standing.getLosses();
     lossPosition = stored.getLossPosition();
@@ -66,6 +71,7 @@ final class Site {
         .setVersion(version)
         .setLosses(losses)
         .addAllOutcomes(parts.values())
+        .setJoining(joining)
         .setRetired(retired);
   }
 

@@ -52,7 +52,7 @@ final class Sites {
     return site;
   }
 
-  void add(String name) {
+  void add(String name, boolean joining) {
     if (isActive(name)) {
       return;
     }
@@ -64,7 +64,9 @@ final class Sites {
     if (byName.size() >= MAX_SITES) {
       throw new Refusal(Refusal.Kind.TOO_LARGE, "a network has at most " + MAX_SITES + " sites");
     }
-    byName.put(name, new Site(name));
+    Site site = new Site(name);
+    site.joining = joining;
+    byName.put(name, site);
   }
 
   void save() {

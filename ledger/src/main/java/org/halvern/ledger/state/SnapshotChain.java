@@ -53,7 +53,10 @@ final class SnapshotChain {
   /** The current versions as a snapshot, which is the last one again if nothing has changed. */
   Cut publish(long vocabularyVersion) {
     List<Version> versions =
-        sites.all().stream().filter(site -> !site.retired).map(Site::version).toList();
+        sites.all().stream()
+            .filter(site -> !site.joining && !site.retired)
+            .map(Site::version)
+            .toList();
     if (newest.getSequence() == 0
         || vocabularyVersion != newest.getVocabularyVersion()
         || !versions.equals(newest.getVersionsList())) {

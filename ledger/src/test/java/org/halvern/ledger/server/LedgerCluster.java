@@ -66,11 +66,16 @@ public final class LedgerCluster implements AutoCloseable {
     this.timing = timing;
     shared = LoopbackLayout.create(root, sites, 1, LEDGERS.size(), 1);
     config = shared.readConfig();
-    for (NodeConfig node : config.nodes()) {
-      writeViewOf(node);
-      start(node.name(), true);
+    try {
+      for (NodeConfig node : config.nodes()) {
+        writeViewOf(node);
+        start(node.name(), true);
+      }
+      leader();
+    } catch (IOException | RuntimeException | AssertionError e) {
+      close();
+      throw e;
     }
-    leader();
   }
 
   public Node node(String name) {

@@ -1,0 +1,65 @@
+package org.halvern.cli;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.halvern.cli.cluster.NodeProcesses;
+import org.halvern.model.Refusal;
+import org.halvern.node.config.ClusterConfig;
+import org.halvern.node.config.NodeConfig;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "retire-site",
+    description = {
+      "Takes a site out of the network for good.",
+      "New snapshots omit it, so answers are complete without it; older snapshots answer incomplete."
+          + " On one machine its replicas are then stopped and leave cluster.yaml. Their data stays."
+    })
+final class RetireSiteCommand extends LedgerCommand {
+  @Option(names = "--site", required = true, paramLabel = "S", description = "The site to retire.")
+  private String site = "";
+
+  @Option(names = "--yes", required = true, description = "Confirms it, since it cannot be undone.")
+  boolean confirmed;
+
+  @Option(
+      names = "--drain",
+      paramLabel = "SECONDS",
+      description = "How long its replicas stay up for queries under way (default: 10).")
+  private int drainSeconds = 10;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClusterConfig config = cluster.config();
+    if (!confirmed) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT, "retiring a site cannot be undone; confirm with --yes");
+    }
+    if (config.sites().equals(List.of(site))) {
+      throw new Refusal(Refusal.Kind.CONFLICT, "site " + site + " is the network's last site");
+    }
+    admin("POST", null, "sites", site, "retire");
+    out().println("Site " + site + " is retired.");
+    List<NodeConfig> replicas = config.replicas(site);
+    if (config.tls()) {
+      out()
+          .println(
+              "Stop its replicas, remove them from cluster.yaml, and give every host its new bundle.");
+    } else if (!replicas.isEmpty()) {
+      NodeProcesses processes = new NodeProcesses(cluster.directory(), config);
+      if (replicas.stream().anyMatch(processes::isRunning)) {
+        Thread.sleep(Duration.ofSeconds(drainSeconds));
+      }
+      processes.stop(replicas);
+      ClusterConfig now = cluster.config();
+      List<NodeConfig> rest =
+          now.nodes().stream().filter(node -> !site.equals(node.site())).toList();
+      cluster.directory().writeConfig(new ClusterConfig(now.id(), now.tls(), now.hosts(), rest));
+      replicas.forEach(
+          node -> out().println("Its data stays in " + cluster.directory().dataDir(node)));
+    }
+    return Exit.DONE;
+  }
+}

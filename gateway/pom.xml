@@ -11,6 +11,10 @@
   <dependencies>
     <dependency>
       <groupId>org.halvern</groupId>
+      <artifactId>halvern-formats</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.halvern</groupId>
       <artifactId>halvern-ledger</artifactId>
     </dependency>
     <dependency>

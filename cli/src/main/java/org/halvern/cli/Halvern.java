@@ -37,6 +37,8 @@ import picocli.CommandLine.Command;
       QueryCommand.class,
       ExportCommand.class,
       VerifyCommand.class,
+      VocabularyCommand.class,
+      CodesCommand.class,
       LayoutCommand.class,
       BundleCommand.class,
       RestartCommand.class,

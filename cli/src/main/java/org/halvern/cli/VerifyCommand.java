@@ -3,7 +3,10 @@ package org.halvern.cli;
 import com.google.common.collect.Sets;
 import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -14,6 +17,7 @@ import org.halvern.client.HalvernClient;
 import org.halvern.client.QueryRequest;
 import org.halvern.formats.EventSink;
 import org.halvern.formats.EventStreamReader;
+import org.halvern.formats.vocabulary.VocabularyFile;
 import org.halvern.language.ParsedQuery;
 import org.halvern.model.Refusal;
 import org.halvern.reference.Reference;
@@ -52,7 +56,7 @@ final class VerifyCommand extends HalvernCommand {
         AnswerText.printCount(answer, out());
         return Exit.INCOMPLETE;
       }
-      Set<String> expected = bruteForce(client, ParsedQuery.parse(text), answer);
+      Set<String> expected = bruteForce(client, parse(client, text, answer), answer);
       out().println("Snapshot:    " + answer.snapshotId());
       out().println("Cluster:     " + counted(complete.count(), "patient"));
       out()
@@ -92,6 +96,22 @@ final class VerifyCommand extends HalvernCommand {
       String more = patients.size() > MOST_DIFFERENCES_LISTED ? ", ..." : "";
       lines.add(
           heading + " " + counted(patients.size(), "patient") + ": " + printable(some) + more);
+    }
+  }
+
+  /** The query, with UNDER expanded by the vocabulary of the answer's snapshot. */
+  private static ParsedQuery parse(HalvernClient client, String text, Answer answer)
+      throws IOException {
+    ParsedQuery query = ParsedQuery.parse(text);
+    if (!query.usesVocabulary()) {
+      return query;
+    }
+    long version = answer.body().requiredAt("/snapshot/vocabularyVersion").asLong();
+    Path file = Files.createTempFile("halvern-vocabulary", null);
+    try (InputStream packed = client.downloadFromGateway("/v1/vocabularies/" + version)) {
+      return query.expand(VocabularyFile.unpack(packed, file));
+    } finally {
+      Files.delete(file);
     }
   }
 

@@ -1,7 +1,5 @@
 package org.halvern.formats;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.base.Throwables;
 import de.siegmar.fastcsv.reader.CloseableIterator;
 import de.siegmar.fastcsv.reader.CsvParseException;
@@ -9,12 +7,9 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
-import java.io.BufferedInputStream;
-import java.io.BufferedReader;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
 import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
@@ -23,7 +18,6 @@ import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.EnumMap;
 import java.util.Map;
-import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
@@ -34,9 +28,7 @@ import org.jspecify.annotations.Nullable;
  * order. A bad row is refused with its file, line and column, where columns count fields from 1.
  */
 public final class EventFileReader implements EventSource {
-  private static final int BUFFER_BYTES = 1 << 16;
   private static final int MAX_ROW_CHARS = 1 << 20;
-  private static final char BYTE_ORDER_MARK = '\uFEFF';
 
   private final InputStream input;
   private final String name;
@@ -83,12 +75,7 @@ public final class EventFileReader implements EventSource {
   }
 
   private CloseableIterator<CsvRecord> openRows() throws IOException {
-    Reader text =
-        new BufferedReader(new InputStreamReader(decompressed(input), UTF_8.newDecoder()));
-    text.mark(1);
-    if (text.read() != BYTE_ORDER_MARK) {
-      text.reset();
-    }
+    Reader text = TextInput.open(input);
     return CsvReader.builder()
         .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
         .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
@@ -101,16 +88,6 @@ public final class EventFileReader implements EventSource {
                 .build(),
             text)
         .iterator();
-  }
-
-  private static InputStream decompressed(InputStream input) throws IOException {
-    InputStream buffered = new BufferedInputStream(input, BUFFER_BYTES);
-    buffered.mark(2);
-    int magic = buffered.read() | buffered.read() << 8;
-    buffered.reset();
-    return magic == GZIPInputStream.GZIP_MAGIC
-        ? new GZIPInputStream(buffered, BUFFER_BYTES)
-        : buffered;
   }
 
   private void readHeader(CloseableIterator<CsvRecord> records) {

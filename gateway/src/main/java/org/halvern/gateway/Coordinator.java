@@ -6,11 +6,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSortedSet;
-import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.halvern.gateway.admission.Admission;
+import org.halvern.gateway.codes.Vocabularies;
 import org.halvern.gateway.run.Findings;
 import org.halvern.gateway.run.QueryRun;
 import org.halvern.gateway.run.Question;
@@ -22,6 +22,7 @@ import org.halvern.ledger.Directories;
 import org.halvern.ledger.Snapshots;
 import org.halvern.model.Directory;
 import org.halvern.model.Snapshot;
+import org.halvern.node.Deadline;
 
 /** Takes one query from its text to its answer: parse, wait for a place, get a snapshot, run. */
 record Coordinator(
@@ -51,28 +52,30 @@ record Coordinator(
   Answer answer(QueryRequest request, String token, long startNanos, BooleanSupplier abandoned)
       throws InterruptedException {
     long timeoutNanos = request.timeout().toNanos();
-    long deadline = startNanos + timeoutNanos - Math.min(DELIVERY_NANOS, timeoutNanos / 10);
-    long lastStart = deadline - Math.min(LEAST_RUN_NANOS, timeoutNanos / 4);
+    Deadline deadline =
+        new Deadline(startNanos + timeoutNanos - Math.min(DELIVERY_NANOS, timeoutNanos / 10));
+    long lastStart = deadline.endNanos() - Math.min(LEAST_RUN_NANOS, timeoutNanos / 4);
     ParsedQuery written = parse(request.text());
     try (Admission.Ticket _ = lanes.of(written).enter(token, lastStart, abandoned)) {
       long admitted = System.nanoTime();
       Snapshots.Found found = snapshot(request, deadline);
       Snapshot snapshot = found.snapshot();
-      Directory directory = directories.covering(snapshot, until(deadline)).join();
+      Directory directory = directories.covering(snapshot, deadline.left()).join();
       long ready = System.nanoTime();
 
       ParsedQuery query =
           written.usesVocabulary()
-              ? written.expand(vocabularies.at(snapshot.vocabularyVersion()))
+              ? written.expand(vocabularies.hierarchy(snapshot.vocabularyVersion(), deadline))
               : written;
       Question question = Question.of(query, request.attrition(), request.index());
-      Setting setting = new Setting(snapshot, directory, startNanos, deadline + RUN_OVERTIME_NANOS);
+      Setting setting =
+          new Setting(snapshot, directory, startNanos, deadline.endNanos() + RUN_OVERTIME_NANOS);
       Supervisor.Outcome<Findings> outcome =
           Supervisor.answer(
               sites,
               snapshot.sites().keySet(),
               found.retiredSites(),
-              deadline,
+              deadline.endNanos(),
               missing -> runs.start(question, setting, missing),
               abandoned);
       return new Answer(
@@ -99,13 +102,9 @@ record Coordinator(
     return Objects.requireNonNull(parsed.get());
   }
 
-  private Snapshots.Found snapshot(QueryRequest request, long deadline) {
+  private Snapshots.Found snapshot(QueryRequest request, Deadline deadline) {
     return request.snapshot().isPresent()
-        ? snapshots.find(request.snapshot().get(), until(deadline)).join()
-        : new Snapshots.Found(snapshots.newest(until(deadline)).join(), ImmutableSet.of());
-  }
-
-  private static Duration until(long deadline) {
-    return Duration.ofNanos(Math.max(0, deadline - System.nanoTime()));
+        ? snapshots.find(request.snapshot().get(), deadline.left()).join()
+        : new Snapshots.Found(snapshots.newest(deadline.left()).join(), ImmutableSet.of());
   }
 }

@@ -7,6 +7,10 @@ import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.halvern.gateway.admission.MemoryBudget;
+import org.halvern.gateway.codes.CodeCensus;
+import org.halvern.gateway.codes.CodeRoutes;
+import org.halvern.gateway.codes.Vocabularies;
+import org.halvern.gateway.codes.VocabularyStore;
 import org.halvern.gateway.run.Peers;
 import org.halvern.gateway.run.QueryRun;
 import org.halvern.gateway.run.Question;
@@ -29,19 +33,23 @@ public final class GatewayNode implements AutoCloseable {
   private final NodeContext node;
   private final Scheduler scheduler = new Scheduler(Runtime.getRuntime().availableProcessors());
   private final SiteHealth health;
+  private final SiteCaller siteCaller;
+  private final Lanes lanes;
   private final Future<?> beats;
 
   /** The gateway's {@link org.halvern.node.NodeRole}. */
   public static AutoCloseable start(NodeContext node) throws IOException {
     Thread.ofPlatform().name("warm-up").daemon().start(GatewayNode::loadTheParser);
     LedgerClient ledger = new LedgerClient(node);
+    VocabularyStore vocabularies = new VocabularyStore(ledger.blobs(), node.dataDir());
     GatewayNode gateway =
         new GatewayNode(
             node,
             ledger.snapshots(),
             ledger.followDirectory(),
-            Vocabularies.NONE,
+            vocabularies,
             GatewaySettings.fromSystemProperties());
+    gateway.serveCodes(ledger.snapshots(), vocabularies);
     return () -> {
       gateway.close();
       ledger.close();
@@ -60,12 +68,13 @@ public final class GatewayNode implements AutoCloseable {
     node.config().onChange(health::reconfigure);
     MemoryBudget memory = new MemoryBudget(settings.memoryBytes());
     metrics.gauge("halvern.gateway.query.memory.bytes", memory, MemoryBudget::usedBytes);
-    Resources resources =
-        new Resources(new SiteCaller(node.rpcClient(), health, metrics), scheduler, memory);
+    siteCaller = new SiteCaller(node.rpcClient(), health, metrics);
+    lanes = new Lanes(settings, memory, metrics);
+    Resources resources = new Resources(siteCaller, scheduler, memory);
     Peers peers = new Peers(node);
     Coordinator coordinator =
         new Coordinator(
-            new Lanes(settings, memory, metrics),
+            lanes,
             snapshots,
             directories,
             vocabularies,
@@ -91,6 +100,11 @@ public final class GatewayNode implements AutoCloseable {
                 0,
                 SiteHealth.BEAT.toMillis(),
                 TimeUnit.MILLISECONDS);
+  }
+
+  private void serveCodes(Snapshots snapshots, VocabularyStore vocabularies) {
+    CodeCensus census = new CodeCensus(siteCaller, health);
+    new CodeRoutes(snapshots, vocabularies, census, lanes.light(), scheduler).addTo(node.http());
   }
 
   /** The first query in a process would otherwise wait a third of a second for its classes. */

@@ -25,6 +25,10 @@ final class Lanes {
     heavy = lane("heavy", settings.heavyPlaces(), settings.queueLength(), memory, metrics);
   }
 
+  Admission light() {
+    return light;
+  }
+
   Admission of(ParsedQuery query) {
     boolean looksHeavy =
         query.writtenCodes().size() >= HEAVY_CODES

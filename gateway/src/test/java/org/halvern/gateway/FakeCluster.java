@@ -91,7 +91,8 @@ final class FakeCluster implements Snapshots, AutoCloseable {
               name,
               false,
               node ->
-                  new GatewayNode(node, this, directories, _ -> TinyDomain.VOCABULARY, settings)));
+                  new GatewayNode(
+                      node, this, directories, (_, _) -> TinyDomain.VOCABULARY, settings)));
     }
   }
 

@@ -21,6 +21,7 @@ import org.halvern.match.wire.ShareReply;
 import org.halvern.match.wire.ShareRequest;
 import org.halvern.match.wire.Task;
 import org.halvern.model.query.Selector;
+import org.halvern.node.summaries.SiteCalls;
 import org.halvern.node.work.Scheduler;
 
 /** Runs the match module's rounds on this gateway's connections, cores and memory. */
@@ -43,6 +44,7 @@ final class LocalMerge implements Sites, AutoCloseable {
     conversation =
         new Conversation(
             resources.sites(),
+            SiteCalls.SUMMARIZE,
             new Conversation.Terms(
                 setting.snapshot(),
                 setting.startNanos(),

@@ -10,8 +10,10 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.halvern.model.Snapshot;
+import org.halvern.node.rpc.RpcMethod;
 import org.halvern.node.summaries.SiteCalls;
 import org.halvern.node.summaries.SummaryCall;
+import org.halvern.node.summaries.SummaryReply;
 import org.jspecify.annotations.Nullable;
 
 /** The rounds of one query with the sites. One thread asks; any may see what it is waiting for. */
@@ -39,12 +41,14 @@ public final class Conversation {
   private record History(Replica servedBy, long spentMicros) {}
 
   final SiteCaller caller;
+  final RpcMethod<SummaryCall, SummaryReply> method;
   final Terms terms;
   private final Map<Lane, History> histories = new HashMap<>();
   private final Set<String> splitSites = new HashSet<>();
   private volatile @Nullable Round current;
 
-  public Conversation(SiteCaller caller, Terms terms) {
+  public Conversation(SiteCaller caller, RpcMethod<SummaryCall, SummaryReply> method, Terms terms) {
+    this.method = method;
     this.caller = caller;
     this.terms = terms;
   }

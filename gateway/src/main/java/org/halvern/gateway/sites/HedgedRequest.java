@@ -12,7 +12,6 @@ import org.halvern.gateway.sites.SiteCaller.Reason;
 import org.halvern.model.Refusal;
 import org.halvern.node.rpc.Failures;
 import org.halvern.node.rpc.RpcException;
-import org.halvern.node.summaries.SiteCalls;
 import org.halvern.node.summaries.SummaryCall;
 import org.halvern.node.summaries.SummaryReply;
 import org.jspecify.annotations.Nullable;
@@ -145,7 +144,7 @@ final class HedgedRequest {
         new Call(
             replica,
             now,
-            caller.rpc.callDirect(replica.node(), SiteCalls.SUMMARIZE, envelope, timeLeft));
+            caller.rpc.callDirect(replica.node(), conversation.method, envelope, timeLeft));
     running.add(call);
     caller.count(reason);
     replica.addCallsInFlight(1);

@@ -25,6 +25,7 @@ import org.halvern.node.config.Role;
 import org.halvern.node.rpc.PeerSecurity;
 import org.halvern.node.rpc.RpcClient;
 import org.halvern.node.rpc.Transport;
+import org.halvern.node.summaries.SiteCalls;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,7 +82,9 @@ class HedgingTest {
     long now = System.nanoTime();
     long deadline = now + Duration.ofSeconds(20).toNanos();
     return new Conversation(
-        caller, new Conversation.Terms(SNAPSHOT, now, deadline, () -> cancelled, _ -> {}));
+        caller,
+        SiteCalls.SUMMARIZE,
+        new Conversation.Terms(SNAPSHOT, now, deadline, () -> cancelled, _ -> {}));
   }
 
   private static List<SiteRequest> whole(String... sites) {

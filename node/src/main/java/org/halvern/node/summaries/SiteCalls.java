@@ -18,6 +18,11 @@ public final class SiteCalls {
   public static final RpcMethod<byte[], byte[]> PING =
       RpcMethod.unary("summaries.v1/Ping", Codec.BYTES, Codec.BYTES, Role.GATEWAY);
 
+  /** The codes that one version of the site stores, as {@link StoredCodes}. */
+  public static final RpcMethod<SummaryCall, SummaryReply> LIST_CODES =
+      RpcMethod.unary(
+          "summaries.v1/ListCodes", SummaryCall.parser(), SummaryReply.parser(), Role.GATEWAY);
+
   private SiteCalls() {}
 
   public static VersionWanted encode(SiteVersion version) {

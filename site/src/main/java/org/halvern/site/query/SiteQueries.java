@@ -3,7 +3,9 @@ package org.halvern.site.query;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.Arrays;
@@ -18,15 +20,23 @@ import org.halvern.model.Refusal;
 import org.halvern.node.NodeContext;
 import org.halvern.node.rpc.RpcCall;
 import org.halvern.node.summaries.SiteCalls;
+import org.halvern.node.summaries.StoredCodes;
 import org.halvern.node.summaries.SummaryCall;
 import org.halvern.node.summaries.SummaryReply;
 import org.halvern.node.work.Scheduler;
 import org.halvern.site.SiteViews;
+import org.halvern.storage.CodeUsage;
 import org.halvern.storage.CorruptStoreException;
 import org.halvern.storage.StoreView;
 
 /** Serves the rounds of queries on one replica. */
 public final class SiteQueries implements AutoCloseable {
+  /** Answers one kind of request from an open version. */
+  private interface Reader {
+    MessageLite read(ByteString request, StoreView view, Scheduler.Job job)
+        throws InvalidProtocolBufferException;
+  }
+
   private final String site;
   private final SiteViews views;
   private final SiteMatcher matcher = new SiteMatcher();
@@ -46,7 +56,13 @@ public final class SiteQueries implements AutoCloseable {
   public static SiteQueries serve(NodeContext node, SiteViews views) {
     SiteQueries queries = new SiteQueries(node, views);
     node.rpcServer().handle(SiteCalls.PING, (empty, _) -> CompletableFuture.completedFuture(empty));
-    node.rpcServer().handleBlocking(SiteCalls.SUMMARIZE, queries::summarize);
+    node.rpcServer()
+        .handleBlocking(
+            SiteCalls.SUMMARIZE, (asked, call) -> queries.answer(asked, call, queries::match));
+    node.rpcServer()
+        .handleBlocking(
+            SiteCalls.LIST_CODES,
+            (asked, call) -> queries.answer(asked, call, SiteQueries::listCodes));
     return queries;
   }
 
@@ -55,7 +71,7 @@ public final class SiteQueries implements AutoCloseable {
     scheduler.close();
   }
 
-  private SummaryReply summarize(SummaryCall envelope, RpcCall call)
+  private SummaryReply answer(SummaryCall envelope, RpcCall call, Reader reader)
       throws InvalidProtocolBufferException {
     if (!envelope.getSite().equals(site)) {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "this replica belongs to site " + site);
@@ -69,7 +85,7 @@ public final class SiteQueries implements AutoCloseable {
     int bytes = envelope.getRequest().size();
     backlog.enter(bytes);
     try (StoreView view = views.open(SiteCalls.decode(envelope.getVersion()), patience)) {
-      MatchReply reply = match(MatchRequest.parseFrom(envelope.getRequest()), view, job);
+      MessageLite reply = reader.read(envelope.getRequest(), view, job);
       return SummaryReply.newBuilder()
           .setReply(reply.toByteString())
           .setSpentMicros(NANOSECONDS.toMicros(job.spentNanos()))
@@ -84,8 +100,26 @@ public final class SiteQueries implements AutoCloseable {
     }
   }
 
-  private MatchReply match(MatchRequest request, StoreView view, Scheduler.Job job) {
-    Optional<SiteWork> work = matcher.prepare(request, view);
+  private static StoredCodes listCodes(ByteString empty, StoreView view, Scheduler.Job job) {
+    StoredCodes.Builder codes = StoredCodes.newBuilder();
+    job.run(
+        1,
+        _ -> {
+          for (CodeUsage usage : view.codes()) {
+            codes
+                .addCodesBuilder()
+                .setCode(usage.code())
+                .addAllUnits(usage.units())
+                .setEvents(usage.events())
+                .setPatients(usage.patients());
+          }
+        });
+    return codes.build();
+  }
+
+  private MatchReply match(ByteString request, StoreView view, Scheduler.Job job)
+      throws InvalidProtocolBufferException {
+    Optional<SiteWork> work = matcher.prepare(MatchRequest.parseFrom(request), view);
     if (work.isEmpty()) {
       return MatchReply.newBuilder().setPlanUnknown(true).build();
     }

@@ -1,0 +1,73 @@
+package org.halvern.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.GZIPOutputStream;
+import org.halvern.client.HalvernClient;
+import org.halvern.formats.omop.OmopVocabulary;
+import org.halvern.formats.vocabulary.VocabularyFile;
+import org.halvern.model.Refusal;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "vocabulary",
+    description = {
+      "Loads the network's vocabulary: the names of codes, and the hierarchy behind UNDER.",
+      "It replaces the vocabulary for new snapshots; earlier ones keep theirs. Loading the same"
+          + " one again changes nothing."
+    })
+final class VocabularyCommand extends HalvernCommand {
+  @Mixin private final ClusterOptions cluster = new ClusterOptions();
+
+  @Parameters(
+      paramLabel = "FOLDER",
+      description = "Holds OMOP's concept.csv and concept_ancestor.csv, plain or gzipped.")
+  private Path folder = Path.of("");
+
+  @Override
+  public Integer call() throws IOException {
+    if (!Files.isDirectory(folder)) {
+      throw new Refusal(Refusal.Kind.BAD_INPUT, folder + " is not a folder");
+    }
+    Path packed = Files.createTempFile("halvern-vocabulary", null);
+    try (HalvernClient client = cluster.client()) {
+      pack(packed);
+      JsonNode loaded;
+      try (var _ = Progress.of(err(), "Saving", Progress.UNKNOWN)) {
+        loaded =
+            client.uploadToGateway(
+                "/v1/vocabularies", VocabularyFile.MEDIA_TYPE, out -> Files.copy(packed, out));
+      }
+      out()
+          .printf(
+              "Vocabulary version %d: %s, %s.%n",
+              loaded.required("version").asLong(),
+              counted(loaded.required("codes").asLong(), "code"),
+              counted(loaded.required("links").asLong(), "descendant link"));
+    } finally {
+      Files.delete(packed);
+    }
+    return Exit.DONE;
+  }
+
+  private void pack(Path packed) throws IOException {
+    try (var progress = Progress.of(err(), "Reading rows", Progress.UNKNOWN);
+        OutputStream out = new GZIPOutputStream(Files.newOutputStream(packed), 1 << 16)) {
+      OmopVocabulary.Contents contents = OmopVocabulary.read(folder, progress::add);
+      contents.vocabulary().writeTo(out);
+      if (!contents.hasHierarchy()) {
+        err().println("There is no concept_ancestor.csv, so codes get names but UNDER is refused.");
+      } else if (contents.unlistedConcepts() > 0) {
+        err()
+            .printf(
+                "concept_ancestor names %s that concept lacks; each has the code OMOP:<concept_id>.%n",
+                counted(contents.unlistedConcepts(), "concept"));
+      }
+    }
+  }
+}

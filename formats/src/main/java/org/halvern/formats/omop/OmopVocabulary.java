@@ -1,0 +1,81 @@
+package org.halvern.formats.omop;
+
+import com.carrotsearch.hppc.LongIntHashMap;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.halvern.formats.vocabulary.VocabularyBuilder;
+import org.halvern.model.Refusal;
+
+/**
+ * Reads {@code concept} and {@code concept_ancestor}. The second lists descendants at every depth,
+ * and is taken as it stands, as OHDSI's tools take it.
+ */
+public final class OmopVocabulary {
+  private final VocabularyBuilder builder = new VocabularyBuilder();
+  private final LongIntHashMap numbersByConceptId = new LongIntHashMap();
+  private long unlistedConcepts;
+
+  private OmopVocabulary() {}
+
+  /**
+   * What a folder held.
+   *
+   * @param hasHierarchy whether it had a {@code concept_ancestor} table
+   * @param unlistedConcepts how many concepts that table names and {@code concept} does not
+   */
+  public record Contents(
+      VocabularyBuilder vocabulary, boolean hasHierarchy, long unlistedConcepts) {}
+
+  /**
+   * Reads a folder.
+   *
+   * @param rowsRead told of each row, for a progress bar
+   */
+  public static Contents read(Path folder, LongConsumer rowsRead) throws IOException {
+    OmopVocabulary reader = new OmopVocabulary();
+    OmopTable.find(folder, "concept")
+        .orElseThrow(() -> new Refusal(Refusal.Kind.BAD_INPUT, folder + " has no concept.csv"))
+        .read(
+            List.of("concept_id", "vocabulary_id", "concept_code", "concept_name"),
+            row -> {
+              reader.addConcept(row);
+              rowsRead.accept(1);
+            });
+    OmopTable ancestors = OmopTable.find(folder, "concept_ancestor").orElse(null);
+    if (ancestors != null) {
+      ancestors.read(
+          List.of("ancestor_concept_id", "descendant_concept_id"),
+          row -> {
+            reader.builder.link(reader.number(row.id(0)), reader.number(row.id(1)));
+            rowsRead.accept(1);
+          });
+    }
+    return new Contents(reader.builder, ancestors != null, reader.unlistedConcepts);
+  }
+
+  private void addConcept(OmopTable.Row row) {
+    long id = row.id(0);
+    String code =
+        row.text(1).isEmpty() || row.text(2).isEmpty()
+            ? OmopCodes.unlisted(id)
+            : OmopCodes.of(row.text(1), row.text(2));
+    int known = numbersByConceptId.getOrDefault(id, -1);
+    if (known < 0) {
+      numbersByConceptId.put(id, builder.add(code, row.text(3)));
+    } else if (!builder.code(known).equals(code)) {
+      throw row.bad(0, "concept " + id + " is both " + builder.code(known) + " and " + code);
+    }
+  }
+
+  private int number(long conceptId) {
+    int number = numbersByConceptId.getOrDefault(conceptId, -1);
+    if (number < 0) {
+      number = builder.add(OmopCodes.unlisted(conceptId), "");
+      numbersByConceptId.put(conceptId, number);
+      unlistedConcepts++;
+    }
+    return number;
+  }
+}

@@ -1,0 +1,125 @@
+package org.halvern.formats.omop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.zip.CRC32C;
+import org.halvern.formats.vocabulary.VocabularyBuilder;
+import org.halvern.formats.vocabulary.VocabularyFile;
+import org.halvern.formats.vocabulary.VocabularyFile.Concept;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class OmopVocabularyTest {
+  private static final String CONCEPTS =
+      """
+      Concept_ID,concept_name,vocabulary_id,concept_code
+      3,"Bleed, upper",SNOMED,30
+      1,Bleed,SNOMED,10
+      -2,Ménière,RxNorm,a7 \s
+      """;
+  private static final String ANCESTORS =
+      """
+      ancestor_concept_id,descendant_concept_id
+      1,1
+      1,3
+      1,99
+      1,3
+      99,-2
+      """;
+
+  @TempDir Path folder;
+
+  private byte[] build(String concepts, String ancestors) throws IOException {
+    Files.writeString(folder.resolve("CONCEPT.csv"), concepts);
+    Files.writeString(folder.resolve("concept_ancestor.csv"), ancestors);
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    OmopVocabulary.read(folder, _ -> {}).vocabulary().writeTo(out);
+    return out.toByteArray();
+  }
+
+  private VocabularyFile open(byte[] bytes) throws IOException {
+    VocabularyFile file =
+        VocabularyFile.open(Files.write(Files.createTempFile(folder, "v", null), bytes));
+    file.checkRecords();
+    return file;
+  }
+
+  @Test
+  void descendantsAreTheRowsAsGivenAndUnlistedConceptsKeepTheirIds() throws IOException {
+    VocabularyFile vocabulary = open(build(CONCEPTS, ANCESTORS));
+    assertThat(vocabulary.descendants("SNOMED:10")).containsExactly("OMOP:99", "SNOMED:30");
+    assertThat(vocabulary.descendants("OMOP:99")).containsExactly("RXNORM:a7");
+    assertThat(vocabulary.descendants("SNOMED:1")).isEmpty();
+    assertThat(vocabulary.find("RXNORM:a7")).contains(new Concept("RXNORM:a7", "Ménière", 0));
+    assertThat(vocabulary.links()).isEqualTo(3);
+  }
+
+  @Test
+  void athenasTabsInAnotherOrderGiveTheSameBytes() throws IOException {
+    String tabs =
+        "concept_code\tconcept_id\tconcept_name\tvocabulary_id\r\n"
+            + "a7\t-2\tMénière\tRxNorm\r\n10\t1\tBleed\tSNOMED\r\n30\t3\tBleed, upper\tSNOMED\r\n";
+    assertThat(build(tabs, ANCESTORS.replace(',', '\t'))).isEqualTo(build(CONCEPTS, ANCESTORS));
+    assertThat(open(build(tabs.replace("\tBleed\t", "\t\"5 inch\t"), ANCESTORS)).find("SNOMED:10"))
+        .contains(new Concept("SNOMED:10", "\"5 inch", 2));
+  }
+
+  @Test
+  void aBadRowIsNamed() {
+    assertThatThrownBy(() -> build(CONCEPTS, ANCESTORS + "1,x\n"))
+        .hasMessageEndingWith(
+            "concept_ancestor.csv, line 7, column 2: an id must be a whole number");
+    assertThatThrownBy(() -> build(CONCEPTS + "1,Other,SNOMED,11\n", ANCESTORS))
+        .hasMessageEndingWith("line 5, column 1: concept 1 is both SNOMED:10 and SNOMED:11");
+    assertThatThrownBy(() -> build(CONCEPTS + "4,Cut\n", ANCESTORS))
+        .hasMessageContaining("line 5, column 3: the row has 2 fields");
+    assertThatThrownBy(() -> build("", ANCESTORS)).hasMessageEndingWith("has no concept_id");
+  }
+
+  @Test
+  void theFormatIsPinned() throws IOException {
+    VocabularyBuilder builder = new VocabularyBuilder();
+    int child = builder.add("b", "");
+    builder.link(builder.add("a", "A"), child);
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    builder.writeTo(out);
+    assertThat(HexFormat.of().formatHex(out.toByteArray(), 0, out.size() - 4))
+        .isEqualTo(
+            "48564f43 00000001 00000002 00000001 0161 0141 01 01 0162 00 00 00000000 00000006 0000000a"
+                .replace(" ", ""));
+  }
+
+  @Test
+  void noDamagedFileFailsWithAnythingButAnIoException() throws IOException {
+    byte[] good = build(CONCEPTS, ANCESTORS);
+    for (int at = 0; at < good.length; at++) {
+      byte[] cut = Arrays.copyOf(good, at);
+      assertThatThrownBy(() -> open(cut)).isInstanceOf(IOException.class);
+      byte[] flipped = good.clone();
+      flipped[at] ^= (byte) 0x81;
+      assertThatThrownBy(() -> open(flipped)).isInstanceOf(IOException.class);
+
+      CRC32C checksum = new CRC32C();
+      checksum.update(flipped, 0, good.length - 4);
+      ByteBuffer.wrap(flipped).putInt(good.length - 4, (int) checksum.getValue());
+      VocabularyFile resealed;
+      try {
+        resealed = open(flipped);
+      } catch (IOException refused) {
+        continue;
+      }
+      for (int place = 0; place < resealed.size(); place++) {
+        Concept concept = resealed.concept(place);
+        assertThat(resealed.descendants(concept.code())).hasSize(concept.descendants());
+      }
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package org.halvern.gateway.codes;
+
+import com.google.common.primitives.Longs;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import org.halvern.formats.vocabulary.VocabularyFile;
+import org.halvern.gateway.admission.Admission;
+import org.halvern.ledger.Snapshots;
+import org.halvern.model.Refusal;
+import org.halvern.model.Snapshot;
+import org.halvern.node.Deadline;
+import org.halvern.node.auth.Permission;
+import org.halvern.node.auth.Principal;
+import org.halvern.node.http.HttpServer;
+import org.halvern.node.http.Json;
+import org.halvern.node.http.RequestBody;
+import org.halvern.node.work.Scheduler;
+
+/** {@code GET /v1/codes}, and loading and fetching vocabularies. */
+public final class CodeRoutes {
+  private static final Duration SEARCH_TIMEOUT = Duration.ofSeconds(9);
+  private static final int DEFAULT_HITS = 20;
+  private static final int MOST_HITS = 1000;
+  private static final int MOST_SEARCH_CHARS = 200;
+
+  /** The body of a search's answer. */
+  record Found(List<CodeSearch.Hit> codes, Set<String> missingSites, long vocabularyVersion) {}
+
+  private final Snapshots snapshots;
+  private final VocabularyStore vocabularies;
+  private final CodeCensus census;
+  private final Admission lane;
+  private final Scheduler scheduler;
+  private final Semaphore loading = new Semaphore(1);
+
+  public CodeRoutes(
+      Snapshots snapshots,
+      VocabularyStore vocabularies,
+      CodeCensus census,
+      Admission lane,
+      Scheduler scheduler) {
+    this.snapshots = snapshots;
+    this.vocabularies = vocabularies;
+    this.census = census;
+    this.lane = lane;
+    this.scheduler = scheduler;
+  }
+
+  public void addTo(HttpServer http) {
+    http.get("/v1/codes", Permission.COUNT, this::search);
+    http.post("/v1/vocabularies", Permission.ADMIN, (request, _) -> load(request));
+    http.get("/v1/vocabularies/{version}", Permission.COUNT, (request, _) -> download(request));
+  }
+
+  private void search(Context request, Principal principal) {
+    String text = Objects.requireNonNullElse(request.queryParam("search"), "");
+    if (text.length() > MOST_SEARCH_CHARS) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT, "\"search\" may have " + MOST_SEARCH_CHARS + " characters");
+    }
+    String wanted = request.queryParam("limit");
+    int limit = wanted == null ? DEFAULT_HITS : number("limit", wanted, MOST_HITS);
+    Deadline deadline = Deadline.after(SEARCH_TIMEOUT);
+    try (Admission.Ticket _ = lane.enter(principal.name(), deadline.endNanos(), () -> false)) {
+      Snapshot snapshot = snapshots.newest(deadline.left()).join();
+      long version = snapshot.vocabularyVersion();
+      CodeCensus.Count count = census.at(snapshot, deadline);
+      Optional<VocabularyFile> vocabulary =
+          version == 0 ? Optional.empty() : Optional.of(vocabularies.at(version, deadline));
+      List<CodeSearch.Hit> hits =
+          new CodeSearch(text, limit, count.codes(), vocabulary)
+              .run(scheduler.job(0, 0, deadline::passed));
+      Json.send(request, 200, new Found(hits, count.missingSites(), version));
+    }
+  }
+
+  private void load(Context request) throws IOException {
+    if (!loading.tryAcquire()) {
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "this gateway is loading another vocabulary");
+    }
+    try {
+      Json.send(
+          request, 200, vocabularies.load(RequestBody.open(request, VocabularyFile.MAX_BYTES)));
+    } finally {
+      loading.release();
+    }
+  }
+
+  private void download(Context request) throws IOException {
+    int version = number("version", request.pathParam("version"), Integer.MAX_VALUE);
+    request.contentType(VocabularyFile.MEDIA_TYPE);
+    vocabularies.copyTo(version, request.res().getOutputStream());
+  }
+
+  private static int number(String name, String text, int most) {
+    Long number = Longs.tryParse(text);
+    if (number == null || number < 1 || number > most) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT, "\"" + name + "\" must be a whole number from 1 to " + most);
+    }
+    return number.intValue();
+  }
+}

@@ -1,0 +1,117 @@
+package org.halvern.gateway.codes;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Comparators;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.halvern.formats.vocabulary.VocabularyFile;
+import org.halvern.formats.vocabulary.VocabularyFile.Concept;
+import org.halvern.node.work.Scheduler;
+
+/**
+ * One search. A code matches if each word of the text is somewhere in the code or its name, in any
+ * case. Codes that patients have come first, the commonest at the top. Codes that only the
+ * vocabulary has follow, the broadest at the top, since those are the ones to put after UNDER.
+ */
+final class CodeSearch {
+  private static final int SLICE_CODES = 20_000;
+
+  /** A row of the result. */
+  record Hit(
+      String code, String name, Set<String> units, long patients, long events, int descendants) {}
+
+  private final String text;
+  private final List<String> words;
+  private final int limit;
+  private final Map<String, StoredCode> stored;
+  private final Optional<VocabularyFile> vocabulary;
+  private final Comparator<Hit> bestFirst;
+
+  CodeSearch(
+      String text, int limit, Map<String, StoredCode> stored, Optional<VocabularyFile> vocabulary) {
+    this.text = CharMatcher.is('*').trimTrailingFrom(text.strip());
+    this.words =
+        Splitter.on(CharMatcher.whitespace()).omitEmptyStrings().splitToList(lower(this.text));
+    this.limit = limit;
+    this.stored = stored;
+    this.vocabulary = vocabulary;
+    this.bestFirst =
+        Comparator.comparing((Hit hit) -> !hit.code.equals(this.text))
+            .thenComparingLong(hit -> -hit.patients)
+            .thenComparingInt(hit -> -hit.descendants)
+            .thenComparing(Hit::code);
+  }
+
+  List<Hit> run(Scheduler.Job job) {
+    List<String> codes = new ArrayList<>(stored.keySet());
+    List<Hit> hits = scan(job, codes.size(), index -> describe(codes.get(index)));
+    if (vocabulary.isPresent()) {
+      VocabularyFile all = vocabulary.get();
+      // With enough stored codes, only an exact match could still get in.
+      Stream<Hit> others =
+          hits.size() < limit
+              ? scan(job, all.size(), all::concept).stream()
+              : all.find(text).stream().map(this::hit);
+      return best(Stream.concat(hits.stream(), others).distinct());
+    }
+    return hits;
+  }
+
+  private List<Hit> scan(Scheduler.Job job, int count, IntFunction<Concept> concepts) {
+    List<Hit> found = Collections.synchronizedList(new ArrayList<>());
+    job.run(
+        Math.ceilDiv(count, SLICE_CODES),
+        slice ->
+            found.addAll(
+                best(
+                    IntStream.range(slice * SLICE_CODES, Math.min(count, (slice + 1) * SLICE_CODES))
+                        .mapToObj(concepts)
+                        .filter(this::matches)
+                        .map(this::hit))));
+    return best(found.stream());
+  }
+
+  private Concept describe(String code) {
+    return vocabulary.flatMap(all -> all.find(code)).orElseGet(() -> new Concept(code, "", 0));
+  }
+
+  private boolean matches(Concept concept) {
+    String code = lower(concept.code());
+    String name = lower(concept.name());
+    for (String word : words) {
+      if (!code.contains(word) && !name.contains(word)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private Hit hit(Concept concept) {
+    StoredCode usage = stored.getOrDefault(concept.code(), StoredCode.NOWHERE);
+    return new Hit(
+        concept.code(),
+        concept.name(),
+        usage.units(),
+        usage.patients(),
+        usage.events(),
+        concept.descendants());
+  }
+
+  private List<Hit> best(Stream<Hit> hits) {
+    return hits.collect(Comparators.least(limit, bestFirst));
+  }
+
+  private static String lower(String text) {
+    return text.toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,150 @@
+package org.halvern.gateway.codes;
+
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.halvern.formats.vocabulary.VocabularyFile;
+import org.halvern.ledger.Blobs;
+import org.halvern.model.Refusal;
+import org.halvern.model.Vocabulary;
+import org.halvern.node.Deadline;
+
+/**
+ * The vocabularies, which live in the ledger, and this gateway's unpacked copies of the few that
+ * were used last. A copy is named by its blob's hash and checked when opened, so a stale or damaged
+ * one is only fetched again.
+ */
+public final class VocabularyStore implements Vocabularies {
+  private static final int VERSIONS_KEPT = 3;
+
+  /** Unpacking takes seconds of a core, which a virtual thread would not give up. */
+  private static final Executor FETCHER = Thread.ofPlatform().name("vocabulary").daemon()::start;
+
+  /** A vocabulary that has just been loaded. */
+  record Loaded(long version, int codes, int links) {}
+
+  private final Blobs blobs;
+  private final Path copies;
+  private final Path drafts;
+  private final SequencedMap<Long, CompletableFuture<VocabularyFile>> open = new LinkedHashMap<>();
+
+  public VocabularyStore(Blobs blobs, Path dataDir) throws IOException {
+    this.blobs = blobs;
+    this.copies = Files.createDirectories(dataDir.resolve("vocabularies"));
+    this.drafts = Files.createDirectories(dataDir.resolve("scratch"));
+    for (Path leftover : MoreFiles.listFiles(drafts)) {
+      Files.delete(leftover);
+    }
+  }
+
+  @Override
+  public Vocabulary hierarchy(long version, Deadline deadline) {
+    VocabularyFile vocabulary = version == 0 ? null : at(version, deadline);
+    if (vocabulary == null || vocabulary.links() == 0) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT,
+          "UNDER needs a vocabulary with a hierarchy, and this snapshot has none; an admin loads"
+              + " OMOP's concept and concept_ancestor with: halvern vocabulary --dir D FOLDER");
+    }
+    return vocabulary;
+  }
+
+  /** A fetch outlives a caller that runs out of time, so that asking again succeeds. */
+  VocabularyFile at(long version, Deadline deadline) {
+    return deadline.await(
+        fetch(version), "this gateway is still fetching the vocabulary; try again shortly");
+  }
+
+  /** Checks a gzipped vocabulary file, and makes it the vocabulary of all later snapshots. */
+  Loaded load(InputStream gzipped) throws IOException {
+    Path packed = newDraft();
+    Path unpacked = newDraft();
+    try {
+      Files.copy(gzipped, packed, StandardCopyOption.REPLACE_EXISTING);
+      VocabularyFile vocabulary;
+      try (InputStream in = Files.newInputStream(packed)) {
+        vocabulary = VocabularyFile.unpack(in, unpacked);
+        vocabulary.checkRecords();
+      } catch (IOException e) {
+        throw new Refusal(Refusal.Kind.BAD_INPUT, "the body is no vocabulary: " + e.getMessage());
+      }
+      String id = blobs.put(MoreFiles.asByteSource(packed));
+      keep(unpacked, id);
+      return new Loaded(blobs.setVocabulary(id), vocabulary.size(), vocabulary.links());
+    } finally {
+      Files.deleteIfExists(packed);
+      Files.deleteIfExists(unpacked);
+    }
+  }
+
+  /** Writes a version in the form in which it was loaded. */
+  void copyTo(long version, OutputStream out) throws IOException {
+    blobs.copyTo(blobs.vocabulary(version), out);
+  }
+
+  private synchronized CompletableFuture<VocabularyFile> fetch(long version) {
+    CompletableFuture<VocabularyFile> vocabulary = open.remove(version);
+    if (vocabulary == null || vocabulary.isCompletedExceptionally()) {
+      vocabulary = CompletableFuture.supplyAsync(() -> openOrDownload(version), FETCHER);
+    }
+    open.putLast(version, vocabulary);
+    if (open.size() > VERSIONS_KEPT) {
+      open.pollFirstEntry();
+    }
+    return vocabulary;
+  }
+
+  private VocabularyFile openOrDownload(long version) {
+    String id = blobs.vocabulary(version);
+    try {
+      return VocabularyFile.open(copies.resolve(id));
+    } catch (IOException absentOrDamaged) {
+      try {
+        return download(id);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  private VocabularyFile download(String id) throws IOException {
+    Path packed = newDraft();
+    Path unpacked = newDraft();
+    try {
+      try (OutputStream out = Files.newOutputStream(packed)) {
+        blobs.copyTo(id, out);
+      }
+      try (InputStream in = Files.newInputStream(packed)) {
+        VocabularyFile vocabulary = VocabularyFile.unpack(in, unpacked);
+        keep(unpacked, id);
+        return vocabulary;
+      }
+    } finally {
+      Files.deleteIfExists(packed);
+      Files.deleteIfExists(unpacked);
+    }
+  }
+
+  /** Older copies that are still mapped stay readable after they are deleted. */
+  private synchronized void keep(Path unpacked, String id) throws IOException {
+    if (MoreFiles.listFiles(copies).size() >= VERSIONS_KEPT) {
+      for (Path copy : MoreFiles.listFiles(copies)) {
+        Files.delete(copy);
+      }
+    }
+    Files.move(unpacked, copies.resolve(id), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private Path newDraft() throws IOException {
+    return Files.createTempFile(drafts, "vocabulary", null);
+  }
+}

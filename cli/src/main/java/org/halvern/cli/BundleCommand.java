@@ -29,6 +29,12 @@ final class BundleCommand extends HalvernCommand {
       description = "Each bundle is written to FOLDER/HOST.")
   private Path folder = Path.of("");
 
+  @Option(
+      names = "--renew",
+      description =
+          "Gives every node a new key and certificate, which it uses from its next restart.")
+  private boolean renew;
+
   @Override
   public Integer call() throws IOException, GeneralSecurityException {
     ClusterConfig config = cluster.config();
@@ -36,6 +42,9 @@ final class BundleCommand extends HalvernCommand {
       throw new Refusal(Refusal.Kind.BAD_INPUT, "a bundle would be D itself; choose another --out");
     }
     var bundles = new Bundles(cluster.directory(), config);
+    if (renew) {
+      bundles.renewCertificates();
+    }
     for (HostConfig host : config.hosts()) {
       bundles.write(host, bundleOf(host));
     }

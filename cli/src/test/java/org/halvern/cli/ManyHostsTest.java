@@ -3,6 +3,10 @@ package org.halvern.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.math.BigInteger;
+import java.security.cert.X509Certificate;
+import javax.net.ssl.SSLSocket;
+import org.halvern.node.auth.TlsMaterial;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -115,6 +119,30 @@ class ManyHostsTest {
         }
       }
     }
+  }
+
+  @Test
+  void aRenewedCertificateIsUsedAfterARestart() throws Exception {
+    BigInteger before = serialNumberShownBy("a-2");
+    try (HalvernClient client = client();
+        var traffic = new Traffic(() -> client, "a", "b", "RENEW")) {
+      Run.of("bundle", "--dir", operator.root(), "--out", folder, "--renew").succeeded();
+      onHost(nodeNamed("a-2").host().name(), "restart", "--node", "a-2").succeeded();
+      traffic.awaitRound();
+    }
+    assertThat(serialNumberShownBy("a-2")).isNotEqualTo(before);
+  }
+
+  private static BigInteger serialNumberShownBy(String name) throws IOException {
+    NodeConfig node = nodeNamed(name);
+    var sockets = TlsMaterial.load(operator, name).sslContext().getSocketFactory();
+    try (var socket = (SSLSocket) sockets.createSocket(node.host().address(), node.httpPort())) {
+      return ((X509Certificate) socket.getSession().getPeerCertificates()[0]).getSerialNumber();
+    }
+  }
+
+  private static NodeConfig nodeNamed(String name) {
+    return operator.readConfig().node(name).orElseThrow();
   }
 
   private static HalvernClient client() throws IOException {

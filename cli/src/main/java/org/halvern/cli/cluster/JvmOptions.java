@@ -48,6 +48,10 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
             "--sun-misc-unsafe-memory-access=allow",
             NETTY + "allocator.numDirectArenas=" + Math.clamp(cores / 4, 1, 4),
             NETTY + "allocator.numHeapArenas=1"));
+    // The launcher has picked the ahead-of-time cache that suits this Java, if there is one.
+    ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+        .filter(option -> option.startsWith("-XX:AOTCache="))
+        .forEach(options::add);
     return options;
   }
 

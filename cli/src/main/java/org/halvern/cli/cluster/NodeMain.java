@@ -51,7 +51,7 @@ public final class NodeMain {
   }
 
   /** Starts a node inside this process. */
-  static Node start(ClusterDirectory directory, String name) throws IOException {
+  public static Node start(ClusterDirectory directory, String name) throws IOException {
     return Node.start(
         directory, name, false, context -> role(context.self().role()).start(context));
   }

@@ -76,6 +76,13 @@ public final class Bundles {
     copy(source.configFile(), bundle.configFile());
   }
 
+  /** Replaces every node's key and certificate, for the bundles that are written afterwards. */
+  public void renewCertificates() throws IOException, GeneralSecurityException {
+    for (NodeConfig node : config.nodes()) {
+      authority.issue(node);
+    }
+  }
+
   private Path statusTokenOf(HostConfig host) {
     return source.secretsDir().resolve("hosts").resolve(host.name() + ".token");
   }

@@ -57,20 +57,31 @@ final class Appender extends LogAppenderBase {
     this.member = member;
     this.node = MemberIds.node(follower.getId().toString());
     follower.setAttemptedToInstallSnapshot(); // A newcomer copies the checkpoint before it asks in.
-    member.appenders().put(node, this);
+
+    member.appenders().put(follower.getId().toString(), this);
   }
 
   /** Whether the follower could take over as leader. */
   boolean isFit() {
+    return !lowOnDisk && !getLeaderState().isFollowerBootstrapping(getFollower()) && isAnswering();
+  }
+
+  boolean isAnswering() {
     return isRunning()
-        && !lowOnDisk
-        && !getLeaderState().isFollowerBootstrapping(getFollower())
         && getFollower().getLastRpcResponseTime().elapsedTimeMs()
             < RaftSettings.ELECTION_TIMEOUT.toMillis();
   }
 
   @Override
   public void run() throws InterruptedException {
+    try {
+      feed();
+    } finally {
+      member.appenders().remove(getFollowerId().toString(), this);
+    }
+  }
+
+  private void feed() throws InterruptedException {
     while (isRunning()) {
       long commit = Math.min(getRaftLog().getLastCommittedIndex(), getFollower().getMatchIndex());
       if (hasAppendEntries() || commit > commitSent || nextHeartbeat.passed()) {
@@ -155,7 +166,7 @@ final class Appender extends LogAppenderBase {
       follower.updateNextIndex(match + 1);
       getLeaderState().onFollowerSuccessAppendEntries(follower);
     }
-    return !reply.getAppend().getStalled() && match >= next - 1 + entries.size();
+    return entries.isEmpty() ? !reply.getAppend().getStalled() : match >= next;
   }
 
   private List<LogEntryProto> entriesFrom(long first) throws IOException {

@@ -6,12 +6,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
-import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -34,7 +35,6 @@ import org.slf4j.LoggerFactory;
 final class Leadership {
   private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
   private static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration ADMIT_TIMEOUT = Duration.ofSeconds(10);
 
   /** A leader's own sync is part of every commit, so a hung disk must not keep the lead. */
   private static final Duration HUNG_DISK = Duration.ofSeconds(2);
@@ -46,6 +46,8 @@ final class Leadership {
   private final ClientId client = ClientId.randomId();
   private volatile long verifiedTerm = -1;
   private volatile CompletableFuture<Void> successorCalled = new CompletableFuture<>();
+  private long silentTerm = -1;
+  private Deadline majorityDueAt = Deadline.now();
   private long flushedIndex = RaftLog.INVALID_LOG_INDEX;
   private Deadline diskHungAt = Deadline.after(HUNG_DISK);
 
@@ -70,6 +72,17 @@ final class Leadership {
       return;
     }
     long term = member.term();
+    // The silence must outlast a heartbeat, or it may be this process that was paused.
+    if (hearsMajority()) {
+      silentTerm = -1;
+    } else if (silentTerm != term) {
+      silentTerm = term;
+      majorityDueAt = Deadline.after(RaftSettings.HEARTBEAT.multipliedBy(2));
+    } else if (majorityDueAt.passed()) {
+      LOG.warn("{} steps down, since most of its group does not answer", member.id());
+      var _ = Waits.done(transferTo(null), ADMIN_TIMEOUT);
+      return;
+    }
     if (term != verifiedTerm && member.info().isLeaderReady()) {
       if (member.floorGate().passes()) {
         verifiedTerm = term;
@@ -156,7 +169,7 @@ final class Leadership {
     return member.standing();
   }
 
-  /** Seats a new member in place of its node's earlier one, once it has caught up. */
+  /** Starts to seat a new member in place of its node's earlier one, once it has caught up. */
   void admit(String newcomer) throws IOException {
     if (!isVerified()) {
       throw Waits.unavailable(parts.peers().self() + " does not lead");
@@ -180,12 +193,26 @@ final class Leadership {
                 .setServersInNewConf(next)
                 .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
                 .build());
-    RaftClientReply reply =
-        Waits.get(member.server().setConfigurationAsync(request).copy(), ADMIT_TIMEOUT);
-    if (!reply.isSuccess()) {
-      throw Waits.unavailable("cannot seat " + newcomer + " yet: " + reply.getException());
-    }
-    parts.alarms().ring();
+    // The newcomer sees the outcome in its own log, and asks again if the leader gives up on it.
+    var _ = member.server().setConfigurationAsync(request).thenRun(parts.alarms()::ring);
+  }
+
+  /**
+   * Ratis checks this only when it has had nothing to do for an election timeout. Under load, a
+   * leader that hears nobody would keep the lead for good, and its heartbeats would prevent an
+   * election.
+   */
+  private boolean hearsMajority() {
+    Set<String> heard = new HashSet<>(Set.of(member.id()));
+    member
+        .appenders()
+        .forEach(
+            (id, appender) -> {
+              if (appender.isAnswering()) {
+                heard.add(id);
+              }
+            });
+    return Survey.isQuorum(heard, member.standing());
   }
 
   private boolean isVerified() {

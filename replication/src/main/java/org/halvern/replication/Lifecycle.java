@@ -87,6 +87,7 @@ final class Lifecycle {
 
   /** Replaces all data with the confirmed leader's checkpoint, and starts under a new id. */
   void rebuildFrom(String leader, Consumer<String> progress) throws IOException {
+    LOG.info("{} rejoins its group through {}, since {}", node, leader, suspicion);
     parts.identity().revoke();
     housekeeper.pause();
     Optional<Manifest> wanted = parts.catchUp().borrow(leader);

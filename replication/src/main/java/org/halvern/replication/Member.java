@@ -126,6 +126,7 @@ final class Member implements AutoCloseable {
     return floorGate;
   }
 
+  /** By member id; empty unless it leads. */
   Map<String, Appender> appenders() {
     return appenders;
   }
@@ -143,11 +144,18 @@ final class Member implements AutoCloseable {
     return parts.applier().progress().last().getIndex() >= replayIndex;
   }
 
-  /** Whether the members named in its log, up to what it has applied, include it for good. */
+  /** Whether its log names it as a member, in a change that is complete and applied. */
   boolean isSeated() {
+    return isNamed()
+        && configuration().getLogEntryIndex() <= parts.applier().progress().last().getIndex();
+  }
+
+  /** Whether its log names it as a member, other than in a change that is under way. */
+  boolean isNamed() {
     RaftConfiguration members = configuration();
+    List<String> outgoing = MemberIds.of(members.getPreviousPeers());
     return MemberIds.of(members.getCurrentPeers()).contains(id)
-        && members.getLogEntryIndex() <= parts.applier().progress().last().getIndex();
+        && (outgoing.isEmpty() || outgoing.contains(id));
   }
 
   void fail(Throwable cause) {

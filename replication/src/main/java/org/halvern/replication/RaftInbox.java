@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -92,14 +93,13 @@ final class RaftInbox {
     int taken = 0;
     try {
       boolean full = request.getEntriesCount() > 0 && parts.space().isFull();
-      for (; !full && taken < request.getEntriesCount(); taken++) {
-        LogEntryProto entry = request.getEntries(taken);
-        List<FileInfo> files = isStored(entry) ? List.of() : Commands.attachments(entry);
-        if (!parts.attachments().pin(files)) {
-          fetch(files, leader);
-          break;
-        }
-        pinned.addAll(files);
+      List<List<FileInfo>> needs = new ArrayList<>();
+      for (LogEntryProto entry : full ? List.<LogEntryProto>of() : request.getEntriesList()) {
+        needs.add(isStored(entry) ? List.of() : Commands.attachments(entry));
+      }
+      fetch(needs.stream().flatMap(List::stream).toList(), leader);
+      for (; taken < needs.size() && parts.attachments().pin(needs.get(taken)); taken++) {
+        pinned.addAll(needs.get(taken));
       }
       if (taken == request.getEntriesCount()) {
         return pass(request, false);
@@ -119,8 +119,12 @@ final class RaftInbox {
     return member.log().contains(TermIndex.valueOf(entry));
   }
 
+  /** Waits a moment, which is enough for small files. */
   private void fetch(List<FileInfo> files, String leader) {
-    var _ =
+    if (files.isEmpty()) {
+      return;
+    }
+    CompletableFuture<Void> copies =
         parts
             .attachments()
             .fetch(files, leader)
@@ -132,6 +136,7 @@ final class RaftInbox {
                     parts.alarms().behind(); // The leader's checkpoint has taken the file's place.
                   }
                 });
+    var _ = Waits.done(copies, RaftSettings.HEARTBEAT);
   }
 
   private PeerReply pass(AppendEntriesRequestProto request, boolean stalled) throws IOException {

@@ -100,7 +100,7 @@ final class Supervisor {
     if (stopping) {
       return ReplicaStatus.State.STOPPED;
     } else if (member != null && member.isTrusted() && !member.hasFailed()) {
-      return newcomer
+      return newcomer || (!checked && !member.isNamed())
           ? ReplicaStatus.State.CATCHING_UP
           : member.hasReplayed() ? ReplicaStatus.State.SERVING : ReplicaStatus.State.STARTING;
     } else if (copying) {
@@ -245,7 +245,7 @@ final class Supervisor {
     }
     Optional<Member> member = member();
     boolean trusted = member.filter(Member::isTrusted).isPresent();
-    nextSurvey = Deadline.after(trusted ? SURVEY_PERIOD : SURVEY_PERIOD.dividedBy(4));
+    nextSurvey = Deadline.after(trusted && !newcomer ? SURVEY_PERIOD : SURVEY_PERIOD.dividedBy(4));
     Survey survey = Survey.take(parts.peers(), standing());
     Optional<String> leader = survey.leader().filter(node -> !node.equals(parts.peers().self()));
     if (leader.isEmpty()) {
@@ -256,6 +256,11 @@ final class Supervisor {
       if (holdsFloor && chosen && member.get().floorGate().passesAfresh()) {
         restart(lifecycle::refound);
       }
+      return;
+    }
+    if (trusted && newcomer && !newcomerGivesUp.passed()) {
+      PeerRequest.Builder admit = PeerRequest.newBuilder().setAdmit(member.orElseThrow().id());
+      var _ = parts.peers().call(leader.get(), admit, LEADER_TIMEOUT);
       return;
     }
     PeerRequest.Builder confirm = PeerRequest.newBuilder().setConfirm(true);
@@ -304,22 +309,18 @@ final class Supervisor {
     }
   }
 
-  private void askForSeat(Member member) {
+  private void askForSeat(Member member) throws IOException {
     long applied = parts.applier().progress().last().getIndex();
     if (applied != newcomerIndex) {
       newcomerIndex = applied;
       newcomerGivesUp = Deadline.after(NEWCOMER_PATIENCE);
     }
-    if (member.isSeated() || newcomerGivesUp.passed()) {
+    if (member.isSeated()) {
+      LOG.info("{} has caught up, and is a member again", member.id());
       newcomer = false;
       obstacle = "";
-      return;
-    }
-    Optional<String> leader =
-        member.hasLeader() ? member.leaderNode() : Survey.take(parts.peers(), standing()).leader();
-    if (leader.isPresent()) {
-      PeerRequest.Builder admit = PeerRequest.newBuilder().setAdmit(member.id());
-      var _ = parts.peers().call(leader.get(), admit, LEADER_TIMEOUT);
+    } else if (!member.hasLeader() || newcomerGivesUp.passed()) {
+      tryRejoining();
     }
   }
 
@@ -348,6 +349,9 @@ final class Supervisor {
       }
       throw e;
     }
+    // A newcomer that restarts is a newcomer still.
+    newcomer = member().filter(member -> member.isTrusted() && !member.isNamed()).isPresent();
+    newcomerGivesUp = Deadline.after(NEWCOMER_PATIENCE);
     checked = true;
     obstacle = "";
     nextSurvey =

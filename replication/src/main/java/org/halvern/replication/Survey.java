@@ -110,8 +110,13 @@ record Survey(List<Standing> answers, int groupSize) {
       return false;
     }
     Set<String> voters = members.stream().map(Standing::getMemberId).collect(Collectors.toSet());
-    List<String> outgoing = best.get().getOutgoingMembersList();
-    return isMajority(voters, best.get().getMembersList())
+    return isQuorum(voters, best.get());
+  }
+
+  /** Whether the voters are enough to elect or commit, among the members that a replica knows. */
+  static boolean isQuorum(Set<String> voters, Standing view) {
+    List<String> outgoing = view.getOutgoingMembersList();
+    return isMajority(voters, view.getMembersList())
         && (outgoing.isEmpty() || isMajority(voters, outgoing));
   }
 

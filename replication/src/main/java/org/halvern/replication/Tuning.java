@@ -7,5 +7,12 @@ package org.halvern.replication;
  * @param keptLogBytes the least log kept before a checkpoint, for followers that lag
  */
 record Tuning(long checkpointBytes, long keptLogBytes, int segmentBytes) {
-  static final Tuning DEFAULT = new Tuning(32 << 20, 8 << 20, 2 << 20);
+  static final Tuning DEFAULT = of(Long.getLong("halvern.replication.checkpointBytes", 32 << 20));
+
+  static Tuning of(long checkpointBytes) {
+    return new Tuning(
+        checkpointBytes,
+        Math.min(checkpointBytes / 4, 8 << 20),
+        Math.clamp(checkpointBytes / 16, 4 << 10, 2 << 20));
+  }
 }

@@ -3,6 +3,7 @@ package org.halvern.replication;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.halvern.replication.TestGroup.PATIENCE;
+import static org.halvern.replication.TestGroup.await;
 import static org.halvern.replication.TestGroup.never;
 
 import java.io.IOException;
@@ -111,6 +112,26 @@ class LostDiskTest {
       group.kill("a");
       group.write(1);
       group.awaitAgreement();
+    }
+  }
+
+  @Test
+  void aNewcomerThatRestartsBeforeItIsSeatedDoesNotPassForAMember() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      group.kill("b");
+      Disk.delete(group.dataDir("b"));
+      group.network.lost = packet -> packet.request().hasAdmit();
+      group.start("b");
+      await("it has a new id", () -> !group.memberId("b").isEmpty());
+      group.kill("b");
+
+      group.start("b");
+
+      never("it serves", group.replica("b")::isServing);
+      group.network.heal();
+      group.awaitAgreement();
+      group.kill("a");
+      group.write(1);
     }
   }
 

@@ -1,6 +1,7 @@
 package org.halvern.replication;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,9 +50,15 @@ final class Mishaps {
     }
   }
 
-  static Path randomFile(Path file, int bytes) throws IOException {
-    byte[] contents = new byte[bytes];
-    new Random(file.getFileName().toString().hashCode()).nextBytes(contents);
-    return Files.write(file, contents);
+  static Path randomFile(Path file, long bytes) throws IOException {
+    Random random = new Random(file.getFileName().toString().hashCode());
+    byte[] block = new byte[1 << 16];
+    try (OutputStream out = Files.newOutputStream(file)) {
+      for (long left = bytes; left > 0; left -= block.length) {
+        random.nextBytes(block);
+        out.write(block, 0, (int) Math.min(left, block.length));
+      }
+    }
+    return file;
   }
 }

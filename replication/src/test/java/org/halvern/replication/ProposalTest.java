@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -96,16 +97,32 @@ class ProposalTest {
   }
 
   @Test
-  void aLeaderThatIsHeardButHearsNothingIsReplaced() throws IOException {
+  void aBusyLeaderThatIsHeardButHearsNothingIsReplaced() throws Exception {
     try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
       String deaf = group.leader();
       String follower = group.followers().getFirst();
       group.network.replyLost = packet -> packet.from().equals(deaf);
       group.network.lost = packet -> packet.to().equals(deaf);
 
-      Mark mark = group.writeAt(follower, PATIENCE);
+      Replica busy = group.replica(deaf);
+      AtomicBoolean done = new AtomicBoolean();
+      CompletableFuture<Void> load =
+          CompletableFuture.runAsync(
+              () -> {
+                while (!done.get()) {
+                  assertThatThrownBy(() -> busy.propose(new byte[1], Duration.ofMillis(50)))
+                      .isInstanceOf(Refusal.class);
+                }
+              },
+              Thread::startVirtualThread);
 
-      assertThat(group.replica(deaf).holds(mark)).isFalse();
+      try {
+        Mark mark = group.writeAt(follower, PATIENCE);
+        assertThat(busy.holds(mark)).isFalse();
+      } finally {
+        done.set(true);
+        load.get();
+      }
     }
   }
 

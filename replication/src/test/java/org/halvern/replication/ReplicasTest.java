@@ -7,7 +7,9 @@ import static org.halvern.replication.TestGroup.PATIENCE;
 import static org.halvern.replication.TestGroup.await;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +64,33 @@ class ReplicasTest {
     Mark mark = replicas.get("x-3").propose("second".getBytes(UTF_8), PATIENCE).mark();
     replicas.get("x-3").await(mark, PATIENCE);
     assertThat(notebooks.get("x-3").notes()).containsExactly("first", "second");
+  }
+
+  /** For a large run, pass {@code -Dmebibytes=1500} and cap the heap. */
+  @Test
+  void anEmptiedReplicaCopiesALargeState() throws IOException {
+    ClusterDirectory directory = LoopbackLayout.create(root, List.of("x"), 3, 1, 1);
+    for (String name : List.of("x-1", "x-2", "x-3")) {
+      start(directory, name, true);
+    }
+    Path file =
+        Mishaps.randomFile(root.resolve("bulk"), Integer.getInteger("mebibytes", 40) * (1L << 20));
+    Duration patience = Duration.ofMinutes(5);
+    Mark mark = replicas.get("x-1").propose("bulk".getBytes(UTF_8), List.of(file), patience).mark();
+    Node emptied = nodes.remove("x-3");
+    emptied.close();
+    Disk.delete(emptied.dataDir());
+    for (String name : nodes.keySet()) {
+      Path dataDir = nodes.get(name).dataDir();
+      await(
+          "a checkpoint has the file",
+          () -> TestGroup.checkpointPosition(dataDir) >= mark.position());
+    }
+
+    start(directory, "x-3", false);
+
+    await("it serves", replicas.get("x-3")::isServing);
+    assertThat(Files.mismatch(notebooks.get("x-3").attachmentOf("bulk"), file)).isEqualTo(-1);
   }
 
   @ParameterizedTest

@@ -26,7 +26,7 @@ import org.halvern.node.Deadline;
 final class TestGroup implements AutoCloseable {
   static final Duration PATIENCE = Duration.ofSeconds(30);
   static final long DISK_BYTES = 1L << 30;
-  static final Tuning TINY = new Tuning(16 << 10, 4 << 10, 4 << 10);
+  static final Tuning TINY = Tuning.of(16 << 10);
 
   static {
     // Groups that run side by side reuse member ids, which only Ratis's JMX names mind.
@@ -209,7 +209,7 @@ final class TestGroup implements AutoCloseable {
   void awaitCheckpoint(String node) {
     Mark wanted = replica(node).applied();
     replica(node).requestCheckpoint();
-    await(node + " has a checkpoint", () -> checkpointPosition(node) >= wanted.position());
+    await(node + " has a checkpoint", () -> checkpointPosition(dataDir(node)) >= wanted.position());
   }
 
   @Override
@@ -217,10 +217,10 @@ final class TestGroup implements AutoCloseable {
     kill(runningNodes());
   }
 
-  private long checkpointPosition(String node) {
+  static long checkpointPosition(Path dataDir) {
     try {
       long position = -1;
-      for (Path folder : Disk.list(Parts.folderIn(dataDir(node)).resolve("checkpoints"))) {
+      for (Path folder : Disk.list(Parts.folderIn(dataDir).resolve("checkpoints"))) {
         if (!folder.getFileName().toString().startsWith("draft")) {
           position = Math.max(position, Checkpoint.open(folder).manifest().getPosition());
         }

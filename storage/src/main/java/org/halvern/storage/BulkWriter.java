@@ -90,8 +90,7 @@ public final class BulkWriter implements AutoCloseable {
     for (int i = first; i < end; i++) {
       int row = KeyIndex.rowOf(entries[i]);
       String id = segment.id(row);
-      LongIntHashMap revisions =
-          rowsByIdAndRevision.computeIfAbsent(id, _ -> new LongIntHashMap());
+      LongIntHashMap revisions = rowsByIdAndRevision.computeIfAbsent(id, _ -> new LongIntHashMap());
       if (!revisions.putIfAbsent(segment.revision(row), row)) {
         settle(segment, row, segment, revisions.get(segment.revision(row)));
       } else {

@@ -232,7 +232,9 @@ public final class EventStore implements AutoCloseable {
         tailRows,
         state.segments().stream().mapToLong(layer -> layer.segment().diskBytes).sum(),
         state.segments().stream().mapToLong(layer -> layer.segment().queryBytes).sum(),
-        maintenance.hasWork());
+        maintenance.hasWork(),
+        maintenance.flushes.get(),
+        maintenance.compactions.get());
   }
 
   Maintenance maintenance() {

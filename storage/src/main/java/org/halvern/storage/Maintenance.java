@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -26,6 +27,8 @@ final class Maintenance implements AutoCloseable {
   private static final Duration BETWEEN_SWEEPS = Duration.ofSeconds(30);
   private static final Duration KEEP_ID_FILTERS = Duration.ofMinutes(2);
 
+  final AtomicLong flushes = new AtomicLong();
+  final AtomicLong compactions = new AtomicLong();
   private final StoreHead head;
   private final Path folder;
   private final int segmentRows;
@@ -70,6 +73,7 @@ final class Maintenance implements AutoCloseable {
         try (Rewrite rewrite = rewriteOf(tails)) {
           rewrite.copyTails();
           rewrite.install(head);
+          flushes.addAndGet(tails.size());
         }
       }
     }
@@ -123,6 +127,7 @@ final class Maintenance implements AutoCloseable {
       try (Rewrite rewrite = rewriteOf(inputs)) {
         rewrite.copySegments();
         rewrite.install(head);
+        compactions.incrementAndGet();
       }
     }
   }

@@ -9,7 +9,23 @@ package org.halvern.storage;
  * @param background whether the store flushes and compacts on threads of its own
  */
 public record StoreOptions(int tailRows, int segmentRows, long cacheBytes, boolean background) {
+  private static final int MIN_SEGMENT_ROWS = 16;
+  private static final int MAX_SEGMENT_ROWS = 12_000_000;
+
+  public StoreOptions {
+    if (tailRows < 1 || segmentRows < MIN_SEGMENT_ROWS || segmentRows > MAX_SEGMENT_ROWS) {
+      throw new IllegalArgumentException(
+          "tailRows must be at least 1, and segmentRows from %d to %d"
+              .formatted(MIN_SEGMENT_ROWS, MAX_SEGMENT_ROWS));
+    }
+  }
+
+  /** The system properties {@code halvern.storage.tailRows} and {@code .segmentRows} apply. */
   public static StoreOptions defaults() {
-    return new StoreOptions(16_000, 4_000_000, Runtime.getRuntime().maxMemory() / 6, true);
+    return new StoreOptions(
+        Integer.getInteger("halvern.storage.tailRows", 16_000),
+        Integer.getInteger("halvern.storage.segmentRows", 4_000_000),
+        Runtime.getRuntime().maxMemory() / 6,
+        true);
   }
 }

@@ -6,6 +6,15 @@ package org.halvern.storage;
  * @param rows stored revisions, superseded ones and retractions included
  * @param queryBytes the part of {@code diskBytes} that queries read
  * @param compacting whether background compaction has work left
+ * @param flushes how many tails were written out since the store was opened
+ * @param compactions how many rewrites of segments have ended since then
  */
 public record StoreStats(
-    int segments, long rows, long tailRows, long diskBytes, long queryBytes, boolean compacting) {}
+    int segments,
+    long rows,
+    long tailRows,
+    long diskBytes,
+    long queryBytes,
+    boolean compacting,
+    long flushes,
+    long compactions) {}

@@ -1,6 +1,5 @@
 package org.halvern.match;
 
-import com.google.common.collect.ImmutableSortedMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -22,33 +21,17 @@ import org.halvern.match.merge.Verdicts;
 import org.halvern.match.plan.Plan;
 import org.halvern.match.site.SiteMatcher;
 import org.halvern.match.wire.MatchReply;
-import org.halvern.model.Directory;
-import org.halvern.model.SiteVersion;
-import org.halvern.model.Snapshot;
+import org.halvern.testkit.MemorySites;
 import org.halvern.testkit.SiteEvent;
 
 /** Sites and a merge in one process. Slices run in a shuffled order. */
-public final class MemoryNetwork implements Directory, Sites {
-  private final List<String> names = new ArrayList<>();
-  private final Map<String, ListTimelines> timelines = new TreeMap<>();
-  private final Map<String, List<Integer>> known = new HashMap<>();
+public final class MemoryNetwork implements Sites {
+  private final MemorySites sites;
   private final Map<String, SiteMatcher> matchers = new HashMap<>();
   private final Random random = new Random(1);
 
   public MemoryNetwork(List<SiteEvent> events) {
-    for (SiteEvent placed : events) {
-      if (!names.contains(placed.event().patient())) {
-        names.add(placed.event().patient());
-      }
-      int number = names.indexOf(placed.event().patient());
-      ListTimelines site = timelines.computeIfAbsent(placed.site(), _ -> new ListTimelines());
-      List<Integer> numbers = known.computeIfAbsent(placed.site(), _ -> new ArrayList<>());
-      if (!numbers.contains(number)) {
-        numbers.add(number);
-        site.patients.add(new ArrayList<>());
-      }
-      site.patients.get(numbers.indexOf(number)).add(placed.event());
-    }
+    sites = new MemorySites(events);
   }
 
   public static Plan plan(ParsedQuery query, boolean attrition, boolean index) {
@@ -61,11 +44,7 @@ public final class MemoryNetwork implements Directory, Sites {
   }
 
   public Network network() {
-    ImmutableSortedMap.Builder<String, SiteVersion> versions = ImmutableSortedMap.naturalOrder();
-    known.forEach(
-        (site, numbers) -> versions.put(site, new SiteVersion(1, 1, 0, List.of(), numbers.size())));
-    return new Network(
-        new Snapshot("1", 1, versions.buildOrThrow(), 0), this, this, this::runShuffled);
+    return new Network(sites.snapshot(), sites, this, this::runShuffled);
   }
 
   public Verdicts run(Plan plan, Refinement refinement, int shares, Set<String> missing) {
@@ -82,7 +61,7 @@ public final class MemoryNetwork implements Directory, Sites {
 
   public SortedMap<String, Long> members(Verdicts verdicts) {
     SortedMap<String, Long> members = new TreeMap<>();
-    verdicts.forEachMember((number, index) -> members.put(name(number), index));
+    verdicts.forEachMember((number, index) -> members.put(sites.name(number), index));
     return members;
   }
 
@@ -106,7 +85,7 @@ public final class MemoryNetwork implements Directory, Sites {
     MatchReply.Builder reply = MatchReply.newBuilder();
     matchers
         .computeIfAbsent(ask.site(), _ -> new SiteMatcher())
-        .prepare(ask.request(), timelines.get(ask.site()))
+        .prepare(ask.request(), sites.timelines(ask.site()))
         .ifPresentOrElse(
             work ->
                 IntStream.range(0, work.sliceCount())
@@ -119,20 +98,5 @@ public final class MemoryNetwork implements Directory, Sites {
   @Override
   public int replicaCount(String site) {
     return 3;
-  }
-
-  @Override
-  public int patientCount() {
-    return names.size();
-  }
-
-  @Override
-  public int[] networkNumbers(String site) {
-    return known.get(site).stream().mapToInt(Integer::intValue).toArray();
-  }
-
-  @Override
-  public String name(int networkNumber) {
-    return names.get(networkNumber);
   }
 }

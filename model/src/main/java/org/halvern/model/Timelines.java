@@ -31,8 +31,30 @@ public interface Timelines {
      */
     void markPatients(int fromPatient, int toPatient, long[] bits);
 
-    /** A cursor for one thread, which will read about {@code expectedPatients} of the range. */
-    Cursor cursor(int fromPatient, int toPatient, int expectedPatients);
+    /**
+     * A cursor for one thread. It will be asked about most of {@code patients}, which increase, and
+     * about no others, so it can read ahead. It may give more instants than {@code extent} asks
+     * for.
+     */
+    Cursor cursor(int[] patients, Extent extent);
+  }
+
+  /** Which of a patient's instants the reader needs. */
+  enum Extent {
+    /** Only whether there is one: any time, even a made-up one, will do. */
+    EXISTENCE,
+    EARLIEST,
+    LATEST,
+    BOTH_ENDS,
+    ALL;
+
+    /** The least that serves both. */
+    public Extent and(Extent other) {
+      if (this == other || other == EXISTENCE || this == ALL) {
+        return this;
+      }
+      return this == EXISTENCE || other == ALL ? other : BOTH_ENDS;
+    }
   }
 
   /** Reads patients in increasing order, each at most once. */

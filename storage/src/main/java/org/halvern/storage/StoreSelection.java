@@ -71,9 +71,10 @@ final class StoreSelection implements Timelines.Selection {
   }
 
   @Override
-  public Timelines.Cursor cursor(int fromPatient, int toPatient, int expectedPatients) {
-    double share = (double) expectedPatients / Math.max(1, toPatient - fromPatient);
-    return new MergingCursor(fromPatient, Math.clamp(share, 0, 1));
+  public Timelines.Cursor cursor(int[] patients, Timelines.Extent extent) {
+    int fromPatient = patients.length == 0 ? 0 : patients[0];
+    int span = patients.length == 0 ? 1 : patients[patients.length - 1] + 1 - fromPatient;
+    return new MergingCursor(fromPatient, (double) patients.length / span);
   }
 
   private Moments momentsOf(int segment) {

@@ -72,7 +72,9 @@ final class ViewCheck {
     assertThat(marked.get(from, to).cardinality()).isEqualTo(marked.cardinality());
 
     int stride = data.pick(List.of(1, 1, 2, 30));
-    Timelines.Cursor cursor = selection.cursor(from, to, data.pick(List.of(0, 1, to - from)));
+    Timelines.Cursor cursor =
+        selection.cursor(
+            java.util.stream.IntStream.range(from, to).toArray(), Timelines.Extent.ALL);
     var instants = new LongArrayList();
     for (int patient = from; patient < to; patient += 1 + data.random.nextInt(stride)) {
       cursor.read(patient, instants);

@@ -1,6 +1,7 @@
 package org.halvern.testkit;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,10 +35,10 @@ public final class ListTimelines implements Timelines {
       }
 
       @Override
-      public Cursor cursor(int from, int to, int expectedPatients) {
-        int[] next = {from};
+      public Cursor cursor(int[] asked, Extent extent) {
+        int[] next = {0};
         return (patient, instants) -> {
-          if (patient < next[0] || patient >= to) {
+          if (patient < next[0] || Arrays.binarySearch(asked, patient) < 0) {
             throw new IllegalStateException("read out of order");
           }
           next[0] = patient + 1;

@@ -22,6 +22,7 @@ final class Questions {
   private final List<Slice> slices = new ArrayList<>();
   private final IntArrayList slots = new IntArrayList();
   private final ByteSink patients = new ByteSink();
+  private final ByteSink questions = new ByteSink();
   private int lane;
   private int lastLocal;
 
@@ -41,14 +42,10 @@ final class Questions {
         lane++;
       }
     }
-    if (slots.isEmpty()) {
-      task.setFromPatient(local);
-      lastLocal = local;
-    }
     slots.add(slot);
     patients.writeUnsigned(local - lastLocal);
     lastLocal = local;
-    return patients;
+    return questions;
   }
 
   List<Slice> finish() {
@@ -58,7 +55,7 @@ final class Questions {
 
   private void endSlice() {
     if (!slots.isEmpty()) {
-      task.setToPatient(lastLocal + 1)
+      task.setQuestions(questions.toByteString())
           .setPatientCount(slots.size())
           .setPatients(patients.toByteString());
       slices.add(
@@ -67,6 +64,8 @@ final class Questions {
               slots.toArray()));
       slots.elementsCount = 0;
       patients.clear();
+      questions.clear();
+      lastLocal = 0;
     }
   }
 }

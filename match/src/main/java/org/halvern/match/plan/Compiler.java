@@ -31,7 +31,14 @@ final class Compiler {
   Condition compile(Cohort cohort, boolean withPieces) {
     return switch (cohort) {
       case Cohort.Matching matching -> {
-        Node node = compile(matching.pattern(), List.of(), Times.FOREVER);
+        // By itself, FIRST x has the members and the index instants of x, which sites can settle.
+        Pattern pattern =
+            matching.pattern() instanceof Pattern.Edge edge
+                    && edge.first()
+                    && edge.of().equals(edge.kept())
+                ? new Pattern.Each(edge.of())
+                : matching.pattern();
+        Node node = compile(pattern, List.of(), Times.FOREVER);
         int firstPiece = -1;
         if (withPieces && node instanceof Node.Chain chain) {
           firstPiece = chainPieceCount;

@@ -50,7 +50,7 @@ public final class Plan {
     stepCount = compiler.stepCount;
     patternCount = compiler.patternCount;
     chainPieceCount = compiler.chainPieceCount;
-    usages = UsageAnalysis.of(stages, selectors.size());
+    usages = UsageAnalysis.of(stages, selectors.size(), wantsIndex);
     double[] breadths = selectors.stream().mapToDouble(Plan::guessBreadth).toArray();
     positives =
         IntStream.range(0, selectors.size())

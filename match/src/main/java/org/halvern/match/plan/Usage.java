@@ -1,21 +1,17 @@
 package org.halvern.match.plan;
 
+import org.halvern.model.Timelines.Extent;
+
 /**
  * What a plan needs of one selector.
  *
  * @param positive whether some use is not negated; the others are asked for only once in doubt
- * @param earliest whether the verdict can depend on its earliest instant
- * @param latest likewise for its latest
- * @param inner likewise for the rest; if not, sites drop them and the summary is exact at any K
+ * @param extent the instants on which the verdict can depend; sites drop the rest
  */
-public record Usage(boolean positive, boolean earliest, boolean latest, boolean inner) {
-  static final Usage NONE = new Usage(false, false, false, false);
+public record Usage(boolean positive, Extent extent) {
+  static final Usage NONE = new Usage(false, Extent.EXISTENCE);
 
   Usage and(Usage other) {
-    return new Usage(
-        positive || other.positive,
-        earliest || other.earliest,
-        latest || other.latest,
-        inner || other.inner);
+    return new Usage(positive || other.positive, extent.and(other.extent));
   }
 }

@@ -3,27 +3,29 @@ package org.halvern.match.plan;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import org.halvern.match.plan.Node.Pick;
+import org.halvern.model.Timelines.Extent;
 import org.halvern.model.Times;
 
 /** Finds, for each selector, the least that sites must reveal of it. */
 final class UsageAnalysis {
   private final List<Usage> usages;
+  private final Extent ofLoneStep;
 
-  private UsageAnalysis(int selectorCount) {
+  private UsageAnalysis(int selectorCount, boolean wantsIndex) {
     usages = new ArrayList<>(Collections.nCopies(selectorCount, Usage.NONE));
+    ofLoneStep = wantsIndex ? Extent.EARLIEST : Extent.EXISTENCE;
   }
 
-  static List<Usage> of(List<Condition> stages, int selectorCount) {
-    UsageAnalysis analysis = new UsageAnalysis(selectorCount);
+  static List<Usage> of(List<Condition> stages, int selectorCount, boolean wantsIndex) {
+    UsageAnalysis analysis = new UsageAnalysis(selectorCount, wantsIndex);
     stages.forEach(stage -> analysis.visit(stage, true));
     return List.copyOf(analysis.usages);
   }
 
   private void visit(Condition condition, boolean positive) {
     switch (condition) {
-      case Condition.Matches(_, Node.Chain chain, _) -> visitChain(chain, positive, true);
-      case Condition.Matches matches -> visit(matches.pattern(), positive, true, false);
+      case Condition.Matches(_, Node.Chain chain, _) -> visitWholeChain(chain, positive);
+      case Condition.Matches matches -> visit(matches.pattern(), positive, ofLoneStep);
       case Condition.Any any -> any.branches().forEach(branch -> visit(branch, positive));
       case Condition.All all -> {
         all.included().forEach(included -> visit(included, positive));
@@ -32,67 +34,64 @@ final class UsageAnalysis {
     }
   }
 
-  /**
-   * The flags say that a match survives moving this node's instant earlier, or later. An unguarded
-   * step with that freedom needs only its selector's earliest, or latest, instant.
-   */
-  private void visit(Node node, boolean positive, boolean mayMoveEarlier, boolean mayMoveLater) {
-    switch (node) {
-      case Node.Step step -> visitStep(step, positive, mayMoveEarlier, mayMoveLater);
-      case Node.Choice choice ->
-          choice
-              .branches()
-              .forEach(branch -> visit(branch, positive, mayMoveEarlier, mayMoveLater));
-      case Node.Span span -> visit(span.inner(), positive, false, false);
-      case Node.Chain chain -> visitChain(chain, positive, false);
-    }
-  }
-
-  private void visitChain(Node.Chain chain, boolean positive, boolean standsAlone) {
+  /** Across an open-ended gap, a first step may as well be its earliest, and a last its latest. */
+  private void visitWholeChain(Node.Chain chain, boolean positive) {
     int last = chain.parts().size() - 1;
-    for (int part = 0; part <= last; part++) {
-      boolean opens =
-          standsAlone
-              && part == 0
-              && isOpenEnded(chain, 0)
-              && chain.parts().get(1) instanceof Node.Step next
-              && !next.looksBetween();
-      boolean closes = standsAlone && part == last && isOpenEnded(chain, last - 1);
-      visit(chain.parts().get(part), positive, opens, closes);
-    }
+    boolean opens =
+        isOpenEnded(chain, 0)
+            && Node.headsOf(chain.parts().get(1)).stream().noneMatch(Node.Step::looksBetween);
+    visit(chain.parts().getFirst(), positive, opens ? Extent.EARLIEST : Extent.ALL);
+    chain.parts().subList(1, last).forEach(part -> visit(part, positive, Extent.ALL));
+    visit(
+        chain.parts().getLast(),
+        positive,
+        isOpenEnded(chain, last - 1) ? Extent.LATEST : Extent.ALL);
   }
 
   private static boolean isOpenEnded(Node.Chain chain, int gap) {
     return chain.gaps().get(gap).max() >= Times.FOREVER;
   }
 
-  private void visitStep(
-      Node.Step step, boolean positive, boolean mayMoveEarlier, boolean mayMoveLater) {
-    boolean movable = step.pick() == Pick.EACH && !step.isGuarded();
-    boolean earliest = step.pick() == Pick.FIRST || (movable && mayMoveEarlier);
-    boolean latest = step.pick() == Pick.LAST || (movable && mayMoveLater);
-    use(step.selector(), positive, earliest, latest);
-    use(step.kept(), positive, earliest, latest);
-    for (Node.Window window : step.windows()) {
-      boolean anyWillDo = window.tally().count() == 1;
-      use(
-          window.tally().selector(),
-          positive && window.required(),
-          anyWillDo && window.offsets().min() <= -Times.FOREVER,
-          anyWillDo && window.offsets().max() >= Times.FOREVER);
+  /** {@code ifBare} is what the node's place needs of it, if it is a step with no guard. */
+  private void visit(Node node, boolean positive, Extent ifBare) {
+    switch (node) {
+      case Node.Step step -> visitStep(step, positive, ifBare);
+      case Node.Choice choice ->
+          choice.branches().forEach(branch -> visit(branch, positive, ifBare));
+      case Node.Span span -> visit(span.inner(), positive, Extent.ALL);
+      case Node.Chain chain -> chain.parts().forEach(part -> visit(part, positive, Extent.ALL));
     }
-    step.required().forEach(tally -> use(tally.selector(), positive, false, false));
-    step.forbidden().forEach(tally -> use(tally.selector(), false, false, false));
-    step.ages().forEach(age -> use(age.birth(), false, true, false));
   }
 
-  private void use(
-      int selector, boolean positive, boolean earliestSuffices, boolean latestSuffices) {
-    boolean all = !earliestSuffices && !latestSuffices;
-    usages.set(
-        selector,
-        usages
-            .get(selector)
-            .and(new Usage(positive, all || earliestSuffices, all || latestSuffices, all)));
+  private void visitStep(Node.Step step, boolean positive, Extent ifBare) {
+    Extent extent =
+        switch (step.pick()) {
+          case FIRST -> Extent.EARLIEST;
+          case LAST -> Extent.LATEST;
+          case EACH -> step.isGuarded() ? Extent.ALL : ifBare;
+        };
+    use(step.selector(), positive, extent);
+    use(step.kept(), positive, extent);
+    step.windows()
+        .forEach(
+            window ->
+                use(window.tally().selector(), positive && window.required(), extentOf(window)));
+    step.required().forEach(tally -> use(tally.selector(), positive, Extent.ALL));
+    step.forbidden().forEach(tally -> use(tally.selector(), false, Extent.ALL));
+    step.ages().forEach(age -> use(age.birth(), false, Extent.EARLIEST));
+  }
+
+  private static Extent extentOf(Node.Window window) {
+    if (window.tally().count() > 1) {
+      return Extent.ALL;
+    }
+    if (window.offsets().min() <= -Times.FOREVER) {
+      return Extent.EARLIEST;
+    }
+    return window.offsets().max() >= Times.FOREVER ? Extent.LATEST : Extent.ALL;
+  }
+
+  private void use(int selector, boolean positive, Extent extent) {
+    usages.set(selector, usages.get(selector).and(new Usage(positive, extent)));
   }
 }

@@ -5,8 +5,8 @@ import java.util.Arrays;
 import java.util.function.IntFunction;
 import org.halvern.match.bounds.Bounds;
 import org.halvern.match.plan.Plan;
-import org.halvern.match.plan.Usage;
 import org.halvern.match.time.Runs;
+import org.halvern.match.wire.PieceCodec;
 import org.halvern.model.Timelines;
 import org.halvern.model.Times;
 
@@ -18,6 +18,7 @@ final class Fragment implements Bounds {
   private final Plan plan;
   private final IntFunction<Timelines.Cursor> opener;
   private final Timelines.Cursor[] cursors;
+  private final Timelines.Extent[] extents;
   private final Runs[] instants;
   private final int[] readFor;
   private final LongArrayList buffer = new LongArrayList();
@@ -29,6 +30,8 @@ final class Fragment implements Bounds {
     this.opener = opener;
     int selectorCount = plan.selectors().size();
     cursors = new Timelines.Cursor[selectorCount];
+    extents = new Timelines.Extent[selectorCount];
+    Arrays.setAll(extents, selector -> plan.usage(selector).extent());
     instants = new Runs[selectorCount];
     readFor = new int[selectorCount];
     Arrays.fill(readFor, -1);
@@ -77,15 +80,25 @@ final class Fragment implements Bounds {
     cursors[selector].read(patient, buffer);
     long[] times = buffer.buffer;
     int count = buffer.size();
-    Usage usage = plan.usage(selector);
-    if (count > 1 && !usage.inner()) {
-      long latest = times[count - 1];
-      count = usage.earliest() ? 1 : 0;
-      if (usage.latest()) {
-        times[count++] = latest;
-      }
+    if (count > 0) {
+      count = keep(extents[selector], times, count);
     }
     instants[selector].setInstants(times, plan.byDay() ? toDistinctDays(times, count) : count);
+  }
+
+  private static int keep(Timelines.Extent extent, long[] times, int count) {
+    return switch (extent) {
+      case ALL -> count;
+      case EARLIEST -> 1;
+      case EXISTENCE, LATEST -> {
+        times[0] = extent == Timelines.Extent.LATEST ? times[count - 1] : PieceCodec.ORIGIN;
+        yield 1;
+      }
+      case BOTH_ENDS -> {
+        times[Math.min(1, count - 1)] = times[count - 1];
+        yield Math.min(2, count);
+      }
+    };
   }
 
   private static int toDistinctDays(long[] times, int count) {

@@ -21,6 +21,8 @@ final class Summarizer {
   private final Plan plan;
   private final SummaryTask task;
   private final int[] positives;
+  private final int[] patients;
+  private final ByteSource questions;
   private final Fragment fragment;
   private final Judge judge;
   private final ChainPieces chainPieces;
@@ -35,13 +37,17 @@ final class Summarizer {
     this.plan = plan;
     this.task = task;
     positives = plan.positives().stream().mapToInt(Integer::intValue).toArray();
+    questions = new ByteSource(task.getQuestions().toByteArray());
+    patients = new int[task.getPatientCount()];
+    ByteSource gaps = new ByteSource(task.getPatients().toByteArray());
+    for (int i = 0, patient = 0; i < patients.length; i++) {
+      patient += gaps.readInt();
+      patients[i] = patient;
+    }
     fragment =
         new Fragment(
             plan,
-            selector ->
-                selections
-                    .apply(selector)
-                    .cursor(task.getFromPatient(), task.getToPatient(), task.getPatientCount()));
+            selector -> selections.apply(selector).cursor(patients, plan.usage(selector).extent()));
     judge = new Judge(plan, fragment);
     chainPieces = new ChainPieces(judge);
     focusCodec = new PieceCodec(plan.pieceCount());
@@ -49,15 +55,14 @@ final class Summarizer {
   }
 
   Result run() {
-    ByteSource patients = new ByteSource(task.getPatients().toByteArray());
-    byte[] outcomes = Outcome.bytesFor(task.getPatientCount());
-    int patient = task.getFromPatient();
-    for (int i = 0; i < task.getPatientCount(); i++) {
-      patient += patients.readInt();
+    byte[] outcomes = Outcome.bytesFor(patients.length);
+    for (int i = 0; i < patients.length; i++) {
       Outcome.set(
           outcomes,
           i,
-          task.getRefinement() ? refine(patient, patients) : open(patient, patients.readByte()));
+          task.getRefinement()
+              ? refine(patients[i], questions)
+              : open(patients[i], questions.readByte()));
     }
     return Result.newBuilder()
         .setOutcomes(UnsafeByteOperations.unsafeWrap(outcomes))

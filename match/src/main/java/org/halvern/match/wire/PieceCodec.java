@@ -17,7 +17,8 @@ import org.halvern.model.Times;
  * the start of the piece before or from 2020-01-01. {@code inDays} makes the unit a day.
  */
 public final class PieceCodec {
-  private static final long ORIGIN = 1_577_836_800;
+  /** The instant that is cheapest to write. */
+  public static final long ORIGIN = 1_577_836_800;
 
   private final int pieceCount;
   private long origin;

@@ -5,12 +5,12 @@ import static java.util.stream.Collectors.groupingBy;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import org.halvern.match.ListTimelines;
 import org.halvern.match.bounds.Bounds;
 import org.halvern.match.bounds.Judge;
 import org.halvern.match.plan.Plan;
 import org.halvern.match.time.Runs;
 import org.halvern.model.Times;
+import org.halvern.testkit.ListTimelines;
 import org.halvern.testkit.SiteEvent;
 
 /** The bounds that every instant of the reachable sites gives, with no rounds and no focus. */

@@ -24,6 +24,7 @@ final class Check {
   private final Sample sample;
   private final Reference reference;
   private final Reference candidacy;
+  private final NamedCodes namedCodes;
   private final boolean membersAreComplete;
   private final Set<Integer> members = new HashSet<>();
   private final AtomicReference<@Nullable String> fault = new AtomicReference<>();
@@ -39,6 +40,7 @@ final class Check {
     Query query = ParsedQuery.parse(outcome.query().text()).query();
     reference = new Reference(query);
     candidacy = new Reference(Candidates.of(query));
+    namedCodes = new NamedCodes(query);
     Outcome again = Outcome.of(outcome.query(), 0, replay);
     membersAreComplete = again.isComplete();
     List<String> names =
@@ -73,7 +75,7 @@ final class Check {
       held.set(index, seen == Delivery.Visibility.HELD);
       either.set(index, seen == Delivery.Visibility.EITHER);
     }
-    List<Event> timeline = history.timeline(held);
+    List<Event> timeline = history.timeline(held, namedCodes);
     boolean listed = members.contains(patient);
     if (listed || candidacy.isMember(timeline)) {
       candidates.add(sample.weight(patient));
@@ -86,7 +88,7 @@ final class Check {
       for (int i = 0; i < open.length; i++) {
         held.set(open[i], (subset >> i & 1) == 1);
       }
-      if (reference.isMember(history.timeline(held)) == listed) {
+      if (reference.isMember(history.timeline(held, namedCodes)) == listed) {
         return;
       }
     }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.halvern.model.Event;
 import org.halvern.synthetic.LiveWrites;
 import org.halvern.synthetic.Population;
@@ -49,7 +50,7 @@ public final class Histories {
     History history = new History(patient);
     BitSet all = new BitSet();
     all.set(0, history.writeCount());
-    return history.timeline(all);
+    return history.timeline(all, _ -> true);
   }
 
   /** One patient's loaded events, and the writes that bear on them. */
@@ -60,6 +61,9 @@ public final class Histories {
 
     /** Sorted once, so that the reference's own sort finds little to do for each query. */
     private final List<Event> neverCorrected = new ArrayList<>();
+
+    /** Their codes, which can be scanned without touching the events. */
+    private final String[] codes;
 
     private final Map<Key, Event> corrected = new HashMap<>();
 
@@ -89,6 +93,7 @@ public final class Histories {
                 }
               });
       neverCorrected.sort(Comparator.comparingLong(Event::time));
+      codes = neverCorrected.stream().map(Event::code).toArray(String[]::new);
     }
 
     int writeCount() {
@@ -99,11 +104,8 @@ public final class Histories {
       return numbers.get(index);
     }
 
-    /** The live events, if the writes with these indexes have been applied. */
-    List<Event> timeline(BitSet applied) {
-      if (writes.isEmpty()) {
-        return neverCorrected;
-      }
+    /** The live events of some codes, if the writes with these indexes have been applied. */
+    List<Event> timeline(BitSet applied, Predicate<String> wantedCodes) {
       Map<Key, Event> newest = new HashMap<>(corrected);
       for (int index : applied.stream().toArray()) {
         for (var part : writes.get(index).parts().entrySet()) {
@@ -115,9 +117,15 @@ public final class Histories {
           }
         }
       }
-      List<Event> timeline = new ArrayList<>(neverCorrected);
+      List<Event> timeline = new ArrayList<>();
+      for (int i = 0; i < codes.length; i++) {
+        if (wantedCodes.test(codes[i])) {
+          timeline.add(neverCorrected.get(i));
+        }
+      }
       newest.values().stream()
           .filter(event -> !event.deleted() && event.patient().equals(name))
+          .filter(event -> wantedCodes.test(event.code()))
           .forEach(timeline::add);
       return timeline;
     }

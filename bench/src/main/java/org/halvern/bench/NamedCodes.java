@@ -1,0 +1,37 @@
+package org.halvern.bench;
+
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.halvern.model.query.Query;
+import org.halvern.model.query.Selector;
+import org.halvern.model.query.Selectors;
+
+/**
+ * The codes that a query names. In the core language other events cannot matter to it, so brute
+ * force is spared them.
+ */
+final class NamedCodes implements Predicate<String> {
+  private final Set<String> codes = new HashSet<>();
+  private final String[] prefixes;
+
+  NamedCodes(Query query) {
+    Set<String> found = new HashSet<>();
+    for (Selector part : Selectors.partsOf(query.cohort())) {
+      if (part instanceof Selector.Named named) {
+        (named instanceof Selector.Prefix ? found : codes).add(named.text());
+      }
+    }
+    prefixes = found.toArray(String[]::new);
+  }
+
+  @Override
+  public boolean test(String code) {
+    for (String prefix : prefixes) {
+      if (code.startsWith(prefix)) {
+        return true;
+      }
+    }
+    return codes.contains(code);
+  }
+}

@@ -1,0 +1,70 @@
+package org.halvern.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.halvern.bench.Manifest;
+import org.halvern.model.Event;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+class BenchmarkTest {
+  private static final int PATIENTS = 600;
+
+  @RegisterExtension
+  static final TestCluster CLUSTER =
+      new TestCluster("--sites", "a,b", "--replicas", 1, "--ledgers", 1, "--gateways", 1);
+
+  @Test
+  void generatedDataIsBenchmarkedAndStrayEventsFailTheRun(@TempDir Path files) throws IOException {
+    assertThat(CLUSTER.run("bench").expect(Exit.BAD_INPUT).err()).contains("halvern generate");
+    CLUSTER.run("generate", "--patients", PATIENTS, "--events-per-load", 50_000).succeeded();
+    CLUSTER.run("generate", "--patients", PATIENTS, "--seed", 2).expect(Exit.BAD_INPUT);
+    Run.of("generate", "--patients", PATIENTS, "--sites", "a,b", "--out", files, "--gzip")
+        .succeeded();
+    assertThat(CLUSTER.run("load", "--site", "b", files.resolve("b.csv.gz")).succeeded().out())
+        .contains(" 0 new events");
+
+    Run everyShape =
+        CLUSTER.run(
+            "bench",
+            "--seconds",
+            2,
+            "--warm-up",
+            0,
+            "--writes-per-second",
+            100,
+            "--checks-per-shape",
+            1,
+            "--timeout-ms",
+            60_000);
+    assertThat(everyShape.succeeded().out().lines().toList().getLast())
+        .matches("PASS queries=12 misses=0 .* checked=48 wrong=0");
+    Manifest manifest = Manifest.read(CLUSTER.directory().root()).orElseThrow();
+    assertThat(manifest.isSettled()).isTrue();
+    assertThat(manifest.settledBelow()).isPositive();
+
+    // The first patient gains a match that the seed knows nothing of.
+    String patient = manifest.population().name(0);
+    List<Event> stray =
+        List.of(
+            new Event("stray-1", 1, false, patient, "RXNORM:83367", 0, Double.NaN, ""),
+            new Event("stray-2", 1, false, patient, "LOINC:1742-6", 60, 999, "U/L"));
+    CLUSTER.client().write("a", stray);
+    Run statins =
+        CLUSTER.run(
+            "bench",
+            "--mode",
+            "serial",
+            "--queries",
+            2,
+            "--warm-up",
+            0,
+            "--shapes",
+            "statin-liver");
+    assertThat(statins.expect(Exit.FAILED).out()).contains("synthetic patient 0 is wrongly in");
+  }
+}

@@ -1,5 +1,7 @@
 package org.halvern.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -11,7 +13,6 @@ import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import org.halvern.cli.cluster.Bootstrap;
 import org.halvern.cli.cluster.NodeMain;
 import org.halvern.cli.install.CertificateAuthority;

@@ -44,6 +44,9 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
             "-XX:+PerfDisableSharedMem",
             // A dead replica is passed over at once; one that limps is waited for.
             "-XX:+ExitOnOutOfMemoryError",
+            // Mapped where it was made, the class cache is shared by all nodes, not copied by each.
+            "-XX:+UnlockDiagnosticVMOptions",
+            "-XX:ArchiveRelocationMode=0",
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
             NETTY + "allocator.numDirectArenas=" + Math.clamp(cores / 4, 1, 4),

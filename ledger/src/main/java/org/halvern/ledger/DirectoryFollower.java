@@ -1,7 +1,8 @@
 package org.halvern.ledger;
 
 import java.time.Duration;
-import java.util.Map;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -21,8 +22,10 @@ final class DirectoryFollower implements Directories, AutoCloseable {
   private static final long IDLE_POLL_MILLIS = 500;
   private static final long RETRY_MILLIS = 20;
 
+  private record Waiter(Snapshot snapshot, CompletableFuture<Directory> caller) {}
+
   private final Ledger ledger;
-  private final Map<CompletableFuture<Directory>, Snapshot> waiting = new ConcurrentHashMap<>();
+  private final Set<Waiter> waiting = ConcurrentHashMap.newKeySet();
   private final Semaphore demand = new Semaphore(0);
   private final Thread follower;
   private volatile DirectoryCopy copy = new DirectoryCopy();
@@ -45,8 +48,9 @@ final class DirectoryFollower implements Directories, AutoCloseable {
                 new Refusal(
                     Refusal.Kind.UNAVAILABLE,
                     "this gateway is still copying the patient directory from the ledger"));
-    waiting.put(caller, snapshot);
-    var _ = caller.whenComplete((_, _) -> waiting.remove(caller));
+    Waiter waiter = new Waiter(snapshot, caller);
+    waiting.add(waiter);
+    var _ = caller.whenComplete((_, _) -> waiting.remove(waiter));
     demand.release();
     serveWaiting();
     return caller;
@@ -87,11 +91,10 @@ final class DirectoryFollower implements Directories, AutoCloseable {
 
   private void serveWaiting() {
     DirectoryCopy current = copy;
-    waiting.forEach(
-        (caller, snapshot) -> {
-          if (current.covers(snapshot) && waiting.remove(caller) != null) {
-            Thread.startVirtualThread(() -> caller.complete(current));
-          }
-        });
+    for (Waiter waiter : List.copyOf(waiting)) {
+      if (current.covers(waiter.snapshot()) && waiting.remove(waiter)) {
+        Thread.startVirtualThread(() -> waiter.caller().complete(current));
+      }
+    }
   }
 }

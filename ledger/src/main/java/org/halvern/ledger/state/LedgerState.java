@@ -31,7 +31,6 @@ public final class LedgerState implements AutoCloseable {
   private final BlobStore blobs;
   private final RecentRequests recentRequests;
   private SnapshotChain chain;
-  private Retention retention;
 
   /** Opens an empty folder, or a copy of a {@link #checkpoint}, which it goes on to change. */
   public LedgerState(Path folder) throws IOException {
@@ -50,7 +49,9 @@ public final class LedgerState implements AutoCloseable {
       records = new RecordStore(store);
       blobs = new BlobStore(store);
       recentRequests = new RecentRequests(store);
-      openChain(genesis().orElse(Genesis.getDefaultInstance()));
+      chain =
+          new SnapshotChain(
+              store, sites, new SnapshotIds(genesis().orElse(Genesis.getDefaultInstance())));
     } catch (IOException | RuntimeException e) {
       store.close();
       throw e;
@@ -68,7 +69,7 @@ public final class LedgerState implements AutoCloseable {
   }
 
   public long ageMillis() {
-    return retention.ageMillis();
+    return retention().ageMillis();
   }
 
   /** Whether the command reads only what never changes, so that it needs no place in the log. */
@@ -97,7 +98,9 @@ public final class LedgerState implements AutoCloseable {
   private static Result refused(Refusal refusal) {
     return Result.newBuilder()
         .setRefused(
-            Refused.newBuilder().setKind(refusal.kind().name()).setMessage(refusal.getMessage()))
+            Refused.newBuilder()
+                .setKind(refusal.kind().name())
+                .setMessage(String.valueOf(refusal.getMessage())))
         .build();
   }
 
@@ -124,7 +127,7 @@ public final class LedgerState implements AutoCloseable {
       case TICK -> {
         // Publishing lets the snapshot before it age, even if nobody asks for another.
         publish();
-        retention.tick(command.getTick());
+        retention().tick(command.getTick());
       }
       case REGISTER ->
           result.setNumbers(directory.register(sites.active(site).name, command.getRegister()));
@@ -174,14 +177,13 @@ public final class LedgerState implements AutoCloseable {
     if (!isFounded()) {
       genesis.getSitesList().forEach(site -> sites.add(site, false));
       store.put(GENESIS, genesis);
-      openChain(genesis);
+      chain = new SnapshotChain(store, sites, new SnapshotIds(genesis));
       publish();
     }
   }
 
-  private void openChain(Genesis genesis) {
-    chain = new SnapshotChain(store, sites, new SnapshotIds(genesis));
-    retention = new Retention(store, chain);
+  private Retention retention() {
+    return new Retention(store, chain);
   }
 
   private Cut publish() {
@@ -193,7 +195,7 @@ public final class LedgerState implements AutoCloseable {
       throw new Refusal(Refusal.Kind.BAD_INPUT, "the age of snapshots to expire is negative");
     }
     publish();
-    return retention.expire(olderThanMillis);
+    return retention().expire(olderThanMillis);
   }
 
   private Standing standing(Site site) {

@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 
 /** A loopback TCP relay to one port, which can delay what it carries, or hold it for a while. */
 final class Wire implements AutoCloseable {
+  @SuppressWarnings("ArrayRecordComponent") // never compared
   private record Packet(long sentNanos, byte[] bytes) {}
 
   private final ServerSocket listener = new ServerSocket(0, 1000, InetAddress.getLoopbackAddress());

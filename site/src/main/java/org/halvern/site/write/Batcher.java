@@ -18,7 +18,8 @@ final class Batcher<I, O> {
   /**
    * @param inFlight how many batches may be under way at once
    * @param weight a batch takes no further item once it weighs this much
-   * @param spacing the least time between the starts of two batches of one sender
+   * @param spacing the least time between the starts of one sender's batches while callers overlap;
+   *     a lone caller never waits for it
    */
   record Limits(int inFlight, long weight, Duration spacing) {}
 
@@ -76,8 +77,14 @@ final class Batcher<I, O> {
       } catch (RuntimeException | Error failure) {
         batch.forEach(call -> call.result().completeExceptionally(failure));
       }
-      LockSupport.parkNanos(next.left().toNanos());
+      if (batch.size() > 1 || hasQueue()) {
+        LockSupport.parkNanos(next.left().toNanos());
+      }
     }
+  }
+
+  private synchronized boolean hasQueue() {
+    return !queue.isEmpty();
   }
 
   /** An empty batch retires the sender. */

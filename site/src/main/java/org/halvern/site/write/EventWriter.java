@@ -32,7 +32,7 @@ public final class EventWriter {
    * senders pause briefly for more writes to gather.
    */
   private static final Batcher.Limits BATCHES =
-      new Batcher.Limits(1, 1 << 20, Duration.ofMillis(8));
+      new Batcher.Limits(1, 1 << 20, Duration.ofMillis(30));
 
   private static final String LATE =
       "the site did not commit the write in time; it may have lost its majority."

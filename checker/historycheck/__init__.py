@@ -1,0 +1,1 @@
+"""Checks Halvern's promises from outside: `record` drives clients, `lab` injects faults, `judge` reads the record."""

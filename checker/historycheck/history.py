@@ -1,0 +1,203 @@
+"""The record of a run: one JSON object a line. Times are seconds on the recorder's monotonic clock."""
+
+import gzip
+import json
+import threading
+import time
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Any, NamedTuple, TypeVar
+
+FORMAT_VERSION = 1
+NO_ANSWER = 0
+"""The status of a request that may have arrived."""
+NOT_SENT = -1
+"""The status of a request whose connection was never made."""
+ABANDONED = -2
+"""The status of a request whose client hung up on purpose."""
+
+Json = dict[str, Any]
+
+
+class Event(NamedTuple):
+    """An event, or a retraction if it has no patient."""
+
+    id: str
+    revision: int
+    patient: str | None = None
+    code: str = ""
+    time: int = 0
+    value: float | None = None
+
+
+@dataclass
+class Header:
+    seed: int
+    tag: str
+    groups: dict[str, list[str]]
+    """The nodes of each site, of `ledger` and of `gateway`."""
+    began_empty: bool
+    faults_known: bool
+    """False if faults came from outside, so that nothing says when the cluster had to be available."""
+    epoch_seconds: float
+    """The wall clock at time 0, only for finding a moment in the nodes' logs."""
+    tls: bool = False
+    version: int = FORMAT_VERSION
+
+    @property
+    def sites(self) -> list[str]:
+        return [group for group in self.groups if group not in ("ledger", "gateway")]
+
+
+@dataclass
+class Write:
+    """A request's content, noted before it is first sent. Its last event is its marker."""
+
+    number: int
+    site: str
+    kind: str
+    events: list[Event]
+    sent: float
+    correction: str | None = None
+    correction_sites: list[str] = field(default_factory=list)
+
+    def __post_init__(self) -> None:
+        self.events = [Event(*event) for event in self.events]
+
+
+@dataclass
+class Call:
+    node: str
+    start: float
+    end: float
+    status: int
+    body: Json
+
+
+@dataclass
+class Attempt(Call):
+    write: int
+
+
+@dataclass
+class Withdrawal(Call):
+    correction: str
+
+
+@dataclass
+class Query:
+    number: int
+    tree: Json
+    text: str
+
+
+@dataclass
+class Answer(Call):
+    """The reply to a query, or to a census of the markers in `buckets`."""
+
+    timeout_ms: int
+    asked_snapshot: str | None = None
+    query: int | None = None
+    buckets: list[int] = field(default_factory=list)
+    options: list[str] = field(default_factory=list)
+
+
+@dataclass
+class Export(Call):
+    """Its body has `snapshot`, `version` and `csv`."""
+
+    site: str
+    asked_snapshot: str | None = None
+
+
+@dataclass
+class Fault:
+    """In full force from `applied` to `healing`; felt at most from `start` to `recovered`."""
+
+    kind: str
+    nodes: list[str]
+    effect: str
+    """`down`: no round trip with the rest; `slow`: late but whole; `gray`: partly working; `none`."""
+    start: float
+    applied: float = 0
+    healing: float = 0
+    recovered: float = 0
+    hit_leader: bool = False
+    during: str = ""
+    detail: str = ""
+
+
+@dataclass
+class Finding:
+    """A broken promise: found by the judge, or seen directly by the lab, like a crash."""
+
+    promise: str
+    time: float
+    detail: str
+
+
+@dataclass
+class Mark:
+    """`load-start`, `load-end`, `final`, or `skipped` with a fault kind that this machine cannot do."""
+
+    name: str
+    time: float
+    detail: str = ""
+
+
+@dataclass
+class MachineLoad:
+    time: float
+    runnable_per_core: float
+    recorder_stall_seconds: float
+
+
+Record = Header | Write | Attempt | Withdrawal | Query | Answer | Export | Fault | Finding | Mark | MachineLoad
+_TYPES = {kind.__name__: kind for kind in Record.__args__}
+R = TypeVar("R")
+
+
+class History:
+    """Records in the order noted. Safe to add to from many threads."""
+
+    def __init__(self, records: Iterable[Record] = (), path: Path | None = None) -> None:
+        self.records = list(records)
+        self._file = path.open("w", buffering=1) if path else None
+        self._lock = threading.Lock()
+        self._origin = time.monotonic()
+
+    @staticmethod
+    def read(path: Path) -> "History":
+        with gzip.open(path, "rt") if path.suffix == ".gz" else path.open() as lines:
+            history = History(_TYPES[fields.pop("type")](**fields) for fields in map(json.loads, lines))
+        if history.header.version != FORMAT_VERSION:
+            raise ValueError(f"{path} has format {history.header.version}, and this checker reads {FORMAT_VERSION}")
+        return history
+
+    def now(self) -> float:
+        return time.monotonic() - self._origin
+
+    def add(self, record: Record) -> None:
+        line = json.dumps({"type": type(record).__name__, **vars(record)}, separators=(",", ":"))
+        with self._lock:
+            self.records.append(record)
+            if self._file:
+                self._file.write(line + "\n")
+
+    def mark(self, name: str, detail: str = "") -> None:
+        self.add(Mark(name, self.now(), detail))
+
+    def all(self, kind: type[R]) -> list[R]:
+        return [record for record in self.records if isinstance(record, kind)]
+
+    def time_of(self, mark: str) -> float | None:
+        return next((each.time for each in self.all(Mark) if each.name == mark), None)
+
+    @property
+    def header(self) -> Header:
+        return next(record for record in self.records if isinstance(record, Header))
+
+    def wall_clock(self, moment: float) -> str:
+        return datetime.fromtimestamp(self.header.epoch_seconds + moment, UTC).strftime("%H:%M:%S.%f")[:-3]

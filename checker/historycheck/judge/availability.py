@@ -1,0 +1,189 @@
+"""The promises about time: what has to work, and how soon, while some of the cluster does not."""
+
+from bisect import bisect_right
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import pairwise
+from statistics import median
+
+from ..history import ABANDONED, Answer, Attempt, Call, Export, Finding, History, Withdrawal
+from .outages import SETTLE_SECONDS, Outages
+from .visibility import Visibility
+
+WRITE_RECOVERY_SECONDS = 5
+KNOWN_DOWN_SECONDS = 2
+WRITE_REFUSAL_SECONDS = 10
+HIDDEN_MEDIAN_SECONDS = 1
+TRANSIT_SECONDS = 1
+"""Allowed on top of a deadline, for the reply to reach a client on a busy machine."""
+
+
+def check_statuses(history: History) -> Iterator[Finding]:
+    """The clients send nothing malformed, so whatever happens there are only these ways to answer."""
+    allowed = {Attempt: (200, 202, 409), Withdrawal: (200, 409), Answer: (200, 404, 410), Export: (200, 404, 410)}
+    for call in history.all(Call):
+        clear_refusal = call.status == 503 and ("error" in call.body or call.body.get("status") == "incomplete")
+        if (
+            call.status > 0
+            and not clear_refusal
+            and (call.status not in allowed[type(call)] or "malformed" in call.body)
+        ):
+            detail = f"{type(call).__name__} at {call.node or 'the command line'}: {call.status} {call.body}"
+            yield Finding("refuses-clearly", call.end, detail)
+
+
+class AvailabilityJudge:
+    def __init__(self, history: History, seen: Visibility, timings: dict[str, list[float]]) -> None:
+        self._history = history
+        self._seen = seen
+        self._timings = timings
+        self._outages = Outages(history)
+        self._sites = history.header.sites
+        self._begin = history.time_of("load-start") or 0
+        self._end = history.time_of("load-end") or 0
+        self._answers = [answer for answer in history.all(Answer) if answer.start >= self._begin]
+
+    def check(self) -> Iterator[Finding]:
+        for site in self._sites:
+            yield from self._check_write_gaps(site)
+        yield from self._check_attempts()
+        yield from self._check_known_down()
+        yield from self._check_hidden()
+        for answer in self._answers:
+            if self._outages.sound(answer.node, answer.start, answer.end):
+                yield from self._check_query(answer)
+
+    def _check_write_gaps(self, site: str) -> Iterator[Finding]:
+        outages, nodes = self._outages, self._outages.groups[site] + self._outages.groups["ledger"]
+        acks = [
+            each.end for fate in self._seen.by_site[site] for each in fate.attempts if each.status == 200 and each.node
+        ]
+        times = [self._begin, *sorted(time for time in acks if self._begin < time < self._end), self._end]
+
+        def owed(start: float, end: float) -> bool:
+            """Each new fault may cost another leader, so it starts the clock again."""
+            undisturbed = not any(
+                start < fault.applied and fault.start < end for fault in outages.touching(nodes, start, end)
+            )
+            return undisturbed and outages.can_commit(site, start, end) and outages.can_commit("ledger", start, end)
+
+        for last, following in pairwise(times):
+            if following - last <= WRITE_RECOVERY_SECONDS:
+                continue
+            faults = outages.touching(nodes, last, following)
+            starts = [time for fault in faults for time in (fault.applied, fault.recovered + SETTLE_SECONDS + 0.001)]
+            for start in sorted(time for time in [last, *starts] if last <= time < following - WRITE_RECOVERY_SECONDS):
+                if owed(start, start + WRITE_RECOVERY_SECONDS):
+                    detail = f"site {site} acknowledged nothing for {following - start:.1f} s, with both majorities up"
+                    yield Finding("writes-resume", start, detail)
+                    break
+        for fault in outages.touching(nodes, self._begin, self._end):
+            # Acknowledgments that were already on their way may still arrive just after the fault.
+            resumed = times[min(bisect_right(times, fault.applied + 0.25), len(times) - 1)]
+            if fault.hit_leader and fault.effect == "down" and owed(fault.applied, resumed):
+                role = "a site's" if fault.nodes[0] in outages.groups[site] else "the ledger's"
+                self._timings[f"writes resume after losing {role} leader"].append(resumed - fault.applied)
+
+    def _check_attempts(self) -> Iterator[Finding]:
+        outages = self._outages
+        for fate in self._seen.fates.values():
+            for attempt in fate.attempts:
+                for group in (fate.write.site, "ledger"):
+                    if attempt.status == 200 and outages.lacks_majority(group, fate.write.sent, attempt.end):
+                        yield Finding(
+                            "needs-majority", attempt.end, f"{fate} was acknowledged with no majority of {group}"
+                        )
+                seconds = attempt.end - attempt.start
+                late = (
+                    attempt.node and attempt.status != ABANDONED and seconds > WRITE_REFUSAL_SECONDS + TRANSIT_SECONDS
+                )
+                if late and attempt.start > self._begin and outages.sound(attempt.node, attempt.start, attempt.end):
+                    detail = f"{attempt.node} took {seconds:.1f} s over {fate}: {attempt.status} {attempt.body}"
+                    yield Finding("refuses-clearly", attempt.start, detail)
+
+    def _check_query(self, answer: Answer) -> Iterator[Finding]:
+        seconds, deadline = answer.end - answer.start, answer.timeout_ms / 1000
+        outcome = answer.body.get("missingSites") or answer.body.get("error") or answer.body.get("failure") or ""
+        what = f"{answer.node} gave {answer.status} {outcome} after {seconds:.1f} s of {deadline:.0f}"
+        what += f" on {answer.asked_snapshot}" if answer.asked_snapshot else ""
+        if answer.status <= 0 or seconds > deadline + TRANSIT_SECONDS:
+            yield Finding("by-deadline", answer.start, what)
+        elif not self._has_ledger(answer):
+            return
+        elif answer.status == 503 and "snapshot" not in answer.body:
+            yield Finding("stays-available", answer.start, f"{what}, though the ledger was up")
+        for site in answer.body.get("missingSites", []):
+            faults = self._outages.touching(self._outages.groups[site], answer.start, answer.end)
+            if self._outages.has_majority(site, answer.start, answer.end):
+                yield Finding("hides-a-replica", answer.start, f"{what}, though most of {site} was up")
+            elif self._survivor_has(site, answer):
+                yield Finding("survivor-serves", answer.start, f"{what}, though a replica of {site} had that version")
+            elif all(fault.effect == "slow" for fault in faults) and seconds < deadline - TRANSIT_SECONDS:
+                yield Finding("waits-for-slow", answer.start, f"{what}, though {site} was only slow")
+
+    def _has_ledger(self, answer: Answer) -> bool:
+        """True if the ledger has had its time to find a leader before the query began."""
+        faults = self._outages.touching(self._outages.groups["ledger"], answer.start, answer.end)
+        elected = all(fault.applied + WRITE_RECOVERY_SECONDS < answer.start for fault in faults)
+        return elected and self._outages.can_commit("ledger", answer.start, answer.end)
+
+    def _survivor_has(self, site: str, answer: Answer) -> bool:
+        since = self._seen.snapshots[answer.body["snapshot"]["id"]].first_seen
+        spread = since + SETTLE_SECONDS
+        return (
+            spread < answer.start
+            and self._outages.can_commit(site, since, spread)
+            and any(self._outages.sound(node, since, answer.end) for node in self._outages.groups[site])
+        )
+
+    def _check_known_down(self) -> Iterator[Finding]:
+        """A gateway knows that a site is down once it has itself answered without that site."""
+        outages = self._outages
+        reported: dict[tuple[str, str], list[Answer]] = defaultdict(list)
+        for answer in self._answers:
+            for site in answer.body.get("missingSites", []):
+                reported[answer.node, site].append(answer)
+
+        def known_down(site: str, answer: Answer) -> bool:
+            return any(
+                earlier.end < answer.start
+                and outages.sound(answer.node, earlier.start, answer.end)
+                and outages.down_throughout(site, earlier.start, min(answer.end, answer.start + KNOWN_DOWN_SECONDS))
+                == len(outages.groups[site])
+                for earlier in reported[answer.node, site]
+                if answer.start - earlier.start < 30
+            )
+
+        for answer in self._answers:
+            troubled = [site for site in self._sites if not outages.has_majority(site, answer.start, answer.end)]
+            if troubled and self._has_ledger(answer) and all(known_down(site, answer) for site in troubled):
+                seconds = answer.end - answer.start
+                self._timings["answer without a site known to be down"].append(seconds)
+                if seconds > KNOWN_DOWN_SECONDS:
+                    yield Finding(
+                        "incomplete-soon", answer.start, f"{answer.node} took {seconds:.1f} s without {troubled}"
+                    )
+
+    def _check_hidden(self) -> Iterator[Finding]:
+        """While every site has a majority, a faulty replica must not slow the typical query."""
+        outages = self._outages
+        during: dict[int, list[float]] = defaultdict(list)
+        for answer in self._answers:
+            window = (answer.start, answer.end)
+            whole = all(outages.has_majority(site, *window) for site in self._sites)
+            if whole and answer.status == 200 and outages.sound(answer.node, *window) and self._has_ledger(answer):
+                active = [
+                    number
+                    for number, fault in enumerate(outages.faults)
+                    if fault.applied <= answer.start <= fault.healing and fault.nodes[0] not in outages.groups["ledger"]
+                ]
+                self._timings["query with a faulty node" if active else "query with no fault"].append(
+                    window[1] - window[0]
+                )
+                for number in active:
+                    during[number].append(answer.end - answer.start)
+        for number, seconds in during.items():
+            if len(seconds) >= 10 and median(seconds) > HIDDEN_MEDIAN_SECONDS:
+                fault = outages.faults[number]
+                detail = f"the median query took {median(seconds):.1f} s during {fault.kind} of {fault.nodes}"
+                yield Finding("hides-a-replica", fault.applied, detail)

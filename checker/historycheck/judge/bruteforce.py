@@ -1,0 +1,122 @@
+"""The query language's meaning, by trying every choice of events. Written from docs/language.md alone."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+
+from ..history import Event, Json
+
+Match = tuple[int, int]
+
+
+@dataclass
+class Timeline:
+    events: Sequence[Event]
+    descendants: Mapping[str, Sequence[str]] = field(default_factory=dict)
+    partial: bool = False
+    """A missing site may hold anything more, so only matches that no further event could undo are found."""
+
+    def holds(self, cohort: Json) -> bool:
+        return self.index(cohort) is not None
+
+    def may_hold(self, cohort: Json) -> bool:
+        """A missing site could supply any pattern, but cannot take away one that is subtracted."""
+        if not self.partial:
+            return self.holds(cohort)
+        if cohort["op"] == "and":
+            return not any(self.holds(each) for each, negated in _signed(cohort) if negated)
+        return True
+
+    def index(self, cohort: Json) -> int | None:
+        """The earliest start of the leftmost pattern, or None for a patient outside the cohort."""
+        if cohort["op"] == "and":
+            if any(self.may_hold(each) if negated else not self.holds(each) for each, negated in _signed(cohort)):
+                return None
+            return self.index(cohort["of"][0])
+        return min((start for start, _ in self._matches(cohort)), default=None)
+
+    def _matches(self, pattern: Json) -> set[Match]:
+        match pattern["op"]:
+            case "or":
+                return {found for branch in pattern["of"] for found in self._matches(branch)}
+            case "sequence":
+                return self._sequence(pattern)
+            case "first" | "last" | "last-above":
+                instants = self._instants(pattern["of"])
+                if self.partial or not instants:
+                    return set()
+                kept = {min(instants) if pattern["op"] == "first" else max(instants)}
+                if pattern["op"] == "last-above":
+                    kept &= self._instants({**pattern, "op": "above"})
+            case _:
+                kept = self._instants(pattern)
+        return {(instant, instant) for instant in kept}
+
+    def _sequence(self, pattern: Json) -> set[Match]:
+        first, *rest = pattern["steps"]
+        found = {(start, end) for start, end in self._matches(first["of"]) if self._guarded(first, start, start)}
+        for step in rest:
+            following = self._matches(step["of"]) if found else set()
+            found = {
+                (start, next_end)
+                for start, end in found
+                for next_start, next_end in following
+                if _in_range(next_start - end, step["gap"]) and self._guarded(step, end, next_start)
+            }
+        return {(start, end) for start, end in found if not pattern["within"] or end - start <= pattern["within"]}
+
+    def _guarded(self, step: Json, previous: int, instant: int) -> bool:
+        for guard in step["guards"]:
+            others = self._instants(guard["of"])
+            if guard["side"] == "between":
+                count = sum(previous < other < instant for other in others)
+            else:
+                sign = 1 if guard["side"] == "AFTER" else -1
+                count = sum(_in_range(sign * (other - instant), guard["range"]) for other in others)
+            if count < guard["least"] or (guard["most"] is not None and (self.partial or count > guard["most"])):
+                return False
+        return True
+
+    def _instants(self, selector: Json) -> set[int]:
+        return {event.time for event in self.events if self._accepts(selector, event)}
+
+    def _accepts(self, selector: Json, event: Event) -> bool:
+        match selector["op"]:
+            case "code":
+                code: str = selector["code"]
+                return event.code.startswith(code[:-1]) if code.endswith("*") else event.code == code
+            case "under":
+                return event.code == selector["code"] or event.code in self.descendants.get(selector["code"], ())
+            case "any":
+                return any(self._accepts(each, event) for each in selector["of"])
+            case "above":
+                return (
+                    event.value is not None and event.value > selector["value"] and self._accepts(selector["of"], event)
+                )
+            case "since":
+                return event.time >= selector["time"] and self._accepts(selector["of"], event)
+            case "except":
+                return self._accepts(selector["of"], event) and not self._accepts(selector["but"], event)
+        raise ValueError(f"{selector['op']} is no selector")
+
+
+def attrition_stages(cohort: Json) -> list[Json]:
+    """The query cut off after each top-level step, guard and AND. The last is the query itself."""
+    if cohort["op"] == "and":
+        return [{**cohort, "of": cohort["of"][: kept + 1]} for kept in range(len(cohort["of"]))]
+    if cohort["op"] != "sequence":
+        return [cohort]
+    stages = [
+        {**cohort, "within": None, "steps": [*cohort["steps"][:position], {**step, "guards": step["guards"][:guards]}]}
+        for position, step in enumerate(cohort["steps"])
+        for guards in range(len(step["guards"]) + 1)
+    ]
+    return [*stages, cohort] if cohort["within"] else stages
+
+
+def _signed(conjunction: Json) -> list[tuple[Json, bool]]:
+    return list(zip(conjunction["of"], conjunction["negated"], strict=False))
+
+
+def _in_range(distance: int, limits: Sequence[int | None]) -> bool:
+    least, most = limits
+    return (least or 0) <= distance and (most is None or distance <= most)

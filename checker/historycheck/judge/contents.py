@@ -1,0 +1,101 @@
+"""The network's events at a snapshot, rebuilt from the writes that it holds, and the cohorts that follow from them."""
+
+import json
+from collections import defaultdict
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
+from typing import Any
+
+from ..history import Event, Json
+from .bruteforce import Timeline
+from .visibility import Visibility
+
+
+class SiteContents:
+    """Cheap to move to a later version; an earlier one starts from nothing."""
+
+    def __init__(self, seen: Visibility, site: str, on_change: Callable[[Event, bool], None] | None = None) -> None:
+        self._fates = sorted(seen.by_site[site], key=lambda fate: fate.present_at)
+        self._on_change = on_change or (lambda _event, _live: None)
+        self._applied = 0
+        self._highest: dict[str, Event] = {}
+
+    def live(self) -> set[Event]:
+        return {event for event in self._highest.values() if event.patient}
+
+    def move_to(self, version: int) -> None:
+        if self._applied and self._fates[self._applied - 1].present_at > version:
+            for event in self._highest.values():
+                self._on_change(event, False)
+            self._applied, self._highest = 0, {}
+        while self._applied < len(self._fates) and self._fates[self._applied].present_at <= version:
+            for event in self._fates[self._applied].write.events:
+                stored = self._highest.get(event.id)
+                if stored is None or stored.revision < event.revision:
+                    if stored:
+                        self._on_change(stored, False)
+                    self._highest[event.id] = event
+                    self._on_change(event, True)
+            self._applied += 1
+
+
+@dataclass
+class _Verdicts:
+    changes_seen: int = 0
+    by_patient: dict[str, Any] = field(default_factory=dict)
+
+
+class Contents:
+    """Remembers each verdict until its patient's timeline changes."""
+
+    def __init__(self, seen: Visibility) -> None:
+        self._queried_patients = seen.names.patient()
+        self._timelines: dict[str, dict[Event, str]] = defaultdict(dict)
+        self._changes: list[str] = []
+        self._verdicts: dict[str, _Verdicts] = defaultdict(_Verdicts)
+        self._sites = {site: SiteContents(seen, site, self._follower(site)) for site in list(seen.by_site)}
+        self.descendants: dict[str, list[str]] = {}
+
+    def move_to(self, versions: Mapping[str, int]) -> None:
+        for site, contents in self._sites.items():
+            contents.move_to(versions.get(site, -1))
+
+    def cohort(self, tree: Json) -> dict[str, int]:
+        """Each member's index instant."""
+        return self._judge_all(["exact", tree], [], lambda timeline: timeline.index(tree))
+
+    def decided_without(self, tree: Json, missing: list[str]) -> dict[str, bool]:
+        """The patients who are in or out whatever the missing sites hold of them."""
+
+        def decide(timeline: Timeline) -> bool | None:
+            return True if timeline.holds(tree) else None if timeline.may_hold(tree) else False
+
+        return self._judge_all(["bounds", tree], missing, decide)
+
+    def describe(self, patient: str) -> str:
+        events = sorted(self._timelines[patient].items(), key=lambda entry: entry[0].time)
+        return "; ".join(f"{site} {event.code} {event.time} {event.value}" for event, site in events)
+
+    def _judge_all(self, key: object, missing: list[str], judge: Callable[[Timeline], Any]) -> dict[str, Any]:
+        question = json.dumps([key, missing])
+        verdicts = self._verdicts[question + (json.dumps(self.descendants) if '"under"' in question else "")]
+        for patient in set(self._changes[verdicts.changes_seen :]):
+            events = [event for event, site in self._timelines[patient].items() if site not in missing]
+            verdict = judge(Timeline(events, self.descendants, partial=bool(missing)))
+            if verdict is None:
+                verdicts.by_patient.pop(patient, None)
+            else:
+                verdicts.by_patient[patient] = verdict
+        verdicts.changes_seen = len(self._changes)
+        return verdicts.by_patient
+
+    def _follower(self, site: str) -> Callable[[Event, bool], None]:
+        def follow(event: Event, live: bool) -> None:
+            if event.patient and event.patient.startswith(self._queried_patients):
+                if live:
+                    self._timelines[event.patient][event] = site
+                else:
+                    del self._timelines[event.patient][event]
+                self._changes.append(event.patient)
+
+        return follow

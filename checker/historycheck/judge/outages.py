@@ -1,0 +1,42 @@
+"""Which nodes and groups had an excuse at a given time, from the record of the faults."""
+
+from ..history import Fault, History
+
+SETTLE_SECONDS = 5
+"""A node keeps its excuse this long after it serves again, while its peers reconnect and it catches up."""
+
+
+class Outages:
+    def __init__(self, history: History) -> None:
+        self.groups = history.header.groups
+        self.faults = [fault for fault in history.all(Fault) if fault.effect != "none"]
+
+    def touching(self, nodes: list[str], start: float, end: float) -> list[Fault]:
+        return [
+            fault
+            for fault in self.faults
+            if fault.start <= end
+            and start <= fault.recovered + SETTLE_SECONDS
+            and not set(nodes).isdisjoint(fault.nodes)
+        ]
+
+    def sound(self, node: str, start: float, end: float) -> bool:
+        return not self.touching([node], start, end)
+
+    def has_majority(self, group: str, start: float, end: float) -> bool:
+        nodes = self.groups[group]
+        return 2 * sum(self.sound(node, start, end) for node in nodes) > len(nodes)
+
+    def can_commit(self, group: str, start: float, end: float) -> bool:
+        """A leader that is slow or half working may stay the leader, and no time is promised for that."""
+        clear_cut = all(fault.effect == "down" for fault in self.touching(self.groups[group], start, end))
+        return clear_cut and self.has_majority(group, start, end)
+
+    def down_throughout(self, group: str, start: float, end: float) -> int:
+        faults = [
+            each for each in self.faults if each.effect == "down" and each.applied <= start and end <= each.healing
+        ]
+        return sum(any(node in fault.nodes for fault in faults) for node in self.groups[group])
+
+    def lacks_majority(self, group: str, start: float, end: float) -> bool:
+        return 2 * self.down_throughout(group, start, end) >= len(self.groups[group])

@@ -1,0 +1,103 @@
+"""Promise 2: snapshots name every site, form one chain, are fresh, respect the order of writes, and stay readable."""
+
+from bisect import bisect_left, bisect_right
+from collections.abc import Callable, Iterator
+from itertools import accumulate, pairwise
+from math import inf
+
+from ..history import Answer, Export, Finding, History
+from .visibility import Fate, Snapshot, Visibility
+
+
+def check_snapshots(history: History, seen: Visibility) -> Iterator[Finding]:
+    yield from _check_names(history, seen)
+    yield from _check_chain(seen)
+    yield from _check_freshness(history, seen)
+    yield from _check_write_order(seen)
+
+
+def in_order(seen: Visibility) -> list[Snapshot]:
+    return sorted(seen.snapshots.values(), key=lambda snapshot: (sum(snapshot.versions.values()), snapshot.first_seen))
+
+
+def _check_names(history: History, seen: Visibility) -> Iterator[Finding]:
+    sites = set(history.header.sites)
+    for snapshot in seen.snapshots.values():
+        if set(snapshot.versions) != sites:
+            yield Finding("one-snapshot", snapshot.first_seen, f"{snapshot.id} names the sites {snapshot.versions}")
+    for read, name, versions in _reads(history):
+        known = seen.snapshots.get(name)
+        if known and any(known.versions.get(site) != version for site, version in versions.items()):
+            yield Finding("one-snapshot", read.end, f"{name} is {versions} at {read.node}, and was {known.versions}")
+        if read.asked_snapshot not in (None, name):
+            yield Finding("one-snapshot", read.end, f"{read.node} was asked for {read.asked_snapshot} and used {name}")
+    reads: list[Answer | Export] = [*history.all(Answer), *history.all(Export)]
+    for read in reads:
+        if read.status in (404, 410):
+            yield Finding(
+                "snapshots-last", read.end, f"{read.node} on {read.asked_snapshot}: {read.status} {read.body}"
+            )
+
+
+def _check_chain(seen: Visibility) -> Iterator[Finding]:
+    for older, newer in pairwise(in_order(seen)):
+        if any(version > newer.versions.get(site, inf) for site, version in older.versions.items()):
+            detail = f"neither of {older.id} {older.versions} and {newer.id} {newer.versions} contains the other"
+            yield Finding("snapshots-ordered", max(older.first_seen, newer.first_seen), detail)
+
+
+def _check_freshness(history: History, seen: Visibility) -> Iterator[Finding]:
+    newest_reads = [each for each in _reads(history) if not each[0].asked_snapshot]
+    for site, fates in seen.by_site.items():
+        acknowledged = sorted(fates, key=lambda fate: fate.acknowledged)
+        times = [fate.acknowledged for fate in acknowledged]
+        latest = _highest_so_far(acknowledged, lambda each: each.absent_at)
+        for read, name, versions in newest_reads:
+            earlier = bisect_left(times, read.start)
+            if earlier and site in versions:
+                fate = latest[earlier - 1]
+                if fate.absent_at >= versions[site] < fate.present_at:
+                    age = read.start - fate.acknowledged
+                    yield Finding(
+                        "fresh", read.start, f"{name} from {read.node} lacks {fate}, acknowledged {age:.3f} s before"
+                    )
+
+
+def _check_write_order(seen: Visibility) -> Iterator[Finding]:
+    """Compares each snapshot's last-sent write with the first-acknowledged write that it lacks."""
+    last_sent: dict[str, list[Fate]] = {name: [] for name in seen.snapshots}
+    first_lacking: dict[str, list[Fate]] = {name: [] for name in seen.snapshots}
+    for site, all_fates in seen.by_site.items():
+        fates = [fate for fate in all_fates if fate.absent_at < fate.present_at]
+        rising = sorted(fates, key=lambda fate: fate.present_at)
+        held = _highest_so_far(rising, lambda each: each.write.sent)
+        falling = sorted(fates, key=lambda fate: -fate.absent_at)
+        lacking = _highest_so_far(falling, lambda each: -each.acknowledged)
+        for name, snapshot in seen.snapshots.items():
+            if (version := snapshot.versions.get(site)) is not None:
+                if count := bisect_right(rising, float(version), key=lambda fate: fate.present_at):
+                    last_sent[name].append(held[count - 1])
+                if count := bisect_right(falling, float(-version), key=lambda fate: -fate.absent_at):
+                    first_lacking[name].append(lacking[count - 1])
+    for name, snapshot in seen.snapshots.items():
+        for later in last_sent[name]:
+            for earlier in first_lacking[name]:
+                if earlier.acknowledged < later.write.sent:
+                    detail = f"{name} holds {later} without {earlier}, which was acknowledged before that was sent"
+                    yield Finding("write-order", snapshot.first_seen, detail)
+
+
+def _highest_so_far(fates: list[Fate], key: Callable[[Fate], float]) -> list[Fate]:
+    def higher(one: Fate, other: Fate) -> Fate:
+        return max(one, other, key=key)
+
+    return list(accumulate(fates, higher))
+
+
+def _reads(history: History) -> Iterator[tuple[Answer | Export, str, dict[str, int]]]:
+    for answer in history.all(Answer):
+        if "snapshot" in answer.body:
+            yield answer, answer.body["snapshot"]["id"], answer.body["snapshot"]["versions"]
+    for export in history.all(Export):
+        if export.status == 200:
+            yield export, export.body["snapshot"], {export.site: export.body["version"]}

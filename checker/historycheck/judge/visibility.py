@@ -1,0 +1,140 @@
+"""In which versions of its site each write is, from acknowledgments, censuses, exports and the order of time."""
+
+import csv
+from bisect import bisect_left, bisect_right
+from collections import defaultdict
+from dataclasses import dataclass, field
+from itertools import accumulate
+from math import inf
+
+from ..history import NOT_SENT, Answer, Attempt, Event, Export, History, Write
+from ..names import Names, seconds_of, writes_in
+
+
+@dataclass
+class Snapshot:
+    id: str
+    versions: dict[str, int]
+    first_seen: float
+
+
+@dataclass
+class Fate:
+    """What is known of one write. Sound evidence has `absent_at < present_at`."""
+
+    write: Write
+    attempts: list[Attempt] = field(default_factory=list)
+    present_at: float = inf
+    present_because: str = ""
+    absent_at: float = -1
+    absent_because: str = ""
+
+    @property
+    def acknowledged(self) -> float:
+        return self.first_answered(200)
+
+    @property
+    def refused(self) -> bool:
+        """True if every try that arrived was refused. After a try with no answer it might still be applied."""
+        arrived = [attempt.status for attempt in self.attempts if attempt.status != NOT_SENT]
+        return bool(arrived) and all(400 <= status < 500 for status in arrived)
+
+    def first_answered(self, *statuses: int) -> float:
+        return min((attempt.end for attempt in self.attempts if attempt.status in statuses), default=inf)
+
+    def observe(self, version: int, present: bool, because: str) -> None:
+        if present and version < self.present_at:
+            self.present_at, self.present_because = version, because
+        if not present and version > self.absent_at:
+            self.absent_at, self.absent_because = version, because
+
+    def __str__(self) -> str:
+        return f"{self.write.kind} #{self.write.number} at {self.write.site}"
+
+
+class Visibility:
+    def __init__(self, history: History) -> None:
+        self.names = Names(history.header.tag)
+        self.fates = {write.number: Fate(write) for write in history.all(Write)}
+        self.by_site: dict[str, list[Fate]] = defaultdict(list)
+        self.snapshots: dict[str, Snapshot] = {}
+        self._seen: dict[str, list[tuple[float, int]]] = defaultdict(list)
+        for fate in self.fates.values():
+            self.by_site[fate.write.site].append(fate)
+        for attempt in history.all(Attempt):
+            self._read_attempt(attempt)
+        for answer in sorted(history.all(Answer), key=lambda answer: answer.end):
+            self._read_answer(answer)
+        for export in history.all(Export):
+            self._read_export(export)
+        self._exclude_the_past()
+
+    def doubts(self) -> dict[str, list[int]]:
+        """For each snapshot that cannot be rebuilt yet, the writes that it may or may not hold."""
+        doubts: dict[str, list[int]] = defaultdict(list)
+        for site, fates in self.by_site.items():
+            ordered = sorted(
+                (each.versions[site], each.id) for each in self.snapshots.values() if site in each.versions
+            )
+            versions = [version for version, _ in ordered]
+            for fate in fates:
+                between = slice(bisect_right(versions, fate.absent_at), bisect_left(versions, fate.present_at))
+                for _, snapshot in ordered[between]:
+                    doubts[snapshot].append(fate.write.number)
+        return doubts
+
+    def _read_attempt(self, attempt: Attempt) -> None:
+        fate = self.fates[attempt.write]
+        fate.attempts.append(attempt)
+        if attempt.status == 200 and "version" in attempt.body:
+            fate.observe(attempt.body["version"], True, f"acknowledged by {attempt.node}")
+            self._seen[fate.write.site].append((attempt.end, attempt.body["version"]))
+
+    def _read_answer(self, answer: Answer) -> None:
+        if "snapshot" not in answer.body:
+            return
+        name, versions = answer.body["snapshot"]["id"], answer.body["snapshot"]["versions"]
+        self.snapshots.setdefault(name, Snapshot(name, versions, answer.end))
+        for site, version in versions.items():
+            self._seen[site].append((answer.end, version))
+        if not answer.buckets:
+            return
+        members = set(answer.body.get("members") or answer.body.get("certainMembers") or [])
+        for number in writes_in(answer.buckets):
+            fate = self.fates.get(number)
+            if fate and fate.write.site in versions:
+                present = self.names.marker_patient(number) in members
+                if present or answer.status == 200:
+                    fate.observe(versions[fate.write.site], present, f"census of {name}")
+
+    def _read_export(self, export: Export) -> None:
+        if export.status == 200:
+            ids = {row["id"] for row in csv.DictReader(export.body["csv"].splitlines())}
+            self._seen[export.site].append((export.end, export.body["version"]))
+            because = f"export of {export.body['snapshot']} by {export.node}"
+            for fate in self.by_site[export.site]:
+                fate.observe(export.body["version"], fate.write.events[-1].id in ids, because)
+
+    def _exclude_the_past(self) -> None:
+        """A version that a client had seen before a write was first sent cannot hold that write."""
+        for site, seen in self._seen.items():
+            seen.sort()
+            times = [time for time, _ in seen]
+            highest = list(accumulate((version for _, version in seen), max))
+            for fate in self.by_site[site]:
+                if earlier := bisect_left(times, fate.write.sent):
+                    fate.observe(highest[earlier - 1], False, "that version was seen before the write was sent")
+
+
+def exported_events(export: Export) -> list[Event]:
+    return [
+        Event(
+            row["id"],
+            int(row["revision"]),
+            row["patient"],
+            row["code"],
+            seconds_of(row["time"]),
+            float(row["value"]) if row["value"] else None,
+        )
+        for row in csv.DictReader(export.body["csv"].splitlines())
+    ]

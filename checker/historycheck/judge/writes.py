@@ -1,0 +1,97 @@
+"""What became of each write: saved for good, refused whole, or applied with all the other parts of its correction."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import permutations
+from math import inf
+
+from ..history import Event, Finding, History, Withdrawal
+from .visibility import Fate, Visibility
+
+
+def check_writes(history: History, seen: Visibility) -> Iterator[Finding]:
+    withdrawals: dict[str | None, list[Withdrawal]] = defaultdict(list)
+    for withdrawal in history.all(Withdrawal):
+        withdrawals[withdrawal.correction].append(withdrawal)
+    rivals = _rivals(seen)
+    corrections: dict[str, list[Fate]] = defaultdict(list)
+    for fate in seen.fates.values():
+        withdrawn_from = min((each.start for each in withdrawals[fate.write.correction]), default=inf)
+        yield from _check_fate(fate)
+        yield from _check_conflicts(fate, rivals[fate.write.number], withdrawn_from)
+        if fate.write.correction:
+            corrections[fate.write.correction].append(fate)
+    for name, parts in corrections.items():
+        yield from _check_all_or_none(name, parts, seen)
+        yield from _check_outcome(name, parts, withdrawals[name], history.time_of("final"))
+
+
+def _check_fate(fate: Fate) -> Iterator[Finding]:
+    if fate.absent_at >= fate.present_at:
+        yield Finding(
+            "saved" if fate.acknowledged < inf else "version-fixes-contents",
+            fate.write.sent,
+            f"{fate} is in version {fate.present_at} ({fate.present_because}) "
+            f"but not in {fate.absent_at} ({fate.absent_because})",
+        )
+    if fate.refused and fate.present_at < inf:
+        yield Finding("refused-whole", fate.write.sent, f"{fate} was refused, yet is in version {fate.present_at}")
+
+
+def _rivals(seen: Visibility) -> dict[int, list[Fate]]:
+    """For each write, those that give one of its ids and revisions other content."""
+    claims: dict[tuple[str, int], list[tuple[Event, Fate]]] = defaultdict(list)
+    for fate in seen.fates.values():
+        for event in fate.write.events:
+            claims[event.id, event.revision].append((event, fate))
+    rivals: dict[int, list[Fate]] = defaultdict(list)
+    for claimants in claims.values():
+        for (event, fate), (other_event, other) in permutations(claimants, 2):
+            if event != other_event:
+                rivals[fate.write.number].append(other)
+    return rivals
+
+
+def _check_conflicts(fate: Fate, rivals: list[Fate], withdrawn_from: float) -> Iterator[Finding]:
+    for rival in rivals:
+        if fate.present_at <= rival.present_at < inf:
+            yield Finding("conflicts", rival.write.sent, f"{fate} and {rival} conflict, and both were applied")
+        if fate.first_answered(202) < rival.write.sent and rival.acknowledged < withdrawn_from:
+            yield Finding("conflicts", rival.acknowledged, f"{rival} took an id that waiting {fate} had reserved")
+    for attempt in fate.attempts:
+        if attempt.status != 409:
+            continue
+        if attempt.start > fate.acknowledged:
+            yield Finding("retries-harmless", attempt.end, f"a repeat of acknowledged {fate} got {attempt.body}")
+        elif attempt.end < withdrawn_from and not any(rival.write.sent < attempt.end for rival in rivals):
+            yield Finding("conflicts", attempt.end, f"{fate} conflicts with nothing, but got {attempt.body}")
+
+
+def _check_all_or_none(name: str, parts: list[Fate], seen: Visibility) -> Iterator[Finding]:
+    if all(part.present_at == inf for part in parts):
+        return
+    if len(parts) < len(parts[0].write.correction_sites):
+        yield Finding("corrections-atomic", parts[0].write.sent, f"{name} took effect though a part was never sent")
+    for snapshot in seen.snapshots.values():
+        named = [(part, snapshot.versions[part.write.site]) for part in parts if part.write.site in snapshot.versions]
+        held = [part for part, version in named if part.present_at <= version]
+        lacking = [part for part, version in named if part.absent_at >= version and part.present_at > version]
+        if held and lacking:
+            detail = f"snapshot {snapshot.id} holds {held[0]} of {name} without {lacking[0]}"
+            yield Finding("corrections-atomic", snapshot.first_seen, detail)
+            return
+
+
+def _check_outcome(
+    name: str, parts: list[Fate], withdrawals: list[Withdrawal], final: float | None
+) -> Iterator[Finding]:
+    in_effect = any(part.present_at < inf for part in parts)
+    for withdrawal in withdrawals:
+        if withdrawal.status == 200 and in_effect:
+            yield Finding("withdrawal", withdrawal.end, f"{name} was withdrawn, yet took effect")
+        if withdrawal.status == 409 and not in_effect and final:
+            yield Finding("withdrawal", withdrawal.end, f"{name} never took effect, yet could not be withdrawn")
+    durable = [part.first_answered(200, 202) for part in parts]
+    complete = len(parts) == len(parts[0].write.correction_sites) and max(durable) < inf
+    if final and complete and not withdrawals and not in_effect:
+        yield Finding("corrections-take-effect", max(durable), f"all parts of {name} are durable, to no effect")

@@ -1,0 +1,144 @@
+"""Each node's disk: a small ext4 image of its own where the sandbox allows, and otherwise a plain folder."""
+
+import fcntl
+import os
+import shutil
+import struct
+import time
+from pathlib import Path
+from random import Random
+
+from .sandbox import tool, works
+
+_DISK_BYTES = 512 << 20
+_LOOP_MAJOR = 7
+_EXT4_IOC_SHUTDOWN = 0x8004587D
+_WITHOUT_FLUSHING = 2
+
+
+class Disks:
+    def __init__(self, folder: Path, sandboxed: bool) -> None:
+        self._mounts, self._spare = folder / "data", folder / "spare"
+        self._spare.mkdir(parents=True)
+        # The images are in memory, so that other work on the machine's disk cannot stall a node's fsync.
+        self.are_images = sandboxed and works("mount", "-t", "tmpfs", "spare", self._spare) and self._can_mount()
+
+    def data(self, node: str) -> Path:
+        return self._mounts / node / "state"
+
+    def create(self, node: str) -> None:
+        (self._mounts / node).mkdir(parents=True)
+        if self.are_images:
+            with self._image(node).open("wb") as image:
+                image.truncate(_DISK_BYTES)
+            tool("mkfs.ext4", "-q", "-m0", "-b4096", "-Jsize=8", "-Enodiscard,lazy_itable_init=0", self._image(node))
+            self._mount(node)
+
+    def empty(self, node: str) -> None:
+        for entry in self.data(node).iterdir():
+            shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
+
+    def corrupt(self, node: str, random: Random) -> str:
+        """Damages one file, and says how."""
+        files = sorted(path for path in self.data(node).rglob("*") if path.is_file() and path.stat().st_size)
+        if not files:
+            return "there was no file"
+        path = random.choice(random.choice([files, sorted(files, key=lambda path: path.stat().st_size)[-6:]]))
+        how = random.choice(["flip", "flip", "zero", "truncate", "delete"])
+        with path.open("r+b") as file:
+            # A log is padded with zeros, and damage there would be no damage.
+            used = len(file.read().rstrip(b"\0")) or 1
+            offset = file.seek(random.randrange(used))
+            if how == "flip":
+                os.pwrite(
+                    file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1 << random.randrange(8)]), offset
+                )
+            elif how == "zero":
+                file.write(bytes(min(4096, used - offset)))
+            elif how == "truncate":
+                file.truncate(offset)
+            else:
+                path.unlink()
+            file.flush()
+            os.fsync(file.fileno())
+        return f"{how} {path.relative_to(self.data(node))} at {offset} of {used}"
+
+    def has_copy(self, node: str, whole_disk: bool) -> bool:
+        return self._copy(node, whole_disk).exists()
+
+    def take_copy(self, node: str, whole_disk: bool) -> None:
+        """The node must be paused. A whole disk keeps its inodes and times, so nothing marks it as a copy."""
+        copy = self._copy(node, whole_disk)
+        if whole_disk:
+            tool("sync", "--file-system", self.data(node))
+            tool("cp", "--sparse=always", self._image(node), copy)
+        else:
+            shutil.rmtree(copy, ignore_errors=True)
+            tool("cp", "-a", self.data(node), copy)
+
+    def restore_copy(self, node: str, whole_disk: bool) -> None:
+        if whole_disk:
+            self._unmount(node)
+            self._image(node).unlink()
+            tool("cp", "--sparse=always", self._copy(node, True), self._image(node))
+            self._mount(node)
+        else:
+            shutil.rmtree(self.data(node))
+            tool("cp", "-a", self._copy(node, False), self.data(node))
+
+    def fill(self, node: str) -> None:
+        with (self._own_mount(node) / "ballast").open("wb", buffering=0) as ballast:
+            size, step = 0, _DISK_BYTES
+            while step >= 4096:
+                try:
+                    os.posix_fallocate(ballast.fileno(), size, step)
+                    size += step
+                except OSError:
+                    step //= 2
+
+    def free(self, node: str) -> None:
+        (self._mounts / node / "ballast").unlink()
+
+    def cut_power(self, node: str) -> None:
+        """Stops the file system at once, so that whatever was not synced is gone when it is mounted again."""
+        descriptor = os.open(self._own_mount(node), os.O_RDONLY)
+        try:
+            fcntl.ioctl(descriptor, _EXT4_IOC_SHUTDOWN, struct.pack("I", _WITHOUT_FLUSHING))
+        finally:
+            os.close(descriptor)
+
+    def restore_power(self, node: str) -> None:
+        self._unmount(node)
+        self._mount(node)
+
+    def _own_mount(self, node: str) -> Path:
+        """Filling or stopping any other file system would harm the machine."""
+        mount = self._mounts / node
+        if not (self.are_images and mount.is_mount() and os.major(mount.stat().st_dev) == _LOOP_MAJOR):
+            raise RuntimeError(f"{mount} is not this run's own image")
+        return mount
+
+    def _can_mount(self) -> bool:
+        self.are_images = True
+        try:
+            self.create("trial")
+            self._unmount("trial")
+        except OSError:
+            return False
+        return True
+
+    def _mount(self, node: str) -> None:
+        tool("mount", "-o", "loop,discard", self._image(node), self._mounts / node)
+
+    def _unmount(self, node: str) -> None:
+        for _ in range(100):
+            if works("umount", self._mounts / node):
+                return
+            time.sleep(0.1)
+        tool("umount", self._mounts / node)
+
+    def _image(self, node: str) -> Path:
+        return self._spare / f"{node}.img"
+
+    def _copy(self, node: str, whole_disk: bool) -> Path:
+        return self._spare / f"{node}.{'old-img' if whole_disk else 'old-files'}"

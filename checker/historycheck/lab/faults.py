@@ -1,0 +1,183 @@
+"""The kinds of fault. Each is a context manager: in force inside, and undone on the way out."""
+
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager
+from dataclasses import dataclass
+from functools import partial
+from random import Random
+
+from ..history import Fault, Finding, History
+from ..names import DAY, Names
+from .nodes import Nodes
+
+
+@dataclass
+class Scene:
+    nodes: Nodes
+    history: History
+    flood: Callable[[float, Random], None]
+    fault: Fault
+    random: Random
+
+    @property
+    def victims(self) -> list[str]:
+        return self.fault.nodes
+
+    @property
+    def others(self) -> list[str]:
+        return [node for node in self.nodes.names if node not in self.victims]
+
+    @property
+    def group(self) -> str:
+        return next(group for group, nodes in self.nodes.cluster.groups.items() if self.victims[0] in nodes)
+
+    def restart(self) -> None:
+        for complaint in self.nodes.start(self.victims):
+            self.history.add(Finding("recovers", self.history.now(), f"after {self.fault.kind}, {complaint}"))
+
+
+@contextmanager
+def _kill(scene: Scene) -> Iterator[None]:
+    scene.nodes.kill(scene.victims)
+    yield
+    scene.restart()
+
+
+@contextmanager
+def _pause(scene: Scene) -> Iterator[None]:
+    scene.nodes.pause(scene.victims)
+    yield
+    scene.nodes.resume(scene.victims)
+
+
+@contextmanager
+def _power_cut(scene: Scene) -> Iterator[None]:
+    scene.nodes.pause(scene.victims)
+    for node in scene.victims:
+        scene.nodes.disks.cut_power(node)
+    with _kill(scene):
+        yield
+        for node in scene.victims:
+            scene.nodes.disks.restore_power(node)
+
+
+@contextmanager
+def _empty_disk(scene: Scene) -> Iterator[None]:
+    with _kill(scene):
+        yield
+        scene.nodes.disks.empty(scene.victims[0])
+
+
+@contextmanager
+def _corrupt_disk(scene: Scene) -> Iterator[None]:
+    with _kill(scene):
+        yield
+        scene.fault.detail = scene.nodes.disks.corrupt(scene.victims[0], scene.random)
+
+
+@contextmanager
+def _old_disk(whole_disk: bool, scene: Scene) -> Iterator[None]:
+    with _kill(scene):
+        yield
+        scene.nodes.disks.restore_copy(scene.victims[0], whole_disk)
+
+
+@contextmanager
+def _full_disk(scene: Scene) -> Iterator[None]:
+    for node in scene.victims:
+        scene.nodes.disks.fill(node)
+    yield
+    for node in scene.victims:
+        scene.nodes.disks.free(node)
+
+
+@contextmanager
+def _clock_jump(scene: Scene) -> Iterator[None]:
+    """The clocks stay wrong afterwards, so that later faults meet skewed ones."""
+    offsets = [scene.random.choice([-1, 1]) * scene.random.choice([2, 3600, 8 * DAY, 300 * DAY]) for _ in scene.victims]
+    for node, offset in zip(scene.victims, offsets, strict=True):
+        scene.nodes.set_clock(node, offset)
+    scene.fault.detail = f"offsets in seconds {offsets}"
+    yield
+
+
+def _partition(scene: Scene) -> AbstractContextManager[None]:
+    return scene.nodes.network.dropping([(scene.victims, scene.others), (scene.others, scene.victims)])
+
+
+def _one_way(scene: Scene) -> AbstractContextManager[None]:
+    deaf = scene.random.random() < 0.5
+    scene.fault.detail = "hears nothing" if deaf else "is not heard"
+    return scene.nodes.network.dropping([(scene.others, scene.victims) if deaf else (scene.victims, scene.others)])
+
+
+def _firewall(scene: Scene) -> AbstractContextManager[None]:
+    inbound = scene.random.random() < 0.5
+    scene.fault.detail = "cannot be called" if inbound else "cannot call"
+    callers, callees = (scene.others, scene.victims) if inbound else (scene.victims, scene.others)
+    return scene.nodes.network.blocking_calls(callers, callees)
+
+
+def _partial_partition(scene: Scene) -> AbstractContextManager[None]:
+    """The victims lose one of their peers, all of them, or everybody but them."""
+    peers = [node for node in scene.nodes.cluster.groups[scene.group] if node in scene.others]
+    strangers = [node for node in scene.others if node not in peers]
+    lost = scene.random.choice([peers[:1], peers, strangers]) or strangers
+    scene.fault.detail = f"cut from {lost}"
+    return scene.nodes.network.dropping([(scene.victims, lost), (lost, scene.victims)])
+
+
+@contextmanager
+def _proxied(mode: str, scene: Scene) -> Iterator[None]:
+    tag, is_site = scene.history.header.tag, scene.group not in ("ledger", "gateway")
+    peers = scene.nodes.cluster.groups[scene.group] if is_site else []
+    secret = Names(tag).event_id(scene.group) if is_site else Names(tag).any_event_id
+    with scene.nodes.network.proxied(scene.victims, peers, mode, scene.random.getrandbits(30), secret) as report:
+        yield
+    scene.fault.detail = ", ".join(report)
+    if any(line.startswith("leak") for line in report):
+        scene.history.add(
+            Finding("events-stay-home", scene.fault.applied, f"event ids crossed a link of {scene.victims}")
+        )
+
+
+@contextmanager
+def _overload(scene: Scene) -> Iterator[None]:
+    clients = threading.Thread(target=scene.flood, args=(4, scene.random))
+    clients.start()
+    yield
+    clients.join()
+
+
+@dataclass(frozen=True)
+class Kind:
+    inject: Callable[[Scene], AbstractContextManager[None]]
+    effect: str
+    weight: float
+    needs: str = ""
+    loses_data: bool = False
+    """Only a minority's data may be lost, so this hits one node, and only while its peers are whole."""
+    needs_state: bool = False
+
+
+KINDS = {
+    "kill": Kind(_kill, "down", 4),
+    "pause": Kind(_pause, "down", 3),
+    "power-cut": Kind(_power_cut, "down", 2, "disk images", needs_state=True),
+    "partition": Kind(_partition, "down", 3, "nftables"),
+    "one-way-partition": Kind(_one_way, "down", 1.5, "nftables"),
+    "one-way-calls": Kind(_firewall, "gray", 1.5, "nftables"),
+    "partial-partition": Kind(_partial_partition, "gray", 1.5, "nftables"),
+    "delayed-messages": Kind(partial(_proxied, "delay"), "slow", 1.5, "nftables"),
+    "cut-messages": Kind(partial(_proxied, "cut"), "gray", 1.5, "nftables"),
+    "late-messages": Kind(partial(_proxied, "late"), "gray", 1, "nftables"),
+    "duplicated-messages": Kind(partial(_proxied, "duplicate"), "gray", 2, "nftables, without TLS"),
+    "empty-disk": Kind(_empty_disk, "down", 2, loses_data=True, needs_state=True),
+    "corrupt-disk": Kind(_corrupt_disk, "down", 3, loses_data=True, needs_state=True),
+    "old-files": Kind(partial(_old_disk, False), "down", 1, loses_data=True, needs_state=True),
+    "old-disk-image": Kind(partial(_old_disk, True), "down", 2, "disk images", loses_data=True, needs_state=True),
+    "full-disk": Kind(_full_disk, "gray", 2, "disk images", needs_state=True),
+    "clock-jump": Kind(_clock_jump, "none", 2, "libfaketime"),
+    "overload": Kind(_overload, "gray", 0),
+}

@@ -1,0 +1,136 @@
+"""Carries a schedule out: picks each fault's victims at the last moment, and times their recovery."""
+
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor, wait
+from random import Random
+
+from ..history import Fault, Finding, History
+from .faults import KINDS, Scene
+from .nodes import Nodes
+from .schedule import EVERYBODY, Planned
+
+RECOVERY_SECONDS = 60
+_CALM_SECONDS = 2.5
+_COMPACTION_WAIT_SECONDS = 1.5
+
+
+class Nemesis:
+    def __init__(self, nodes: Nodes, history: History, flood: Callable[[float, Random], None]) -> None:
+        self._nodes = nodes
+        self._cluster = nodes.cluster
+        self._history = history
+        self._flood = flood
+        self._undone: list[Fault] = []
+        self._available = {
+            "": True,
+            "disk images": nodes.disks.are_images,
+            "nftables": nodes.network.can_filter,
+            "nftables, without TLS": nodes.network.can_filter and not self._cluster.tls,
+            "libfaketime": nodes.can_move_clocks,
+        }
+        for name, kind in KINDS.items():
+            if not self._available[kind.needs]:
+                history.mark("skipped", f"{name} needs {kind.needs}; a pause took its turns")
+
+    def run(self, episode: list[Planned]) -> bool:
+        """Returns False if the cluster did not become whole again, after which no further fault would be fair."""
+        time.sleep(_CALM_SECONDS)
+        faults: list[Fault] = []
+        try:
+            with ThreadPoolExecutor(len(episode)) as lanes:
+                running = [lanes.submit(self._inject, planned, faults) for planned in episode]
+                while wait(running, timeout=0.2).not_done:
+                    self._note_recoveries()
+                for lane in running:
+                    lane.result()
+            return self.await_whole()
+        finally:
+            for fault in faults:
+                fault.recovered = fault.recovered or self._history.now()
+                self._history.add(fault)
+
+    def await_whole(self) -> bool:
+        until = self._history.now() + RECOVERY_SECONDS
+        while True:
+            for node in self._nodes.take_crashed():
+                last_words = self._nodes.log(node).read_text(errors="replace")[-500:]
+                self._history.add(Finding("stays-up", self._history.now(), f"{node} ended by itself: {last_words}"))
+                self._nodes.start([node])
+            late = {node for node in self._nodes.names if not self._cluster.serves(node)}
+            self._note_recoveries()
+            if not late:
+                return True
+            if self._history.now() > until:
+                states = {node: self._cluster.status(node) for node in sorted(late)}
+                detail = f"{RECOVERY_SECONDS} s after the faults ended: {states}"
+                self._history.add(Finding("recovers", until - RECOVERY_SECONDS, detail))
+                return False
+            time.sleep(0.2)
+
+    def _note_recoveries(self) -> None:
+        for fault in list(self._undone):
+            if all(map(self._cluster.serves, fault.nodes)):
+                fault.recovered = self._history.now()
+                self._undone.remove(fault)
+
+    def _inject(self, planned: Planned, faults: list[Fault], catching_up: list[str] | None = None) -> None:
+        random = Random(planned.seed)
+        name = planned.kind if self._available[KINDS[planned.kind].needs] else "pause"
+        time.sleep(planned.delay_seconds)
+        victims, leaders = self._aim(planned, random, catching_up or [])
+        if name in ("old-files", "old-disk-image"):
+            self._keep_copy(victims[0], name == "old-disk-image", random, faults)
+        during = self._await_catch_up(catching_up[0]) if catching_up else self._await_compaction(victims[0], random)
+        fault = Fault(name, victims, KINDS[name].effect, self._history.now(), during=during)
+        fault.hit_leader = not leaders.isdisjoint(victims)
+        faults.append(fault)
+        with KINDS[name].inject(Scene(self._nodes, self._history, self._flood, fault, random)):
+            fault.applied = self._history.now()
+            time.sleep(planned.hold_seconds)
+            fault.healing = self._history.now()
+        self._undone.append(fault)
+        if planned.sequel:
+            self._inject(planned.sequel, faults, victims)
+
+    def _aim(self, planned: Planned, random: Random, same: list[str]) -> tuple[list[str], set[str]]:
+        nodes = list(self._nodes.names if planned.group == EVERYBODY else self._cluster.groups[planned.group])
+        random.shuffle(nodes)
+        leaders = {node for node in nodes if self._cluster.status(node).get("leader")}
+        leader_first = sorted(nodes, key=lambda node: node not in leaders)
+        victims = {
+            "leader": leader_first[:1],
+            "follower": leader_first[-1:],
+            "majority": leader_first[: len(nodes) // 2 + 1],
+            "all": nodes,
+            "half": nodes[: len(nodes) // 2],
+            "same": same,
+        }[planned.aim]
+        return sorted(victims), leaders
+
+    def _keep_copy(self, node: str, whole_disk: bool, random: Random, faults: list[Fault]) -> None:
+        """The copy that comes back is a few seconds old, or from a much earlier episode."""
+        if random.random() < 0.5 and self._nodes.disks.has_copy(node, whole_disk):
+            return
+        pause = Fault("pause for a copy", [node], "down", self._history.now())
+        self._nodes.pause([node])
+        pause.applied = self._history.now()
+        self._nodes.disks.take_copy(node, whole_disk)
+        pause.healing = pause.recovered = self._history.now()
+        self._nodes.resume([node])
+        faults.append(pause)
+        time.sleep(random.uniform(0.5, 2))
+
+    def _await_compaction(self, node: str, random: Random) -> str:
+        until = self._history.now() + (_COMPACTION_WAIT_SECONDS if random.random() < 0.6 else 0)
+        while (compacting := self._cluster.status(node).get("compacting")) is False and self._history.now() < until:
+            time.sleep(0.005)
+        return "compaction" if compacting else ""
+
+    def _await_catch_up(self, node: str) -> str:
+        until = self._history.now() + 3
+        while (state := self._cluster.status(node).get("state")) not in ("catching-up", "serving"):
+            if self._history.now() > until:
+                break
+            time.sleep(0.02)
+        return "catch-up" if state == "catching-up" else ""

@@ -1,0 +1,150 @@
+"""Lays a cluster out, and starts, signals and watches its processes as an operator would."""
+
+import os
+import re
+import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from ..cluster import Cluster, run_halvern
+from .disks import Disks
+from .network import Network
+
+_NODE_OPTIONS = [
+    # A small run then goes through what a large one does: flushes, merges, state transfer and remote merge shares.
+    "-Dhalvern.storage.tailRows=100",
+    "-Dhalvern.storage.segmentRows=5000",
+    "-Dhalvern.replication.checkpointBytes=65536",
+    "-Dhalvern.gateway.sharePatients=100",
+    "-XX:TieredStopAtLevel=1",
+]
+_NODE_LINE = re.compile(r"- \{name: ([\w-]+), role: .* rpc: (\d+),.*\}")
+
+
+@dataclass
+class Layout:
+    sites: list[str]
+    tls: bool
+
+
+class Nodes:
+    def __init__(self, halvern: Path, folder: Path, layout: Layout, sandboxed: bool) -> None:
+        self._halvern = halvern
+        self._folder = folder
+        self._pids: dict[str, int] = {}
+        self._lock = threading.Lock()
+        self._faketime = next(Path("/usr/lib").glob("*/faketime/libfaketime.so.1"), None)
+        self.can_move_clocks = self._faketime is not None
+        self._must("layout", "--sites", ",".join(layout.sites), "--hosts", "127.0.0.1", "--tls", *_ports(sandboxed))
+        self._must("bundle", "--out", folder / "bundles")
+        self.disks = Disks(folder, sandboxed)
+        self.network = Network(self._write_layout(layout.tls), sandboxed)
+        for node in self.network.rpc_ports:
+            self.disks.create(node)
+            self.set_clock(node, 0)
+        self.cluster = Cluster(halvern, folder)
+
+    @property
+    def names(self) -> list[str]:
+        return list(self.network.rpc_ports)
+
+    def start(self, nodes: list[str], bootstrap: bool = False) -> list[str]:
+        """Returns once they listen, with the complaints about those that do not."""
+        with ThreadPoolExecutor(len(nodes)) as starters:
+            return [
+                complaint for complaint in starters.map(lambda node: self._start(node, bootstrap), nodes) if complaint
+            ]
+
+    def kill(self, nodes: list[str]) -> None:
+        with self._lock:
+            pids = [self._pids.pop(node) for node in nodes if node in self._pids]
+        for pid in pids:
+            _send(pid, signal.SIGKILL)
+        while any(map(_alive, pids)):
+            time.sleep(0.01)
+
+    def pause(self, nodes: list[str]) -> None:
+        for node in nodes:
+            if pid := self._pids.get(node):
+                _send(pid, signal.SIGSTOP)
+        time.sleep(0.05)
+
+    def resume(self, nodes: list[str]) -> None:
+        for node in nodes:
+            if pid := self._pids.get(node):
+                _send(pid, signal.SIGCONT)
+
+    def take_crashed(self) -> list[str]:
+        """The nodes that have ended by themselves since the last call."""
+        with self._lock:
+            crashed = [node for node, pid in self._pids.items() if not _alive(pid)]
+            for node in crashed:
+                del self._pids[node]
+        return crashed
+
+    def set_clock(self, node: str, offset_seconds: int) -> None:
+        draft = self._clock(node).with_suffix(".new")
+        draft.parent.mkdir(exist_ok=True)
+        draft.write_text(f"{offset_seconds:+d}\n")
+        draft.replace(self._clock(node))
+
+    def log(self, node: str) -> Path:
+        return self._folder / "logs" / f"{node}.log"
+
+    def _start(self, node: str, bootstrap: bool) -> str:
+        environment = {"HALVERN_NODE_OPTS": " ".join([*_NODE_OPTIONS, os.environ.get("HALVERN_NODE_OPTS", "")])}
+        if self._faketime:
+            environment |= {
+                "LD_PRELOAD": str(self._faketime),
+                "FAKETIME_TIMESTAMP_FILE": str(self._clock(node)),
+                "FAKETIME_CACHE_DURATION": "1",
+                "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+                "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+                "NO_FAKE_STAT": "1",
+            }
+        group = self.network.group_id(node) if self.network.can_filter else None
+        words = ["up", "--dir", str(self._folder), "--node", node, *["--bootstrap"] * bootstrap]
+        done = run_halvern(self._halvern, *words, environment=environment, group=group)
+        with suppress(OSError, ValueError):
+            pid = int((self._folder / "run" / f"{node}.pid").read_text())
+            if node.encode() in Path(f"/proc/{pid}/cmdline").read_bytes().split(b"\0"):
+                with self._lock:
+                    self._pids[node] = pid
+        return f"{node} did not start: {done.stderr[-600:]}" if done.returncode else ""
+
+    def _write_layout(self, tls: bool) -> dict[str, int]:
+        file = self._folder / "cluster.yaml"
+        text = re.sub(r"dataDir: (data/[\w-]+)", r"dataDir: \1/state, heap: 512m, cores: 2", file.read_text())
+        file.write_text(text if tls else text.replace("tls: true", "tls: false"))
+        return {node: int(port) for node, port in _NODE_LINE.findall(text)}
+
+    def _clock(self, node: str) -> Path:
+        return self._folder / "clocks" / node
+
+    def _must(self, *words: str | Path) -> None:
+        done = run_halvern(self._halvern, *words, "--dir", self._folder)
+        if done.returncode:
+            raise RuntimeError(f"halvern {words[0]} failed: {done.stderr}")
+
+
+def _ports(sandboxed: bool) -> list[str]:
+    """Outside a sandbox, runs that share the machine must not share ports."""
+    return ["--first-port", str(7400 if sandboxed else 20_000 + os.getpid() % 100 * 50)]
+
+
+def _send(pid: int, number: int) -> None:
+    with suppress(ProcessLookupError):
+        os.kill(pid, number)
+
+
+def _alive(pid: int) -> bool:
+    """A process keeps its files and ports until its last thread has ended."""
+    try:
+        zombie = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].startswith("Z")
+        return not zombie or len(os.listdir(f"/proc/{pid}/task")) > 1
+    except OSError:
+        return False

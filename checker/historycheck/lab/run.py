@@ -1,0 +1,68 @@
+"""One seeded run on this machine, from an empty folder to a finished history."""
+
+import shutil
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+
+from ..history import Finding, History
+from ..names import Names
+from ..record.recorder import Recorder
+from . import sandbox
+from .leaks import find_leaks
+from .nemesis import RECOVERY_SECONDS, Nemesis
+from .nodes import Layout, Nodes
+from .schedule import draw
+
+
+@dataclass
+class Settings:
+    halvern: Path
+    out: Path
+    seed: int
+    faults: int
+    layout: Layout
+    pace: float
+    kinds: list[str] | None
+
+
+def run(settings: Settings) -> History:
+    sandboxed = sandbox.enter()
+    history = History(path=settings.out / "history.jsonl")
+    work = Path(tempfile.mkdtemp(prefix="cluster-", dir=settings.out))
+    if sandboxed:
+        sandbox.tool("mount", "-t", "tmpfs", "cluster", work)
+    nodes = Nodes(settings.halvern, work, settings.layout, sandboxed)
+    try:
+        _exercise(settings, nodes, history)
+    finally:
+        nodes.kill(nodes.names)
+        shutil.copytree(work / "logs", settings.out / "logs", dirs_exist_ok=True)
+        if any(finding.promise in ("recovers", "stays-up") for finding in history.all(Finding)):
+            sandbox.works("tar", "-czf", settings.out / "data.tar.gz", "-C", work, "data")
+        if sandboxed:
+            sandbox.tool("umount", "--lazy", work)
+        shutil.rmtree(work)
+    return history
+
+
+def _exercise(settings: Settings, nodes: Nodes, history: History) -> None:
+    cluster = nodes.cluster
+    complaints = nodes.start(nodes.names, bootstrap=True)
+    if complaints or cluster.command("status", "--wait", "120").returncode:
+        raise RuntimeError(f"the cluster did not start: {complaints}")
+    recorder = Recorder(cluster, history, settings.seed, faults_known=True, pace=settings.pace)
+    nemesis = Nemesis(nodes, history, recorder.flood)
+    recorder.start()
+    try:
+        whole = all(map(nemesis.run, draw(settings.seed, settings.layout.sites, settings.faults, settings.kinds)))
+    except BaseException:
+        recorder.abort()
+        raise
+    recorder.finish(RECOVERY_SECONDS if whole else 0)
+    for node in nodes.take_crashed():
+        history.add(Finding("stays-up", history.now(), f"{node} ended by itself"))
+    folders = {nodes.disks.data(node): group for group, members in cluster.groups.items() for node in members}
+    logs = [nodes.log(node) for node in nodes.names]
+    for leak in find_leaks(Names(history.header.tag), history.header.sites, folders, logs):
+        history.add(Finding("events-stay-home", history.now(), leak))

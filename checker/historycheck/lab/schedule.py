@@ -1,0 +1,58 @@
+"""Draws a run's faults from its seed: episodes of overlapping faults, with the cluster whole again between them."""
+
+from dataclasses import dataclass
+from random import Random
+
+from .faults import KINDS
+
+EVERYBODY = "everybody"
+
+
+@dataclass
+class Planned:
+    kind: str
+    group: str
+    aim: str
+    """`leader`, `follower`, `majority` (with the leader), `all`, `half` (of the network) or, in a sequel, `same`."""
+    delay_seconds: float
+    hold_seconds: float
+    seed: int
+    sequel: "Planned | None" = None
+    """Strikes the same group while this fault's victim is catching up."""
+
+
+def draw(seed: int, sites: list[str], faults: int, kinds: list[str] | None = None) -> list[list[Planned]]:
+    random = Random(seed)
+    episodes: list[list[Planned]] = []
+    while sum(1 + bool(planned.sequel) for episode in episodes for planned in episode) < faults:
+        roll = random.random()
+        if roll < 0.15 and not kinds:
+            kind, aim = random.choice([("power-cut", "all"), ("partition", "half"), ("overload", "all")])
+            episodes.append([Planned(kind, EVERYBODY, aim, 0, random.uniform(2, 7), random.getrandbits(30))])
+            continue
+        shares = {**dict.fromkeys(sites, 0.85), "ledger": 0.6, "gateway": 0.4}
+        groups = [group for group, share in shares.items() if random.random() < share]
+        if roll > 0.85 or not groups:
+            groups = [random.choice([*sites, "ledger", "ledger"])]
+        episodes.append([_draw_one(group, random, kinds or list(KINDS)) for group in groups])
+    return episodes
+
+
+def _draw_one(group: str, random: Random, kinds: list[str]) -> Planned:
+    fitting = [kind for kind in kinds if group != "gateway" or not KINDS[kind].needs_state] or ["kill"]
+    kind = random.choices(fitting, [KINDS[kind].weight for kind in fitting])[0]
+    if group == "gateway":
+        aim = "follower"
+    elif KINDS[kind].loses_data:
+        aim = random.choice(["leader", "follower"])
+    else:
+        aim = random.choices(["leader", "follower", "majority", "all"], [5, 2, 1.5, 0.7 if group == "ledger" else 2])[0]
+    # Some faults end before anyone has noticed, and the rest outlast the 5 s in which writes must resume.
+    hold = random.uniform(0.2, 2) if random.random() < 0.25 else random.uniform(5.5, 12 if aim == "all" else 7.5)
+    planned = Planned(kind, group, aim, random.uniform(0, 2), hold, random.getrandbits(30))
+    if KINDS[kind].loses_data and random.random() < 0.6:
+        sequel_kind = random.choice(["kill", "kill", "pause", "partition", "power-cut"])
+        sequel_aim = random.choice(["same", "leader", "leader", "all"])
+        planned.hold_seconds = min(hold, 2)
+        planned.sequel = Planned(sequel_kind, group, sequel_aim, 0, random.uniform(0.5, 4), random.getrandbits(30))
+    return planned

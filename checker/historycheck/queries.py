@@ -1,0 +1,133 @@
+"""Random queries as JSON trees, and their text. The judge reads the tree, so the checker needs no parser.
+
+selector = {op: code, code} | {op: under, code} | {op: any, of} | {op: above, of, value} | {op: since, of, time}
+         | {op: except, of, but}
+pattern  = selector | {op: first | last, of} | {op: last-above, of, value} | {op: or, of}
+         | {op: sequence, steps: [{gap, of, guards: [{of, least, most, side, range}]}], within}
+cohort   = pattern | {op: and, of, negated}
+A gap or range is [least, most] in seconds, and `most` may be null.
+"""
+
+from random import Random
+
+from .history import Json
+from .names import DAY, FIRST_DAY, Names, iso
+
+PLAIN_CODES = ["A", "B", "C", "D"]
+VALUED_CODES = ["L1", "L2"]
+SPAN_DAYS = 120
+
+
+class QueryMaker:
+    def __init__(self, names: Names, random: Random) -> None:
+        self._names = names
+        self._random = random
+
+    def cohort(self) -> Json:
+        roll = self._random.random()
+        if roll < 0.2:
+            operands = [self._operand(), self._operand()]
+            return {"op": "and", "of": operands, "negated": [False, self._random.random() < 0.75]}
+        if roll < 0.27:
+            return {"op": "or", "of": [self._sequence(2), self._sequence(1)]}
+        return self._sequence(self._random.choice([1, 2, 2, 2, 3]), nest=True)
+
+    def _operand(self) -> Json:
+        return self._sequence(2) if self._random.random() < 0.5 else self._instants()
+
+    def _sequence(self, length: int, nest: bool = False) -> Json:
+        steps = []
+        for position in range(length):
+            step: Json = {"gap": self._range() if position else None, "guards": []}
+            if nest and length > 1 and self._random.random() < 0.1:
+                step["of"] = {"op": "or", "of": [self._sequence(2), self._selector()]}
+            else:
+                step["of"] = self._instants()
+                while (length == 1 and not step["guards"]) or self._random.random() < 0.3:
+                    step["guards"].append(self._guard(position > 0))
+            steps.append(step)
+        limited = length > 1 and self._random.random() < 0.15
+        return {"op": "sequence", "steps": steps, "within": 45 * DAY if limited else None}
+
+    def _guard(self, follows_a_step: bool) -> Json:
+        least, most = self._random.choice([(0, 0), (0, 0), (0, 0), (1, None), (2, None), (0, 1)])
+        side = self._random.choice(["BEFORE", "AFTER"] + ["between"] * (3 if follows_a_step else 0))
+        return {"of": self._selector(), "least": least, "most": most, "side": side, "range": self._range()}
+
+    def _range(self) -> list[int | None]:
+        days = self._random.choice([7, 20, 30, 60]) * DAY
+        ranges: list[list[int | None]] = [[1, days], [1, days], [1, None], [days + 1, None], [0, days], [5 * DAY, days]]
+        return self._random.choice(ranges)
+
+    def _instants(self) -> Json:
+        roll = self._random.random()
+        if roll < 0.05:
+            return {"op": "last-above", "of": self._code("L*"), "value": 4}
+        if roll < 0.25:
+            return {"op": self._random.choice(["first", "last"]), "of": self._selector()}
+        return self._selector()
+
+    def _selector(self) -> Json:
+        roll = self._random.random()
+        one, other = (self._code(name) for name in self._random.sample(PLAIN_CODES, 2))
+        if roll < 0.2:
+            valued = self._code(self._random.choice([*VALUED_CODES, "L*"]))
+            return {"op": "above", "of": valued, "value": self._random.randrange(2, 7)}
+        if roll < 0.35:
+            return {"op": "any", "of": [one, other]}
+        if roll < 0.4:
+            return {"op": "since", "of": one, "time": FIRST_DAY + 30 * DAY}
+        if roll < 0.45:
+            return {"op": "except", "of": self._code("L*"), "but": {"op": "above", "of": self._code("L1"), "value": 3}}
+        return one
+
+    def _code(self, name: str) -> Json:
+        return {"op": "code", "code": self._names.code(name)}
+
+
+def text_of(tree: Json) -> str:
+    match tree["op"]:
+        case "code":
+            return f'"{tree["code"]}"'
+        case "under":
+            return f'UNDER "{tree["code"]}"'
+        case "any" | "or":
+            return " OR ".join(map(_atom, tree["of"]))
+        case "above":
+            return f"{_atom(tree['of'])} > {tree['value']}"
+        case "since":
+            return f'{_atom(tree["of"])} SINCE "{iso(tree["time"])}"'
+        case "except":
+            return f"({_atom(tree['of'])} EXCEPT {_atom(tree['but'])})"
+        case "first" | "last":
+            return f"{tree['op'].upper()} {_atom(tree['of'])}"
+        case "last-above":
+            return f"(LAST {_atom(tree['of'])}) > {tree['value']}"
+        case "and":
+            signed = zip(tree["of"], tree["negated"], strict=True)
+            return " AND ".join(("NOT " if negated else "") + _atom(operand) for operand, negated in signed)
+        case "sequence":
+            limit = f" ALL WITHIN {tree['within']} SECONDS" if tree["within"] else ""
+            return " ".join(map(_step, tree["steps"])) + limit
+    raise ValueError(f"unknown operator {tree['op']}")
+
+
+def _atom(tree: Json) -> str:
+    return text_of(tree) if tree["op"] == "code" else f"({text_of(tree)})"
+
+
+def _step(step: Json) -> str:
+    words = ["THEN", _range(*step["gap"])] if step["gap"] else []
+    words.append(_atom(step["of"]))
+    for guard in step["guards"]:
+        count = f"AT LEAST {guard['least']}" if guard["most"] is None else f"AT MOST {guard['most']}"
+        count = {"AT LEAST 1": "", "AT MOST 0": "NOT"}.get(count, count)
+        window = "BEFORE" if guard["side"] == "between" else f"{_range(*guard['range']) or 'EVER'} {guard['side']}"
+        words += ["AND", count, _atom(guard["of"]), window, "IT"]
+    return " ".join(filter(None, words))
+
+
+def _range(least: int, most: int | None) -> str:
+    if most is None:
+        return "" if least == 1 else f"BEYOND {least - 1} SECONDS"
+    return f"WITHIN {most} SECONDS" if least == 1 else f"FROM {least} SECONDS TO {most} SECONDS"

@@ -1,0 +1,92 @@
+"""What the clients write: small, colliding timelines over a moving window of patients, so verdicts keep changing."""
+
+import itertools
+import threading
+from collections import defaultdict
+from random import Random
+
+from ..history import Event
+from ..names import DAY, FIRST_DAY, MARKER_PATIENTS, Names
+from ..queries import PLAIN_CODES, SPAN_DAYS, VALUED_CODES
+
+_EVENTS_PER_PATIENT = 16
+_ACTIVE_PATIENTS = 30
+
+
+class Content:
+    """Never hands out one id and revision twice, so the only conflicts are those that a client makes on purpose."""
+
+    def __init__(self, names: Names, sites: list[str]) -> None:
+        self._names = names
+        self._sites = list(sites)
+        self._serial = itertools.count()
+        self._events_made = 0
+        self._lock = threading.Lock()
+        self._revisions: dict[str, int] = {}
+        self._revisable: dict[str, list[str]] = defaultdict(list)
+
+    def mixed(self, site: str, random: Random) -> list[Event]:
+        if random.random() < 0.04:
+            return self._dense(site, random)
+        return [
+            self.revision(site, random) if random.random() < 0.3 else self.new(site, random)
+            for _ in range(random.randint(1, 6))
+        ]
+
+    def new(self, site: str, random: Random) -> Event:
+        event = self.fixed(site, random)
+        with self._lock:
+            self._revisions[event.id] = 1
+            self._revisable[site].append(event.id)
+        return event
+
+    def fixed(self, site: str, random: Random) -> Event:
+        """A new event that is never revised."""
+        self._events_made += 1
+        code = random.choice(PLAIN_CODES + VALUED_CODES)
+        value = random.randrange(20) / 2 if code in VALUED_CODES and random.random() < 0.9 else None
+        time = FIRST_DAY + random.randrange(SPAN_DAYS) * DAY + random.choice([0] * 8 + [1, -1])
+        event_id = self._names.event_id(site, next(self._serial))
+        return Event(event_id, 1, self._patient(site, random), self._names.code(code), time, value)
+
+    def revision(self, site: str, random: Random, retract_share: float = 0.4) -> Event:
+        """Corrects or retracts an event: mostly a recent one, so that revisions race, and sometimes a compacted one."""
+        with self._lock:
+            ids = self._revisable[site]
+            event_id = random.choice(ids[-20:] if random.random() < 0.7 else ids) if ids else None
+            if event_id:
+                revision = self._revisions[event_id] = self._revisions[event_id] + 1
+        if not event_id:
+            return self.new(site, random)
+        if random.random() < retract_share:
+            return Event(event_id, revision)
+        return self.fixed(site, random)._replace(id=event_id, revision=revision)
+
+    def filler(self, site: str, count: int) -> list[Event]:
+        """Events that no query reads, to give storage something to compact and replicas something to copy."""
+        return [
+            Event(
+                self._names.event_id(site, serial),
+                1,
+                self._names.marker_patient(serial_in_batch),
+                self._names.code(f"F{serial % 7}"),
+                FIRST_DAY + serial * 61,
+            )
+            for serial_in_batch, serial in enumerate(itertools.islice(self._serial, count))
+        ]
+
+    def first_load(self, site: str, random: Random) -> list[Event]:
+        return self.filler(site, MARKER_PATIENTS) + [self.new(site, random) for _ in range(300)]
+
+    def _dense(self, site: str, random: Random) -> list[Event]:
+        """Many instants of one code, which a site cannot summarize in one round."""
+        model = self.fixed(site, random)
+        return [self.fixed(site, random)._replace(patient=model.patient, code=model.code) for _ in range(12)]
+
+    def _patient(self, site: str, random: Random) -> str:
+        """Every third patient has a home site, and only rarely and late turns up at another."""
+        while True:
+            number = self._events_made // _EVENTS_PER_PATIENT + random.randrange(_ACTIVE_PATIENTS)
+            at_home = self._sites[number // 3 % len(self._sites)] == site
+            if number % 3 or at_home or random.random() < 0.03:
+                return self._names.patient(number)

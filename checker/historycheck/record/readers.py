@@ -1,0 +1,115 @@
+"""The reading clients: queries on the newest and on earlier snapshots, censuses and exports."""
+
+from collections.abc import Callable
+from random import Random
+
+from ..cluster import Cluster
+from ..history import Answer, Export, History, Json, Query
+from ..names import Names, censuses_for
+from ..queries import QueryMaker, text_of
+
+_QUERIES = 40
+_CENSUS_REACH = 100
+DEFAULT_TIMEOUT_MS = 9000
+
+
+class Readers:
+    def __init__(self, cluster: Cluster, history: History, newest_write: Callable[[], int]) -> None:
+        self._cluster = cluster
+        self._history = history
+        self._newest_write = newest_write
+        self._names = Names(history.header.tag)
+        self._answered: list[tuple[Query, str]] = []
+        self._incomplete: list[tuple[Query, str]] = []
+        self.queries: list[Query] = []
+        maker = QueryMaker(self._names, Random(history.header.seed))
+        for _ in range(_QUERIES):
+            self.add_query(maker.cohort())
+
+    def add_query(self, tree: Json) -> None:
+        query = Query(len(self.queries), tree, text_of(tree))
+        self._history.add(query)
+        self.queries.append(query)
+
+    def query(self, random: Random) -> None:
+        query = random.choice(self.queries)
+        answer = self.ask(query, random)
+        if "snapshot" not in answer.body:
+            return
+        snapshot = answer.body["snapshot"]["id"]
+        self._answered.append((query, snapshot))
+        if answer.status == 200:
+            newest = self._newest_write()
+            for buckets in censuses_for(range(max(0, newest - _CENSUS_REACH), newest + 1)):
+                self.census(snapshot, buckets, answer.node)
+        else:
+            self._incomplete.append((query, snapshot))
+
+    def query_again(self, random: Random) -> None:
+        """Asks an earlier snapshot, often one whose answer was incomplete."""
+        earlier = self._incomplete if self._incomplete and random.random() < 0.3 else self._answered
+        if earlier:
+            query, snapshot = random.choice(earlier)
+            self.ask(query if random.random() < 0.7 else random.choice(self.queries), random, snapshot)
+
+    def walk_away(self, random: Random) -> None:
+        body = {"query": random.choice(self.queries).text}
+        self._cluster.request(self.gateway(random), "POST", "/v1/queries", body, hang_up_at=1)
+
+    def export_any(self, random: Random) -> None:
+        site = random.choice(self._history.header.sites)
+        snapshot = random.choice(self._answered)[1] if self._answered and random.random() < 0.5 else None
+        self.export(site, random.choice(self._cluster.groups[site]), snapshot)
+
+    def ask(self, query: Query, random: Random, snapshot: str | None = None) -> Answer:
+        options = [name for name, share in [("members", 0.9), ("attrition", 0.25)] if random.random() < share]
+        if "members" in options and random.random() < 0.25:
+            options.append("index")
+        timeout_ms = random.choice([4000, DEFAULT_TIMEOUT_MS])
+        return self._post(self.gateway(random), query.text, timeout_ms, snapshot, options, query.number, [])
+
+    def census(self, snapshot: str | None, buckets: list[int], gateway: str) -> Answer:
+        text = self._names.census_text(buckets)
+        return self._post(gateway, text, DEFAULT_TIMEOUT_MS, snapshot, ["members"], None, buckets)
+
+    def export(self, site: str, node: str, snapshot: str | None) -> int:
+        start = self._history.now()
+        reply = self._cluster.request(
+            node, "GET", "/v1/export" + (f"?snapshot={snapshot}" if snapshot else ""), None, 80
+        )
+        end = self._history.now()
+        if reply.status == 200:
+            header, *rows = reply.content.decode().splitlines()
+            body = {
+                "snapshot": reply.headers["halvern-snapshot"],
+                "version": int(reply.headers["halvern-version"]),
+                "csv": "\n".join([header, *(row for row in rows if self._names.tag in row)]),
+            }
+        else:
+            body = reply.json()
+        self._history.add(Export(node, start, end, reply.status, body, site, snapshot))
+        return reply.status
+
+    def gateway(self, random: Random) -> str:
+        return random.choice(self._cluster.groups["gateway"])
+
+    def _post(
+        self,
+        node: str,
+        text: str,
+        timeout_ms: int,
+        snapshot: str | None,
+        options: list[str],
+        query: int | None,
+        buckets: list[int],
+    ) -> Answer:
+        request: Json = {"query": text, "timeoutMs": timeout_ms, **dict.fromkeys(options, True)}
+        if snapshot:
+            request["snapshot"] = snapshot
+        start = self._history.now()
+        reply = self._cluster.request(node, "POST", "/v1/queries", request, timeout_ms / 1000 + 4)
+        end, body = self._history.now(), reply.json()
+        body.pop("reading", None)
+        answer = Answer(node, start, end, reply.status, body, timeout_ms, snapshot, query, buckets, options)
+        self._history.add(answer)
+        return answer

@@ -1,0 +1,163 @@
+"""Runs the clients at steady rates, and afterwards asks the cluster whatever the judge will need to know."""
+
+import os
+import secrets
+import threading
+import time
+import traceback
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from random import Random
+
+from ..cluster import Cluster
+from ..history import Finding, Header, History, MachineLoad
+from ..judge.visibility import Visibility
+from ..names import censuses_for
+from .readers import Readers
+from .writers import Writers
+
+Turn = Callable[[Random], None]
+_PROBES_PER_SITE_SECOND = 3
+_RETRY_AFTER_END_SECONDS = 30
+_SELF_RELEASE_SECONDS = 5
+
+
+class Recorder:
+    def __init__(self, cluster: Cluster, history: History, seed: int, faults_known: bool, pace: float = 1) -> None:
+        self._cluster = cluster
+        self._history = history
+        self._random = Random(seed)
+        self._pace = pace
+        self._stopping = threading.Event()
+        self._clients: list[threading.Thread] = []
+        everything = cluster.request(cluster.groups["gateway"][0], "POST", "/v1/queries", {"query": '"*"'}).json()
+        empty = everything.get("count") == 0
+        tag = "zq" + ("" if empty else secrets.token_hex(3))
+        history.add(Header(seed, tag, cluster.groups, empty, faults_known, time.time() - history.now(), cluster.tls))
+        self.writers = Writers(cluster, history)
+        self.readers = Readers(cluster, history, lambda: self.writers.newest)
+
+    def start(self) -> None:
+        writers, readers = self.writers, self.readers
+        for site in writers.sites:
+            writers.first_load(site, self._random)
+        for query in readers.queries[:10]:
+            readers.ask(query, self._random)
+        self._history.mark("load-start")
+        self.every(writers.probe, _PROBES_PER_SITE_SECOND * len(writers.sites), at_once=50 * len(writers.sites))
+        for turn, per_second, at_once in [
+            (writers.write, 10, 60),
+            (writers.repeat, 2, 10),
+            (writers.chain, 0.5, 3),
+            (writers.conflict, 0.5, 4),
+            (writers.correction, 1.2 if len(writers.sites) > 1 else 0, 12),
+            (writers.large_write, 0.1, 1),
+            (writers.bulk_load, 0.12, 2),
+            (readers.query, 7, 60),
+            (readers.query_again, 3, 30),
+            (readers.walk_away, 0.5, 2),
+            (readers.export_any, 0.15, 2),
+        ]:
+            if per_second:
+                self.every(turn, per_second * self._pace, at_once)
+        self._spawn(self._watch_machine)
+
+    def every(self, turn: Turn, per_second: float, at_once: int) -> None:
+        """Starts turns on time even while earlier ones hang, so that one dead node does not silence a client."""
+        random, slots = Random(self._random.random()), threading.Semaphore(at_once)
+
+        def take(own: Random) -> None:
+            try:
+                turn(own)
+            except Exception:
+                self._history.add(Finding("checker", self._history.now(), traceback.format_exc()))
+            finally:
+                slots.release()
+
+        def keep_time() -> None:
+            with ThreadPoolExecutor(at_once) as clients:
+                while not self._stopping.wait(random.uniform(0.5, 1.5) / per_second):
+                    own = Random(random.random())
+                    if slots.acquire(blocking=False):
+                        clients.submit(take, own)
+
+        self._spawn(keep_time)
+
+    def flood(self, seconds: float, random: Random) -> None:
+        """Hundreds of clients with no pause between their requests."""
+        until = time.monotonic() + seconds
+
+        def hammer(own: Random) -> None:
+            for _ in range(8):
+                if time.monotonic() < until:
+                    own.choice([self.writers.probe, self.writers.write, self.readers.query])(own)
+
+        with ThreadPoolExecutor(200) as clients:
+            list(clients.map(hammer, [Random(random.random()) for _ in range(200)]))
+
+    def abort(self) -> None:
+        self._stopping.set()
+        self.writers.give_up.set()
+
+    def finish(self, patience_seconds: float) -> None:
+        self._history.mark("load-end")
+        self._stopping.set()
+        late = self._await_serving(patience_seconds)
+        if late:
+            self._history.add(Finding("recovers", self._history.now(), f"after the last fault, not serving: {late}"))
+        timer = threading.Timer(0 if late else _RETRY_AFTER_END_SECONDS, self.writers.give_up.set)
+        timer.start()
+        for client in self._clients:
+            client.join()
+        timer.cancel()
+        time.sleep(_SELF_RELEASE_SECONDS)
+        self._history.mark("final")
+        self.settle_doubts()
+        with ThreadPoolExecutor(4) as clients:
+            list(clients.map(lambda query: self.readers.ask(query, Random(query.number)), self.readers.queries))
+            replicas = [(site, node) for site in self.writers.sites for node in self._cluster.groups[site]]
+            list(clients.map(lambda replica: self.readers.export(replica[0], replica[1], None), replicas))
+        self.settle_doubts()
+
+    def settle_doubts(self) -> None:
+        """Takes a full census, then asks each snapshot about the writes that it may or may not hold."""
+        for buckets in censuses_for(range(self.writers.newest + 1)):
+            self.readers.census(None, buckets, self.readers.gateway(self._random))
+        # What one snapshot holds bounds its neighbours, so a sample first saves most of the questions.
+        for stride in (16, 4, 1, 1):
+            doubts = list(Visibility(self._history).doubts().items())[::stride]
+            questions = [(snapshot, buckets) for snapshot, writes in doubts for buckets in censuses_for(writes)]
+            if not self._take_censuses(questions):
+                return
+
+    def _take_censuses(self, questions: list[tuple[str, list[int]]]) -> bool:
+        failures: list[str] = []
+
+        def ask(question: tuple[str, list[int]]) -> None:
+            if len(failures) < 16:
+                answer = self.readers.census(*question, self.readers.gateway(self._random))
+                if answer.status != 200 and answer.end - answer.start > 1:
+                    failures.append(question[0])
+
+        with ThreadPoolExecutor(8) as clients:
+            list(clients.map(ask, questions))
+        return len(failures) < 16
+
+    def _await_serving(self, patience_seconds: float) -> list[str]:
+        until = time.monotonic() + patience_seconds
+        nodes = [node for group in [*self.writers.sites, "ledger", "gateway"] for node in self._cluster.groups[group]]
+        while (late := [node for node in nodes if not self._cluster.serves(node)]) and time.monotonic() < until:
+            time.sleep(0.5)
+        return late
+
+    def _watch_machine(self) -> None:
+        while True:
+            before = self._history.now()
+            if self._stopping.wait(1):
+                return
+            load = os.getloadavg()[0] / (os.cpu_count() or 1)
+            self._history.add(MachineLoad(before, round(load, 2), round(self._history.now() - before - 1, 3)))
+
+    def _spawn(self, client: Callable[[], None]) -> None:
+        self._clients.append(threading.Thread(target=client, daemon=True))
+        self._clients[-1].start()

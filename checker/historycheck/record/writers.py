@@ -1,0 +1,185 @@
+"""The writing clients. Each public method is one client's turn, and follows the documented retry rule."""
+
+import csv
+import itertools
+import tempfile
+import threading
+import time
+from collections import deque
+from concurrent.futures import ThreadPoolExecutor
+from random import Random
+
+from ..cluster import Cluster
+from ..history import NO_ANSWER, Attempt, Event, History, Json, Withdrawal, Write
+from ..names import Names, iso
+from .content import Content
+
+
+class Writers:
+    def __init__(self, cluster: Cluster, history: History) -> None:
+        self.sites = history.header.sites
+        self.newest = 0
+        self.give_up = threading.Event()
+        self._cluster = cluster
+        self._history = history
+        self._names = Names(history.header.tag)
+        self._content = Content(self._names, self.sites)
+        self._numbers = itertools.count()
+        self._probes = itertools.count()
+        self._recent: deque[Write] = deque(maxlen=500)
+        self._loads: list[Write] = []
+
+    def first_load(self, site: str, random: Random) -> None:
+        self._deliver(self._note(site, "first", self._content.first_load(site, random)), random)
+
+    def probe(self, _: Random) -> None:
+        """One try at each replica in turn, whatever became of the last: this is what times an outage."""
+        turn, site_number = divmod(next(self._probes), len(self.sites))
+        site = self.sites[site_number]
+        replicas = self._cluster.groups[site]
+        self._send(self._note(site, "probe", []), replicas[turn % len(replicas)])
+
+    def write(self, random: Random) -> None:
+        site = random.choice(self.sites)
+        write = self._note(site, "write", self._mixed(site, random))
+        roll = random.random()
+        if roll < 0.06:
+            self._send(write, self._replica(site, random), hang_up_at=random.choice([0.5, 1]))
+            if roll < 0.03:
+                return
+        self._together([write] * (2 if roll > 0.85 else 1), random)
+        self._recent.append(write)
+
+    def large_write(self, random: Random) -> None:
+        site = random.choice(self.sites)
+        self._deliver(self._note(site, "large", self._content.filler(site, 1500) + self._mixed(site, random)), random)
+
+    def repeat(self, random: Random) -> None:
+        """A late duplicate, often of events that have since been corrected or retracted."""
+        if self._recent:
+            write = random.choice(self._recent)
+            self._send(write, self._replica(write.site, random))
+
+    def chain(self, random: Random) -> None:
+        """Each write is sent the moment that the one before, at another site, is acknowledged."""
+        for site in random.sample(self.sites, len(self.sites)) * 2:
+            self._deliver(self._note(site, "chain", [self._content.new(site, random)]), random)
+
+    def conflict(self, random: Random) -> None:
+        site = random.choice(self.sites)
+        event = self._content.fixed(site, random)
+        first = self._note(site, "conflict", [event])
+        if random.random() < 0.5:
+            self._deliver(first, random)
+        self._together([first, self._rival(site, event, random)], random)
+
+    def correction(self, random: Random) -> None:
+        """Moves events between sites, and then completes, withdraws, or races the last part with a withdrawal."""
+        sites = sorted(random.sample(self.sites, random.randint(2, len(self.sites))))
+        name = f"{self._names.tag}c{random.getrandbits(48):x}"
+        ending = random.choice(["complete", "complete", "leave", "withdraw", "race"])
+        *early_sites, last_site = random.sample(sites, len(sites))
+
+        def part(site: str) -> Write:
+            events = [self._content.fixed(site, random), self._content.revision(site, random, retract_share=0.8)]
+            return self._note(site, "part", events, name, sites)
+
+        early = [part(site) for site in early_sites]
+        self._together(early, random)
+        if random.random() < 0.3:
+            self._deliver(self._rival(early[0].site, early[0].events[0], random), random)
+        time.sleep(random.choice([0, 0, 0.3, 2]))
+        if ending == "withdraw":
+            self._withdraw(name, random.choice(sites), random)
+        with ThreadPoolExecutor(1) as racer:
+            if ending == "race":
+                racer.submit(self._withdraw, name, random.choice(sites), Random(random.random()), random.random() / 20)
+            last = part(last_site)
+            self._deliver(last, random)
+        if ending != "leave":
+            self._together([*early, last], random)
+            self._recent.extend(early)
+
+    def bulk_load(self, random: Random) -> None:
+        """Loads a new file with the command line, or an old one again."""
+        if self._loads and random.random() < 0.25:
+            write = random.choice(self._loads)
+        else:
+            site = random.choice(self.sites)
+            events = [event for _ in range(15) for event in self._content.mixed(site, random)]
+            write = self._note(site, "load", _highest(events) + self._content.filler(site, random.choice([50, 3000])))
+            self._loads.append(write)
+        with tempfile.NamedTemporaryFile("w", suffix=".csv", newline="") as file:
+            rows = csv.DictWriter(file, ["id", "revision", "deleted", "patient", "code", "time", "value"])
+            rows.writeheader()
+            rows.writerows({**_fields(event), "deleted": "" if event.patient else "true"} for event in write.events)
+            file.flush()
+            start = self._history.now()
+            done = self._cluster.command("load", "--site", write.site, file.name)
+        status = {0: 200, 2: 400}.get(done.returncode, NO_ANSWER)
+        body = {"output": (done.stdout + done.stderr)[-300:]}
+        self._history.add(Attempt("", start, self._history.now(), status, body, write.number))
+
+    def _mixed(self, site: str, random: Random) -> list[Event]:
+        return _highest(self._content.mixed(site, random))
+
+    def _rival(self, site: str, event: Event, random: Random) -> Write:
+        return self._note(site, "conflict", [self._content.fixed(site, random), event._replace(time=event.time + 7)])
+
+    def _note(
+        self, site: str, kind: str, events: list[Event], correction: str | None = None, sites: list[str] | None = None
+    ) -> Write:
+        number = self.newest = next(self._numbers)
+        marked = [*events, self._names.marker(site, number)]
+        write = Write(number, site, kind, marked, self._history.now(), correction, sites or [])
+        self._history.add(write)
+        return write
+
+    def _together(self, writes: list[Write], random: Random) -> None:
+        with ThreadPoolExecutor(len(writes)) as clients:
+            list(clients.map(self._deliver, writes, [Random(random.random()) for _ in writes]))
+
+    def _deliver(self, write: Write, random: Random) -> None:
+        """Some clients are impatient, so that their retry overtakes the first try."""
+        timeout = random.choice([1, 3, 15])
+        while not _is_final(self._send(write, self._replica(write.site, random), timeout)):
+            timeout = min(15, timeout * 2)
+            if self.give_up.wait(0.25):
+                return
+
+    def _send(self, write: Write, node: str, timeout: float = 15, hang_up_at: float | None = None) -> int:
+        body: Json = {"events": [_fields(event) for event in write.events]}
+        if write.correction:
+            body["correction"] = {"id": write.correction, "sites": write.correction_sites}
+        start = self._history.now()
+        reply = self._cluster.request(node, "POST", "/v1/events", body, timeout, hang_up_at)
+        self._history.add(Attempt(node, start, self._history.now(), reply.status, reply.json(), write.number))
+        return reply.status
+
+    def _withdraw(self, name: str, site: str, random: Random, after_seconds: float = 0) -> None:
+        time.sleep(after_seconds)
+        while True:
+            node, start = self._replica(site, random), self._history.now()
+            reply = self._cluster.request(node, "DELETE", f"/v1/corrections/{name}")
+            self._history.add(Withdrawal(node, start, self._history.now(), reply.status, reply.json(), name))
+            if _is_final(reply.status) or self.give_up.wait(0.25):
+                return
+
+    def _replica(self, site: str, random: Random) -> str:
+        return random.choice(self._cluster.groups[site])
+
+
+def _is_final(status: int) -> bool:
+    return 200 <= status < 500
+
+
+def _highest(events: list[Event]) -> list[Event]:
+    return list({event.id: event for event in sorted(events, key=lambda event: event.revision)}.values())
+
+
+def _fields(event: Event) -> Json:
+    fields: Json = {"id": event.id, "revision": event.revision}
+    if event.patient is None:
+        return {**fields, "deleted": True}
+    fields.update(patient=event.patient, code=event.code, time=iso(event.time))
+    return fields if event.value is None else {**fields, "value": event.value}

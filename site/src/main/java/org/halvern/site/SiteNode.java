@@ -107,7 +107,9 @@ public final class SiteNode implements AutoCloseable {
     if (phase == ReplicaStatus.State.STARTING || phase == ReplicaStatus.State.CATCHING_UP) {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "this replica is still loading its state");
     }
-    return state.contents().progress();
+    return replica.applied().equals(Mark.START)
+        ? new SiteReport(0, 0, List.of())
+        : state.contents().progress();
   }
 
   /** No replica leads unless its log holds what the ledger has acknowledged for the site. */

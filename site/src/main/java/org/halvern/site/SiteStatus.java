@@ -47,6 +47,8 @@ record SiteStatus(Replica replica, SiteState state, Reporter reporter) {
     details.put("diskBytes", store.diskBytes());
     details.put("queryBytes", store.queryBytes());
     details.put("compacting", store.compacting());
+    details.put("flushes", store.flushes());
+    details.put("compactions", store.compactions());
     details.put("stagedLoads", contents.loads().size());
     details.put("unsettledParts", contents.progress().unsettledParts().size());
     return details;

@@ -14,8 +14,8 @@ public final class NameTable {
   /** What {@link #find} returns for a text that was never added. */
   public static final int ABSENT = -1;
 
-  /** Each shard grows alone, so that no single insert rehashes millions of entries. */
-  private static final int SHARD_BITS = 8;
+  /** Small shards: no insert rehashes millions of entries, and none is a huge array to the heap. */
+  private static final int SHARD_BITS = 10;
 
   private final HashFunction hasher =
       Hashing.murmur3_32_fixed(ThreadLocalRandom.current().nextInt());

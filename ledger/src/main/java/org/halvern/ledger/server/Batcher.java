@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import org.halvern.ledger.wire.Batch;
 import org.halvern.ledger.wire.Command;
@@ -18,8 +19,9 @@ import org.halvern.replication.Applied;
 import org.halvern.replication.Mark;
 
 /**
- * Gathers commands into log entries. There is no timer: a command goes at once if there is room in
- * the pipeline, and otherwise shares the next entry with all that have arrived meanwhile.
+ * Gathers commands into log entries. A lone caller's command goes at once, and so does a query's.
+ * While callers overlap, entries start {@link #SPACING} apart, since an entry costs the replicas
+ * far more than the commands in it.
  *
  * <p>Bulk commands have a lane of their own, one to an entry, so a report is never queued behind
  * more than {@link #BULK_IN_FLIGHT} of them however many sites are loading.
@@ -28,6 +30,7 @@ final class Batcher {
   static final int BULK_IN_FLIGHT = 2;
   static final int URGENT_IN_FLIGHT = 3;
 
+  private static final Duration SPACING = Duration.ofMillis(10);
   private static final Duration PROPOSE_TIMEOUT = Duration.ofSeconds(4);
   private static final long MAX_QUEUED_BYTES = 64 << 20;
   private static final int MAX_BATCH_BYTES = 2 << 20;
@@ -44,8 +47,8 @@ final class Batcher {
   private record Queued(Command command, int weightBytes, CompletableFuture<Committed> outcome) {}
 
   private final BiFunction<byte[], Duration, Applied> log;
-  private final Lane urgent = new Lane(URGENT_IN_FLIGHT, Integer.MAX_VALUE);
-  private final Lane bulk = new Lane(BULK_IN_FLIGHT, 1);
+  private final Lane urgent = new Lane(URGENT_IN_FLIGHT, Integer.MAX_VALUE, SPACING);
+  private final Lane bulk = new Lane(BULK_IN_FLIGHT, 1, Duration.ZERO);
 
   Batcher(BiFunction<byte[], Duration, Applied> log) {
     this.log = log;
@@ -87,11 +90,17 @@ final class Batcher {
   private final class Lane {
     private final int maxInFlight;
     private final int maxCommands;
+    private final Duration spacing;
     private final Queue<Queued> queue = new ArrayDeque<>();
     private long queuedBytes;
     private int inFlight;
+    private int proposing;
+    private boolean queryWaits;
+    private boolean callersOverlap;
+    private long lastStartNanos;
 
-    Lane(int maxInFlight, int maxCommands) {
+    Lane(int maxInFlight, int maxCommands, Duration spacing) {
+      this.spacing = spacing;
       this.maxInFlight = maxInFlight;
       this.maxCommands = maxCommands;
     }
@@ -102,6 +111,10 @@ final class Batcher {
       }
       queue.add(queued);
       queuedBytes += queued.weightBytes();
+      if (queued.command().hasNewestSnapshot() || queued.command().hasFindSnapshot()) {
+        queryWaits = true;
+        notifyAll();
+      }
       if (inFlight < maxInFlight) {
         inFlight++;
         Thread.startVirtualThread(this::drain);
@@ -111,10 +124,14 @@ final class Batcher {
     private void drain() {
       for (List<Queued> batch = take(); !batch.isEmpty(); batch = take()) {
         commit(batch);
+        synchronized (this) {
+          proposing--;
+        }
       }
     }
 
     private synchronized List<Queued> take() {
+      awaitSpacing();
       List<Queued> batch = new ArrayList<>();
       int batchBytes = 0;
       while (!queue.isEmpty() && batch.size() < maxCommands && batchBytes < MAX_BATCH_BYTES) {
@@ -127,8 +144,27 @@ final class Batcher {
       }
       if (batch.isEmpty()) {
         inFlight--;
+      } else {
+        callersOverlap = batch.size() > 1 || proposing > 0;
+        lastStartNanos = System.nanoTime();
+        proposing++;
       }
+      queryWaits &= !queue.isEmpty();
       return batch;
+    }
+
+    private synchronized void awaitSpacing() {
+      try {
+        while (callersOverlap && !queryWaits && !queue.isEmpty() && nanosUntilNextEntry() > 0) {
+          TimeUnit.NANOSECONDS.timedWait(this, nanosUntilNextEntry());
+        }
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
+    }
+
+    private long nanosUntilNextEntry() {
+      return spacing.toNanos() - (System.nanoTime() - lastStartNanos);
     }
   }
 }

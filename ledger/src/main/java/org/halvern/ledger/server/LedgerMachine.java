@@ -170,12 +170,12 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
     sealer = current.genesis().map(g -> Hashing.sipHash24(g.getKey1(), g.getKey0())).orElse(null);
   }
 
-  /** Table files never change, so they are linked. The store appends to the others. */
+  /** Table and blob files never change, so they are linked. The store appends to the others. */
   private static void copyStore(Path from, Path to) throws IOException {
     try (DirectoryStream<Path> files = Files.newDirectoryStream(from)) {
       for (Path file : files) {
         Path target = to.resolve(from.relativize(file));
-        if (file.toString().endsWith(".sst")) {
+        if (file.toString().endsWith(".sst") || file.toString().endsWith(".blob")) {
           Files.createLink(target, file);
         } else {
           Files.copy(file, target);

@@ -35,6 +35,9 @@ import org.slf4j.LoggerFactory;
 final class Store implements AutoCloseable {
   private static final long WRITE_BUFFER_BYTES = 8 << 20;
 
+  /** Larger values, such as a first load's registrations, are never rewritten by compaction. */
+  private static final long LARGE_VALUE_BYTES = 16 << 10;
+
   @FunctionalInterface
   private interface Call<T extends @Nullable Object> {
     T run() throws RocksDBException;
@@ -59,6 +62,8 @@ final class Store implements AutoCloseable {
             .setMaxWriteBufferNumber(4)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
+            .setEnableBlobFiles(true)
+            .setMinBlobSize(LARGE_VALUE_BYTES)
             .setAllowFAllocate(false)
             .setAvoidFlushDuringShutdown(true)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL);

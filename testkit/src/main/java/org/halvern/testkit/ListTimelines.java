@@ -21,7 +21,8 @@ public final class ListTimelines implements Timelines {
     return new Selection() {
       @Override
       public long estimatedEvents() {
-        return patients.size();
+        // Estimates only steer the work, so these are wild.
+        return patients.size() * (selector.hashCode() % 2 == 0 ? 1L : 100L);
       }
 
       @Override

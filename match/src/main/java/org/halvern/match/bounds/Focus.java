@@ -15,25 +15,54 @@ import org.jspecify.annotations.Nullable;
  * match is a sure one. A wrong focus could leave doubt, but never a wrong verdict.
  */
 public final class Focus {
+  private enum Aim {
+    EVERYTHING,
+    THRIFTY,
+    WITNESSES
+  }
+
   private final Judge judge;
+  private final Witness witness;
+  private final Witness.Visitor witnessStep = this::around;
   private final Sweeps sweeps;
   private final Backward backward;
   private final Runs[] bySelector;
+  private Aim aim = Aim.EVERYTHING;
+  private boolean skipsNegated;
 
   public Focus(Judge judge) {
     this.judge = judge;
     sweeps = judge.sweeps;
+    witness = new Witness(judge);
     backward = new Backward(judge.plan.stepCount(), sweeps, judge.possibleRules);
     bySelector = new Runs[judge.plan.selectors().size()];
   }
 
   /** Finds the focus of the patient just judged. It lasts until the next one is. */
   public void find() {
+    find(Aim.EVERYTHING);
+  }
+
+  /**
+   * Finds a smaller focus that is likely to settle the verdict: one witness's surroundings for each
+   * pattern that has one, and for the others only what must be there.
+   */
+  public void findThrifty() {
+    find(Aim.THRIFTY);
+  }
+
+  /** Finds only the witnesses' surroundings. */
+  public void findWitnesses() {
+    find(Aim.WITNESSES);
+  }
+
+  private void find(Aim aim) {
+    this.aim = aim;
     Arrays.fill(bySelector, Runs.NONE);
     for (int stage = judge.sureDepth(); stage < judge.possibleDepth(); stage++) {
       onDoubt(judge.plan.stages().get(stage));
     }
-    if (judge.plan.wantsIndex() && judge.isPossibleMember()) {
+    if (judge.plan.wantsIndex() && judge.isPossibleMember() && aim != Aim.WITNESSES) {
       onIndex(judge.plan.query());
     }
   }
@@ -47,12 +76,23 @@ public final class Focus {
       return;
     }
     switch (condition) {
-      case Condition.Matches matches -> onMatches(matches.pattern(), Runs.NEVER);
+      case Condition.Matches matches -> onDoubtfulPattern(matches.pattern());
       case Condition.Any any -> any.branches().forEach(this::onDoubt);
       case Condition.All all -> {
         all.included().forEach(this::onDoubt);
         all.excluded().forEach(this::onDoubt);
       }
+    }
+  }
+
+  private void onDoubtfulPattern(Node pattern) {
+    if (aim != Aim.EVERYTHING && witness.find(pattern, witnessStep)) {
+      return;
+    }
+    if (aim != Aim.WITNESSES) {
+      skipsNegated = aim == Aim.THRIFTY && Witness.canExplain(pattern);
+      onMatches(pattern, Runs.NEVER);
+      skipsNegated = false;
     }
   }
 
@@ -103,9 +143,13 @@ public final class Focus {
         gap == null
             ? sweeps.intersect(completing, previous)
             : judge.possibleRules.follow(step, completing, previous, gap);
-    if (used.isEmpty()) {
-      return used;
+    if (!used.isEmpty()) {
+      around(step, used, previous, gap);
     }
+    return used;
+  }
+
+  private void around(Node.Step step, Runs used, Runs previous, @Nullable Range gap) {
     add(step.kept(), used);
     if (step.pick() == Node.Pick.FIRST) {
       add(step.selector(), sweeps.fresh().add(Times.EARLIEST, used.latest()));
@@ -113,21 +157,22 @@ public final class Focus {
       add(step.selector(), sweeps.fresh().add(used.earliest(), Times.LATEST));
     }
     for (Node.Window window : step.windows()) {
-      add(
-          window.tally().selector(),
-          sweeps.shift(used, window.offsets().min(), window.offsets().max()));
+      if (window.required() || !skipsNegated) {
+        add(
+            window.tally().selector(),
+            sweeps.shift(used, window.offsets().min(), window.offsets().max()));
+      }
     }
     for (Node.Age age : step.ages()) {
       add(age.birth(), Runs.ALWAYS);
     }
-    if (gap != null && step.looksBetween()) {
-      Runs between =
-          sweeps.intersect(
-              sweeps.shift(previous, 1, gap.max()), sweeps.shift(used, -gap.max(), -1));
+    if (gap != null && step.looksBetween() && !(skipsNegated && step.required().isEmpty())) {
+      Runs between = sweeps.near(sweeps.shift(previous, 1, gap.max()), used, -gap.max(), -1);
       step.required().forEach(tally -> add(tally.selector(), between));
-      step.forbidden().forEach(tally -> add(tally.selector(), between));
+      if (!skipsNegated) {
+        step.forbidden().forEach(tally -> add(tally.selector(), between));
+      }
     }
-    return used;
   }
 
   private void add(int selector, Runs runs) {

@@ -15,13 +15,14 @@ public final class Judge {
   private static final byte FAILS = 2;
 
   final Plan plan;
+  final Bounds bounds;
   final Sweeps sweeps = new Sweeps();
   final StepRules sureRules;
   final StepRules possibleRules;
   final Forward sureForward;
 
   private final Forward possibleForward;
-  private final Bounds bounds;
+
   private final byte[] findings;
   private int sureDepth;
   private int possibleDepth;
@@ -30,8 +31,8 @@ public final class Judge {
   public Judge(Plan plan, Bounds bounds) {
     this.plan = plan;
     this.bounds = bounds;
-    sureRules = new StepRules(plan.stepCount(), bounds, sweeps, true);
-    possibleRules = new StepRules(plan.stepCount(), bounds, sweeps, false);
+    sureRules = new StepRules(plan.stepCount(), bounds, sweeps, StepRules.Reading.SURE);
+    possibleRules = new StepRules(plan.stepCount(), bounds, sweeps, StepRules.Reading.POSSIBLE);
     sureForward = new Forward(plan.stepCount(), bounds, sweeps, sureRules);
     possibleForward = new Forward(plan.stepCount(), bounds, sweeps, possibleRules);
     findings = new byte[2 * plan.patternCount()];

@@ -13,16 +13,23 @@ import org.halvern.model.query.Range;
  * whatever must not reads the opposite one. A guard's term is read only if instants are left.
  */
 final class StepRules {
+  enum Reading {
+    SURE,
+    POSSIBLE,
+    /** As if nothing existed but the sure instants. It proves nothing, but shows what to ask. */
+    HOPEFUL
+  }
+
   private final Bounds bounds;
   private final Sweeps sweeps;
-  private final boolean surely;
+  private final Reading reading;
   private final Ranks[][] requiredRanks;
   private final Ranks[][] forbiddenRanks;
 
-  StepRules(int stepCount, Bounds bounds, Sweeps sweeps, boolean surely) {
+  StepRules(int stepCount, Bounds bounds, Sweeps sweeps, Reading reading) {
     this.bounds = bounds;
     this.sweeps = sweeps;
-    this.surely = surely;
+    this.reading = reading;
     requiredRanks = new Ranks[stepCount][];
     forbiddenRanks = new Ranks[stepCount][];
   }
@@ -51,24 +58,30 @@ final class StepRules {
       Node.Window window = step.windows().get(i);
       Range offsets = window.offsets();
       int selector = window.tally().selector();
-      Runs term =
-          sweeps.clip(
-              window.required() ? present(selector) : absent(selector),
-              left.earliest() + offsets.min(),
-              left.latest() + offsets.max());
-      Runs seeing = sweeps.seeing(term, window.tally().count(), offsets.min(), offsets.max());
-      left = window.required() ? sweeps.intersect(left, seeing) : sweeps.subtract(left, seeing);
+      Runs term = window.required() ? present(selector) : absent(selector);
+      Runs seeing;
+      if (window.tally().count() == 1) {
+        seeing = sweeps.near(left, term, -offsets.max(), -offsets.min());
+      } else {
+        term = sweeps.clip(term, left.earliest() + offsets.min(), left.latest() + offsets.max());
+        seeing =
+            sweeps.intersect(
+                left, sweeps.seeing(term, window.tally().count(), offsets.min(), offsets.max()));
+      }
+      left = window.required() ? seeing : sweeps.subtract(left, seeing);
     }
     for (int i = 0; i < step.ages().size() && !left.isEmpty(); i++) {
       left =
-          sweeps.intersect(left, Ages.allowed(step.ages().get(i), bounds, surely, sweeps.fresh()));
+          sweeps.intersect(
+              left,
+              Ages.allowed(step.ages().get(i), bounds, reading == Reading.SURE, sweeps.fresh()));
     }
     return left;
   }
 
   /** Those of the step's {@code instants} that can follow one of {@code previous}. */
   Runs follow(Node.Step step, Runs instants, Runs previous, Range gap) {
-    Runs inRange = sweeps.intersect(instants, sweeps.shift(previous, gap.min(), gap.max()));
+    Runs inRange = sweeps.near(instants, previous, gap.min(), gap.max());
     if (inRange.isEmpty() || !step.looksBetween()) {
       return inRange;
     }
@@ -112,10 +125,10 @@ final class StepRules {
   }
 
   private Runs present(int selector) {
-    return surely ? bounds.sure(selector) : bounds.possible(selector);
+    return reading == Reading.POSSIBLE ? bounds.possible(selector) : bounds.sure(selector);
   }
 
   private Runs absent(int selector) {
-    return surely ? bounds.possible(selector) : bounds.sure(selector);
+    return reading == Reading.SURE ? bounds.possible(selector) : bounds.sure(selector);
   }
 }

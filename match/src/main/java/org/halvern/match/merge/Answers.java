@@ -15,26 +15,30 @@ final class Answers {
   /** Ends a patient's chain of summaries. */
   static final int END = 0;
 
+  private static final int LINK_SIZE = 3;
+
   private final byte[][] details;
   private final AtomicIntegerArray firstSummary;
-  private final int[] nextSummary;
-  private final int[] sliceOf;
-  private final int[] offsetOf;
+
+  /** Three numbers for each summary: the patient's next one, the slice, and the offset in that. */
+  private final int[] links;
+
+  @SuppressWarnings("unused") // Keeps the reads of touch from being optimized away.
+  private int touched;
 
   Answers(
       Plan plan, List<Questions.Slice> slices, List<Result> results, Slots slots, Workers workers) {
     details = new byte[slices.size()][];
     byte[][] outcomes = new byte[slices.size()][];
     int[] firstOfSlice = new int[slices.size() + 1];
-    firstOfSlice[0] = END + 1;
+    firstOfSlice[0] = END + LINK_SIZE;
     for (int slice = 0; slice < slices.size(); slice++) {
       outcomes[slice] = results.get(slice).getOutcomes().toByteArray();
-      firstOfSlice[slice + 1] = firstOfSlice[slice] + Outcome.countDetails(outcomes[slice]);
+      firstOfSlice[slice + 1] =
+          firstOfSlice[slice] + LINK_SIZE * Outcome.countDetails(outcomes[slice]);
     }
     firstSummary = new AtomicIntegerArray(slots.count());
-    nextSummary = new int[firstOfSlice[slices.size()]];
-    sliceOf = new int[nextSummary.length];
-    offsetOf = new int[nextSummary.length];
+    links = new int[firstOfSlice[slices.size()]];
     workers.run(
         slices.size(),
         slice -> {
@@ -54,10 +58,10 @@ final class Answers {
         int header = in.readInt();
         if (header % 2 == 0) {
           in.skip(header / 2);
-          sliceOf[summary] = slice;
-          offsetOf[summary] = offset;
-          nextSummary[summary] = firstSummary.getAndSet(asked[i], summary);
-          summary++;
+          links[summary] = firstSummary.getAndSet(asked[i], summary);
+          links[summary + 1] = slice;
+          links[summary + 2] = offset;
+          summary += LINK_SIZE;
         } else {
           boolean withIndex = plan.wantsIndex() && header / 2 == plan.stages().size();
           slots.decide(asked[i], header / 2, withIndex ? in.readSigned() : 0);
@@ -68,17 +72,27 @@ final class Answers {
     }
   }
 
+  void touch(int[] slots, int from, int to) {
+    int sum = 0;
+    for (int i = from; i < to; i++) {
+      for (int summary = first(slots[i]); summary != END; summary = links[summary]) {
+        sum += details[links[summary + 1]][links[summary + 2]];
+      }
+    }
+    touched = sum;
+  }
+
   int first(int slot) {
     return firstSummary.getPlain(slot);
   }
 
   int next(int summary) {
-    return nextSummary[summary];
+    return links[summary];
   }
 
   /** Points {@code in} at the summary's first piece, and returns where the summary ends. */
   int open(int summary, ByteSource in) {
-    int length = in.reset(details[sliceOf[summary]], offsetOf[summary]).readInt() / 2;
+    int length = in.reset(details[links[summary + 1]], links[summary + 2]).readInt() / 2;
     return in.position() + length;
   }
 }

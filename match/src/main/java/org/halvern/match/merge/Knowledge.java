@@ -1,8 +1,10 @@
 package org.halvern.match.merge;
 
 import java.util.Arrays;
+import java.util.List;
 import org.halvern.match.bounds.Bounds;
 import org.halvern.match.plan.Plan;
+import org.halvern.match.time.Pile;
 import org.halvern.match.time.Runs;
 import org.halvern.match.time.Sweeps;
 import org.halvern.match.wire.ByteSource;
@@ -14,64 +16,94 @@ import org.halvern.match.wire.PieceCodec;
  * summaries nor a repeat matters.
  */
 final class Knowledge implements Bounds {
+  private static final int FEW_INSTANTS = 16;
+
+  private final Plan plan;
   private final int selectorCount;
   private final Sweeps sweeps = new Sweeps();
   private final PieceCodec codec;
   private final Runs[] sure;
   private final Runs[] possible;
-  private final Runs[] reported;
-  private final Runs decoded = new Runs();
+  private final Pile[] reportedInstants;
+  private final Pile[] reportedRuns;
+  private final Runs focus = new Runs();
   private boolean knownToMissingSite;
   private boolean hasChainPieces;
 
   Knowledge(Plan plan) {
+    this.plan = plan;
     selectorCount = plan.selectors().size();
     codec = new PieceCodec(plan.pieceCount());
     sure = new Runs[plan.pieceCount()];
     possible = new Runs[selectorCount];
-    reported = new Runs[selectorCount];
+    reportedRuns = new Pile[selectorCount];
+    reportedInstants = new Pile[selectorCount];
+    Arrays.setAll(reportedRuns, _ -> new Pile(sweeps));
+    Arrays.setAll(reportedInstants, _ -> new Pile(sweeps));
   }
 
-  /** Starts on a patient: surely nothing, and possibly anything. */
-  void reset(boolean knownToMissingSite) {
+  /**
+   * Starts on a patient: surely nothing, and possibly anything of the selectors whose tracking bits
+   * some reachable site has set.
+   */
+  void reset(int held, boolean knownToMissingSite) {
     this.knownToMissingSite = knownToMissingSite;
-    hasChainPieces = false;
     sweeps.release(0);
     Arrays.fill(sure, Runs.NONE);
-    Arrays.fill(possible, Runs.ALWAYS);
-    Arrays.fill(reported, Runs.NONE);
+    for (int selector = 0; selector < selectorCount; selector++) {
+      possible[selector] = (held & plan.trackingBit(selector)) != 0 ? Runs.ALWAYS : Runs.NONE;
+    }
+    hasChainPieces = false;
   }
 
   /** Takes one site's summary of the present round. */
   void take(ByteSource in, int end) {
     codec.start();
     while (in.position() < end) {
-      int piece = codec.read(in, decoded.clear());
-      if (piece < selectorCount) {
-        unite(reported, piece, decoded);
-      } else {
+      Runs runs = sweeps.fresh();
+      int piece = codec.read(in, runs);
+      Runs ends = sweeps.ends(runs);
+      if (piece >= selectorCount) {
         hasChainPieces = true;
+        sure[piece] = sweeps.union(sure[piece], ends);
+      } else if (ends == runs) {
+        reportedInstants[piece].add(runs);
+      } else {
+        sure[piece] = sweeps.union(sure[piece], ends);
+        reportedRuns[piece].add(runs);
       }
-      unite(sure, piece, sweeps.ends(decoded));
     }
   }
 
   /** Ends the round for a selector: every reachable site has covered its instants in the focus. */
   void close(int selector, Runs focus) {
+    Runs instants = reportedInstants[selector].takeUnion();
+    Runs runs = sweeps.union(instants, reportedRuns[selector].takeUnion());
+    sure[selector] = sweeps.union(sure[selector], instants);
     Runs before = possible[selector];
     possible[selector] =
         focus == Runs.ALWAYS && before == Runs.ALWAYS
-            ? reported[selector]
-            : sweeps.union(
-                sweeps.subtract(before, focus), sweeps.intersect(before, reported[selector]));
-    reported[selector] = Runs.NONE;
+            ? runs
+            : sweeps.union(sweeps.subtract(before, focus), sweeps.intersect(before, runs));
+  }
+
+  /** Whether the selectors are known in full, and have too few instants to be worth sparing. */
+  boolean isFewAndExact(List<Integer> selectors) {
+    int instants = 0;
+    for (int selector : selectors) {
+      if (!possible[selector].isSingleInstants()) {
+        return false;
+      }
+      instants += possible[selector].size();
+    }
+    return instants <= FEW_INSTANTS;
   }
 
   /** Ends a refinement, for the selectors of an encoded focus. */
-  void close(ByteSource focus, int end) {
+  void close(ByteSource asked, int end) {
     codec.start();
-    while (focus.position() < end) {
-      close(codec.read(focus, decoded.clear()), decoded);
+    while (asked.position() < end) {
+      close(codec.read(asked, focus.clear()), focus);
     }
   }
 
@@ -89,13 +121,6 @@ final class Knowledge implements Bounds {
       }
     }
     return sweeps.cover(unsettled, maxRuns);
-  }
-
-  private void unite(Runs[] sets, int piece, Runs added) {
-    if (sets[piece] == Runs.NONE) {
-      sets[piece] = sweeps.fresh();
-    }
-    sweeps.uniteInto(sets[piece], added);
   }
 
   @Override

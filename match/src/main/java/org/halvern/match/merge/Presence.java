@@ -40,6 +40,7 @@ public final class Presence {
   private final int networkPatients;
   private final Map<Holding, RoaringBitmap> bySite = new HashMap<>();
   private final Map<Integer, RoaringBitmap> anywhere = new ConcurrentHashMap<>();
+  private final Leaders leaders;
   private final Catalog catalog;
   private final RoaringBitmap feasible;
 
@@ -64,6 +65,7 @@ public final class Presence {
     this.missing = Set.copyOf(missing);
     reachable = network.siteNames().stream().filter(site -> !missing.contains(site)).toList();
     scatter = new Scatter(plan, network);
+    leaders = new Leaders(plan);
     networkPatients = network.directory().patientCount();
     Feasibility feasibility =
         new Feasibility(anywhere, RoaringBitmap.bitmapOfRange(0, networkPatients));
@@ -76,7 +78,7 @@ public final class Presence {
     take(jobs, results, plan.tracked());
     RoaringBitmap left = feasibility.of(plan.stages().getFirst());
 
-    List<Integer> rest = plan.positives().subList(plan.tracked().size(), plan.positives().size());
+    List<Integer> rest = plan.positives().stream().skip(plan.tracked().size()).toList();
     if (!rest.isEmpty() && left.getCardinality() >= secondRoundFromPatients) {
       askAmong(left, rest);
       left = RoaringBitmap.and(left, feasibility.of(plan.stages().getFirst()));
@@ -127,7 +129,8 @@ public final class Presence {
                 .addAllSelectors(selectors)
                 .setFromPatient(from)
                 .setToPatient(to)
-                .setAmong(slice);
+                .setAmong(slice)
+                .setSitePatients(network.patientCount(site));
         jobs.add(new Scatter.Job(site, lane, Task.newBuilder().setPresence(task).build()));
       }
     }
@@ -136,15 +139,18 @@ public final class Presence {
   private void take(List<Scatter.Job> jobs, List<Result> results, List<Integer> selectors) {
     for (int job = 0; job < jobs.size(); job++) {
       for (int i = 0; i < results.get(job).getHoldersCount(); i++) {
-        holders(jobs.get(job).site(), selectors.get(i))
-            .or(Bitmaps.read(results.get(job).getHolders(i)));
+        RoaringBitmap holders = Bitmaps.read(results.get(job).getHolders(i));
+        holders(jobs.get(job).site(), selectors.get(i)).or(holders);
+        leaders.count(selectors.get(i), holders.getCardinality(), results.get(job).getEvents(i));
       }
     }
+    List<Integer> positives =
+        selectors.stream().filter(selector -> plan.usage(selector).positive()).toList();
     network
         .workers()
         .run(
-            selectors.size(),
-            i -> anywhere.put(selectors.get(i), holdersAnywhere(selectors.get(i))));
+            positives.size(),
+            i -> anywhere.put(positives.get(i), holdersAnywhere(positives.get(i))));
   }
 
   private RoaringBitmap holders(String site, int selector) {
@@ -192,7 +198,8 @@ public final class Presence {
         ShareRequest.newBuilder()
             .setPlan(plan.bytes())
             .addAllMaxRuns(refinement.maxRuns())
-            .addAllMissingSites(missing);
+            .addAllMissingSites(missing)
+            .addAllLeading(leaders.choose());
     for (String site : reachable) {
       SitePresence.Builder presence = common.addSitesBuilder().setSite(site);
       plan.tracked()

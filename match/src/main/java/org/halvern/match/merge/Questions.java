@@ -26,12 +26,12 @@ final class Questions {
   private int lane;
   private int lastLocal;
 
-  Questions(String site, int[] laneBorders, int maxRuns, boolean refinement) {
+  Questions(String site, int[] laneBorders, SummaryTask pattern) {
     this.site = site;
     this.laneBorders = laneBorders;
-    task = SummaryTask.newBuilder().setMaxRuns(maxRuns).setRefinement(refinement);
+    task = pattern.toBuilder();
     // Patients who need many runs are dense, so fewer of them make a slice.
-    slicePatients = Math.clamp(16L * SLICE_PATIENTS / maxRuns, 64, SLICE_PATIENTS);
+    slicePatients = Math.clamp(16L * SLICE_PATIENTS / pattern.getMaxRuns(), 64, SLICE_PATIENTS);
   }
 
   /** Adds a later patient, and returns where to write what is asked about them. */

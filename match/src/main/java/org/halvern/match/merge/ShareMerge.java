@@ -15,6 +15,7 @@ import org.halvern.match.wire.Result;
 import org.halvern.match.wire.ShareReply;
 import org.halvern.match.wire.ShareRequest;
 import org.halvern.match.wire.SitePresence;
+import org.halvern.match.wire.SummaryTask;
 
 /**
  * Decides one share of a query's patients: a round of verdicts and summaries, then refinements for
@@ -22,6 +23,7 @@ import org.halvern.match.wire.SitePresence;
  */
 public final class ShareMerge {
   private static final int SLICE_PATIENTS = 4096;
+  private static final int READ_AHEAD_PATIENTS = 64;
 
   private final Plan plan;
   private final ShareRequest request;
@@ -29,6 +31,10 @@ public final class ShareMerge {
   private final Scatter scatter;
   private final Slots slots;
   private final Roster[] rosters;
+
+  /** By slot, the tracking bits that at least one reachable site has set. */
+  private final byte[] heldOnce;
+
   private final BitSet knownToMissingSite = new BitSet();
   private final List<Stitcher.Round> rounds = new ArrayList<>();
   private long instantsRevealed;
@@ -50,6 +56,7 @@ public final class ShareMerge {
     scatter = new Scatter(plan, network);
     slots =
         new Slots(plan, Bitmaps.read(request.getFeasible()), network.directory().patientCount());
+    heldOnce = new byte[slots.count()];
     rosters = new Roster[slots.count() == 0 ? 0 : request.getSitesCount()];
   }
 
@@ -88,7 +95,7 @@ public final class ShareMerge {
 
   /** Asks every site that may hold a positive selector, telling it what the others may hold. */
   private void open(int maxRuns) {
-    byte[] heldOnce = new byte[slots.count()];
+
     byte[] heldTwice = new byte[slots.count()];
     for (Roster roster : rosters) {
       for (int row = 0; row < roster.size(); row++) {
@@ -104,18 +111,20 @@ public final class ShareMerge {
         heldTwice[roster.slot(row)] = -1;
       }
     }
-    int positives =
-        plan.positives().stream()
+    int leading =
+        request.getLeadingList().stream()
             .mapToInt(plan::trackingBit)
             .reduce(0, (left, right) -> left | right);
     Answers answers =
         ask(
-            maxRuns,
-            false,
+            SummaryTask.newBuilder()
+                .setMaxRuns(maxRuns)
+                .addAllLeading(request.getLeadingList())
+                .build(),
             (roster, questions) -> {
               for (int row = 0; row < roster.size(); row++) {
                 int slot = roster.slot(row);
-                if ((roster.held(row) & positives) != 0) {
+                if ((roster.held(row) & leading) != 0) {
                   questions
                       .add(roster.local(row), slot)
                       .writeByte(heldTwice[slot] | (heldOnce[slot] & ~roster.held(row)));
@@ -128,8 +137,7 @@ public final class ShareMerge {
   private void refine(Stitcher.Doubts doubts) {
     Answers answers =
         ask(
-            doubts.maxRuns(),
-            true,
+            SummaryTask.newBuilder().setMaxRuns(doubts.maxRuns()).setRefinement(true).build(),
             (roster, questions) -> {
               roster.retainSlots(slots::isOpen);
               for (int row = 0; row < roster.size(); row++) {
@@ -146,7 +154,7 @@ public final class ShareMerge {
     rounds.add(new Stitcher.Round(doubts.focus(), answers));
   }
 
-  private Answers ask(int maxRuns, boolean refinement, BiConsumer<Roster, Questions> writer) {
+  private Answers ask(SummaryTask task, BiConsumer<Roster, Questions> writer) {
     List<List<Questions.Slice>> bySite =
         new ArrayList<>(Collections.nCopies(rosters.length, List.of()));
     network
@@ -156,7 +164,7 @@ public final class ShareMerge {
             site -> {
               Roster roster = rosters[site];
               Questions questions =
-                  new Questions(roster.site, scatter.laneBorders(roster.site), maxRuns, refinement);
+                  new Questions(roster.site, scatter.laneBorders(roster.site), task);
               writer.accept(roster, questions);
               bySite.set(site, questions.finish());
             });
@@ -175,12 +183,14 @@ public final class ShareMerge {
         .run(
             Math.ceilDiv(open.length, slicePatients),
             slice -> {
-              Stitcher stitcher =
-                  new Stitcher(plan, rounds, slots, request.getMissingSitesCount() > 0);
-              for (int i = slice * slicePatients;
-                  i < Math.min(open.length, (slice + 1) * slicePatients);
-                  i++) {
-                stitcher.stitch(open[i], knownToMissingSite.get(open[i]), doubts);
+              Stitcher stitcher = new Stitcher(plan, request, rounds, slots);
+              int end = Math.min(open.length, (slice + 1) * slicePatients);
+              for (int i = slice * slicePatients; i < end; i++) {
+                if (i % READ_AHEAD_PATIENTS == 0) {
+                  stitcher.readAhead(open, i, Math.min(end, i + READ_AHEAD_PATIENTS));
+                }
+                stitcher.stitch(
+                    open[i], heldOnce[open[i]], knownToMissingSite.get(open[i]), doubts);
               }
             });
     return Arrays.stream(open).filter(slots::isOpen).toArray();

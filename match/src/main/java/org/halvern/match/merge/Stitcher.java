@@ -10,6 +10,7 @@ import org.halvern.match.time.Runs;
 import org.halvern.match.wire.ByteSink;
 import org.halvern.match.wire.ByteSource;
 import org.halvern.match.wire.PieceCodec;
+import org.halvern.match.wire.ShareRequest;
 
 /** Gives a patient's verdict from all summaries so far, or else says what to ask next. */
 final class Stitcher {
@@ -19,7 +20,7 @@ final class Stitcher {
   @SuppressWarnings("ArrayRecordComponent")
   record Doubts(byte[][] focus, byte[] selectors, int maxRuns) {}
 
-  /** A finished round. The first has no focus: it covers the positive selectors at all times. */
+  /** A finished round. The first has no focus: it covers the leading selectors at all times. */
   @SuppressWarnings("ArrayRecordComponent")
   record Round(byte[][] focus, Answers answers) {}
 
@@ -29,7 +30,7 @@ final class Stitcher {
   private final List<Round> rounds;
   private final Slots slots;
   private final boolean incomplete;
-  private final int[] positives;
+  private final int[] leading;
   private final Knowledge knowledge;
   private final Judge judge;
   private final Focus focus;
@@ -37,20 +38,27 @@ final class Stitcher {
   private final ByteSource in = new ByteSource(new byte[0]);
   private final ByteSink out = new ByteSink();
 
-  Stitcher(Plan plan, List<Round> rounds, Slots slots, boolean incomplete) {
+  Stitcher(Plan plan, ShareRequest request, List<Round> rounds, Slots slots) {
     this.plan = plan;
     this.rounds = rounds;
     this.slots = slots;
-    this.incomplete = incomplete;
-    positives = plan.positives().stream().mapToInt(Integer::intValue).toArray();
+    incomplete = request.getMissingSitesCount() > 0;
+    leading = request.getLeadingList().stream().mapToInt(Integer::intValue).toArray();
     knowledge = new Knowledge(plan);
     judge = new Judge(plan, knowledge);
     focus = new Focus(judge);
     codec = new PieceCodec(plan.pieceCount());
   }
 
-  void stitch(int slot, boolean knownToMissingSite, Doubts next) {
-    knowledge.reset(knownToMissingSite);
+  /** Summaries lie scattered in memory; touching many in one loop lets the cache misses overlap. */
+  void readAhead(int[] slots, int from, int to) {
+    for (Round round : rounds) {
+      round.answers().touch(slots, from, to);
+    }
+  }
+
+  void stitch(int slot, int held, boolean knownToMissingSite, Doubts next) {
+    knowledge.reset(held, knownToMissingSite);
     for (int round = 0; round < rounds.size(); round++) {
       take(round, slot);
     }
@@ -71,7 +79,7 @@ final class Stitcher {
       knowledge.take(in, answers.open(summary, in));
     }
     if (round == 0) {
-      for (int selector : positives) {
+      for (int selector : leading) {
         knowledge.close(selector, Runs.ALWAYS);
       }
     } else {
@@ -80,8 +88,21 @@ final class Stitcher {
     }
   }
 
+  /** A thrifty question may leave doubt, so the last round never gets one. */
   private boolean ask(int slot, Doubts next) {
+    if (plan.hasNegation()
+        && next.maxRuns() != Refinement.UNLIMITED
+        && !knowledge.isFewAndExact(plan.positives())) {
+      focus.findThrifty();
+      if (askAboutFocus(slot, next)) {
+        return true;
+      }
+    }
     focus.find();
+    return askAboutFocus(slot, next);
+  }
+
+  private boolean askAboutFocus(int slot, Doubts next) {
     out.clear();
     codec.start();
     int selectors = 0;

@@ -21,6 +21,7 @@ final class Compiler {
   private static final int ANY_AGE = 10_001;
 
   final List<Selector> selectors = new ArrayList<>();
+  boolean hasNegation;
   int stepCount;
   int patternCount;
   int chainPieceCount;
@@ -125,6 +126,7 @@ final class Compiler {
   }
 
   private Node.Tally tally(Selector term, Guard.Count count) {
+    hasNegation |= !count.atLeast();
     return new Node.Tally(
         number(term), Math.min(count.limit(), Times.FOREVER) + (count.atLeast() ? 0 : 1));
   }

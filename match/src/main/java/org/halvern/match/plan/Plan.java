@@ -21,14 +21,19 @@ public final class Plan {
   /** In a byte of selectors, the bit that stands for all that are not tracked. */
   public static final int UNTRACKED = 1 << MAX_TRACKED;
 
+  private static final int WIDE_CODES = 200;
+
   private final ByteString bytes;
   private final ByteString digest;
   private final boolean byDay;
   private final boolean wantsIndex;
+  private final boolean hasNegation;
   private final List<Condition> stages;
   private final List<Selector> selectors;
   private final List<Usage> usages;
   private final List<Integer> positives;
+  private final List<Integer> tracked;
+  private final double[] breadths;
   private final int[] trackingBits;
   private final int stepCount;
   private final int patternCount;
@@ -47,22 +52,25 @@ public final class Plan {
             .mapToObj(stage -> compiler.compile(source.stages().get(stage), stage == last))
             .collect(ImmutableList.toImmutableList());
     selectors = List.copyOf(compiler.selectors);
+    hasNegation = compiler.hasNegation;
     stepCount = compiler.stepCount;
     patternCount = compiler.patternCount;
     chainPieceCount = compiler.chainPieceCount;
     usages = UsageAnalysis.of(stages, selectors.size(), wantsIndex);
-    double[] breadths = selectors.stream().mapToDouble(Plan::guessBreadth).toArray();
-    positives =
+    breadths = selectors.stream().mapToDouble(Plan::guessBreadth).toArray();
+    List<Integer> ranked =
         IntStream.range(0, selectors.size())
-            .filter(selector -> usages.get(selector).positive())
             .boxed()
-            .sorted(Comparator.comparingDouble(selector -> breadths[selector]))
+            .sorted(
+                Comparator.<Integer, Boolean>comparing(selector -> !usages.get(selector).positive())
+                    .thenComparingDouble(selector -> breadths[selector]))
             .toList();
+    positives = ranked.stream().filter(selector -> usages.get(selector).positive()).toList();
+    tracked = ranked.subList(0, Math.min(MAX_TRACKED, ranked.size()));
     trackingBits =
         IntStream.range(0, selectors.size())
             .map(
-                selector ->
-                    tracked().contains(selector) ? 1 << positives.indexOf(selector) : UNTRACKED)
+                selector -> tracked.contains(selector) ? 1 << tracked.indexOf(selector) : UNTRACKED)
             .toArray();
   }
 
@@ -128,9 +136,19 @@ public final class Plan {
     return positives;
   }
 
-  /** The first few {@link #positives}, in the order of their bits. */
+  /** The first few selectors, {@link #positives} first, in the order of their bits. */
   public List<Integer> tracked() {
-    return positives.subList(0, Math.min(MAX_TRACKED, positives.size()));
+    return tracked;
+  }
+
+  /** Whether the selector seems to name hundreds of codes or more. */
+  public boolean isWide(int selector) {
+    return breadths[selector] >= WIDE_CODES;
+  }
+
+  /** Whether some guard is an AND NOT or an AT MOST. */
+  public boolean hasNegation() {
+    return hasNegation;
   }
 
   /** The selector's bit in a byte of selectors. */

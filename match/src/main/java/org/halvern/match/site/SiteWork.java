@@ -20,6 +20,11 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** One request's tasks: short slices that may run in any order, on any threads. */
 public final class SiteWork {
+  private static final long NEARLY_ALL_EVENTS_PER_PATIENT = 8;
+
+  /** What knowing who lacks a negated selector is worth, for each holder of a positive one. */
+  private static final int NEGATED_BYTES_PER_HOLDER = 3;
+
   private final Plan plan;
   private final List<Task> tasks;
   private final Timelines timelines;
@@ -71,19 +76,40 @@ public final class SiteWork {
     return result.build();
   }
 
+  private boolean isHeldByNearlyAll(int selector, long events, PresenceTask task) {
+    return plan.isWide(selector)
+        && !(plan.selectors().get(selector) instanceof Selector.Valued)
+        && events >= NEARLY_ALL_EVENTS_PER_PATIENT * task.getSitePatients();
+  }
+
+  /**
+   * A bitmap may name too many, so a site says "everyone" where the truth is not worth its cost.
+   */
   private Result presence(PresenceTask task) {
     RoaringBitmap among =
         task.getAmong().isEmpty()
             ? RoaringBitmap.bitmapOfRange(task.getFromPatient(), task.getToPatient())
             : Bitmaps.read(task.getAmong());
     Result.Builder result = Result.newBuilder();
+    long positiveHolders = 0;
     for (int selector : task.getSelectorsList()) {
-      long[] words = Bitmaps.wordsFor(task.getToPatient());
-      selections
-          .get(selector)
-          .get()
-          .markPatients(task.getFromPatient(), task.getToPatient(), words);
-      result.addHolders(Bitmaps.write(RoaringBitmap.and(BitSetUtil.bitmapOf(words), among)));
+      Timelines.Selection selection = selections.get(selector).get();
+      long events = selection.estimatedEvents();
+      RoaringBitmap holders = among;
+      if (!isHeldByNearlyAll(selector, events, task)) {
+        long[] words = Bitmaps.wordsFor(task.getToPatient());
+        selection.markPatients(task.getFromPatient(), task.getToPatient(), words);
+        holders = RoaringBitmap.and(BitSetUtil.bitmapOf(words), among);
+      }
+      if (plan.usage(selector).positive()) {
+        positiveHolders += holders.getCardinality();
+      } else if (holders.serializedSizeInBytes() > NEGATED_BYTES_PER_HOLDER * positiveHolders) {
+        holders = among;
+      }
+      result
+          .addHolders(Bitmaps.write(holders))
+          .addEvents(
+              events * (task.getToPatient() - task.getFromPatient()) / task.getSitePatients());
     }
     return result.build();
   }

@@ -4,6 +4,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
 import org.halvern.match.bounds.ChainPieces;
+import org.halvern.match.bounds.Focus;
 import org.halvern.match.bounds.Judge;
 import org.halvern.match.plan.Plan;
 import org.halvern.match.time.Runs;
@@ -18,14 +19,21 @@ import org.halvern.model.Timelines;
 
 /** Says, for each patient of one task, the verdict if this site can tell, and else a summary. */
 final class Summarizer {
+  /** From this K on, only dense patients lose instants. */
+  private static final int DENSE_RUNS = 64;
+
+  /** A witness that needs more of one selector, for a count, is left to the refinements. */
+  private static final int MAX_WITNESS_INSTANTS = 8;
+
   private final Plan plan;
   private final SummaryTask task;
-  private final int[] positives;
+  private final int[] leading;
   private final int[] patients;
   private final ByteSource questions;
   private final Fragment fragment;
   private final Judge judge;
   private final ChainPieces chainPieces;
+  private final Focus witnesses;
   private final ObjIntConsumer<Runs> chainPieceWriter = this::writeChainPiece;
   private final Sweeps sweeps = new Sweeps();
   private final PieceCodec focusCodec;
@@ -36,7 +44,7 @@ final class Summarizer {
   Summarizer(Plan plan, SummaryTask task, IntFunction<Timelines.Selection> selections) {
     this.plan = plan;
     this.task = task;
-    positives = plan.positives().stream().mapToInt(Integer::intValue).toArray();
+    leading = task.getLeadingList().stream().mapToInt(Integer::intValue).toArray();
     questions = new ByteSource(task.getQuestions().toByteArray());
     patients = new int[task.getPatientCount()];
     ByteSource gaps = new ByteSource(task.getPatients().toByteArray());
@@ -50,6 +58,7 @@ final class Summarizer {
             selector -> selections.apply(selector).cursor(patients, plan.usage(selector).extent()));
     judge = new Judge(plan, fragment);
     chainPieces = new ChainPieces(judge);
+    witnesses = new Focus(judge);
     focusCodec = new PieceCodec(plan.pieceCount());
     summaryCodec = new PieceCodec(plan.pieceCount());
   }
@@ -78,14 +87,29 @@ final class Summarizer {
     }
     startSummary();
     boolean lossy = false;
-    for (int selector : positives) {
+    for (int selector : leading) {
       lossy |= !writeSelector(selector, fragment.sure(selector));
     }
     // Exact selectors already imply every prefix and suffix.
     if (lossy) {
       chainPieces.find(chainPieceWriter);
+      if (plan.hasNegation()) {
+        writeWitnesses();
+      }
     }
     return finishSummary();
+  }
+
+  /** Adds the instants of a match that only another site's negated event could undo. */
+  private void writeWitnesses() {
+    witnesses.findWitnesses();
+    for (int selector : leading) {
+      Runs instants = fragment.sure(selector);
+      if (!fitsExactly(instants)) {
+        Runs used = sweeps.intersect(instants, witnesses.of(selector));
+        summaryCodec.write(summary, selector, sweeps.cover(used, MAX_WITNESS_INSTANTS));
+      }
+    }
   }
 
   private int refine(int patient, ByteSource focus) {
@@ -123,12 +147,28 @@ final class Summarizer {
     summaryCodec.start();
   }
 
-  /** Returns whether nothing was lost. K runs reveal 2K instants, so as many go as they are. */
+  /** K runs reveal 2K instants, so as many go as they are. */
+  private boolean fitsExactly(Runs instants) {
+    return instants.size() <= 2L * task.getMaxRuns();
+  }
+
+  /** Returns whether nothing was lost. */
   private boolean writeSelector(int selector, Runs instants) {
-    boolean exact = instants.size() <= 2L * task.getMaxRuns();
-    summaryCodec.write(
-        summary, selector, exact ? instants : sweeps.cover(instants, task.getMaxRuns()));
-    return exact;
+    int maxRuns = task.getMaxRuns();
+    if (fitsExactly(instants)) {
+      summaryCodec.write(summary, selector, instants);
+      return true;
+    }
+    Runs rest = instants;
+    if (maxRuns >= DENSE_RUNS) {
+      // Ends scattered over years never meet in a short window; all sites' first instants may.
+      long border = instants.from(maxRuns);
+      summaryCodec.write(summary, selector, sweeps.clip(instants, -Runs.NEVER, border - 1));
+      rest = sweeps.clip(instants, border, Runs.NEVER);
+      maxRuns /= 2;
+    }
+    summaryCodec.write(summary, selector, sweeps.cover(rest, maxRuns));
+    return false;
   }
 
   private void writeChainPiece(Runs instants, int piece) {

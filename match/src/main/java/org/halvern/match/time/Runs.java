@@ -20,6 +20,8 @@ public final class Runs {
   /** No instant. Never written to. */
   public static final Runs NONE = new Runs();
 
+  private static final int SCANNED_RUNS = 8;
+
   private long[] ends = new long[16];
   private int size;
 
@@ -73,9 +75,7 @@ public final class Runs {
 
   /** Becomes the first {@code count} of some increasing, distinct instants. */
   public Runs setInstants(long[] instants, int count) {
-    if (ends.length < 2 * count) {
-      ends = new long[Math.max(2 * count, 2 * ends.length)];
-    }
+    reserve(count);
     for (int i = 0; i < count; i++) {
       ends[2 * i] = instants[i];
       ends[2 * i + 1] = instants[i];
@@ -84,33 +84,102 @@ public final class Runs {
     return this;
   }
 
+  /** Becomes the union of two other sets. */
+  Runs setUnion(Runs left, Runs right) {
+    size = 0;
+    return addUnion(left, right);
+  }
+
   /** Adds another set, at a cost that depends only on the runs from its earliest onwards. */
   public Runs unite(Runs other, Runs spare) {
     int kept = seek(other.earliest(), 0);
-    spare.clear();
-    for (int run = kept; run < size; run++) {
-      spare.add(from(run), to(run));
-    }
+    spare.reserve(size - kept);
+    System.arraycopy(ends, 2 * kept, spare.ends, 0, 2 * (size - kept));
+    spare.size = size - kept;
     size = kept;
-    int mine = 0;
-    int theirs = 0;
-    while (mine < spare.size || theirs < other.size) {
-      if (theirs == other.size || (mine < spare.size && spare.from(mine) <= other.from(theirs))) {
-        add(spare.from(mine), spare.to(mine));
-        mine++;
+    return addUnion(spare, other);
+  }
+
+  /** Appends two sets that lie after all of this one. */
+  private Runs addUnion(Runs left, Runs right) {
+    reserve(size + left.size + right.size);
+    long[] out = ends;
+    long[] lefts = left.ends;
+    long[] rights = right.ends;
+    int leftEnd = 2 * left.size;
+    int rightEnd = 2 * right.size;
+    int next = 2 * size;
+    long reached = -NEVER;
+    for (int l = 0, r = 0; l < leftEnd || r < rightEnd; ) {
+      long from;
+      long to;
+      if (r == rightEnd || (l < leftEnd && lefts[l] <= rights[r])) {
+        from = lefts[l++];
+        to = lefts[l++];
       } else {
-        add(other.from(theirs), other.to(theirs));
-        theirs++;
+        from = rights[r++];
+        to = rights[r++];
+      }
+      if (from > reached) {
+        out[next] = from;
+        next += 2;
+      }
+      reached = Math.max(reached, to);
+      out[next - 1] = reached;
+    }
+    size = next / 2;
+    return this;
+  }
+
+  /**
+   * Becomes the instants of {@code set} that lie from min to max after one of {@code anchors}: the
+   * heart of THEN and of every window. With 0 and 0 it is a plain intersection.
+   */
+  Runs setNear(Runs set, Runs anchors, long min, long max) {
+    size = 0;
+    long[] own = set.ends;
+    long[] near = anchors.ends;
+    int run = 0;
+    int anchor = 0;
+    while (run < set.size && anchor < anchors.size) {
+      long from = own[2 * run];
+      long to = own[2 * run + 1];
+      long opening = near[2 * anchor] + min;
+      long closing = near[2 * anchor + 1] + max;
+      if (to < opening) {
+        run = set.seek(opening, run + 1);
+      } else if (closing < from) {
+        anchor = anchors.seek(from - max, anchor + 1);
+      } else {
+        add(Math.max(from, opening), Math.min(to, closing));
+        if (to <= closing) {
+          run++;
+        } else {
+          anchor++;
+        }
       }
     }
     return this;
   }
 
+  /** Makes room, keeping the contents. */
+  private void reserve(int runs) {
+    if (ends.length < 2 * runs) {
+      ends = Arrays.copyOf(ends, Math.max(2 * runs, 2 * ends.length));
+    }
+  }
+
   /** The first run, from {@code start} on, that reaches {@code time}; or the size. */
   public int seek(long time, int start) {
     int low = start;
-    int high = start;
-    for (int stride = 1; high < size && to(high) < time; stride *= 2) {
+    // Most seeks are short, and a scan predicts better than a search.
+    for (int end = Math.min(size, start + SCANNED_RUNS); low < end; low++) {
+      if (to(low) >= time) {
+        return low;
+      }
+    }
+    int high = low;
+    for (int stride = SCANNED_RUNS; high < size && to(high) < time; stride *= 2) {
       low = high + 1;
       high += stride;
     }

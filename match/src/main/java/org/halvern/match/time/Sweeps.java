@@ -1,6 +1,7 @@
 package org.halvern.match.time;
 
 import java.util.Arrays;
+import org.halvern.model.Times;
 
 /**
  * Operations on sets of instants, each one linear sweep. Results come from a pool and last until it
@@ -41,28 +42,19 @@ public final class Sweeps {
     if (left.isEmpty() || right.isEmpty()) {
       return left.isEmpty() ? right : left;
     }
-    return uniteInto(uniteInto(fresh(), left), right);
+    return fresh().setUnion(left, right);
   }
 
   public Runs intersect(Runs left, Runs right) {
-    Runs both = fresh();
-    int l = 0;
-    int r = 0;
-    while (l < left.size() && r < right.size()) {
-      if (left.to(l) < right.from(r)) {
-        l = left.seek(right.from(r), l + 1);
-      } else if (right.to(r) < left.from(l)) {
-        r = right.seek(left.from(l), r + 1);
-      } else {
-        both.add(Math.max(left.from(l), right.from(r)), Math.min(left.to(l), right.to(r)));
-        if (left.to(l) < right.to(r)) {
-          l++;
-        } else {
-          r++;
-        }
-      }
+    if (left == Runs.ALWAYS || right == Runs.ALWAYS) {
+      return clip(left == Runs.ALWAYS ? right : left, Times.EARLIEST, Times.LATEST);
     }
-    return both;
+    return near(left, right, 0, 0);
+  }
+
+  /** The instants of the set that lie from {@code min} to {@code max} after an anchor. */
+  public Runs near(Runs set, Runs anchors, long min, long max) {
+    return min > max ? Runs.NONE : fresh().setNear(set, anchors, min, max);
   }
 
   public Runs subtract(Runs set, Runs removed) {
@@ -114,9 +106,6 @@ public final class Sweeps {
 
   /** Every t that has at least {@code count} (1 or more) of the set from t + min to t + max. */
   public Runs seeing(Runs set, long count, long min, long max) {
-    if (count == 1 || set.isEmpty()) {
-      return shift(set, -max, -min);
-    }
     Runs seeing = fresh();
     int headRun = 0;
     long skipped = count - 1;

@@ -204,7 +204,7 @@ class SummariesTest {
 
   private static List<String> merged(Plan plan, List<byte[]> summaries) {
     Knowledge knowledge = new Knowledge(plan);
-    knowledge.reset(false);
+    knowledge.reset(-1, false);
     summaries.forEach(summary -> knowledge.take(new ByteSource(summary), summary.length));
     List<Runs> bounds = new ArrayList<>();
     for (int selector = 0; selector < plan.selectors().size(); selector++) {

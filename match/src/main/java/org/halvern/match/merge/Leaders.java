@@ -1,0 +1,60 @@
+package org.halvern.match.merge;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.halvern.match.plan.Plan;
+import org.halvern.model.Timelines.Extent;
+import org.halvern.model.query.Selector;
+
+/**
+ * Chooses the selectors that the first summaries cover. A few runs of a dense selector rarely
+ * settle anything, so it waits until sparse ones have shown where to look. Any choice is exact.
+ */
+final class Leaders {
+  private static final double DENSE_EVENTS_PER_HOLDER = 4;
+
+  private final Plan plan;
+  private final long[] holders;
+  private final long[] events;
+
+  Leaders(Plan plan) {
+    this.plan = plan;
+    holders = new long[plan.selectors().size()];
+    events = new long[holders.length];
+  }
+
+  void count(int selector, long holders, long events) {
+    this.holders[selector] += holders;
+    this.events[selector] += events;
+  }
+
+  List<Integer> choose() {
+    List<Integer> sparse =
+        plan.positives().stream().filter(selector -> !isDense(selector)).toList();
+    long rarest =
+        sparse.stream()
+            .filter(plan.tracked()::contains)
+            .mapToLong(selector -> holders[selector])
+            .min()
+            .orElse(Long.MAX_VALUE);
+    return IntStream.range(0, holders.length)
+        .filter(selector -> leads(selector, rarest))
+        .boxed()
+        .toList();
+  }
+
+  /**
+   * A negated selector leads only if having it at all is what counts: its sites may then decide.
+   */
+  private boolean leads(int selector, long rarestHolders) {
+    return plan.usage(selector).positive()
+        ? !isDense(selector) || holders[selector] <= rarestHolders
+        : plan.usage(selector).extent() == Extent.EXISTENCE;
+  }
+
+  private boolean isDense(int selector) {
+    return plan.usage(selector).extent() == Extent.ALL
+        && !(plan.selectors().get(selector) instanceof Selector.Valued)
+        && events[selector] > DENSE_EVENTS_PER_HOLDER * holders[selector];
+  }
+}

@@ -140,7 +140,7 @@ def run_halvern(
 ) -> subprocess.CompletedProcess[str]:
     """Runs a command. One that outlasts the timeout is killed, and has the exit code -9."""
     line = [str(halvern), *map(str, words)]
-    variables = {"HALVERN_OPTS": "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2", **os.environ}
+    variables = {"HALVERN_OPTS": "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2 -XX:-UsePerfData", **os.environ}
     variables.update(environment or {})
     try:
         return subprocess.run(

@@ -176,6 +176,13 @@ class History:
             raise ValueError(f"{path} has format {history.header.version}, and this checker reads {FORMAT_VERSION}")
         return history
 
+    def __enter__(self) -> "History":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        if self._file:
+            self._file.close()
+
     def now(self) -> float:
         return time.monotonic() - self._origin
 

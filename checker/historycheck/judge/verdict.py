@@ -71,7 +71,8 @@ def report(history: History, verdict: Verdict) -> str:
 
 def _circumstances(history: History, moment: float) -> str:
     faults = [
-        f"{fault.kind} {','.join(fault.nodes)}{' (leader)' * fault.hit_leader} t={fault.applied:.1f}..{fault.healing:.1f}"
+        f"{fault.kind} {','.join(fault.nodes)}{' (leader)' * fault.hit_leader} "
+        f"t={fault.applied:.1f}..{fault.healing:.1f}"
         for fault in history.all(Fault)
         if fault.start - SETTLE_SECONDS <= moment <= fault.recovered + SETTLE_SECONDS
     ]

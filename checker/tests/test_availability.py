@@ -1,0 +1,96 @@
+"""Planted violations of the promises about time."""
+
+import unittest
+
+from .story import GROUPS, Story, plants
+
+
+class Planted(unittest.TestCase):
+    """Gets a test for each story below."""
+
+
+def site_a_pauses(story: Story, seconds: float) -> None:
+    """Site b acknowledges a write every second, and site a one at the end."""
+    story.mark("load-start")
+    for version in range(1, int(seconds) + 1):
+        story.reply(story.note("b"), 200, version, seconds=1)
+    story.write("a", 1)
+    story.mark("load-end")
+
+
+@plants(Planted, "writes-resume", faults_known=True)
+def an_election_takes_too_long(story: Story, planted: bool) -> None:
+    story.fault("down", ["a-1"], 20)
+    site_a_pauses(story, 6 if planted else 4)
+
+
+@plants(Planted, "writes-resume", faults_known=True)
+def a_dead_site_stops_another(story: Story, planted: bool) -> None:
+    story.fault("down", GROUPS["b" if planted else "a"], 20)
+    site_a_pauses(story, 8)
+    if not planted:
+        story.history.records.pop(-2)
+
+
+@plants(Planted, "needs-majority", faults_known=True)
+def a_lone_replica_acknowledges(story: Story, planted: bool) -> None:
+    story.fault("down", ["a-1", "a-2"][: 1 + planted], 20)
+    story.write("a", 1)
+
+
+@plants(Planted, "needs-majority", faults_known=True)
+def a_write_is_acknowledged_without_the_ledger(story: Story, planted: bool) -> None:
+    story.fault("down", ["ledger-1", "ledger-2"], 20)
+    story.reply(story.note("a"), 200 if planted else 503, 1)
+
+
+@plants(Planted, "refuses-clearly", faults_known=True)
+def a_write_hangs_without_the_ledger(story: Story, planted: bool) -> None:
+    story.fault("down", ["ledger-1", "ledger-2"], 20)
+    story.reply(story.note("a"), 503, seconds=14 if planted else 10)
+
+
+@plants(Planted, "by-deadline", faults_known=True)
+def an_incomplete_answer_misses_its_deadline(story: Story, planted: bool) -> None:
+    story.fault("down", GROUPS["b"], 20)
+    story.ask_without_b(0, 0, [], 0, seconds=11 if planted else 9)
+
+
+@plants(Planted, "incomplete-soon", faults_known=True)
+def a_site_known_to_be_down_is_waited_for(story: Story, planted: bool) -> None:
+    story.fault("down", GROUPS["b"], 20)
+    story.ask_without_b(0, 0, [], 0, seconds=9)
+    story.ask_without_b(0, 0, [], 0, seconds=3 if planted else 1.5)
+
+
+@plants(Planted, "waits-for-slow", faults_known=True)
+def a_slow_site_is_given_up(story: Story, planted: bool) -> None:
+    story.fault("slow", GROUPS["b"], 20)
+    story.ask_without_b(0, 0, [], 0, seconds=2 if planted else 9)
+
+
+@plants(Planted, "hides-a-replica", faults_known=True)
+def one_dead_replica_makes_its_site_missing(story: Story, planted: bool) -> None:
+    story.fault("down", GROUPS["b"][: 1 if planted else 3], 20)
+    story.ask_without_b(0, 0, [], 0)
+
+
+@plants(Planted, "hides-a-replica", faults_known=True)
+def one_paused_replica_slows_every_query(story: Story, planted: bool) -> None:
+    story.fault("down", ["b-1"], 60)
+    for _ in range(10):
+        story.ask(0, 0, seconds=2 if planted else 0.1)
+
+
+@plants(Planted, "survivor-serves", faults_known=True)
+def the_last_replica_does_not_serve_an_old_snapshot(story: Story, planted: bool) -> None:
+    story.ask(0, 0)
+    story.now += 10
+    story.fault("down", GROUPS["b"][: 2 if planted else 3], 20)
+    story.ask_without_b(0, 0, [], 0)
+
+
+@plants(Planted, "stays-available", faults_known=True)
+def a_lost_gateway_fails_another_gateways_query(story: Story, planted: bool) -> None:
+    story.fault("down", ["gateway-2"] if planted else GROUPS["ledger"], 20)
+    story.refuse_query(503)

@@ -1,0 +1,70 @@
+"""The judge's own reading of the language, on cases whose answers are stated literally."""
+
+import unittest
+
+from historycheck.history import Json
+from historycheck.judge.bruteforce import Timeline, attrition_stages
+from historycheck.lab.schedule import draw
+from historycheck.names import DAY
+from historycheck.queries import text_of
+
+from .story import A_THEN_B, code, event, none_between, sequence, step
+
+
+def timeline(text: str, partial: bool = False) -> Timeline:
+    """`A0 B5=9` is an A on day 0, and a B with the value 9 on day 5."""
+    fields = [(word[0], *word[1:].partition("=")[::2]) for word in text.split()]
+    events = [event("", 1, kind, int(day), value=float(value) if value else None) for kind, day, value in fields]
+    return Timeline(events, partial=partial)
+
+
+WITHIN_TEN = sequence(step(code("A")), step(code("B"), [1, 10 * DAY]))
+UNINTERRUPTED = sequence(step(code("A")), step(code("B"), [1, None], none_between(code("D"))))
+A_NEVER_D: Json = {"op": "and", "of": [code("A"), code("D")], "negated": [False, True]}
+
+
+class Meaning(unittest.TestCase):
+    def check(self, tree: Json, members: list[str], others: list[str]) -> None:
+        self.assertEqual([text for text in members + others if timeline(text).holds(tree)], members)
+
+    def test_a_window_has_its_far_edge_only_and_any_start_counts(self) -> None:
+        self.check(WITHIN_TEN, ["A0 B10", "A0 A50 A99 B55"], ["A0 B11", "A0 B0", "B0 A5"])
+
+    def test_between_is_strict_and_not_greedy(self) -> None:
+        self.check(UNINTERRUPTED, ["A0 D0 B5 D5", "A0 D1 A2 B5"], ["A0 D1 B5"])
+
+    def test_counts_are_of_distinct_instants(self) -> None:
+        twice = {"of": code("B"), "least": 2, "most": None, "side": "AFTER", "range": [1, None]}
+        self.check(sequence(step(code("A"), None, twice)), ["A0 B1 B2"], ["A0 B1 B1", "B0 B1 A2"])
+
+    def test_the_last_result_is_not_the_last_high_one(self) -> None:
+        self.check(
+            {"op": "last-above", "of": code("L"), "value": 4}, ["L0=1 L1=5", "L1=1 L1=5"], ["L0=5 L1=4", "L0=5 L1"]
+        )
+
+    def test_all_within_limits_one_and_the_same_match(self) -> None:
+        self.check({**A_THEN_B, "within": 3 * DAY}, ["A0 A5 B8"], ["A0 B4 A9"])
+
+    def test_a_missing_site_can_undo_only_negations(self) -> None:
+        self.assertTrue(timeline("A0 B5", partial=True).holds(WITHIN_TEN))
+        self.assertFalse(timeline("A0 B5", partial=True).holds(UNINTERRUPTED))
+        self.assertFalse(timeline("A0", partial=True).holds(A_NEVER_D))
+        self.assertTrue(timeline("", partial=True).may_hold(A_NEVER_D))
+        self.assertFalse(timeline("D0", partial=True).may_hold(A_NEVER_D))
+
+    def test_attrition_has_a_row_for_each_step_and_guard(self) -> None:
+        expected = ['"zq:A"', '"zq:A" THEN "zq:B"', '"zq:A" THEN "zq:B" AND NOT "zq:D" BEFORE IT']
+        self.assertEqual(list(map(text_of, attrition_stages(UNINTERRUPTED))), expected)
+
+
+class Schedules(unittest.TestCase):
+    def test_a_seed_fixes_the_schedule(self) -> None:
+        self.assertEqual(draw(5, ["a", "b"], 50), draw(5, ["a", "b"], 50))
+        self.assertNotEqual(draw(5, ["a", "b"], 50), draw(6, ["a", "b"], 50))
+
+    def test_no_group_loses_two_disks_at_once(self) -> None:
+        for episode in draw(1, ["a", "b", "c"], 2000):
+            self.assertEqual(len({planned.group for planned in episode}), len(episode))
+            for planned in episode:
+                if planned.kind in ("empty-disk", "corrupt-disk", "old-files", "old-disk-image"):
+                    self.assertIn(planned.aim, ("leader", "follower"))

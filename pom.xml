@@ -246,6 +246,11 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <!-- A hang fails its test, or else its module, and never stalls the build. -->
+          <properties>
+            <configurationParameters>junit.jupiter.execution.timeout.default = 5 m</configurationParameters>
+          </properties>
+          <forkedProcessTimeoutInSeconds>1500</forkedProcessTimeoutInSeconds>
         </configuration>
       </plugin>
       <plugin>

@@ -20,7 +20,7 @@ import org.halvern.synthetic.Workload;
 
 /** Replays the benchmark's queries on each layout of one site, and prints the CPU that they take. */
 final class Reads {
-  private static final int QUERIES = 1000;
+  private static final int QUERIES = Integer.getInteger("queries", 1000);
   private static final int PASSES = 3;
 
   private record Stored(StoreView view, long bytes) implements Layout {

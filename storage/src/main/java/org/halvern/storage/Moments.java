@@ -2,12 +2,12 @@ package org.halvern.storage;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
-import java.lang.foreign.MemorySegment;
 import org.halvern.storage.codec.Bits;
 import org.halvern.storage.codec.PackedColumn;
 import org.halvern.storage.codec.PackedColumnWriter;
 import org.halvern.storage.codec.SealedFileWriter;
 import org.halvern.storage.codec.Sections;
+import org.halvern.storage.codec.Region;
 
 /**
  * A segment's distinct (patient, time) pairs, numbered in that order. Each patient has a
@@ -32,9 +32,9 @@ final class Moments {
 
   private final long timeOrigin;
   private final long timeStep;
-  private final MemorySegment patientOfSlot;
-  private final MemorySegment firstMomentOfSlot;
-  private final MemorySegment slotOfBlock;
+  private final Region patientOfSlot;
+  private final Region firstMomentOfSlot;
+  private final Region slotOfBlock;
   private final PackedColumn rowsOfSlot;
   private final PackedColumn times;
 
@@ -51,7 +51,7 @@ final class Moments {
     slotOfBlock = sections.next();
     rowsOfSlot = new PackedColumn(sections.next());
     times = new PackedColumn(sections.next());
-    dense = patientOfSlot.byteSize() == 0;
+    dense = patientOfSlot.size() == 0;
     origin = originOf(firstPatient);
   }
 
@@ -60,7 +60,7 @@ final class Moments {
   }
 
   int patientOf(int slot) {
-    return dense ? origin + slot : patientOfSlot.getAtIndex(Bits.INT, slot);
+    return dense ? origin + slot : patientOfSlot.getInt(slot);
   }
 
   /** The first slot whose patient is at least this one, or {@link #slots}. */
@@ -71,18 +71,18 @@ final class Moments {
     int low = 0;
     for (int left = slots; left > 0; left >>>= 1) {
       int half = left >>> 1;
-      low += patientOfSlot.getAtIndex(Bits.INT, low + half) < patient ? left - half : 0;
+      low += patientOfSlot.getInt(low + half) < patient ? left - half : 0;
     }
     return low;
   }
 
   /** The slot's first moment; for {@link #slots}, the number of moments. */
   int firstOf(int slot) {
-    return firstMomentOfSlot.getAtIndex(Bits.INT, slot);
+    return firstMomentOfSlot.getInt(slot);
   }
 
   int slotOf(int moment) {
-    int slot = slotOfBlock.getAtIndex(Bits.INT, moment >>> PackedColumn.BLOCK_SHIFT);
+    int slot = slotOfBlock.getInt(moment >>> PackedColumn.BLOCK_SHIFT);
     while (firstOf(slot + 1) <= moment) {
       slot++;
     }

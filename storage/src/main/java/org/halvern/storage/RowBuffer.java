@@ -77,8 +77,7 @@ final class RowBuffer implements AutoCloseable {
       SeriesTable.Draft of,
       long time,
       double value) {
-    ids.reserve((long) idBytes + id.length);
-    MemorySegment.copy(id, 0, ids.memory(), ValueLayout.JAVA_BYTE, idBytes, id.length);
+ids.putBytes(idBytes, id);
     idBytes = Math.addExact(idBytes, id.length);
     for (byte letter : id) {
       idBytesUsed[letter & 0xFF] = true;
@@ -88,8 +87,8 @@ final class RowBuffer implements AutoCloseable {
     if (!of.code.isEmpty() && timedRows++ == 0) {
       someTime = time;
     }
-    long at = (long) size++ * WORDS;
-    fields.reserve((at + WORDS) * Long.BYTES);
+    int at = size++ * WORDS;
+    fields.reserve((long) (at + WORDS) * Long.BYTES);
     fields.setLong(at + PATIENT_AND_SERIES, pair(patient, of.number));
     fields.setLong(at + TIME, time);
     fields.setLong(at + VALUE, Double.doubleToRawLongBits(value));
@@ -101,14 +100,14 @@ final class RowBuffer implements AutoCloseable {
   /** Adds a kill of the row that was added last. */
   void addKill(long stamp) {
     kills.putLong(killCount++, stamp);
-    fields.setLong((size - 1L) * WORDS + ID_END_AND_KILL_END, pair(idBytes, killCount));
+    fields.setLong((size - 1) * WORDS + ID_END_AND_KILL_END, pair(idBytes, killCount));
   }
 
   /** Moves retractions to an event's time, lest their own spoil the step that times share. */
   void retimeRetractions() {
     for (int row = 0; timedRows < size && row < size; row++) {
       if (series.get(seriesOf(row)).code.isEmpty()) {
-        fields.setLong((long) row * WORDS + TIME, someTime);
+        fields.setLong(row * WORDS + TIME, someTime);
       }
     }
   }
@@ -116,7 +115,7 @@ final class RowBuffer implements AutoCloseable {
   void renumberPatients(IntUnaryOperator numbers) {
     for (int row = 0; row < size; row++) {
       fields.setLong(
-          (long) row * WORDS + PATIENT_AND_SERIES,
+          row * WORDS + PATIENT_AND_SERIES,
           pair(numbers.applyAsInt(patient(row)), seriesOf(row)));
     }
   }
@@ -151,7 +150,7 @@ final class RowBuffer implements AutoCloseable {
   }
 
   void copyIdBytes(int start, int length, byte[] target, int offset) {
-    MemorySegment.copy(ids.memory(), ValueLayout.JAVA_BYTE, start, target, offset, length);
+    ids.getBytes(start, target, offset, length);
   }
 
   byte[] id(int row) {
@@ -184,7 +183,7 @@ final class RowBuffer implements AutoCloseable {
   }
 
   private long field(int row, int word) {
-    return fields.getLong((long) row * WORDS + word);
+    return fields.getLong(row * WORDS + word);
   }
 
   private static long pair(int high, int low) {

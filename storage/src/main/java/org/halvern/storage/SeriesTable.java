@@ -2,7 +2,6 @@ package org.halvern.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -12,6 +11,7 @@ import org.halvern.storage.codec.PackedColumn;
 import org.halvern.storage.codec.PackedColumnWriter;
 import org.halvern.storage.codec.SealedFileWriter;
 import org.halvern.storage.codec.Sections;
+import org.halvern.storage.codec.Region;
 import org.halvern.storage.codec.TextColumn;
 import org.jspecify.annotations.Nullable;
 
@@ -28,11 +28,11 @@ final class SeriesTable {
   final TextColumn codes;
   private final TextColumn units;
   private final PackedColumn unitOfSeries;
-  private final MemorySegment firstRows;
+  private final Region firstRows;
   private final PackedColumn patients;
   private final PackedColumn valuedRows;
   private final PackedColumn bitmapsBefore;
-  private final MemorySegment bitmaps;
+  private final Region bitmaps;
 
   SeriesTable(Sections sections) {
     codes = new TextColumn(sections);
@@ -55,7 +55,7 @@ final class SeriesTable {
 
   /** The series' first row; for {@link #size}, the number of rows. */
   int firstRow(int series) {
-    return firstRows.getAtIndex(Bits.INT, series);
+    return firstRows.getInt(series);
   }
 
   int seriesOf(int row) {
@@ -86,9 +86,9 @@ final class SeriesTable {
 
   /** Adds a bitmap's slots to {@code slots}, which has one bit for each of the segment's. */
   void orBitmap(int bitmap, long[] slots) {
-    long first = (long) bitmap * slots.length;
+    int first = bitmap * slots.length;
     for (int word = 0; word < slots.length; word++) {
-      slots[word] |= bitmaps.getAtIndex(Bits.LONG, first + word);
+      slots[word] |= bitmaps.getLong(first + word);
     }
   }
 

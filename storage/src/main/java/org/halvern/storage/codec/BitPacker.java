@@ -23,7 +23,7 @@ public final class BitPacker {
     }
   }
 
-  /** Writes the last bits, and padding so that {@link Bits#field} can read every field. */
+  /** Writes the last bits, and padding so that {@link Region#field} can read every field. */
   public void finish() {
     words.accept(pending);
     words.accept(0);

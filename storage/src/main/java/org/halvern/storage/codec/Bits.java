@@ -1,6 +1,5 @@
 package org.halvern.storage.codec;
 
-import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 
@@ -24,11 +23,6 @@ public final class Bits {
   /** A word with its lowest 0 to 64 bits set. */
   public static long lowMask(int width) {
     return ~(-1L << width) | -(width >>> 6);
-  }
-
-  /** The field at a bit offset. Eight bytes must be readable from its first byte on. */
-  public static long field(MemorySegment memory, long bitOffset, long mask) {
-    return (memory.get(LONG, bitOffset >>> 3) >>> (bitOffset & 7)) & mask;
   }
 
   public static int wordsFor(int bits) {

@@ -1,7 +1,5 @@
 package org.halvern.storage.codec;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 
 /**
  * Byte strings that do not compress but use few distinct bytes, such as random ids. Each byte is
@@ -16,12 +14,13 @@ import java.lang.foreign.ValueLayout;
 public final class IdColumn {
   private final byte[] alphabet;
   private final int width;
-  private final MemorySegment ranks;
+  private final Region ranks;
   private final long usualLength;
   private final PackedColumn drift;
 
   public IdColumn(Sections sections) {
-    alphabet = sections.next().toArray(ValueLayout.JAVA_BYTE);
+    Region letters = sections.next();
+ alphabet = new byte[letters.size()]; letters.copyTo(0, alphabet, 0, alphabet.length);
     width = Bits.widthOf(alphabet.length - 1L);
     ranks = sections.next();
     usualLength = sections.nextNumbers()[0];
@@ -33,7 +32,7 @@ public final class IdColumn {
     byte[] id = new byte[(int) ((index + 1) * usualLength + drift.get(index + 1) - start)];
     long mask = Bits.lowMask(width);
     for (int i = 0; i < id.length; i++) {
-      id[i] = alphabet[(int) Bits.field(ranks, (start + i) * width, mask)];
+      id[i] = alphabet[(int) ranks.field((start + i) * width, mask)];
     }
     return id;
   }

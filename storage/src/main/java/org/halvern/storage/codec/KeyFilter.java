@@ -48,8 +48,8 @@ public final class KeyFilter implements AutoCloseable {
     return end;
   }
 
-  private long wordOf(long key) {
-    return Math.unsignedMultiplyHigh(key << (Long.SIZE - KeyIndex.KEY_BITS), wordCount);
+  private int wordOf(long key) {
+    return (int) Math.unsignedMultiplyHigh(key << (Long.SIZE - KeyIndex.KEY_BITS), wordCount);
   }
 
   private static long bitsOf(long key) {

@@ -1,6 +1,5 @@
 package org.halvern.storage.codec;
 
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 
@@ -25,7 +24,7 @@ public final class KeyIndex {
   private final int rowBits;
   private final int restBits;
   private final int entryBits;
-  private final MemorySegment entries;
+  private final Region entries;
   private final PackedColumn buckets;
 
   public KeyIndex(Sections sections) {
@@ -108,7 +107,7 @@ public final class KeyIndex {
   }
 
   private long stored(int at) {
-    return Bits.field(entries, (long) at * entryBits, Bits.lowMask(entryBits));
+    return entries.field((long) at * entryBits, Bits.lowMask(entryBits));
   }
 
   private static int rowBits(int rows) {

@@ -9,11 +9,13 @@ public final class OffHeap implements AutoCloseable {
   private final Supplier<Arena> arenas;
   private Arena arena;
   private MemorySegment memory;
+  private Region region;
 
   private OffHeap(Supplier<Arena> arenas, long bytes) {
     this.arenas = arenas;
     arena = arenas.get();
     memory = arena.allocate(bytes, Long.BYTES);
+ region = new Region(memory);
   }
 
   /** Memory for the calling thread alone, which is cheaper to free. */
@@ -31,7 +33,7 @@ public final class OffHeap implements AutoCloseable {
   }
 
   public void reserve(long bytes) {
-    if (bytes > memory.byteSize()) {
+    if (bytes > region.size()) {
       grow(bytes);
     }
   }
@@ -42,20 +44,30 @@ public final class OffHeap implements AutoCloseable {
     grown.copyFrom(memory);
     arena.close();
     arena = next;
-    memory = grown;
+    memory = grown; region = new Region(grown);
   }
 
-  public long getLong(long index) {
-    return memory.getAtIndex(Bits.LONG, index);
+  public long getLong(int index) {
+    return region.getLong(index);
   }
 
-  public void setLong(long index, long value) {
-    memory.setAtIndex(Bits.LONG, index, value);
+  public void setLong(int index, long value) {
+    region.setLong(index, value);
+  }
+
+  public void getBytes(int offset, byte[] target, int targetOffset, int length) {
+    region.copyTo(offset, target, targetOffset, length);
+  }
+
+  /** Writes bytes, growing first if they reach past the end. */
+  public void putBytes(int offset, byte[] bytes) {
+    reserve((long) offset + bytes.length);
+    region.copyFrom(bytes, offset);
   }
 
   /** Sets a long, growing first if it lies past the end. */
-  public void putLong(long index, long value) {
-    reserve((index + 1) * Long.BYTES);
+  public void putLong(int index, long value) {
+    reserve((index + 1L) * Long.BYTES);
     setLong(index, value);
   }
 

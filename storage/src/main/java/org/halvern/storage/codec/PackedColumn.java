@@ -1,6 +1,5 @@
 package org.halvern.storage.codec;
 
-import java.lang.foreign.MemorySegment;
 
 /**
  * Numbers in blocks of 64, each stored as its distance from the block's smallest in as few bits as
@@ -20,17 +19,17 @@ public final class PackedColumn {
   public static final int BLOCK = 1 << BLOCK_SHIFT;
   private static final int ENTRY_BYTES = 12;
 
-  private final MemorySegment memory;
-  private final long directory;
-  private final long entryStride;
+  private final Region memory;
+  private final int directory;
+  private final int entryStride;
   private final int size;
 
-  public PackedColumn(MemorySegment memory) {
+  public PackedColumn(Region memory) {
     this.memory = memory;
-    long trailer = memory.byteSize() - 2 * Integer.BYTES;
-    int storedBlocks = memory.get(Bits.INT, trailer);
-    size = memory.get(Bits.INT, trailer + Integer.BYTES);
-    directory = trailer - (storedBlocks + 1L) * ENTRY_BYTES;
+    int trailer = memory.size() - 2 * Integer.BYTES;
+    int storedBlocks = memory.intAt(trailer);
+    size = memory.intAt(trailer + Integer.BYTES);
+    directory = trailer - (storedBlocks + 1) * ENTRY_BYTES;
     entryStride = storedBlocks == 1 ? 0 : ENTRY_BYTES;
   }
 
@@ -39,28 +38,28 @@ public final class PackedColumn {
   }
 
   public long get(int index) {
-    long entry = entry(index >>> BLOCK_SHIFT);
+    int entry = entry(index >>> BLOCK_SHIFT);
     int firstWord = firstWord(entry);
     int width = firstWord(entry + ENTRY_BYTES) - firstWord;
     long bit = ((long) firstWord << 6) + (long) (index & (BLOCK - 1)) * width;
-    return memory.get(Bits.LONG, entry) + Bits.field(memory, bit, Bits.lowMask(width));
+    return memory.longAt(entry) + memory.field(bit, Bits.lowMask(width));
   }
 
   /** The smallest number of a block. */
   public long base(int block) {
-    return memory.get(Bits.LONG, entry(block));
+    return memory.longAt(entry(block));
   }
 
   /** No number of the block is further than this, unsigned, above its base. */
   public long spread(int block) {
-    long entry = entry(block);
+    int entry = entry(block);
     return Bits.lowMask(firstWord(entry + ENTRY_BYTES) - firstWord(entry));
   }
 
   /** The lanes of a block whose numbers lie in [lowest, highest]. */
   public long lanesBetween(int block, long lowest, long highest) {
-    long entry = entry(block);
-    long base = memory.get(Bits.LONG, entry);
+    int entry = entry(block);
+    long base = memory.longAt(entry);
     int firstWord = firstWord(entry);
     int width = firstWord(entry + ENTRY_BYTES) - firstWord;
     long mask = Bits.lowMask(width);
@@ -75,7 +74,7 @@ public final class PackedColumn {
     long bit = (long) firstWord << 6;
     long lanes = 0;
     for (int lane = 0; lane < BLOCK; lane++, bit += width) {
-      long distance = Bits.field(memory, bit, mask) - from;
+      long distance = memory.field(bit, mask) - from;
       // The borrow of span - distance, which is an unsigned comparison with no branch to
       // mispredict.
       long outside = ((~span & distance) | (~(span ^ distance) & (span - distance))) >>> 63;
@@ -86,8 +85,8 @@ public final class PackedColumn {
 
   /** Writes the numbers in the given lanes of a block to {@code out}, and returns the new end. */
   public int read(int block, long lanes, long[] out, int end) {
-    long entry = entry(block);
-    long base = memory.get(Bits.LONG, entry);
+    int entry = entry(block);
+    long base = memory.longAt(entry);
     int firstWord = firstWord(entry);
     int width = firstWord(entry + ENTRY_BYTES) - firstWord;
     long mask = Bits.lowMask(width);
@@ -95,22 +94,22 @@ public final class PackedColumn {
     int at = end;
     for (long rest = lanes; rest != 0; rest &= rest - 1) {
       long bit = firstBit + (long) Long.numberOfTrailingZeros(rest) * width;
-      out[at++] = base + Bits.field(memory, bit, mask);
+      out[at++] = base + memory.field(bit, mask);
     }
     return at;
   }
 
   /** Sets the bit that each number in the given lanes of a block names. */
   public void setBits(int block, long lanes, long[] bits) {
-    long entry = entry(block);
-    int base = (int) memory.get(Bits.LONG, entry);
+    int entry = entry(block);
+    int base = (int) memory.longAt(entry);
     int firstWord = firstWord(entry);
     int width = firstWord(entry + ENTRY_BYTES) - firstWord;
     long mask = Bits.lowMask(width);
     long firstBit = (long) firstWord << 6;
     for (long rest = lanes; rest != 0; rest &= rest - 1) {
       long bit = firstBit + (long) Long.numberOfTrailingZeros(rest) * width;
-      Bits.set(bits, base + (int) Bits.field(memory, bit, mask));
+      Bits.set(bits, base + (int) memory.field(bit, mask));
     }
   }
 
@@ -144,8 +143,8 @@ public final class PackedColumn {
   }
 
   private int searchBlock(int from, int to, long target) {
-    long entry = entry(from >>> BLOCK_SHIFT);
-    long distance = target - memory.get(Bits.LONG, entry);
+    int entry = entry(from >>> BLOCK_SHIFT);
+    long distance = target - memory.longAt(entry);
     int firstWord = firstWord(entry);
     int width = firstWord(entry + ENTRY_BYTES) - firstWord;
     long mask = Bits.lowMask(width);
@@ -153,18 +152,18 @@ public final class PackedColumn {
     int lane = from & (BLOCK - 1);
     for (int count = to - from; count > 0; ) {
       int half = count >>> 1;
-      long field = Bits.field(memory, firstBit + (long) (lane + half) * width, mask);
+      long field = memory.field(firstBit + (long) (lane + half) * width, mask);
       lane += (count - half) & (int) ((field - distance) >> 63);
       count = half;
     }
     return (from & -BLOCK) + lane;
   }
 
-  private long entry(int block) {
+  private int entry(int block) {
     return directory + block * entryStride;
   }
 
-  private int firstWord(long entry) {
-    return memory.get(Bits.INT, entry + Long.BYTES);
+  private int firstWord(int entry) {
+    return memory.intAt(entry + Long.BYTES);
   }
 }

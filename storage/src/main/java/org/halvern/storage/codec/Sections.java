@@ -20,7 +20,11 @@ public final class Sections {
     nextEntry = countAt - body.get(Bits.LONG, countAt) * Long.BYTES;
   }
 
-  public MemorySegment next() {
+  public Region next() {
+ return new Region(nextSlice());
+}
+
+ private MemorySegment nextSlice() {
     long end = body.get(Bits.LONG, nextEntry);
     MemorySegment section = body.asSlice(nextStart, end - nextStart);
     nextEntry += Long.BYTES;
@@ -29,7 +33,7 @@ public final class Sections {
   }
 
   public long[] nextNumbers() {
-    return next().toArray(Bits.LONG);
+    return nextSlice().toArray(Bits.LONG);
   }
 
   /** The size of the sections handed out so far. */

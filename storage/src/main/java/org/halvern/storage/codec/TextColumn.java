@@ -2,8 +2,6 @@ package org.halvern.storage.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -19,16 +17,15 @@ import java.util.List;
 public final class TextColumn {
   private static final VarHandle KEY_WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
-  private static final ValueLayout.OfLong TEXT_WORD = Bits.LONG.withOrder(ByteOrder.BIG_ENDIAN);
 
-  private final MemorySegment starts;
-  private final MemorySegment bytes;
+  private final Region starts;
+  private final Region bytes;
   private final int size;
 
   public TextColumn(Sections sections) {
     starts = sections.next();
     bytes = sections.next();
-    size = (int) (starts.byteSize() / Integer.BYTES) - 1;
+    size = starts.size() / Integer.BYTES - 1;
   }
 
   public static void write(List<byte[]> texts, SealedFileWriter out) {
@@ -50,7 +47,7 @@ public final class TextColumn {
   public String get(int index) {
     int start = start(index);
     byte[] text = new byte[start(index + 1) - start];
-    MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, start, text, 0, text.length);
+    bytes.copyTo(start, text, 0, text.length);
     return new String(text, UTF_8);
   }
 
@@ -81,19 +78,19 @@ public final class TextColumn {
   }
 
   private boolean isBelow(int index, byte[] key) {
-    long start = start(index);
-    int length = (int) (start(index + 1) - start);
+    int start = start(index);
+    int length = start(index + 1) - start;
     int shared = Math.min(length, key.length);
     int at = 0;
     for (; at + Long.BYTES <= shared; at += Long.BYTES) {
       int order =
-          Long.compareUnsigned(bytes.get(TEXT_WORD, start + at), (long) KEY_WORDS.get(key, at));
+          Long.compareUnsigned(Long.reverseBytes(bytes.longAt(start + at)), (long) KEY_WORDS.get(key, at));
       if (order != 0) {
         return order < 0;
       }
     }
     for (; at < shared; at++) {
-      int order = Byte.compareUnsigned(bytes.get(ValueLayout.JAVA_BYTE, start + at), key[at]);
+      int order = bytes.byteAt(start + at) - (key[at] & 0xFF);
       if (order != 0) {
         return order < 0;
       }
@@ -102,6 +99,6 @@ public final class TextColumn {
   }
 
   private int start(int index) {
-    return starts.getAtIndex(Bits.INT, index);
+    return starts.getInt(index);
   }
 }

@@ -1,8 +1,6 @@
 package org.halvern.storage.codec;
 
 import com.carrotsearch.hppc.ByteArrayList;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 
 /**
  * Optional finite doubles, exactly. Each block of 64 maps its values, in order, to integers: 7.25
@@ -26,7 +24,7 @@ public final class ValueColumn {
   };
 
   private final PackedColumn codes;
-  private final MemorySegment tags;
+  private final Region tags;
 
   public ValueColumn(Sections sections) {
     codes = new PackedColumn(sections.next());
@@ -52,7 +50,7 @@ public final class ValueColumn {
   }
 
   private int tag(int block) {
-    return Byte.toUnsignedInt(tags.get(ValueLayout.JAVA_BYTE, block));
+    return tags.byteAt(block);
   }
 
   private static double decode(long code, int decimals) {

@@ -1,0 +1,68 @@
+package org.halvern.storage.codec;
+
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/**
+ * Little-endian access to up to 2 GB outside the heap, checked for bounds and for use after
+ * unmapping. It reads through a buffer, which is far cheaper than the segment itself until the
+ * optimizing compiler has run, and about as fast after.
+ */
+public final class Region {
+  private final ByteBuffer buffer;
+
+  Region(MemorySegment memory) {
+    buffer = memory.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  /** In bytes. */
+  public int size() {
+    return buffer.capacity();
+  }
+
+  public long longAt(int offset) {
+    return buffer.getLong(offset);
+  }
+
+  public int intAt(int offset) {
+    return buffer.getInt(offset);
+  }
+
+  /** Unsigned. */
+  public int byteAt(int offset) {
+    return Byte.toUnsignedInt(buffer.get(offset));
+  }
+
+  /** An element of the region as an array of ints. */
+  public int getInt(int index) {
+    return buffer.getInt(index * Integer.BYTES);
+  }
+
+  /** An element of the region as an array of longs. */
+  public long getLong(int index) {
+    return buffer.getLong(index * Long.BYTES);
+  }
+
+  /** The bit field at an offset. Eight bytes must be readable from its first byte on. */
+  public long field(long bitOffset, long mask) {
+    return (buffer.getLong((int) (bitOffset >>> 3)) >>> (bitOffset & 7)) & mask;
+  }
+
+  public void copyTo(int offset, byte[] target, int targetOffset, int length) {
+    buffer.get(offset, target, targetOffset, length);
+  }
+
+  /** Fills an array from the region as an array of longs. */
+  public void copyTo(int index, long[] target, int count) {
+    buffer.asLongBuffer().get(index, target, 0, count);
+  }
+
+  void copyFrom(byte[] source, int offset) {
+    buffer.put(offset, source);
+  }
+
+  void setLong(int index, long value) {
+    buffer.putLong(index * Long.BYTES, value);
+  }
+}

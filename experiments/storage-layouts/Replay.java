@@ -1,4 +1,5 @@
 import com.carrotsearch.hppc.LongArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.halvern.language.ParsedQuery;
@@ -58,10 +59,11 @@ final class Replay {
     long start = Site.cpuNanos();
     for (int first = 0; first < candidates.length; first += SLICE) {
       int end = Math.min(candidates.length, first + SLICE);
+      int[] slice = Arrays.copyOfRange(candidates, first, end);
       var cursors = new Timelines.Cursor[selections.size()];
       for (int i = 0; i < cursors.length; i++) {
         cursors[i] =
-            selections.get(i).cursor(candidates[first], candidates[end - 1] + 1, end - first);
+            selections.get(i).cursor(slice, Timelines.Extent.ALL);
       }
       for (int candidate = first; candidate < end; candidate++) {
         for (Timelines.Cursor cursor : cursors) {

@@ -1,7 +1,5 @@
 package org.halvern.storage;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -18,38 +16,26 @@ import org.halvern.model.query.Selector;
 final class CodeFilter {
   /** From this code on, until the next step's, events must pass this filter. */
   @SuppressWarnings("ArrayRecordComponent") // Steps are never compared.
-  record Step(byte[] from, EventFilter filter) {}
-
-  /** Above every code, since UTF-8 has no such byte. */
-  private static final byte ABOVE_ALL = (byte) 0xFF;
+  private record Step(byte[] from, EventFilter filter) {}
 
   private static final AtomicLong SERIALS = new AtomicLong();
 
   /** Stands for this object in cache keys, which must not keep it alive. */
   final long serial = SERIALS.incrementAndGet();
 
-  /** Before the first step and from the last on, nothing passes. */
-  final List<Step> steps;
+  final List<CodeRange> ranges = new ArrayList<>();
 
+  /** Before the first step and from the last on, nothing passes. */
   private CodeFilter(List<Step> steps) {
-    this.steps = steps;
+    for (int i = 0; i + 1 < steps.size(); i++) {
+      if (steps.get(i).filter != EventFilter.Constant.NONE) {
+        ranges.add(new CodeRange(steps.get(i).from, steps.get(i + 1).from, steps.get(i).filter));
+      }
+    }
   }
 
   static CodeFilter of(Selector selector) {
     return new CodeFilter(flatten(selector));
-  }
-
-  /** The lowest code that is named. It is never the empty code, which retractions have. */
-  static byte[] firstCode(Selector.Named code) {
-    return code.text().isEmpty() ? new byte[] {0} : code.text().getBytes(UTF_8);
-  }
-
-  /** Above every code that is named, and no higher than any other code above them. */
-  static byte[] endCode(Selector.Named code) {
-    byte[] text = code.text().getBytes(UTF_8);
-    byte[] end = Arrays.copyOf(text, text.length + 1);
-    end[text.length] = code instanceof Selector.Prefix ? ABOVE_ALL : 0;
-    return end;
   }
 
   private static List<Step> flatten(Selector selector) {
@@ -101,16 +87,16 @@ final class CodeFilter {
   }
 
   private static List<Step> ofNames(List<Selector.Named> names) {
-    List<byte[][]> ranges = new ArrayList<>(names.size());
-    names.forEach(name -> ranges.add(new byte[][] {firstCode(name), endCode(name)}));
-    ranges.sort((a, b) -> Arrays.compareUnsigned(a[0], b[0]));
+    List<CodeRange> ranges = new ArrayList<>(names.size());
+    names.forEach(name -> ranges.add(CodeRange.of(name)));
+    ranges.sort((a, b) -> Arrays.compareUnsigned(a.from, b.from));
     List<Step> steps = new ArrayList<>(2 * ranges.size());
-    for (byte[][] range : ranges) {
-      if (steps.isEmpty() || Arrays.compareUnsigned(steps.getLast().from, range[0]) < 0) {
-        steps.add(new Step(range[0], EventFilter.Constant.ALL));
-        steps.add(new Step(range[1], EventFilter.Constant.NONE));
-      } else if (Arrays.compareUnsigned(steps.getLast().from, range[1]) < 0) {
-        steps.set(steps.size() - 1, new Step(range[1], EventFilter.Constant.NONE));
+    for (CodeRange range : ranges) {
+      if (steps.isEmpty() || Arrays.compareUnsigned(steps.getLast().from, range.from) < 0) {
+        steps.add(new Step(range.from, EventFilter.Constant.ALL));
+        steps.add(new Step(range.to, EventFilter.Constant.NONE));
+      } else if (Arrays.compareUnsigned(steps.getLast().from, range.to) < 0) {
+        steps.set(steps.size() - 1, new Step(range.to, EventFilter.Constant.NONE));
       }
     }
     return steps;

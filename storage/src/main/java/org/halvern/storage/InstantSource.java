@@ -2,13 +2,16 @@ package org.halvern.storage;
 
 import com.carrotsearch.hppc.LongArrayList;
 
-/** One layer's instants for a selector, read patient by patient in increasing order. */
+/** One layer's instants for a selector, for the increasing list of patients that a cursor has. */
 abstract class InstantSource {
   static final int EXHAUSTED = Integer.MAX_VALUE;
 
   /** No patient below this has instants here, so that most small layers cost one comparison. */
   int nextPatient;
 
-  /** Appends the patient's instants, increasing and distinct. */
-  abstract void append(int patient, LongArrayList instants);
+  /**
+   * Appends, increasing and distinct, the instants of the patient at {@code index} of the list. It
+   * is worth reading the next {@code readAhead} patients, this one included, at once.
+   */
+  abstract void append(int index, int readAhead, LongArrayList instants);
 }

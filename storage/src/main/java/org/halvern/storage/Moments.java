@@ -1,26 +1,30 @@
 package org.halvern.storage;
 
 import com.carrotsearch.hppc.IntArrayList;
-import com.carrotsearch.hppc.LongArrayList;
 import org.halvern.storage.codec.Bits;
 import org.halvern.storage.codec.PackedColumn;
 import org.halvern.storage.codec.PackedColumnWriter;
+import org.halvern.storage.codec.Region;
 import org.halvern.storage.codec.SealedFileWriter;
 import org.halvern.storage.codec.Sections;
-import org.halvern.storage.codec.Region;
 
 /**
  * A segment's distinct (patient, time) pairs, numbered in that order. Each patient has a
  * <i>slot</i>. In a <i>dense</i> segment every number from a multiple of 64 on has one, so a slot
  * is found by subtraction; a sparse segment lists its patients.
  *
+ * <p>Every slot has a moment, if only one that no row names, so counting the moments that start a
+ * slot finds a moment's slot.
+ *
  * <pre>
  * moments = (firstPatient lastPatient slots count timeOrigin timeStep):i64, patientOfSlot:u32*,
- *           firstMomentOfSlot:u32*, slotOfEvery64thMoment:u32*, rowsOfSlot:PackedColumn,
+ *           firstMomentOfSlot:u32*, (startsSlot:u64 slotBefore:i32)*, rowsOfSlot:PackedColumn,
  *           (time - timeOrigin) / timeStep:PackedColumn
  * </pre>
  */
 final class Moments {
+  private static final int SLOT_STARTS_BYTES = Long.BYTES + Integer.BYTES;
+
   final int firstPatient;
   final int lastPatient;
   final int slots;
@@ -34,7 +38,7 @@ final class Moments {
   private final long timeStep;
   private final Region patientOfSlot;
   private final Region firstMomentOfSlot;
-  private final Region slotOfBlock;
+  private final Region slotStarts;
   private final PackedColumn rowsOfSlot;
   private final PackedColumn times;
 
@@ -48,7 +52,7 @@ final class Moments {
     timeStep = header[5];
     patientOfSlot = sections.next();
     firstMomentOfSlot = sections.next();
-    slotOfBlock = sections.next();
+    slotStarts = sections.next();
     rowsOfSlot = new PackedColumn(sections.next());
     times = new PackedColumn(sections.next());
     dense = patientOfSlot.size() == 0;
@@ -65,13 +69,22 @@ final class Moments {
 
   /** The first slot whose patient is at least this one, or {@link #slots}. */
   int slotAtOrAfter(int patient) {
+    return slotAtOrAfter(patient, 0);
+  }
+
+  /** The same, given that it is no lower than {@code from}. The nearer it is, the faster. */
+  int slotAtOrAfter(int patient, int from) {
     if (dense) {
       return Math.clamp((long) patient - origin, 0, slots);
     }
-    int low = 0;
-    for (int left = slots; left > 0; left >>>= 1) {
+    int low = from;
+    int step = 1;
+    for (; low + step <= slots && patientOfSlot.getInt(low + step - 1) < patient; step <<= 1) {
+      low += step;
+    }
+    for (int left = Math.min(step - 1, slots - low); left > 0; left >>>= 1) {
       int half = left >>> 1;
-      low += patientOfSlot.getInt(low + half) < patient ? left - half : 0;
+      low += (left - half) & ((patientOfSlot.getInt(low + half) - patient) >> 31);
     }
     return low;
   }
@@ -82,11 +95,8 @@ final class Moments {
   }
 
   int slotOf(int moment) {
-    int slot = slotOfBlock.getInt(moment >>> PackedColumn.BLOCK_SHIFT);
-    while (firstOf(slot + 1) <= moment) {
-      slot++;
-    }
-    return slot;
+    int at = (moment >>> 6) * SLOT_STARTS_BYTES;
+    return slotStarts.intAt(at + Long.BYTES) + Long.bitCount(slotStarts.longAt(at) << ~moment);
   }
 
   int rowsOf(int slot) {
@@ -97,18 +107,12 @@ final class Moments {
     return timeOrigin + times.get(moment) * timeStep;
   }
 
-  /** Appends the times of some of the 64 moments from {@code 64 * word} on. */
-  void appendTimes(int word, long lanes, LongArrayList out) {
-    int start = out.elementsCount;
-    if (out.buffer.length - start < Long.SIZE) {
-      out.ensureCapacity(start + Long.SIZE);
+  /** Writes the times of the first {@code size} moments to {@code out}. */
+  void times(int[] moments, int size, long[] out) {
+    times.gather(moments, size, out);
+    for (int i = 0; i < size; i++) {
+      out[i] = timeOrigin + out[i] * timeStep;
     }
-    long[] buffer = out.buffer;
-    int end = times.read(word, lanes, buffer, start);
-    for (int at = start; at < end; at++) {
-      buffer[at] = timeOrigin + buffer[at] * timeStep;
-    }
-    out.elementsCount = end;
   }
 
   /** Collects moments in order. */
@@ -120,7 +124,7 @@ final class Moments {
     private final long timeStep;
     private final IntArrayList patientOfSlot = new IntArrayList();
     private final IntArrayList firstMomentOfSlot = new IntArrayList();
-    private final IntArrayList slotOfBlock = new IntArrayList();
+    private long lastTime;
     private final PackedColumnWriter rowsOfSlot = new PackedColumnWriter();
     private final PackedColumnWriter times = new PackedColumnWriter();
 
@@ -130,6 +134,7 @@ final class Moments {
       this.dense = dense;
       this.timeOrigin = timeOrigin;
       this.timeStep = timeStep;
+      lastTime = timeOrigin;
     }
 
     /** Returns the patient's slot. */
@@ -137,6 +142,7 @@ final class Moments {
       if (dense) {
         while (originOf(firstPatient) + firstMomentOfSlot.size() < patient) {
           addSlot(0);
+          add(lastTime);
         }
       } else {
         patientOfSlot.add(patient);
@@ -152,11 +158,13 @@ final class Moments {
 
     /** Adds the current patient's next distinct time, and returns its moment. */
     int add(long time) {
-      if (times.size() % PackedColumn.BLOCK == 0) {
-        slotOfBlock.add(firstMomentOfSlot.size() - 1);
-      }
+      lastTime = time;
       times.add((time - timeOrigin) / timeStep);
       return times.size() - 1;
+    }
+
+    int count() {
+      return times.size();
     }
 
     void writeTo(SealedFileWriter out) {
@@ -165,9 +173,22 @@ final class Moments {
       out.putSection(patientOfSlot.buffer, patientOfSlot.size());
       firstMomentOfSlot.add(times.size());
       out.putSection(firstMomentOfSlot.buffer, slots + 1);
-      out.putSection(slotOfBlock.buffer, slotOfBlock.size());
+      writeSlotStarts(slots, out);
       rowsOfSlot.writeTo(out);
       times.writeTo(out);
+    }
+
+    private void writeSlotStarts(int slots, SealedFileWriter out) {
+      for (int block = 0, slot = 0; block < Bits.wordsFor(times.size()); block++) {
+        int slotBefore = slot - 1;
+        long starts = 0;
+        for (; slot < slots && firstMomentOfSlot.get(slot) >>> 6 == block; slot++) {
+          starts |= 1L << firstMomentOfSlot.get(slot);
+        }
+        out.putLong(starts);
+        out.putInt(slotBefore);
+      }
+      out.endSection();
     }
 
     @Override

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class ReadCache {
   private static final Duration KEPT = Duration.ofSeconds(15);
   private static final int BYTES_PER_ENTRY = 200;
-  private static final int BYTES_PER_STEP = 100;
+  private static final int BYTES_PER_RANGE = 200;
 
   enum Kind {
     RUNS,
@@ -39,7 +39,7 @@ final class ReadCache {
     selectors =
         bounded(bytes / 4)
             .<Selector, CodeFilter>weigher(
-                (selector, filter) -> BYTES_PER_ENTRY + BYTES_PER_STEP * filter.steps.size())
+                (selector, filter) -> BYTES_PER_ENTRY + BYTES_PER_RANGE * filter.ranges.size())
             .build();
     results =
         bounded(bytes - bytes / 4)

@@ -1,7 +1,5 @@
 package org.halvern.storage;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -77,7 +75,7 @@ final class RowBuffer implements AutoCloseable {
       SeriesTable.Draft of,
       long time,
       double value) {
-ids.putBytes(idBytes, id);
+    ids.putBytes(idBytes, id);
     idBytes = Math.addExact(idBytes, id.length);
     for (byte letter : id) {
       idBytesUsed[letter & 0xFF] = true;
@@ -115,8 +113,7 @@ ids.putBytes(idBytes, id);
   void renumberPatients(IntUnaryOperator numbers) {
     for (int row = 0; row < size; row++) {
       fields.setLong(
-          row * WORDS + PATIENT_AND_SERIES,
-          pair(numbers.applyAsInt(patient(row)), seriesOf(row)));
+          row * WORDS + PATIENT_AND_SERIES, pair(numbers.applyAsInt(patient(row)), seriesOf(row)));
     }
   }
 

@@ -6,6 +6,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import org.halvern.storage.codec.IdColumn;
@@ -22,7 +23,7 @@ import org.halvern.storage.codec.ValueColumn;
  * <pre>
  * segment = IdColumn, KeyIndex, revision:PackedColumn,                    (read by writes alone)
  *           (oldestStamp newestStamp):i64, born:PackedColumn, FoldedKills,
- *           Moments, SeriesTable, momentOfRow:PackedColumn, ValueColumn
+ *           Moments, SeriesTable, momentOfRow:PackedColumn, ValueColumn, Rollups
  * </pre>
  */
 final class Segment extends RowSource {
@@ -39,6 +40,7 @@ final class Segment extends RowSource {
   final SeriesTable series;
   final PackedColumn postings;
   final ValueColumn values;
+  final List<Rollup> rollups;
 
   private final PackedColumn revisions;
   private final long[] stampRange;
@@ -70,6 +72,7 @@ final class Segment extends RowSource {
     series = new SeriesTable(sections);
     postings = new PackedColumn(sections.next());
     values = new ValueColumn(sections);
+    rollups = Rollup.readAll(sections);
     rows = postings.size();
   }
 

@@ -1,6 +1,6 @@
 package org.halvern.storage;
 
-import java.util.Arrays;
+import org.halvern.model.Timelines;
 import org.halvern.storage.codec.Bits;
 import org.halvern.storage.codec.PackedColumn;
 import org.jspecify.annotations.Nullable;
@@ -10,14 +10,15 @@ final class SegmentSelection {
   /** Up to this many series are read afresh for each range; more are read whole and cached. */
   private static final int FEW_SERIES = 32;
 
-  /** Once all but this share of patients are known to have a selector, the rest are assumed to. */
-  private static final int SLOTS_PER_UNCHECKED_SLOT = 64;
+  /**
+   * Many series are put in a bitset for their presence if they have a row for each of its words.
+   */
+  private static final int MOMENTS_PER_ROW_IF_WIDE = 64;
 
   // What the two ways of reading cost, in nanoseconds, roughly.
-  private static final double PER_SERIES_CHECKED = 1;
-  private static final double PER_SEEK = 25;
-  private static final double PER_ROW_GATHERED = 4;
-  private static final double PER_ROW_SCANNED = 2;
+  private static final double PER_SERIES_OPENED = 200;
+  private static final double PER_ROW_DECODED = 2;
+  private static final double PER_ROW_SORTED = 12;
   private static final double PER_BITSET_WORD = 2;
   private static final double PER_CACHE_ENTRY = 2_000;
 
@@ -35,7 +36,7 @@ final class SegmentSelection {
     segment = view.segment;
     moments = segment.moments;
     runs =
-        selector.steps.size() <= FEW_SERIES
+        selector.ranges.size() <= FEW_SERIES
             ? new SeriesRuns(segment.series, selector)
             : cache.get(
                 new ReadCache.Key(ReadCache.Kind.RUNS, segment.serial, selector.serial, null),
@@ -53,13 +54,7 @@ final class SegmentSelection {
     if (runs.size() == 0 || fromSlot == toSlot) {
       return;
     }
-    long[] slots =
-        runs.seriesCount() <= FEW_SERIES || toSlot - fromSlot == moments.slots
-            ? findSlots(fromSlot, toSlot)
-            : cache.get(
-                key(ReadCache.Kind.SLOTS),
-                () -> findSlots(0, moments.slots),
-                bits -> bits.length * Long.BYTES);
+    long[] slots = slotsIn(fromSlot, toSlot);
     for (int word = fromSlot >>> 6; word < Bits.wordsFor(toSlot); word++) {
       long lanes = slots[word] & Bits.within(word, fromSlot, toSlot);
       if (moments.dense) {
@@ -73,6 +68,31 @@ final class SegmentSelection {
   }
 
   /** A bitset that is right, or a little generous, for the slots in [fromSlot, toSlot). */
+  private long[] slotsIn(int fromSlot, int toSlot) {
+    if (runs.seriesCount() <= FEW_SERIES) {
+      return findSlots(fromSlot, toSlot);
+    }
+    if (rows() >= moments.count / MOMENTS_PER_ROW_IF_WIDE) {
+      return slotsOf(selectedMoments(), fromSlot, toSlot);
+    }
+    return toSlot - fromSlot == moments.slots
+        ? findSlots(fromSlot, toSlot)
+        : cache.get(
+            key(ReadCache.Kind.SLOTS),
+            () -> findSlots(0, moments.slots),
+            bits -> bits.length * Long.BYTES);
+  }
+
+  private long[] slotsOf(long[] selected, int fromSlot, int toSlot) {
+    long[] slots = new long[Bits.wordsFor(moments.slots)];
+    for (int slot = fromSlot, from = moments.firstOf(slot); slot < toSlot; slot++) {
+      int to = moments.firstOf(slot + 1);
+      slots[slot >>> 6] |= (long) ((Bits.nextSet(selected, from, to) - to) >>> 31) << slot;
+      from = to;
+    }
+    return slots;
+  }
+
   private long[] findSlots(int fromSlot, int toSlot) {
     SeriesTable table = segment.series;
     long[] slots = new long[Bits.wordsFor(moments.slots)];
@@ -84,12 +104,8 @@ final class SegmentSelection {
         }
       }
     }
-    if (runs.seriesCount() > FEW_SERIES && isNearlyFull(slots)) {
-      Arrays.fill(slots, -1L);
-      return slots;
-    }
     boolean whole = toSlot - fromSlot == moments.slots;
-    long[] decoded = new long[PackedColumn.BLOCK];
+    int[] decoded = new int[PackedColumn.BLOCK];
     for (int run = 0; run < runs.size(); run++) {
       EventFilter filter = runs.filter(run);
       for (int series = runs.firstSeries(run); series < runs.endSeries(run); series++) {
@@ -108,60 +124,46 @@ final class SegmentSelection {
     return slots;
   }
 
-  private boolean isNearlyFull(long[] slots) {
-    int used = moments.slots - moments.slotAtOrAfter(moments.firstPatient);
-    long missing = used - Arrays.stream(slots).map(Long::bitCount).sum();
-    return missing * SLOTS_PER_UNCHECKED_SLOT < used;
-  }
-
-  private void markSlots(EventFilter filter, int from, int to, long[] decoded, long[] slots) {
+  private void markSlots(EventFilter filter, int from, int to, int[] decoded, long[] slots) {
     for (int block = SegmentView.firstBlock(from);
         block < SegmentView.endBlock(from, to);
         block++) {
       int count = segment.postings.read(block, view.accepted(filter, block, from, to), decoded, 0);
       for (int i = 0; i < count; i++) {
-        Bits.set(slots, moments.slotOf((int) decoded[i]));
+        Bits.set(slots, moments.slotOf(decoded[i]));
       }
     }
   }
 
-  /** A reader that will be asked about this share, 0 to 1, of the patients. Null if none match. */
-  @Nullable InstantSource source(double shareAsked) {
+  /** A reader for those of the patients who are in the segment, or null if none can match. */
+  @Nullable InstantSource source(int[] patients, Timelines.Extent extent) {
     if (runs.size() == 0) {
       return null;
     }
-    ReadCache.Key key = key(ReadCache.Kind.MOMENTS);
-    if (runs.seriesCount() == 1 || (isSeekingCheaper(shareAsked) && !cache.has(key))) {
-      return new SeekingSource(view, runs);
-    }
-    return new BitsetSource(
-        moments, cache.get(key, this::findMoments, bits -> bits.length * Long.BYTES));
+    MomentFinder finder =
+        runs.seriesCount() == 1
+                || (arePostingsCheaper(patients) && !cache.has(key(ReadCache.Kind.MOMENTS)))
+            ? new PostingsFinder(view, runs)
+            : new BitsetFinder(selectedMoments());
+    return new SegmentSource(moments, finder, patients, extent);
   }
 
-  private boolean isSeekingCheaper(double shareAsked) {
-    int series = runs.seriesCount();
-    double asked = shareAsked * (moments.dense ? moments.slots : Math.min(moments.slots, rows()));
-    double seeking =
-        (asked + PER_SEEK) * series * PER_SERIES_CHECKED
-            + Math.min(asked * series, rows()) * (1 - shareAsked) * PER_SEEK
-            + shareAsked * rows() * PER_ROW_GATHERED;
-    double scanning =
-        rows() * PER_ROW_SCANNED + Bits.wordsFor(moments.count) * PER_BITSET_WORD + PER_CACHE_ENTRY;
-    return seeking < scanning;
+  /** Compares the costs for the whole segment, since other slices will ask about the rest of it. */
+  private boolean arePostingsCheaper(int[] patients) {
+    double share = patients.length / (patients[patients.length - 1] - patients[0] + 1.0);
+    double searched = share * moments.slots * runs.seriesCount() * PostingsFinder.ROWS_PER_SEARCH;
+    double postings =
+        runs.seriesCount() * PER_SERIES_OPENED
+            + Math.min(rows(), searched) * PER_ROW_DECODED
+            + share * rows() * PER_ROW_SORTED;
+    double bitset =
+        rows() * PER_ROW_DECODED + Bits.wordsFor(moments.count) * PER_BITSET_WORD + PER_CACHE_ENTRY;
+    return postings < bitset;
   }
 
-  private long[] findMoments() {
-    long[] selected = new long[Bits.wordsFor(moments.count)];
-    for (int run = 0; run < runs.size(); run++) {
-      EventFilter filter = runs.filter(run);
-      int from = segment.series.firstRow(runs.firstSeries(run));
-      int to = segment.series.firstRow(runs.endSeries(run));
-      int end = SegmentView.endBlock(from, to);
-      for (int block = SegmentView.firstBlock(from); block < end; block++) {
-        segment.postings.setBits(block, view.accepted(filter, block, from, to), selected);
-      }
-    }
-    return selected;
+  private long[] selectedMoments() {
+    return cache.get(
+        key(ReadCache.Kind.MOMENTS), () -> view.moments(runs), bits -> bits.length * Long.BYTES);
   }
 
   private ReadCache.Key key(ReadCache.Kind kind) {

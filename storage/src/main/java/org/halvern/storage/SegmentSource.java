@@ -1,36 +1,66 @@
 package org.halvern.storage;
 
 import com.carrotsearch.hppc.LongArrayList;
+import org.halvern.model.Timelines.Extent;
 
-/** Reads a segment. Subclasses find the selector's moments within one patient's. */
-abstract class SegmentSource extends InstantSource {
-  final Moments moments;
+/**
+ * Reads a segment a batch of patients at a time: first all their moments, then all those moments'
+ * times. Nearly every time is a cache miss, and fetched together the misses overlap.
+ */
+final class SegmentSource extends InstantSource {
+  private final Moments moments;
+  private final MomentFinder finder;
+  private final int[] patients;
+  private final Extent extent;
+  private final MomentRanges batch = new MomentRanges();
+  private final MomentList found = new MomentList();
+  private int[] ends = new int[0];
+  private long[] times = new long[0];
 
-  SegmentSource(Moments moments) {
+  /** The first index of the list that the batch does not cover. */
+  private int batchEnd;
+
+  /** The first patient of the batch who has not been passed. */
+  private int next;
+
+  SegmentSource(Moments moments, MomentFinder finder, int[] patients, Extent extent) {
     this.moments = moments;
+    this.finder = finder;
+    this.patients = patients;
+    this.extent = extent;
   }
 
-  /** Appends the times of the selector's moments in [from, to), which is not empty. */
-  abstract void appendMoments(int from, int to, LongArrayList instants);
-
-  /** No moment of the selector lies in [from, result). Calls come in increasing order. */
-  abstract int nextMoment(int from);
-
   @Override
-  final void append(int patient, LongArrayList instants) {
-    if (patient > moments.lastPatient) {
-      nextPatient = EXHAUSTED;
+  void append(int index, int readAhead, LongArrayList instants) {
+    if (index >= batchEnd) {
+      readBatch(index, readAhead);
+    }
+    while (next < batch.size && batch.indexes[next] < index) {
+      next++;
+    }
+    if (next < batch.size && batch.indexes[next] == index) {
+      int start = next == 0 ? 0 : ends[next - 1];
+      instants.add(times, start, ends[next++] - start);
+    }
+    int following = next < batch.size ? batch.indexes[next] : batchEnd;
+    boolean more = following < patients.length && patients[following] <= moments.lastPatient;
+    nextPatient = more ? patients[following] : EXHAUSTED;
+  }
+
+  private void readBatch(int index, int readAhead) {
+    int end = Math.min(patients.length, index + readAhead);
+    batchEnd = batch.fill(moments, patients, index, end, finder.batchMoments());
+    next = 0;
+    if (batch.size == 0) {
       return;
     }
-    int slot = moments.slotAtOrAfter(patient);
-    int from = moments.firstOf(slot);
-    int to = moments.patientOf(slot) == patient ? moments.firstOf(slot + 1) : from;
-    if (from < to) {
-      appendMoments(from, to, instants);
+    ends = ends.length < batch.size ? new int[batch.indexes.length] : ends;
+    found.size = 0;
+    finder.find(batch, extent, found, ends);
+    times = times.length < found.size ? new long[found.moments.length] : times;
+    if (extent == Extent.EXISTENCE) {
+      return;
     }
-    if (!moments.dense) {
-      int next = nextMoment(to);
-      nextPatient = next >= moments.count ? EXHAUSTED : moments.patientOf(moments.slotOf(next));
-    }
+    moments.times(found.moments, found.size, times);
   }
 }

@@ -62,7 +62,7 @@ final class SegmentView {
       return 0;
     }
     if (filter instanceof EventFilter.Values values) {
-      return lanes & segment.values.lanesIn(block, values.packed);
+      return segment.values.lanesIn(block, lanes, values.packed);
     }
     return switch (filter) {
       case EventFilter.Both(var a, var b) -> passing(b, block, passing(a, block, lanes));
@@ -83,6 +83,37 @@ final class SegmentView {
     return passing;
   }
 
+  /** A new bitset of the moments that have an accepted row of the runs. */
+  long[] moments(SeriesRuns runs) {
+    long[] selected = new long[Bits.wordsFor(segment.moments.count)];
+    for (int run = 0; run < runs.size(); run++) {
+      EventFilter filter = runs.filter(run);
+      int first = runs.firstSeries(run);
+      int end = runs.endSeries(run);
+      for (int i = 0; filter == EventFilter.Constant.ALL && i < segment.rollups.size(); i++) {
+        Rollup rollup = segment.rollups.get(i);
+        if (first <= rollup.firstSeries && rollup.endSeries <= end) {
+          addMoments(filter, first, rollup.firstSeries, selected);
+          long[] ofSystem = rollup.liveMoments(this);
+          for (int word = 0; word < selected.length; word++) {
+            selected[word] |= ofSystem[word];
+          }
+          first = rollup.endSeries;
+        }
+      }
+      addMoments(filter, first, end, selected);
+    }
+    return selected;
+  }
+
+  private void addMoments(EventFilter filter, int firstSeries, int endSeries, long[] selected) {
+    int from = segment.series.firstRow(firstSeries);
+    int to = segment.series.firstRow(endSeries);
+    for (int block = firstBlock(from), end = endBlock(from, to); block < end; block++) {
+      segment.postings.setBits(block, accepted(filter, block, from, to), selected);
+    }
+  }
+
   /** Whether the series in [first, end) have a live row, or if asked, one with a value. */
   boolean hasLiveRow(int firstSeries, int endSeries, boolean withValue) {
     int from = segment.series.firstRow(firstSeries);
@@ -90,7 +121,7 @@ final class SegmentView {
     for (int block = firstBlock(from); block < endBlock(from, to); block++) {
       long lanes = accepted(EventFilter.Constant.ALL, block, from, to);
       if (withValue) {
-        lanes &= segment.values.lanesIn(block, ValueColumn.Range.ANY_VALUE);
+        lanes = segment.values.lanesIn(block, lanes, ValueColumn.Range.ANY_VALUE);
       }
       if (lanes != 0) {
         return true;

@@ -56,7 +56,10 @@ final class SegmentWriter implements AutoCloseable {
         }
         ids.finish();
       }
-      KeyIndex.write(keys, rows.size(), order, out);
+
+      try (OffHeap scratch = OffHeap.confined((long) rows.size() * Long.BYTES)) {
+        KeyIndex.write(keys, rows.size(), scratch, out);
+      }
       revisions.writeTo(out);
       out.putSection(oldestStamp, newestStamp);
       births.writeTo(out);
@@ -65,8 +68,13 @@ final class SegmentWriter implements AutoCloseable {
       SeriesTable.write(sorter.sortedSeries(), out);
       postings.writeTo(out);
       values.writeTo(out);
+      Rollup.writeAll(sorter.sortedSeries(), moments.count(), this::momentOf, out);
       return out.seal();
     }
+  }
+
+  private int momentOf(int row) {
+    return (int) KeyIndex.keyOf(order.getLong(row));
   }
 
   private void gather(int first, int count) {
@@ -95,7 +103,7 @@ final class SegmentWriter implements AutoCloseable {
       for (int kill = rows.killStart(row); kill < rows.killStart(row + 1); kill++) {
         kills.add(first + i, rows.killStamp(kill));
       }
-      postings.add(KeyIndex.keyOf(order.getLong(first + i)));
+      postings.add(momentOf(first + i));
       values.add(rows.value(row));
     }
   }

@@ -13,26 +13,26 @@ final class SeriesRuns {
   private int rows;
 
   SeriesRuns(SeriesTable table, CodeFilter selector) {
-    List<CodeFilter.Step> steps = selector.steps;
-    int end = 0;
-    for (int i = 0; i + 1 < steps.size() && end < table.size(); i++) {
-      EventFilter filter = steps.get(i).filter();
-      if (filter != EventFilter.Constant.NONE) {
-        int first = table.codes.lowerBound(steps.get(i).from(), end);
-        end = table.codes.lowerBound(steps.get(i + 1).from(), first);
-        if (filter.readsUnit()) {
-          for (int series = first; series < end; series++) {
-            add(table, series, series + 1, filter.forUnit(table.unit(series)));
-          }
-        } else {
-          add(table, first, end, filter);
+    int passed = 0;
+    for (CodeRange range : selector.ranges) {
+      int first = table.firstIn(range, passed);
+      int end = table.endOf(range, first);
+      if (first == end) {
+        continue;
+      }
+      passed = end;
+      if (range.filter != EventFilter.Constant.ALL && range.filter.readsUnit()) {
+        for (int series = first; series < end; series++) {
+          add(table, series, series + 1, range.filter.forUnit(table.unit(series)));
         }
+      } else {
+        add(table, first, end, range.filter);
       }
     }
   }
 
   private void add(SeriesTable table, int first, int end, EventFilter filter) {
-    if (first == end || filter == EventFilter.Constant.NONE) {
+    if (filter == EventFilter.Constant.NONE) {
       return;
     }
     seriesCount += end - first;

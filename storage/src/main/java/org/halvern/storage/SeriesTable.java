@@ -6,13 +6,13 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToLongFunction;
-import org.halvern.storage.codec.Bits;
 import org.halvern.storage.codec.PackedColumn;
 import org.halvern.storage.codec.PackedColumnWriter;
+import org.halvern.storage.codec.Region;
 import org.halvern.storage.codec.SealedFileWriter;
 import org.halvern.storage.codec.Sections;
-import org.halvern.storage.codec.Region;
 import org.halvern.storage.codec.TextColumn;
+import org.halvern.storage.codec.TextLookup;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,12 +20,13 @@ import org.jspecify.annotations.Nullable;
  * prefix is one range of rows. A frequent series also has a bitmap of the slots that have it.
  *
  * <pre>
- * series = codes:TextColumn, distinctUnits:TextColumn, unitOfSeries:PackedColumn, firstRow:u32*,
+ * series = codes:TextColumn, TextLookup, distinctUnits:TextColumn, unitOfSeries:PackedColumn, firstRow:u32*,
  *          patients:PackedColumn, valuedRows:PackedColumn, bitmapsBefore:PackedColumn, word:u64*
  * </pre>
  */
 final class SeriesTable {
   final TextColumn codes;
+  private final TextLookup codeLookup;
   private final TextColumn units;
   private final PackedColumn unitOfSeries;
   private final Region firstRows;
@@ -36,6 +37,7 @@ final class SeriesTable {
 
   SeriesTable(Sections sections) {
     codes = new TextColumn(sections);
+    codeLookup = new TextLookup(codes, sections);
     units = new TextColumn(sections);
     unitOfSeries = new PackedColumn(sections.next());
     firstRows = sections.next();
@@ -47,6 +49,22 @@ final class SeriesTable {
 
   int size() {
     return codes.size();
+  }
+
+  /** The range's first series, if it has any. It is known to be no lower than {@code from}. */
+  int firstIn(CodeRange range, int from) {
+    if (!range.isOneCode) {
+      return codes.lowerBound(range.from, from);
+    }
+    int found = codeLookup.find(range.from, range.hashOfFrom);
+    return found == TextLookup.ABSENT ? size() : found;
+  }
+
+  /** The end of the range's series, given what {@link #firstIn} returned. */
+  int endOf(CodeRange range, int first) {
+    return first == size()
+        ? first
+        : codes.lowerBound(range.to, range.isOneCode ? first + 1 : first);
   }
 
   String unit(int series) {
@@ -116,7 +134,9 @@ final class SeriesTable {
   }
 
   static void write(List<Draft> sorted, SealedFileWriter out) {
-    TextColumn.write(sorted.stream().map(series -> series.codeBytes).toList(), out);
+    List<byte[]> codes = sorted.stream().map(series -> series.codeBytes).toList();
+    TextColumn.write(codes, out);
+    TextLookup.write(codes, out);
     String[] units =
         sorted.stream().map(series -> series.unit).distinct().sorted().toArray(String[]::new);
     TextColumn.write(Arrays.stream(units).map(unit -> unit.getBytes(UTF_8)).toList(), out);

@@ -1,8 +1,5 @@
 package org.halvern.storage;
 
-import com.carrotsearch.hppc.LongArrayList;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.halvern.model.Timelines;
@@ -72,66 +69,11 @@ final class StoreSelection implements Timelines.Selection {
 
   @Override
   public Timelines.Cursor cursor(int[] patients, Timelines.Extent extent) {
-    int fromPatient = patients.length == 0 ? 0 : patients[0];
-    int span = patients.length == 0 ? 1 : patients[patients.length - 1] + 1 - fromPatient;
-    return new MergingCursor(fromPatient, (double) patients.length / span);
+    return new MergingCursor(
+        patients, tails, segments, segment -> in(segment).source(patients, extent));
   }
 
   private Moments momentsOf(int segment) {
     return segments.get(segment).segment.moments;
-  }
-
-  /** Merges the layers that hold a patient, opening each segment when it reaches its range. */
-  private final class MergingCursor implements Timelines.Cursor {
-    private final double shareAsked;
-    private InstantSource[] open;
-    private int nextSegment;
-
-    /** The first patient of the next segment. */
-    private int reopenAt;
-
-    MergingCursor(int fromPatient, double shareAsked) {
-      this.shareAsked = shareAsked;
-      open = tails.stream().map(hits -> hits.source(fromPatient)).toArray(InstantSource[]::new);
-    }
-
-    @Override
-    public void read(int patient, LongArrayList instants) {
-      instants.elementsCount = 0;
-      if (patient >= reopenAt) {
-        reopen(patient);
-      }
-      for (InstantSource source : open) {
-        if (source.nextPatient <= patient) {
-          int before = instants.elementsCount;
-          source.append(patient, instants);
-          if (before > 0 && instants.elementsCount > before) {
-            Sorted.merge(instants, before);
-          }
-        }
-      }
-    }
-
-    private void reopen(int patient) {
-      List<InstantSource> sources = new ArrayList<>(Arrays.asList(open));
-      sources.removeIf(source -> source.nextPatient == InstantSource.EXHAUSTED);
-      for (; nextSegment < segments.size(); nextSegment++) {
-        if (momentsOf(nextSegment).firstPatient > patient) {
-          break;
-        }
-        InstantSource source =
-            momentsOf(nextSegment).lastPatient < patient
-                ? null
-                : in(nextSegment).source(shareAsked);
-        if (source != null) {
-          // The segment opened last is usually the large one, and merging is cheapest with it
-          // first.
-          sources.addFirst(source);
-        }
-      }
-      open = sources.toArray(InstantSource[]::new);
-      reopenAt =
-          nextSegment < segments.size() ? momentsOf(nextSegment).firstPatient : Integer.MAX_VALUE;
-    }
   }
 }

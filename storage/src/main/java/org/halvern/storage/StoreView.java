@@ -19,7 +19,7 @@ import org.halvern.storage.codec.PackedColumn;
  * it nor its selections and cursors may be used.
  */
 public final class StoreView implements Timelines, AutoCloseable {
-  private static final Selector.Named EVERY_CODE = new Selector.Prefix("");
+  private static final CodeRange EVERY_CODE = CodeRange.of(new Selector.Prefix(""));
 
   private final StoreHead.Pin pin;
   private final PatientTable patients;
@@ -51,28 +51,26 @@ public final class StoreView implements Timelines, AutoCloseable {
 
   @Override
   public boolean hasEvents(Selector.Named code) {
-    byte[] from = CodeFilter.firstCode(code);
-    byte[] to = CodeFilter.endCode(code);
+    CodeRange range = CodeRange.of(code);
     for (SegmentView view : segments) {
-      int first = view.segment.series.codes.lowerBound(from, 0);
-      if (view.hasLiveRow(first, view.segment.series.codes.lowerBound(to, first), false)) {
+      int first = view.segment.series.firstIn(range, 0);
+      if (view.hasLiveRow(first, view.segment.series.endOf(range, first), false)) {
         return true;
       }
     }
     boolean[] found = {false};
-    forEachInTails(code, row -> found[0] = true);
+    forEachInTails(range, row -> found[0] = true);
     return found[0];
   }
 
   @Override
   public Map<String, Set<String>> units(Selector.Named code) {
-    byte[] from = CodeFilter.firstCode(code);
-    byte[] to = CodeFilter.endCode(code);
+    CodeRange range = CodeRange.of(code);
     Map<String, Set<String>> units = new HashMap<>();
     for (SegmentView view : segments) {
       SeriesTable table = view.segment.series;
-      int first = table.codes.lowerBound(from, 0);
-      int end = table.codes.lowerBound(to, first);
+      int first = table.firstIn(range, 0);
+      int end = table.endOf(range, first);
       for (int series = first; series < end; series++) {
         if (table.hasValues(series)
             && (view.allLive || view.hasLiveRow(series, series + 1, true))) {
@@ -81,7 +79,7 @@ public final class StoreView implements Timelines, AutoCloseable {
       }
     }
     forEachInTails(
-        code,
+        range,
         row -> {
           if (!Double.isNaN(row.content.value())) {
             addUnit(units, row.content.code(), row.content.unit());
@@ -165,9 +163,9 @@ public final class StoreView implements Timelines, AutoCloseable {
         code, new CodeUsage(code, units, known.events() + events, known.patients() + patients));
   }
 
-  private void forEachInTails(Selector.Named code, Consumer<Tail.Row> action) {
+  private void forEachInTails(CodeRange range, Consumer<Tail.Row> action) {
     for (TailView tail : tails) {
-      tail.forEachLive(CodeFilter.firstCode(code), CodeFilter.endCode(code), action);
+      tail.forEachLive(range, action);
     }
   }
 

@@ -64,9 +64,9 @@ final class Tail extends RowSource {
     return rows[number];
   }
 
-  /** Passes on the rows whose codes lie in [from, to). */
-  void forEachOfCodes(byte[] from, byte[] to, Consumer<Row> action) {
-    for (Row newest : newestOfCode.subMap(from, to).values()) {
+  /** Passes on the rows whose codes lie in the range. */
+  void forEachOfCodes(CodeRange range, Consumer<Row> action) {
+    for (Row newest : newestOfCode.subMap(range.from, range.to).values()) {
       for (Row row = newest; row != null; row = row.previousOfCode) {
         action.accept(row);
       }

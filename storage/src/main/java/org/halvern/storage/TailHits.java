@@ -22,19 +22,14 @@ final class TailHits {
 
   TailHits(TailView tail, CodeFilter selector) {
     List<Content> hits = new ArrayList<>();
-    List<CodeFilter.Step> steps = selector.steps;
-    for (int i = 0; i + 1 < steps.size(); i++) {
-      EventFilter filter = steps.get(i).filter();
-      if (filter != EventFilter.Constant.NONE) {
-        tail.forEachLive(
-            steps.get(i).from(),
-            steps.get(i + 1).from(),
-            row -> {
-              if (filter.accepts(row.content.unit(), row.content.value(), row.content.time())) {
-                hits.add(row.content);
-              }
-            });
-      }
+    for (CodeRange range : selector.ranges) {
+      tail.forEachLive(
+          range,
+          row -> {
+            if (range.filter.accepts(row.content.unit(), row.content.value(), row.content.time())) {
+              hits.add(row.content);
+            }
+          });
     }
     hits.sort(ORDER);
     patients = new int[hits.size() + 1];
@@ -60,12 +55,13 @@ final class TailHits {
     }
   }
 
-  InstantSource source(int fromPatient) {
+  InstantSource source(int[] asked) {
     return new InstantSource() {
-      private int at = firstAtOrAfter(fromPatient);
+      private int at = asked.length == 0 ? size : firstAtOrAfter(asked[0]);
 
       @Override
-      void append(int patient, LongArrayList instants) {
+      void append(int index, int readAhead, LongArrayList instants) {
+        int patient = asked[index];
         for (; patients[at] <= patient; at++) {
           if (patients[at] == patient) {
             instants.add(times[at]);

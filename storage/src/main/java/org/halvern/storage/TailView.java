@@ -5,13 +5,12 @@ import org.halvern.storage.codec.PackedColumn;
 
 /** A tail at one version. */
 record TailView(Layer layer, Visibility visibility) {
-  /** Passes on the live rows whose codes lie in [from, to). */
-  void forEachLive(byte[] from, byte[] to, Consumer<Tail.Row> action) {
+  /** Passes on the live rows whose codes lie in the range. */
+  void forEachLive(CodeRange range, Consumer<Tail.Row> action) {
     layer
         .tail()
         .forEachOfCodes(
-            from,
-            to,
+            range,
             row -> {
               if (isLive(row)) {
                 action.accept(row);

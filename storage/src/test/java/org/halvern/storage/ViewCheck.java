@@ -14,8 +14,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.halvern.model.Event;
 import org.halvern.model.Timelines;
+import org.halvern.model.Timelines.Extent;
 import org.halvern.model.query.Selector;
 
 /** Compares every way of reading a view with the events that should be live in it. */
@@ -71,19 +73,42 @@ final class ViewCheck {
     BitSet marked = BitSet.valueOf(words);
     assertThat(marked.get(from, to).cardinality()).isEqualTo(marked.cardinality());
 
-    int stride = data.pick(List.of(1, 1, 2, 30));
-    Timelines.Cursor cursor =
-        selection.cursor(
-            java.util.stream.IntStream.range(from, to).toArray(), Timelines.Extent.ALL);
+    assertThat(expected.keySet()).allMatch(p -> p < from || p >= to || marked.get(p));
+    checkCursor(selection, expected, from, to, data);
+  }
+
+  private static void checkCursor(
+      Timelines.Selection selection,
+      Map<Integer, TreeSet<Long>> expected,
+      int from,
+      int to,
+      RandomData data) {
+    int perAsked = data.pick(List.of(1, 1, 2, 30));
+    int perRead = data.pick(List.of(1, 1, 20));
+    int[] asked =
+        IntStream.range(from, to).filter(_ -> data.random.nextInt(perAsked) == 0).toArray();
+    Extent extent = data.random.nextBoolean() ? Extent.ALL : data.pick(List.of(Extent.values()));
+    Timelines.Cursor cursor = selection.cursor(asked, extent);
     var instants = new LongArrayList();
-    for (int patient = from; patient < to; patient += 1 + data.random.nextInt(stride)) {
-      cursor.read(patient, instants);
-      long[] times =
-          expected.getOrDefault(patient, new TreeSet<>()).stream().mapToLong(t -> t).toArray();
-      if (!Arrays.equals(instants.toArray(), times) || (times.length > 0 && !marked.get(patient))) {
-        assertThat(instants.toArray()).as("patient %d, %s", patient, selector).isEqualTo(times);
-        assertThat(marked.get(patient)).as("patient %d marked, %s", patient, selector).isTrue();
+    for (int patient : asked) {
+      if (data.random.nextInt(perRead) == 0) {
+        cursor.read(patient, instants);
+        List<Long> found = Arrays.stream(instants.toArray()).boxed().toList();
+        List<Long> times = List.copyOf(expected.getOrDefault(patient, new TreeSet<>()));
+        assertThat(needed(found, extent))
+            .as("patient %d", patient)
+            .isEqualTo(needed(times, extent));
       }
     }
+  }
+
+  private static List<Long> needed(List<Long> times, Extent extent) {
+    return switch (times.isEmpty() ? Extent.ALL : extent) {
+      case EXISTENCE -> List.of(0L);
+      case EARLIEST -> List.of(times.getFirst());
+      case LATEST -> List.of(times.getLast());
+      case BOTH_ENDS -> List.of(times.getFirst(), times.getLast());
+      case ALL -> times;
+    };
   }
 }

@@ -43,6 +43,16 @@ public final class Bits {
     return (bits[index >>> 6] & (1L << index)) != 0;
   }
 
+  /** The last set bit below {@code end}. There must be one. */
+  public static int lastSetBefore(long[] bits, int end) {
+    int word = (end - 1) >>> 6;
+    long rest = bits[word] & (-1L >>> -end);
+    while (rest == 0) {
+      rest = bits[--word];
+    }
+    return (word << 6) + 63 - Long.numberOfLeadingZeros(rest);
+  }
+
   /** The first set bit in [from, to), or {@code to}. */
   public static int nextSet(long[] bits, int from, int to) {
     if (from >= to) {

@@ -1,6 +1,5 @@
 package org.halvern.storage.codec;
 
-
 /**
  * Byte strings that do not compress but use few distinct bytes, such as random ids. Each byte is
  * stored as its rank in the column's alphabet: 4 bits for hex, 6 for letters and digits.
@@ -20,7 +19,8 @@ public final class IdColumn {
 
   public IdColumn(Sections sections) {
     Region letters = sections.next();
- alphabet = new byte[letters.size()]; letters.copyTo(0, alphabet, 0, alphabet.length);
+    alphabet = new byte[letters.size()];
+    letters.copyTo(0, alphabet, 0, alphabet.length);
     width = Bits.widthOf(alphabet.length - 1L);
     ranks = sections.next();
     usualLength = sections.nextNumbers()[0];

@@ -15,7 +15,7 @@ public final class OffHeap implements AutoCloseable {
     this.arenas = arenas;
     arena = arenas.get();
     memory = arena.allocate(bytes, Long.BYTES);
- region = new Region(memory);
+    region = new Region(memory);
   }
 
   /** Memory for the calling thread alone, which is cheaper to free. */
@@ -44,7 +44,8 @@ public final class OffHeap implements AutoCloseable {
     grown.copyFrom(memory);
     arena.close();
     arena = next;
-    memory = grown; region = new Region(grown);
+    memory = grown;
+    region = new Region(grown);
   }
 
   public long getLong(int index) {

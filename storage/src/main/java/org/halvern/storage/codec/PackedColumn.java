@@ -1,6 +1,5 @@
 package org.halvern.storage.codec;
 
-
 /**
  * Numbers in blocks of 64, each stored as its distance from the block's smallest in as few bits as
  * the block needs. No value depends on its neighbour, so any one is read, and a sorted stretch is
@@ -56,8 +55,8 @@ public final class PackedColumn {
     return Bits.lowMask(firstWord(entry + ENTRY_BYTES) - firstWord(entry));
   }
 
-  /** The lanes of a block whose numbers lie in [lowest, highest]. */
-  public long lanesBetween(int block, long lowest, long highest) {
+  /** Those of a block's given lanes whose numbers lie in [lowest, highest]. */
+  public long lanesBetween(int block, long lanes, long lowest, long highest) {
     int entry = entry(block);
     long base = memory.longAt(entry);
     int firstWord = firstWord(entry);
@@ -68,25 +67,26 @@ public final class PackedColumn {
       return 0;
     }
     if (from == 0 && Long.compareUnsigned(highest - base, mask) >= 0) {
-      return -1L;
+      return lanes;
     }
     long span = highest - base - from;
-    long bit = (long) firstWord << 6;
-    long lanes = 0;
-    for (int lane = 0; lane < BLOCK; lane++, bit += width) {
+    int firstLane = Long.numberOfTrailingZeros(lanes);
+    long bit = ((long) firstWord << 6) + (long) firstLane * width;
+    long inside = 0;
+    for (int lane = firstLane, end = Bits.widthOf(lanes); lane < end; lane++, bit += width) {
       long distance = memory.field(bit, mask) - from;
       // The borrow of span - distance, which is an unsigned comparison with no branch to
       // mispredict.
       long outside = ((~span & distance) | (~(span ^ distance) & (span - distance))) >>> 63;
-      lanes |= (outside ^ 1) << lane;
+      inside |= (outside ^ 1) << lane;
     }
-    return lanes;
+    return lanes & inside;
   }
 
   /** Writes the numbers in the given lanes of a block to {@code out}, and returns the new end. */
-  public int read(int block, long lanes, long[] out, int end) {
+  public int read(int block, long lanes, int[] out, int end) {
     int entry = entry(block);
-    long base = memory.longAt(entry);
+    int base = (int) memory.longAt(entry);
     int firstWord = firstWord(entry);
     int width = firstWord(entry + ENTRY_BYTES) - firstWord;
     long mask = Bits.lowMask(width);
@@ -94,9 +94,31 @@ public final class PackedColumn {
     int at = end;
     for (long rest = lanes; rest != 0; rest &= rest - 1) {
       long bit = firstBit + (long) Long.numberOfTrailingZeros(rest) * width;
-      out[at++] = base + memory.field(bit, mask);
+      out[at++] = base + (int) memory.field(bit, mask);
     }
     return at;
+  }
+
+  /**
+   * Reads the numbers at many scattered indexes. One loop finds where each lies, one fetches and
+   * one unpacks. Each is so short that the processor has many cache misses under way at once.
+   */
+  public void gather(int[] indexes, int count, long[] out) {
+    for (int i = 0; i < count; i++) {
+      int entry = entry(indexes[i] >>> BLOCK_SHIFT);
+      int firstWord = firstWord(entry);
+      int width = firstWord(entry + ENTRY_BYTES) - firstWord;
+      out[i] = (long) firstWord * Long.BYTES + (((indexes[i] & (BLOCK - 1)) * width) >>> 3);
+    }
+    for (int i = 0; i < count; i++) {
+      out[i] = memory.longAt((int) out[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      int entry = entry(indexes[i] >>> BLOCK_SHIFT);
+      int width = firstWord(entry + ENTRY_BYTES) - firstWord(entry);
+      long field = (out[i] >>> ((indexes[i] * width) & 7)) & Bits.lowMask(width);
+      out[i] = memory.longAt(entry) + field;
+    }
   }
 
   /** Sets the bit that each number in the given lanes of a block names. */

@@ -21,10 +21,10 @@ public final class Sections {
   }
 
   public Region next() {
- return new Region(nextSlice());
-}
+    return new Region(nextSlice());
+  }
 
- private MemorySegment nextSlice() {
+  private MemorySegment nextSlice() {
     long end = body.get(Bits.LONG, nextEntry);
     MemorySegment section = body.asSlice(nextStart, end - nextStart);
     nextEntry += Long.BYTES;

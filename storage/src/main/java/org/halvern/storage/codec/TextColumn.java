@@ -60,7 +60,7 @@ public final class TextColumn {
     int high = size;
     if (from > 0) {
       int step = 1;
-      while (low + step <= size && isBelow(low + step - 1, key)) {
+      while (low + step <= size && compare(low + step - 1, key) < 0) {
         low += step;
         step <<= 1;
       }
@@ -68,7 +68,7 @@ public final class TextColumn {
     }
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (isBelow(middle, key)) {
+      if (compare(middle, key) < 0) {
         low = middle + 1;
       } else {
         high = middle;
@@ -77,25 +77,27 @@ public final class TextColumn {
     return low;
   }
 
-  private boolean isBelow(int index, byte[] key) {
+  /** Compares a text with a key, by their bytes. */
+  public int compare(int index, byte[] key) {
     int start = start(index);
     int length = start(index + 1) - start;
     int shared = Math.min(length, key.length);
     int at = 0;
     for (; at + Long.BYTES <= shared; at += Long.BYTES) {
       int order =
-          Long.compareUnsigned(Long.reverseBytes(bytes.longAt(start + at)), (long) KEY_WORDS.get(key, at));
+          Long.compareUnsigned(
+              Long.reverseBytes(bytes.longAt(start + at)), (long) KEY_WORDS.get(key, at));
       if (order != 0) {
-        return order < 0;
+        return order;
       }
     }
     for (; at < shared; at++) {
       int order = bytes.byteAt(start + at) - (key[at] & 0xFF);
       if (order != 0) {
-        return order < 0;
+        return order;
       }
     }
-    return length < key.length;
+    return length - key.length;
   }
 
   private int start(int index) {

@@ -39,14 +39,14 @@ public final class ValueColumn {
     return tag >= HAS_GAPS && code == codes.base(block) ? Double.NaN : decode(code, tag % HAS_GAPS);
   }
 
-  /** The lanes of a block that have a value in the range. */
-  public long lanesIn(int block, Range range) {
+  /** Those of a block's given lanes that have a value in the range. */
+  public long lanesIn(int block, long lanes, Range range) {
     int tag = tag(block);
     long lowest = range.lowestCodes[tag % HAS_GAPS];
     if (tag >= HAS_GAPS) {
       lowest = Math.max(lowest, codes.base(block) + 1);
     }
-    return codes.lanesBetween(block, lowest, range.highestCodes[tag % HAS_GAPS]);
+    return codes.lanesBetween(block, lanes, lowest, range.highestCodes[tag % HAS_GAPS]);
   }
 
   private int tag(int block) {

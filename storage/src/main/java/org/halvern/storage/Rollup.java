@@ -1,0 +1,146 @@
+package org.halvern.storage;
+
+import com.carrotsearch.hppc.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import org.halvern.storage.codec.Bits;
+import org.halvern.storage.codec.PackedColumn;
+import org.halvern.storage.codec.PackedColumnWriter;
+import org.halvern.storage.codec.Region;
+import org.halvern.storage.codec.SealedFileWriter;
+import org.halvern.storage.codec.Sections;
+
+/**
+ * The moments of a whole code system, such as {@code "LOINC:*"}, as a ready bitset. It also counts
+ * each moment's rows, which tells whether a moment survives the loss of some.
+ *
+ * <pre>
+ * rollups = (firstSeries endSeries):i64*, then for each:
+ *           word:u64*, setBitsBeforeWord:PackedColumn, rowsOfSetBit:PackedColumn
+ * </pre>
+ */
+final class Rollup {
+  /** A system has a rollup when its bitset costs at most a byte for each of its rows. */
+  private static final int MOMENTS_PER_ROW = 8;
+
+  final int firstSeries;
+  final int endSeries;
+  private final Region words;
+  private final PackedColumn setBitsBefore;
+  private final PackedColumn rowsOfSetBit;
+
+  private Rollup(int firstSeries, int endSeries, Sections sections) {
+    this.firstSeries = firstSeries;
+    this.endSeries = endSeries;
+    words = sections.next();
+    setBitsBefore = new PackedColumn(sections.next());
+    rowsOfSetBit = new PackedColumn(sections.next());
+  }
+
+  static List<Rollup> readAll(Sections sections) {
+    long[] bounds = sections.nextNumbers();
+    List<Rollup> rollups = new ArrayList<>();
+    for (int i = 0; i < bounds.length; i += 2) {
+      rollups.add(new Rollup((int) bounds[i], (int) bounds[i + 1], sections));
+    }
+    return rollups;
+  }
+
+  /** A new bitset of the moments that have a live row of the system. */
+  long[] liveMoments(SegmentView view) {
+    long[] moments = new long[words.size() / Long.BYTES];
+    words.copyTo(0, moments, moments.length);
+    if (view.allLive) {
+      return moments;
+    }
+    MomentList dead = momentsOfDeadRows(view);
+    Arrays.sort(dead.moments, 0, dead.size);
+    for (int first = 0, end = 1; first < dead.size; first = end++) {
+      int moment = dead.moments[first];
+      while (end < dead.size && dead.moments[end] == moment) {
+        end++;
+      }
+      if (end - first == rowsAt(moment)) {
+        moments[moment >>> 6] &= ~(1L << moment);
+      }
+    }
+    return moments;
+  }
+
+  private MomentList momentsOfDeadRows(SegmentView view) {
+    var dead = new MomentList();
+    int from = view.segment.series.firstRow(firstSeries);
+    int to = view.segment.series.firstRow(endSeries);
+    for (int block = SegmentView.firstBlock(from);
+        block < SegmentView.endBlock(from, to);
+        block++) {
+      long lanes = ~view.live(block);
+      if (lanes != 0) {
+        lanes &= Bits.within(block, from, to);
+        dead.size = view.segment.postings.read(block, lanes, dead.room(Long.SIZE), dead.size);
+      }
+    }
+    return dead;
+  }
+
+  private long rowsAt(int moment) {
+    int earlierInWord = Long.bitCount(words.getLong(moment >>> 6) & Bits.lowMask(moment & 63));
+    return rowsOfSetBit.get((int) setBitsBefore.get(moment >>> 6) + earlierInWord);
+  }
+
+  static void writeAll(
+      List<SeriesTable.Draft> sorted,
+      int moments,
+      IntUnaryOperator momentOfRow,
+      SealedFileWriter out) {
+    var seriesBounds = new IntArrayList();
+    var rowBounds = new IntArrayList();
+    for (int first = 0, end = 0, endRow = 0; first < sorted.size(); first = end) {
+      String system = systemOf(sorted.get(first));
+      int firstRow = endRow;
+      while (end < sorted.size() && systemOf(sorted.get(end)).equals(system)) {
+        endRow += sorted.get(end++).rows;
+      }
+      if (!system.isEmpty() && end - first > 1 && endRow - firstRow >= moments / MOMENTS_PER_ROW) {
+        seriesBounds.add(first, end);
+        rowBounds.add(firstRow, endRow);
+      }
+    }
+    out.putSection(Arrays.stream(seriesBounds.toArray()).asLongStream().toArray());
+    int[] rowsOfMoment = new int[rowBounds.isEmpty() ? 0 : moments];
+    for (int i = 0; i < rowBounds.size(); i += 2) {
+      Arrays.fill(rowsOfMoment, 0);
+      for (int row = rowBounds.get(i); row < rowBounds.get(i + 1); row++) {
+        rowsOfMoment[momentOfRow.applyAsInt(row)]++;
+      }
+      write(rowsOfMoment, out);
+    }
+  }
+
+  private static void write(int[] rowsOfMoment, SealedFileWriter out) {
+    try (var before = new PackedColumnWriter();
+        var counts = new PackedColumnWriter()) {
+      for (int first = 0; first < rowsOfMoment.length; first += Long.SIZE) {
+        long word = 0;
+        for (int at = first; at < Math.min(first + Long.SIZE, rowsOfMoment.length); at++) {
+          word |= (long) Integer.signum(rowsOfMoment[at]) << at;
+        }
+        out.putLong(word);
+        before.add(counts.size());
+        for (; word != 0; word &= word - 1) {
+          counts.add(rowsOfMoment[first + Long.numberOfTrailingZeros(word)]);
+        }
+      }
+      out.endSection();
+      before.writeTo(out);
+      counts.writeTo(out);
+    }
+  }
+
+  /** The code up to and with its first colon, or nothing. */
+  private static String systemOf(SeriesTable.Draft series) {
+    return series.code.substring(0, series.code.indexOf(':') + 1);
+  }
+}

@@ -55,8 +55,8 @@ final class ByCode implements Layout {
 
   private final class Selected implements Timelines.Selection {
     private final Series[] selected;
-    private final long[] patients = new long[64];
-    private final long[] times = new long[64];
+    private final int[] patients = new int[64];
+    private final int[] times = new int[64];
 
     Selected(Series[] selected) {
       this.selected = selected;
@@ -73,8 +73,8 @@ final class ByCode implements Layout {
     }
 
     @Override
-    public Timelines.Cursor cursor(int from, int to, int expected) {
-      return selected.length <= SOUGHT_CODES ? seeking() : gathering(from, to);
+    public Timelines.Cursor cursor(int[] asked, Timelines.Extent extent) {
+      return selected.length <= SOUGHT_CODES ? seeking() : gathering(asked[0], asked[asked.length - 1] + 1);
     }
 
     private Timelines.Cursor seeking() {
@@ -107,7 +107,7 @@ final class ByCode implements Layout {
           (block, lanes) -> {
             columns.times().read(block, lanes, times, 0);
             for (int i = columns.key().read(block, lanes, patients, 0) - 1; i >= 0; i--) {
-              gathered[(int) patients[i] - from].add(times[i]);
+              gathered[patients[i] - from].add(times[i]);
             }
           });
       return (patient, instants) -> {
@@ -122,8 +122,10 @@ final class ByCode implements Layout {
         int from = columns.key().lowerBound(series.from, series.to, fromPatient);
         int to = columns.key().lowerBound(from, series.to, toPatient);
         for (int block = from >>> 6; from < to && block < Bits.wordsFor(to); block++) {
-          long passing = series.range == null ? -1L : columns.values().lanesIn(block, series.range);
-          action.accept(block, passing & Bits.within(block, from, to));
+          long lanes = Bits.within(block, from, to);
+          action.accept(
+              block,
+              series.range == null ? lanes : columns.values().lanesIn(block, lanes, series.range));
         }
       }
     }

@@ -59,7 +59,7 @@ final class ByPatient implements Layout {
     private final List<Rows.Term> terms;
     private final Rows.Term[] termOfCode = new Rows.Term[holders.length];
     private final long[] mayHave = new long[Bits.wordsFor(firstRow.length)];
-    private final long[] decoded = new long[64];
+    private final int[] decoded = new int[64];
 
     Selected(List<Rows.Term> terms) {
       this.terms = terms;
@@ -91,7 +91,7 @@ final class ByPatient implements Layout {
     }
 
     @Override
-    public Timelines.Cursor cursor(int from, int to, int expected) {
+    public Timelines.Cursor cursor(int[] asked, Timelines.Extent extent) {
       return (patient, instants) -> read(patient, instants, Integer.MAX_VALUE);
     }
 
@@ -123,7 +123,7 @@ final class ByPatient implements Layout {
       for (int block = from >>> 6; block < Bits.wordsFor(to) && instants.size() < enough; block++) {
         int count = columns.key().read(block, Bits.within(block, from, to), decoded, 0);
         for (int i = 0; i < count; i++) {
-          Rows.Term term = termOfCode[(int) decoded[i]];
+          Rows.Term term = termOfCode[decoded[i]];
           if (term != null) {
             take(term, Math.max(from, block << 6) + i, instants);
           }

@@ -90,6 +90,7 @@ final class Segment extends RowSource {
     return map(ref, link, true);
   }
 
+  @SuppressWarnings("MustBeClosedChecker") // The last release closes the arena.
   private static Segment map(FileRef ref, Path file, boolean ownsFile) {
     Arena arena = Arena.ofShared();
     try {

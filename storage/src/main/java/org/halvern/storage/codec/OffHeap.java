@@ -5,6 +5,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.function.Supplier;
 
 /** Zeroed, growable working memory outside the heap, which is freed on close. */
+@SuppressWarnings("MustBeClosedChecker") // Closing this closes its arena.
 public final class OffHeap implements AutoCloseable {
   private final Supplier<Arena> arenas;
   private Arena arena;

@@ -4,24 +4,24 @@ import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import org.halvern.node.Deadline;
 import org.halvern.replication.Replica;
+import org.halvern.site.state.Contents;
 import org.halvern.site.state.SiteState;
 import org.halvern.storage.CorruptStoreException;
-import org.halvern.storage.StoreStats;
 
 /** Every replica's chores for its own files. */
 final class StoreUpkeep {
   private static final Duration CHECKPOINT_SPACING = Duration.ofSeconds(5);
 
-  /** Changes smaller than this are left to the checkpoints that the log's growth brings. */
-  private static final long NOTABLE_BYTES = 1 << 20;
+  /** Less waste than both of these is left to the checkpoints that the log's growth brings. */
+  private static final long NOTABLE_BYTES = 256 << 10;
+
+  private static final double NOTABLE_SHARE = 0.02;
 
   private final Replica replica;
   private final SiteState state;
   private final Duration scrubInterval;
   private Deadline nextScrub;
   private Deadline nextCheckpoint = Deadline.after(CHECKPOINT_SPACING);
-  private long checkpointedBytes;
-  private int checkpointedSegments;
 
   StoreUpkeep(Replica replica, SiteState state, Duration scrubInterval) {
     this.replica = replica;
@@ -47,7 +47,7 @@ final class StoreUpkeep {
   private void doWhatIsDue() {
     if (nextCheckpoint.passed()) {
       nextCheckpoint = Deadline.after(CHECKPOINT_SPACING);
-      checkpointIfFilesChanged();
+      checkpointIfOutdated();
     }
     if (nextScrub.passed()) {
       nextScrub = Deadline.after(scrubInterval);
@@ -56,15 +56,14 @@ final class StoreUpkeep {
   }
 
   /**
-   * The last checkpoint and the log hold on to loaded files and to those that compaction replaced.
-   * A new checkpoint frees them, and spares a restart from preparing the loads again.
+   * A checkpoint holds on to the segments that compaction replaces, and a restart from it prepares
+   * its staged loads again. A new one ends both.
    */
-  private void checkpointIfFilesChanged() {
-    StoreStats stats = state.contents().store().stats();
-    if (Math.abs(stats.diskBytes() - checkpointedBytes) >= NOTABLE_BYTES
-        || (stats.segments() < checkpointedSegments && !stats.compacting())) {
-      checkpointedBytes = stats.diskBytes();
-      checkpointedSegments = stats.segments();
+  private void checkpointIfOutdated() {
+    Contents contents = state.contents();
+    double notableBytes =
+        Math.max(NOTABLE_BYTES, NOTABLE_SHARE * contents.store().stats().diskBytes());
+    if (contents.loads().size() == 0 && contents.outdatedCheckpointBytes() >= notableBytes) {
       replica.requestCheckpoint();
     }
   }

@@ -1,7 +1,9 @@
 package org.halvern.site.http;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Maps;
@@ -41,6 +43,15 @@ record WriteRequest(List<Event> events, Optional<Correction> correction) {
   /** Text is held as strings, as an event stream, and in the log entry. */
   private static final int HEAP_BYTES_PER_CHAR = 4;
 
+  /**
+   * A value is buffered before it can be counted, so it must be stopped while it is still small.
+   */
+  private static final JsonFactory PARSERS =
+      Json.FACTORY
+          .rebuild()
+          .streamReadConstraints(StreamReadConstraints.builder().maxStringLength(1 << 14).build())
+          .build();
+
   private static final Map<String, Field> FIELDS =
       Maps.uniqueIndex(List.of(Field.values()), Field::label);
 
@@ -48,7 +59,7 @@ record WriteRequest(List<Event> events, Optional<Correction> correction) {
    * @param heapBytes told of the memory that each event takes; it may refuse the request
    */
   static WriteRequest parse(InputStream body, LongConsumer heapBytes) throws IOException {
-    try (JsonParser json = Json.FACTORY.createParser(body)) {
+    try (JsonParser json = PARSERS.createParser(body)) {
       require(json.nextToken() == JsonToken.START_OBJECT, "the body must be a JSON object");
       List<Event> events = null;
       Optional<Correction> correction = Optional.empty();

@@ -6,10 +6,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.halvern.formats.EventStream;
 import org.halvern.ledger.SiteReport;
 import org.halvern.model.Event;
@@ -30,6 +32,7 @@ import org.halvern.storage.StoreOptions;
  */
 public final class Contents {
   private static final String STATE_FILE = "site.state";
+  private static final String STORE_FOLDER = "store";
 
   /** A delayed copy of a refused write is recognized until this many more have been refused. */
   private static final int REMEMBERED_REFUSALS = 4096;
@@ -43,6 +46,9 @@ public final class Contents {
   private volatile SiteReport progress;
   private volatile boolean replaced;
 
+  /** The size of each file of the newest checkpoint, by name. */
+  private volatile Map<String, Long> savedFileBytes = Map.of();
+
   private Contents(Path folder, EventStore store, SiteCheckpoint saved, Mark mark) {
     this.folder = folder;
     this.store = store;
@@ -55,7 +61,7 @@ public final class Contents {
 
   static Contents restore(Path folder, Path checkpoint, Mark mark, StoreOptions options)
       throws IOException {
-    Path storeFolder = folder.resolve("store");
+    Path storeFolder = folder.resolve(STORE_FOLDER);
     if (mark.equals(Mark.START)) {
       EventStore empty = EventStore.create(storeFolder, options);
       return new Contents(folder, empty, SiteCheckpoint.getDefaultInstance(), mark);
@@ -68,6 +74,7 @@ public final class Contents {
     try {
       contents.store.expireBefore(saved.getExpiredBefore());
       contents.loads.restore(saved.getStagedLoadsList(), checkpoint);
+      contents.noteSaved(checkpoint);
       return contents;
     } catch (IOException | RuntimeException e) {
       contents.close();
@@ -90,6 +97,18 @@ public final class Contents {
 
   public long expiredBefore() {
     return expiredBefore;
+  }
+
+  /**
+   * The size of the newest checkpoint's files that the store does not use: segments that compaction
+   * has replaced since, and loads that were still staged.
+   */
+  public long outdatedCheckpointBytes() {
+    Path storeFolder = folder.resolve(STORE_FOLDER);
+    return savedFileBytes.entrySet().stream()
+        .filter(file -> !Files.exists(storeFolder.resolve(file.getKey())))
+        .mapToLong(Map.Entry::getValue)
+        .sum();
   }
 
   /** Whether a restore has begun to put other contents in the place of these. */
@@ -143,7 +162,16 @@ public final class Contents {
             .addAllRefusedNonces(refusedNonces)
             .build();
     Files.write(checkpoint.resolve(STATE_FILE), saved.toByteArray());
+    noteSaved(checkpoint);
     return checkpoint;
+  }
+
+  private void noteSaved(Path checkpoint) throws IOException {
+    savedFileBytes =
+        Folders.list(checkpoint).stream()
+            .collect(
+                Collectors.toMap(
+                    file -> file.getFileName().toString(), file -> file.toFile().length()));
   }
 
   void close() {

@@ -1,5 +1,6 @@
 package org.halvern.site.write;
 
+import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -107,8 +108,18 @@ public final class BulkLoader {
     }
     byte[] stage = Commands.encode(Command.newBuilder().setStageLoad(load));
     Duration timeout = COMMIT_TIMEOUT.plusSeconds(bytes / SLOWEST_BYTES_PER_SECOND);
+    Stopwatch clock = Stopwatch.createStarted();
     Mark staged = log.replica().propose(stage, files, timeout).mark();
+    long copiedMillis = clock.elapsed().toMillis();
     log.siblings().prepare(staged, loadId);
-    return log.commit(Command.newBuilder().setAdoptLoad(loadId), Deadline.after(timeout));
+    long preparedMillis = clock.elapsed().toMillis();
+    Logged logged = log.commit(Command.newBuilder().setAdoptLoad(loadId), Deadline.after(timeout));
+    LOG.info(
+        "A load of {} KiB was copied after {} ms, prepared after {} ms and decided after {} ms",
+        bytes >> 10,
+        copiedMillis,
+        preparedMillis,
+        clock.elapsed().toMillis());
+    return logged;
   }
 }

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -19,7 +20,6 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
-import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
 import org.halvern.replication.wire.Append;
 import org.halvern.replication.wire.AppendState;
@@ -42,6 +42,7 @@ final class Appender extends LogAppenderBase {
 
   private final Member member;
   private final String node;
+  private final Semaphore wakeUps = new Semaphore(0);
   private volatile boolean lowOnDisk;
   private boolean forgot;
   private boolean reachable = true;
@@ -50,6 +51,7 @@ final class Appender extends LogAppenderBase {
   private boolean struggling;
 
   private long commitSent = RaftLog.INVALID_LOG_INDEX;
+  private long lastEntryToApply = RaftLog.INVALID_LOG_INDEX;
   private Deadline nextHeartbeat = Deadline.now();
 
   Appender(RaftServer.Division server, LeaderState leader, FollowerInfo follower, Member member) {
@@ -83,8 +85,11 @@ final class Appender extends LogAppenderBase {
 
   private void feed() throws InterruptedException {
     while (isRunning()) {
+      var _ = wakeUps.drainPermits();
       long commit = Math.min(getRaftLog().getLastCommittedIndex(), getFollower().getMatchIndex());
-      if (hasAppendEntries() || commit > commitSent || nextHeartbeat.passed()) {
+      // Each commit is followed by an entry that records it, whose own commit can wait.
+      boolean news = commitSent < Math.min(commit, lastEntryToApply);
+      if (hasAppendEntries() || news || nextHeartbeat.passed()) {
         commitSent = commit;
         nextHeartbeat = Deadline.after(RaftSettings.HEARTBEAT);
         struggling = !tryExchange();
@@ -92,10 +97,15 @@ final class Appender extends LogAppenderBase {
           Thread.sleep(RETRY_PAUSE);
         }
       } else {
-        var _ =
-            getEventAwaitForSignal().await(nextHeartbeat.left().toNanos(), TimeUnit.NANOSECONDS);
+        var _ = wakeUps.tryAcquire(nextHeartbeat.left().toNanos(), TimeUnit.NANOSECONDS);
       }
     }
+  }
+
+  /** Ratis's own signal is lost if it comes just before the wait, which would cost a heartbeat. */
+  @Override
+  public void notifyLogAppender() {
+    wakeUps.release();
   }
 
   @Override
@@ -113,7 +123,9 @@ final class Appender extends LogAppenderBase {
       boolean progressed = member.isTrusted() && exchange();
       reachable = true;
       return progressed;
-    } catch (Refusal | IllegalStateException e) { // The latter: this leader's term has just ended.
+    } catch (
+        RuntimeException
+            e) { // Mostly a refusal; Ratis also throws as a term ends or a log is purged.
       if (reachable && isRunning()) {
         LOG.warn("{} cannot reach {}: {}", member.id(), getFollowerId(), e.getMessage());
       }
@@ -179,6 +191,9 @@ final class Appender extends LogAppenderBase {
         throw Waits.unavailable("the log was just purged");
       }
       entries.add(entry);
+      if (!entry.hasMetadataEntry()) {
+        lastEntryToApply = Math.max(lastEntryToApply, index);
+      }
       bytes += entry.getSerializedSize();
     }
     return entries;

@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.halvern.replication.wire.FileInfo;
+import org.halvern.replication.wire.Loan;
 import org.halvern.replication.wire.Manifest;
 import org.halvern.replication.wire.PeerReply;
 import org.halvern.replication.wire.PeerRequest;
@@ -36,13 +37,13 @@ final class CatchUp {
   }
 
   /** The source's newest checkpoint, which it keeps while it is being copied. */
-  Optional<Manifest> borrow(String source) {
+  Optional<Loan> borrow(String source) {
     PeerReply reply = peers.call(source, PeerRequest.newBuilder().setLendCheckpoint(true), TIMEOUT);
-    if (!reply.hasManifest()) {
+    if (!reply.hasLoan()) {
       return Optional.empty();
     }
-    Formats.require(reply.getManifest().getFormat(), "the checkpoint of " + source);
-    return Optional.of(reply.getManifest());
+    Formats.require(reply.getLoan().getManifest().getFormat(), "the checkpoint of " + source);
+    return Optional.of(reply.getLoan());
   }
 
   /** Gathers the wanted files that are here already, so that the old checkpoint may be deleted. */
@@ -82,11 +83,11 @@ final class CatchUp {
    *
    * @param onProgress told the bytes done so far; it may throw to stop
    */
-  void gather(String source, Manifest wanted, LongConsumer onProgress) throws IOException {
-    Read from = Read.newBuilder().setCheckpointIndex(wanted.getIndex()).build();
+  void gather(String source, Loan loan, LongConsumer onProgress) throws IOException {
+    Read from = Read.newBuilder().setCheckpointSerial(loan.getSerial()).build();
     Disk.createFolder(incoming);
     long doneBytes = 0;
-    for (FileInfo info : wanted.getFilesList()) {
+    for (FileInfo info : loan.getManifest().getFilesList()) {
       AtomicLong progress = new AtomicLong(doneBytes);
       Path gathered = incoming.resolve(Checksums.contentName(info));
       copier.copy(

@@ -14,19 +14,22 @@ import java.util.stream.Stream;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.halvern.node.Deadline;
 import org.halvern.replication.wire.FileInfo;
+import org.halvern.replication.wire.Loan;
 import org.halvern.replication.wire.Manifest;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica's checkpoints, each in a folder named for its log index. Only the newest counts; an
+ * A replica's checkpoints, each in a folder named for its serial number. Only the newest counts; an
  * older one stays while a peer is copying it.
  */
 final class Checkpoints {
   private static final Duration LOAN = Duration.ofSeconds(30);
   private static final String DRAFT_PREFIX = "draft-";
 
+  private record Lent(long index, Deadline until) {}
+
   private final Path folder;
-  private final Map<Long, Deadline> loans = new HashMap<>();
+  private final Map<Long, Lent> loans = new HashMap<>();
   private final AtomicLong drafts = new AtomicLong();
   private volatile @Nullable Checkpoint newest;
 
@@ -46,9 +49,9 @@ final class Checkpoints {
   synchronized Optional<Checkpoint> load() throws IOException {
     newest = null;
     for (Path path : Disk.list(folder)) {
-      if (indexOf(path) < 0) {
+      if (serialOf(path) < 0) {
         Disk.delete(path);
-      } else if (indexOf(path) == highestIndexOnDisk()) {
+      } else if (serialOf(path) == highestSerial()) {
         newest = Checkpoint.open(path);
       }
     }
@@ -88,30 +91,36 @@ final class Checkpoints {
     return files;
   }
 
-  /** Makes a sealed draft the newest checkpoint, unless there is one as new. */
+  /** Makes a sealed draft the newest checkpoint, unless there is one that goes further. */
   synchronized void publish(Path draft, Manifest manifest) throws IOException {
-    if (manifest.getIndex() <= newestIndex()) {
+    if (manifest.getIndex() < newestIndex()) {
       Disk.delete(draft);
       return;
     }
-    Path target = folder.resolve(Long.toString(manifest.getIndex()));
+    Path target = folder.resolve(Long.toString(highestSerial() + 1));
     Disk.rename(draft, target);
     newest = new Checkpoint(target, manifest);
   }
 
   /** The newest checkpoint, which is kept as long as it is being read. */
-  synchronized Optional<Checkpoint> lend() {
-    newest().ifPresent(checkpoint -> renewLoan(checkpoint.index()));
-    return newest();
+  synchronized Optional<Loan> lend() {
+    Checkpoint lent = newest;
+    if (lent == null) {
+      return Optional.empty();
+    }
+    long serial = serialOf(lent.folder());
+    loans.put(serial, new Lent(lent.index(), Deadline.after(LOAN)));
+    return Optional.of(Loan.newBuilder().setSerial(serial).setManifest(lent.manifest()).build());
   }
 
-  synchronized void renewLoan(long index) {
-    loans.put(index, Deadline.after(LOAN));
+  /** Renews the loan. */
+  synchronized Path lentFile(long serial, String name) throws IOException {
+    loans.computeIfPresent(serial, (_, lent) -> new Lent(lent.index(), Deadline.after(LOAN)));
+    return Checksums.resolve(Checkpoint.stateFolder(folder.resolve(Long.toString(serial))), name);
   }
 
-  Path lentFile(long index, String name) throws IOException {
-    renewLoan(index);
-    return Checksums.resolve(Checkpoint.stateFolder(folder.resolve(Long.toString(index))), name);
+  boolean isNewest(long serial) {
+    return newest().filter(checkpoint -> serialOf(checkpoint.folder()) == serial).isPresent();
   }
 
   /**
@@ -123,13 +132,12 @@ final class Checkpoints {
     List<Path> unneeded = new ArrayList<>();
     long oldest;
     synchronized (this) {
-      loans.values().removeIf(Deadline::passed);
-      oldest = newestIndex();
+      loans.values().removeIf(lent -> lent.until().passed());
+      oldest = loans.values().stream().mapToLong(Lent::index).reduce(newestIndex(), Math::min);
+      long highest = highestSerial();
       for (Path path : Disk.list(folder)) {
-        long index = indexOf(path);
-        if (index >= 0 && loans.containsKey(index)) {
-          oldest = Math.min(oldest, index);
-        } else if (index >= 0 && index < newestIndex()) {
+        long serial = serialOf(path);
+        if (serial >= 0 && serial < highest && !loans.containsKey(serial)) {
           unneeded.add(path);
         }
       }
@@ -146,11 +154,11 @@ final class Checkpoints {
     Disk.delete(folder);
   }
 
-  private long highestIndexOnDisk() throws IOException {
-    return Disk.list(folder).stream().mapToLong(Checkpoints::indexOf).max().orElse(-1);
+  private long highestSerial() throws IOException {
+    return Disk.list(folder).stream().mapToLong(Checkpoints::serialOf).max().orElse(-1);
   }
 
-  private static long indexOf(Path checkpoint) {
+  private static long serialOf(Path checkpoint) {
     String name = String.valueOf(checkpoint.getFileName());
     return name.matches("[0-9]{1,18}") ? Long.parseLong(name) : -1;
   }

@@ -67,8 +67,7 @@ final class FloorGate {
     below = member.indexHolding(mark).isEmpty();
     problem =
         below
-            ? "cannot lead, since its log lacks acknowledged position %d; start the replica that has it"
-                .formatted(mark.position())
+            ? "cannot lead, since its log lacks acknowledged position %d".formatted(mark.position())
             : "";
     return !below;
   }

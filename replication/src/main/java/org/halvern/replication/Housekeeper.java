@@ -100,7 +100,8 @@ final class Housekeeper {
   private boolean isCheckpointDue() {
     Applier.Progress applied = parts.applier().progress();
     long entries = applied.last().getIndex() - parts.checkpoints().newestIndex();
-    return entries > 0
+    // A request counts even with nothing new applied: compaction may have replaced files.
+    return applied.last().getIndex() >= 0
         && nextCheckpoint.passed()
         && (requested
             || entries >= CHECKPOINT_ENTRIES

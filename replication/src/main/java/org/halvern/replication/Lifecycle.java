@@ -9,6 +9,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.halvern.replication.wire.Loan;
 import org.halvern.replication.wire.Manifest;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,7 +27,7 @@ final class Lifecycle {
   private final Housekeeper housekeeper;
   private final String node;
   private volatile @Nullable Member member;
-  private volatile String suspicion = "its data folder is empty or a copy";
+  private volatile String suspicion = "its data folder is empty, a copy or a restored backup";
 
   /** A checkpoint that was verified as it arrived need not be read again. */
   private long verifiedIndex = RaftLog.INVALID_LOG_INDEX;
@@ -90,14 +91,15 @@ final class Lifecycle {
     LOG.info("{} rejoins its group through {}, since {}", node, leader, suspicion);
     parts.identity().revoke();
     housekeeper.pause();
-    Optional<Manifest> wanted = parts.catchUp().borrow(leader);
+    Optional<Loan> loan = parts.catchUp().borrow(leader);
+    Optional<Manifest> wanted = loan.map(Loan::getManifest);
     if (wanted.isPresent()) {
       parts.catchUp().reuseLocalFiles(wanted.get());
       // The old data stays as long as it can, in case the leader's disk is the next to go.
       if (!parts.space().hasRoomFor(parts.catchUp().missingBytes(wanted.get()))) {
         discard();
       }
-      gather(leader, wanted.get(), progress);
+      gather(leader, loan.orElseThrow(), progress);
     }
     discard();
     if (wanted.isPresent()) {
@@ -111,7 +113,8 @@ final class Lifecycle {
 
   /** Skips ahead to the leader's checkpoint. The member goes on voting and serving meanwhile. */
   void skipAheadTo(String leader, Consumer<String> progress) throws IOException {
-    Optional<Manifest> wanted = parts.catchUp().borrow(leader);
+    Optional<Loan> loan = parts.catchUp().borrow(leader);
+    Optional<Manifest> wanted = loan.map(Loan::getManifest);
     if (wanted.isEmpty()
         || wanted.get().getIndex() <= parts.applier().progress().last().getIndex()) {
       return;
@@ -119,7 +122,7 @@ final class Lifecycle {
     housekeeper.pause();
     try {
       parts.catchUp().reuseLocalFiles(wanted.get());
-      gather(leader, wanted.get(), progress);
+      gather(leader, loan.orElseThrow(), progress);
       install(wanted.get());
     } catch (IOException | RuntimeException e) {
       member().ifPresent(housekeeper::resume);
@@ -156,15 +159,14 @@ final class Lifecycle {
     parts.applier().restore(); // The state lets go of its links to the old files.
   }
 
-  private void gather(String leader, Manifest wanted, Consumer<String> progress)
-      throws IOException {
-    long totalMib = Math.ceilDiv(Checksums.totalBytes(wanted.getFilesList()), 1 << 20);
+  private void gather(String leader, Loan loan, Consumer<String> progress) throws IOException {
+    long totalMib = Math.ceilDiv(Checksums.totalBytes(loan.getManifest().getFilesList()), 1 << 20);
     LOG.info("{} catches up from a checkpoint of {} MiB on {}", node, totalMib, leader);
     parts
         .catchUp()
         .gather(
             leader,
-            wanted,
+            loan,
             bytes ->
                 progress.accept(
                     "copied %d of %d MiB from %s".formatted(bytes >> 20, totalMib, leader)));

@@ -1,6 +1,7 @@
 package org.halvern.replication;
 
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -18,7 +19,9 @@ import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.util.AwaitToRun;
 import org.halvern.node.Deadline;
 import org.halvern.replication.wire.Command;
 import org.halvern.replication.wire.Standing;
@@ -269,6 +272,21 @@ final class Member implements AutoCloseable {
   public void close() throws IOException {
     trusted = false;
     machine.stop();
+    stopCacheEviction();
     server.close();
+  }
+
+  /**
+   * Ratis 3.3.0 joins this thread while holding the lock that the thread may be waiting for, and
+   * then never finishes closing. Stopping it first, without the lock, avoids that.
+   */
+  private void stopCacheEviction() {
+    try {
+      Field eviction = SegmentedRaftLog.class.getDeclaredField("cacheEviction");
+      eviction.setAccessible(true);
+      ((AwaitToRun) eviction.get(log())).close();
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this release of Ratis needs its closing checked again", e);
+    }
   }
 }

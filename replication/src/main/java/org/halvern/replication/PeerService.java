@@ -94,13 +94,7 @@ final class PeerService implements Peers.Handler, AutoCloseable {
       case SURVEY -> reply.setStanding(supervisor.standing());
       case CONFIRM -> reply.setStanding(member().leadership().confirm());
       case ADMIT -> admit(caller, request.getAdmit());
-      case LEND_CHECKPOINT ->
-          member()
-              .parts()
-              .checkpoints()
-              .lend()
-              .map(Checkpoint::manifest)
-              .ifPresent(reply::setManifest);
+      case LEND_CHECKPOINT -> member().parts().checkpoints().lend().ifPresent(reply::setLoan);
       case READ -> reply.setChunk(read(request.getRead()));
       case HOLD -> reply.setHeld(hold(caller, request.getHold()));
       case SCRUB -> housekeeper.requestScrub();
@@ -128,11 +122,11 @@ final class PeerService implements Peers.Handler, AutoCloseable {
     Path file =
         read.hasAttachment()
             ? parts.attachments().path(read.getName())
-            : parts.checkpoints().lentFile(read.getCheckpointIndex(), read.getName());
+            : parts.checkpoints().lentFile(read.getCheckpointSerial(), read.getName());
     try {
       return FileCopier.readChunk(file, read.getOffset());
     } catch (NoSuchFileException e) {
-      if (!read.hasAttachment() && read.getCheckpointIndex() == parts.checkpoints().newestIndex()) {
+      if (!read.hasAttachment() && parts.checkpoints().isNewest(read.getCheckpointSerial())) {
         housekeeper.requestScrub();
       }
       throw new Refusal(Refusal.Kind.NOT_FOUND, parts.peers().self() + " does not have that file");

@@ -68,6 +68,7 @@ public final class Replicas {
     try {
       source.copyTo(draft);
       checkpoints.publish(draft, source.manifest());
+      Parts.raftFolderIn(folder).create(source.manifest().getTerm());
     } catch (IOException e) {
       Disk.delete(folder);
       throw e;

@@ -97,7 +97,7 @@ record Survey(List<Standing> answers, int groupSize) {
         answers.stream()
             .allMatch(answer -> answer.getKind() == Standing.Kind.EMPTY || answer.getBelowFloor());
     return hopeless
-        ? "no replica has all of the group's data; restore a backup, and accept the loss if it is old"
+        ? "no replica has all of the group's data; restore a backup with \"halvern restore\", and if it is old, run \"halvern accept-loss\""
         : "no replica leads yet";
   }
 

@@ -7,6 +7,7 @@ import static org.halvern.replication.TestGroup.PATIENCE;
 import static org.halvern.replication.TestGroup.await;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -153,6 +154,25 @@ class LargeFileTest {
       for (String node : group.nodes) {
         assertThat(group.notebook(node).attachmentOf("bulk")).hasSameBinaryContentAs(file);
       }
+    }
+  }
+
+  @Test
+  void aCheckpointWithNothingNewStillLetsGoOfReplacedFiles() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 1, Tuning.DEFAULT)) {
+      Path scratch = group.notebook("a").attachmentOf("segment");
+      Mishaps.randomFile(scratch, 100);
+      group.awaitCheckpoint("a");
+      Path kept = Mishaps.files(Parts.folderIn(group.dataDir("a")), "segment").getFirst();
+      Files.delete(scratch);
+
+      group.replica("a").requestCheckpoint();
+
+      await("the replaced file is gone", () -> !Files.exists(kept));
+      group.kill("a");
+      group.start("a");
+      group.awaitAgreement();
+      assertThat(scratch).doesNotExist();
     }
   }
 

@@ -9,6 +9,7 @@ import static org.halvern.replication.TestGroup.never;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -220,6 +221,28 @@ class LostDiskTest {
       group.write(1);
       group.awaitAgreement();
     }
+  }
+
+  /**
+   * Each of these restarts closes Ratis while it is still loading segments, where it can deadlock.
+   */
+  @Test
+  void manyRestartsDuringReplayAllFinish() throws Exception {
+    try (TestGroup original = TestGroup.found(root.resolve("original"), 1, TestGroup.TINY)) {
+      original.write(50);
+    }
+    List<TestGroup> copies = new ArrayList<>();
+    for (int i = 0; i < 16; i++) {
+      TestGroup copy = new TestGroup(root.resolve("copy-" + i), 1, TestGroup.TINY);
+      Mishaps.copy(root.resolve("original/a"), copy.dataDir("a"));
+      copy.start("a");
+      copies.add(copy);
+    }
+
+    for (TestGroup copy : copies) {
+      assertThat(copy.write(1).position()).isEqualTo(52);
+    }
+    copies.parallelStream().forEach(TestGroup::close);
   }
 
   @Test

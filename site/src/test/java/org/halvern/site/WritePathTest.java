@@ -1,8 +1,12 @@
 package org.halvern.site;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.halvern.site.Events.event;
 
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -203,6 +207,28 @@ class WritePathTest {
 
     assertThat(live(a, "half")).containsExactly(event("half7999", 1, "someone else"));
     TestCluster.eventually("nothing is staged", () -> a.status().path("stagedLoads").asInt() == 0);
+  }
+
+  @Test
+  void aClientThatSendsItsWholeBodyFirstStillReadsAnEarlyRefusal() throws IOException {
+    byte[] body = ("{\"events\": [{\"id\": true}," + " ".repeat(32 << 20) + "{}]}").getBytes(UTF_8);
+    String head =
+        "POST /v1/events HTTP/1.1\r\nHost: site\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n";
+
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), a.url().getPort())) {
+      socket.getOutputStream().write(head.formatted(a.token(), body.length).getBytes(UTF_8));
+      socket.getOutputStream().write(body);
+
+      assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 400");
+    }
+  }
+
+  @Test
+  void aLoadThatContradictsItselfEarlyIsRefusedForGood() {
+    List<Event> events = new ArrayList<>(List.of(event("self0", 1, "someone else")));
+    events.addAll(Events.many("self", 400_000));
+
+    assertThat(a.load(events).expect(409).error()).contains("\"self0\"");
   }
 
   @Test

@@ -1,7 +1,10 @@
 package org.halvern.site.http;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.io.ByteStreams;
 import io.javalin.http.Context;
+import java.io.CharConversionException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -62,9 +65,7 @@ public final class WriteRoutes {
 
   private void write(Context request) throws IOException {
     try (MemoryBudget.Share share = memory.open()) {
-      share.add(HEAP_BYTES_PER_REQUEST);
-      WriteRequest body =
-          WriteRequest.parse(RequestBody.open(request, WriteRequest.MAX_BODY_BYTES), share::add);
+      WriteRequest body = read(request, share);
       body.correction().ifPresent(this::checkSites);
       replica.requireRoom();
       Receipt receipt =
@@ -79,6 +80,31 @@ public final class WriteRoutes {
     }
   }
 
+  private static WriteRequest read(Context request, MemoryBudget.Share share) throws IOException {
+    try {
+      share.add(HEAP_BYTES_PER_REQUEST);
+      return WriteRequest.parse(RequestBody.open(request, WriteRequest.MAX_BODY_BYTES), share::add);
+    } catch (Refusal | JsonProcessingException | CharConversionException refused) {
+      share.close();
+      skipBody(request, 4 * WriteRequest.MAX_BODY_BYTES);
+      throw refused;
+    }
+  }
+
+  /**
+   * Most clients read no answer until they have sent their whole body. Refused half-way, they would
+   * see only a broken connection, and would send the same bad request for ever.
+   */
+  private static void skipBody(Context request, long limitBytes) {
+    if (request.req().getContentLengthLong() <= limitBytes) {
+      try {
+        ByteStreams.exhaust(ByteStreams.limit(request.req().getInputStream(), limitBytes));
+      } catch (IOException _) {
+        // The client has left.
+      }
+    }
+  }
+
   private void load(Context request) throws IOException {
     if (!EventStream.MEDIA_TYPE.equals(request.contentType())) {
       throw new Refusal(
@@ -87,7 +113,15 @@ public final class WriteRoutes {
     }
     replica.requireRoom();
     EventStreamReader events = new EventStreamReader(RequestBody.open(request, MAX_LOAD_BYTES));
-    BulkLoader.Loaded loaded = loads.run(() -> loader.load(events));
+    BulkLoader.Loaded loaded;
+    try {
+      loaded = loads.run(() -> loader.load(events));
+    } catch (Refusal refusal) {
+      if (refusal.kind() != Refusal.Kind.UNAVAILABLE) {
+        skipBody(request, MAX_LOAD_BYTES);
+      }
+      throw refusal;
+    }
     Json.send(
         request,
         200,

@@ -23,7 +23,6 @@ public final class ClusterOptions {
   @Option(
       names = "--token-file",
       paramLabel = "FILE",
-      order = Integer.MAX_VALUE,
       description = "The token to use (default: HALVERN_TOKEN if set, or else D/admin.token).")
   private @Nullable Path tokenFile;
 

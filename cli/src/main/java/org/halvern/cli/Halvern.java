@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.BufferedWriter;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
+import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
 import java.util.Objects;
@@ -18,7 +19,6 @@ import picocli.CommandLine.Command;
     scope = CommandLine.ScopeType.INHERIT,
     mixinStandardHelpOptions = true,
     versionProvider = Halvern.Version.class,
-    sortOptions = false,
     usageHelpAutoWidth = true,
     synopsisSubcommandLabel = "COMMAND",
     exitCodeListHeading = "%nExit codes:%n",
@@ -56,8 +56,7 @@ public final class Halvern {
   private Halvern() {}
 
   public static void main(String[] args) {
-    // Not System.out, which would hide a full disk from checkError().
-    var out = new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), UTF_8);
+    var out = new OutputStreamWriter(new StandardOutput(), UTF_8);
     var err = new PrintWriter(System.err, true, UTF_8);
     System.exit(run(new PrintWriter(new BufferedWriter(out, 1 << 16), true), err, args));
   }
@@ -79,6 +78,25 @@ public final class Halvern {
     }
     err.flush();
     return exitCode;
+  }
+
+  /** Unlike {@code System.out}, does not hide a full disk from {@link PrintWriter#checkError}. */
+  private static final class StandardOutput extends FileOutputStream {
+    StandardOutput() {
+      super(FileDescriptor.out);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      try {
+        super.write(bytes, offset, length);
+      } catch (IOException e) {
+        if ("Broken pipe".equals(e.getMessage())) {
+          System.exit(Exit.FAILED); // As in "| head": the reader has left, and wants no message.
+        }
+        throw e;
+      }
+    }
   }
 
   static final class Version implements CommandLine.IVersionProvider {

@@ -26,6 +26,7 @@ public final class Progress implements AutoCloseable {
 
   private final LongAdder done = new LongAdder();
   private final Thread painter;
+  private String shown = "";
 
   private Progress(PrintWriter err, String task, long total, Consumer<ProgressBarBuilder> unit) {
     painter = Thread.ofPlatform().daemon().unstarted(() -> paint(err, task, total, unit));
@@ -50,8 +51,6 @@ public final class Progress implements AutoCloseable {
     ProgressBar bar = null;
     try {
       Thread.sleep(PERIOD);
-      Consumer<String> show =
-          TERMINAL ? line -> err.append('\r').append(line).flush() : err::println;
       ProgressBarBuilder builder =
           new ProgressBarBuilder()
               .setTaskName(task)
@@ -60,7 +59,7 @@ public final class Progress implements AutoCloseable {
               .setStyle(ProgressBarStyle.ASCII)
               .continuousUpdate()
               .setUpdateIntervalMillis((int) PERIOD.toMillis())
-              .setConsumer(new DelegatingProgressBarConsumer(show, WIDTH));
+              .setConsumer(new DelegatingProgressBarConsumer(line -> show(line, err), WIDTH));
       unit.accept(builder);
       bar = builder.build();
       while (true) {
@@ -73,6 +72,13 @@ public final class Progress implements AutoCloseable {
         err.append(TERMINAL ? "\n" : "").flush();
       }
     }
+  }
+
+  private synchronized void show(String line, PrintWriter err) {
+    if (!line.equals(shown)) {
+      err.append(TERMINAL ? "\r" + line : line + System.lineSeparator()).flush();
+    }
+    shown = line;
   }
 
   @Override

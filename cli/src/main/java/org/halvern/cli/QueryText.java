@@ -60,13 +60,13 @@ final class QueryText {
     int from = Math.max(0, at - EXCERPT_REACH);
     int to = Math.min(characters.length, at + EXCERPT_REACH);
     String message =
-        "line %d, column %d: %s%n    %s%n    %s^"
+        "line %d, column %d:%n    %s%n    %s^%n%s"
             .formatted(
                 place.line(),
                 place.column(),
-                refusal.getMessage(),
                 new String(characters, from, to - from),
-                " ".repeat(at - from));
+                " ".repeat(at - from),
+                refusal.getMessage());
     return new Refusal(refusal.kind(), message, place);
   }
 }

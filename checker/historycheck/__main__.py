@@ -25,7 +25,7 @@ _CHECKOUT = Path(__file__).resolve().parents[2]
 
 def _run(options: argparse.Namespace) -> bool:
     options.out.mkdir(parents=True, exist_ok=True)
-    layout = Layout([chr(ord("a") + number) for number in range(options.sites)], options.tls)
+    layout = Layout([chr(ord("a") + number) for number in range(options.sites)], options.tls, "new" * options.acts)
     settings = Settings(options.halvern, options.out, options.seed, options.faults, layout, options.pace, options.kinds)
     return _conclude(run(settings), options.out)
 
@@ -36,7 +36,7 @@ def _long(options: argparse.Namespace) -> bool:
     def one(seed: int) -> bool:
         out = options.out / f"seed-{seed}"
         words = ["run", "--seed", seed, "--faults", options.faults, "--halvern", options.halvern, "--out", out]
-        words += ["--tls"] * (seed % options.tls_every == 0)
+        words += ["--tls"] * (seed % 2 == 0) + ["--acts"] * (seed // 2 % 2)
         done = subprocess.run([sys.executable, "-m", "historycheck", *map(str, words)], capture_output=True, text=True)
         outcome = done.stdout[max(done.stdout.find("VIOLATED"), 0) :] if done.returncode else f"seed {seed}: passed\n"
         print(outcome + done.stderr, end="", flush=True)
@@ -112,18 +112,22 @@ def _parser() -> argparse.ArgumentParser:
     one = commands.add_parser("run", parents=[load], help="one seed, on a new cluster on this machine")
     one.add_argument("--faults", type=int, default=50)
     one.add_argument("--sites", type=int, default=3, choices=range(2, 10))
+    one.add_argument(
+        "--acts", action="store_true", help="also pin, expire, back up, restore, add and retire; needs 3 sites"
+    )
     one.add_argument("--tls", action="store_true")
     one.add_argument(
         "--kinds", nargs="+", choices=[name for name, kind in KINDS.items() if kind.weight], metavar="KIND"
     )
     one.set_defaults(command=_run)
 
-    many = commands.add_parser("long", parents=[common], help="many seeds")
+    many = commands.add_parser(
+        "long", parents=[common], help="many seeds: the even ones with --tls, and every other pair with --acts"
+    )
     many.add_argument("--first-seed", type=int, default=1)
     many.add_argument("--seeds", type=int, default=20)
     many.add_argument("--faults", type=int, default=50, help="for each seed")
     many.add_argument("--at-once", type=int, default=1, help="clusters side by side; allow 6 cores and 6 GB for each")
-    many.add_argument("--tls-every", type=int, default=2, help="seeds that are a multiple of this use TLS")
     many.set_defaults(command=_long)
 
     outside = commands.add_parser(

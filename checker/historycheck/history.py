@@ -119,7 +119,8 @@ class Fault:
     kind: str
     nodes: list[str]
     effect: str
-    """`down`: no round trip with the rest; `slow`: late but whole; `gray`: partly working; `none`."""
+    """`down`: no round trip with the rest; `slow`: late but whole; `gray`: partly working; `none`;
+    `missing`: restored from an old backup, and so running but forbidden to acknowledge."""
     start: float
     applied: float = 0
     healing: float = 0
@@ -127,6 +128,20 @@ class Fault:
     hit_leader: bool = False
     during: str = ""
     detail: str = ""
+
+
+@dataclass
+class Act:
+    """An admin's `vocabulary`, `pin`, `expire`, `backup`, `restore`, `accept-loss`, `add-site` or `retire-site`."""
+
+    name: str
+    start: float
+    end: float = 0
+    site: str = ""
+    snapshot: str = ""
+    version: int | None = None
+    descendants: dict[str, list[str]] = field(default_factory=dict)
+    output: str = ""
 
 
 @dataclass
@@ -140,7 +155,7 @@ class Finding:
 
 @dataclass
 class Mark:
-    """`load-start`, `load-end`, `final`, or `skipped` with a fault kind that this machine cannot do."""
+    """`load-start`, `load-end`, `final`, `site-in-use`, or `skipped` with a fault kind that this machine cannot do."""
 
     name: str
     time: float
@@ -154,7 +169,7 @@ class MachineLoad:
     recorder_stall_seconds: float
 
 
-Record = Header | Write | Attempt | Withdrawal | Query | Answer | Export | Fault | Finding | Mark | MachineLoad
+Record = Header | Write | Attempt | Withdrawal | Query | Answer | Export | Fault | Act | Finding | Mark | MachineLoad
 _TYPES = {kind.__name__: kind for kind in Record.__args__}
 R = TypeVar("R")
 
@@ -201,6 +216,9 @@ class History:
 
     def time_of(self, mark: str) -> float | None:
         return next((each.time for each in self.all(Mark) if each.name == mark), None)
+
+    def act(self, name: str) -> Act | None:
+        return next((act for act in self.all(Act) if act.name == name), None)
 
     @property
     def header(self) -> Header:

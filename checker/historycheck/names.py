@@ -34,7 +34,7 @@ class Names:
         return f"{self.tag}pt{number}"
 
     def code(self, name: str) -> str:
-        return f"{self.tag}:{name}"
+        return f"{self.tag.upper()}:{name}"
 
     def marker_patient(self, write: int) -> str:
         return f"{self.tag}m{write % MARKER_PATIENTS}"

@@ -15,11 +15,13 @@ from .names import DAY, FIRST_DAY, Names, iso
 
 PLAIN_CODES = ["A", "B", "C", "D"]
 VALUED_CODES = ["L1", "L2"]
+GROUP_CODE = "G"
 SPAN_DAYS = 120
 
 
 class QueryMaker:
-    def __init__(self, names: Names, random: Random) -> None:
+    def __init__(self, names: Names, random: Random, vocabulary: bool) -> None:
+        self._vocabulary = vocabulary
         self._names = names
         self._random = random
 
@@ -79,6 +81,8 @@ class QueryMaker:
             return {"op": "since", "of": one, "time": FIRST_DAY + 30 * DAY}
         if roll < 0.45:
             return {"op": "except", "of": self._code("L*"), "but": {"op": "above", "of": self._code("L1"), "value": 3}}
+        if roll < 0.52 and self._vocabulary:
+            return {**self._code(GROUP_CODE), "op": "under"}
         return one
 
     def _code(self, name: str) -> Json:

@@ -2,8 +2,10 @@
 
 import unittest
 from collections.abc import Callable
+from typing import Any
 
 from historycheck.history import (
+    Act,
     Answer,
     Attempt,
     Event,
@@ -114,6 +116,9 @@ class Story:
     def fault(self, effect: str, nodes: list[str], seconds: float) -> None:
         end = self.now + seconds
         self.history.add(Fault("planted", nodes, effect, self.now, self.now, end, end, hit_leader=True))
+
+    def act(self, name: str, **facts: Any) -> None:
+        self.history.add(Act(name, *self._tick(), **facts))
 
     def mark(self, name: str) -> None:
         self.history.add(Mark(name, self._tick()[0]))

@@ -53,7 +53,7 @@ class Meaning(unittest.TestCase):
         self.assertFalse(timeline("D0", partial=True).may_hold(A_NEVER_D))
 
     def test_attrition_has_a_row_for_each_step_and_guard(self) -> None:
-        expected = ['"zq:A"', '"zq:A" THEN "zq:B"', '"zq:A" THEN "zq:B" AND NOT "zq:D" BEFORE IT']
+        expected = ['"ZQ:A"', '"ZQ:A" THEN "ZQ:B"', '"ZQ:A" THEN "ZQ:B" AND NOT "ZQ:D" BEFORE IT']
         self.assertEqual(list(map(text_of, attrition_stages(UNINTERRUPTED))), expected)
 
 

@@ -4,10 +4,11 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from ..history import Answer, Export, Finding, History, Json, Query
+from ..history import Act, Answer, Export, Finding, History, Json, Query
 from ..names import seconds_of, writes_in
 from .bruteforce import attrition_stages
 from .contents import Contents, SiteContents
+from .eras import was_cut_off
 from .snapshots import in_order
 from .visibility import Visibility, exported_events
 
@@ -28,12 +29,21 @@ class AnswerJudge:
             if "snapshot" in answer.body:
                 by_snapshot[answer.body["snapshot"]["id"]].append(answer)
         doubts = self._seen.doubts()
-        for snapshot in in_order(self._seen):
+        loads = [act for act in self._history.all(Act) if act.name == "vocabulary"]
+        vocabularies = {0: {}, **{act.version: act.descendants for act in loads}}
+        for snapshot, _ in in_order(self._history, self._seen):
+            if loads and snapshot.vocabulary not in vocabularies:
+                yield Finding("undecided", snapshot.first_seen, f"no load gave the vocabulary {snapshot.vocabulary}")
+                continue
+            if snapshot.id in doubts and was_cut_off(self._history, snapshot.first_seen):
+                self._counts["snapshots that an admin's act left unjudged"] += 1
+                continue
             if snapshot.id in doubts:
                 detail = f"nothing shows whether {snapshot.id} holds the writes {doubts[snapshot.id][:5]}"
                 yield Finding("undecided", snapshot.first_seen, detail)
                 continue
             self._contents.move_to(snapshot.versions)
+            self._contents.descendants = vocabularies.get(snapshot.vocabulary, {})
             for answer in by_snapshot[snapshot.id]:
                 text = self._queries[answer.query].text if answer.query is not None else "a census"
                 for promise, detail in self._check_answer(answer):

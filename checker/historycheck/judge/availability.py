@@ -6,7 +6,8 @@ from collections.abc import Iterator
 from itertools import pairwise
 from statistics import median
 
-from ..history import ABANDONED, Answer, Attempt, Call, Export, Finding, History, Withdrawal
+from ..history import ABANDONED, Answer, Attempt, Call, Export, Finding, History, Withdrawal, Write
+from .eras import lost_versions
 from .outages import SETTLE_SECONDS, Outages
 from .visibility import Visibility
 
@@ -21,7 +22,15 @@ TRANSIT_SECONDS = 1
 def check_statuses(history: History) -> Iterator[Finding]:
     """The clients send nothing malformed, so whatever happens there are only these ways to answer."""
     allowed = {Attempt: (200, 202, 409), Withdrawal: (200, 409), Answer: (200, 404, 410), Export: (200, 404, 410)}
+    retired = history.act("retire-site")
+    writes = {write.number: write for write in history.all(Write)}
     for call in history.all(Call):
+        if retired and retired.start < call.end and 400 <= call.status < 500 and not isinstance(call, Answer):
+            write = writes[call.write] if isinstance(call, Attempt) else None
+            if call.node in history.header.groups[retired.site] or (
+                write and retired.site in (write.site, *write.correction_sites)
+            ):
+                continue
         clear_refusal = call.status == 503 and ("error" in call.body or call.body.get("status") == "incomplete")
         if (
             call.status > 0
@@ -39,6 +48,7 @@ class AvailabilityJudge:
         self._timings = timings
         self._outages = Outages(history)
         self._sites = history.header.sites
+        self._lost, self._loss = lost_versions(history), history.act("accept-loss")
         self._begin = history.time_of("load-start") or 0
         self._end = history.time_of("load-end") or 0
         self._answers = [answer for answer in history.all(Answer) if answer.start >= self._begin]
@@ -113,6 +123,9 @@ class AvailabilityJudge:
         elif answer.status == 503 and "snapshot" not in answer.body:
             yield Finding("stays-available", answer.start, f"{what}, though the ledger was up")
         for site in answer.body.get("missingSites", []):
+            after_loss = self._loss and self._loss.start < answer.end
+            if after_loss and answer.body["snapshot"]["versions"].get(site) in self._lost.get(site, ()):
+                continue
             faults = self._outages.touching(self._outages.groups[site], answer.start, answer.end)
             if self._outages.has_majority(site, answer.start, answer.end):
                 yield Finding("hides-a-replica", answer.start, f"{what}, though most of {site} was up")
@@ -120,6 +133,9 @@ class AvailabilityJudge:
                 yield Finding("survivor-serves", answer.start, f"{what}, though a replica of {site} had that version")
             elif all(fault.effect == "slow" for fault in faults) and seconds < deadline - TRANSIT_SECONDS:
                 yield Finding("waits-for-slow", answer.start, f"{what}, though {site} was only slow")
+
+    def _sites_of(self, answer: Answer) -> list[str]:
+        return list(answer.body["snapshot"]["versions"]) if "snapshot" in answer.body else self._sites
 
     def _has_ledger(self, answer: Answer) -> bool:
         """True if the ledger has had its time to find a leader before the query began."""
@@ -155,7 +171,9 @@ class AvailabilityJudge:
             )
 
         for answer in self._answers:
-            troubled = [site for site in self._sites if not outages.has_majority(site, answer.start, answer.end)]
+            troubled = [
+                site for site in self._sites_of(answer) if not outages.has_majority(site, answer.start, answer.end)
+            ]
             if troubled and self._has_ledger(answer) and all(known_down(site, answer) for site in troubled):
                 seconds = answer.end - answer.start
                 self._timings["answer without a site known to be down"].append(seconds)
@@ -170,7 +188,7 @@ class AvailabilityJudge:
         during: dict[int, list[float]] = defaultdict(list)
         for answer in self._answers:
             window = (answer.start, answer.end)
-            whole = all(outages.has_majority(site, *window) for site in self._sites)
+            whole = all(outages.has_majority(site, *window) for site in self._sites_of(answer))
             if whole and answer.status == 200 and outages.sound(answer.node, *window) and self._has_ledger(answer):
                 active = [
                     number

@@ -1,6 +1,8 @@
 """Which nodes and groups had an excuse at a given time, from the record of the faults."""
 
-from ..history import Fault, History
+from math import inf
+
+from ..history import Act, Fault, History
 
 SETTLE_SECONDS = 5
 """A node keeps its excuse this long after it serves again, while its peers reconnect and it catches up."""
@@ -10,6 +12,12 @@ class Outages:
     def __init__(self, history: History) -> None:
         self.groups = history.header.groups
         self.faults = [fault for fault in history.all(Fault) if fault.effect != "none"]
+        for act in history.all(Act):
+            if act.name == "add-site":
+                in_use = history.time_of("site-in-use") or inf
+                self.faults.append(Fault("not yet added", self.groups[act.site], "gray", -inf, inf, -inf, in_use))
+            elif act.name == "retire-site":
+                self.faults.append(Fault("retired", self.groups[act.site], "gray", act.start, inf, -inf, inf))
 
     def touching(self, nodes: list[str], start: float, end: float) -> list[Fault]:
         return [
@@ -32,11 +40,11 @@ class Outages:
         clear_cut = all(fault.effect == "down" for fault in self.touching(self.groups[group], start, end))
         return clear_cut and self.has_majority(group, start, end)
 
-    def down_throughout(self, group: str, start: float, end: float) -> int:
+    def down_throughout(self, group: str, start: float, end: float, effects: tuple[str, ...] = ("down",)) -> int:
         faults = [
-            each for each in self.faults if each.effect == "down" and each.applied <= start and end <= each.healing
+            each for each in self.faults if each.effect in effects and each.applied <= start and end <= each.healing
         ]
         return sum(any(node in fault.nodes for fault in faults) for node in self.groups[group])
 
     def lacks_majority(self, group: str, start: float, end: float) -> bool:
-        return 2 * self.down_throughout(group, start, end) >= len(self.groups[group])
+        return 2 * self.down_throughout(group, start, end, ("down", "missing")) >= len(self.groups[group])

@@ -5,44 +5,79 @@ from collections.abc import Callable, Iterator
 from itertools import accumulate, pairwise
 from math import inf
 
-from ..history import Answer, Export, Finding, History
+from ..history import Act, Answer, Export, Finding, History
+from .eras import IN_FLIGHT_SECONDS, is_leaving
 from .visibility import Fate, Snapshot, Visibility
 
 
 def check_snapshots(history: History, seen: Visibility) -> Iterator[Finding]:
     yield from _check_names(history, seen)
-    yield from _check_chain(seen)
+    yield from _check_reach(history, seen)
+    yield from _check_vocabulary(history, seen)
+    yield from _check_chain(history, seen)
     yield from _check_freshness(history, seen)
     yield from _check_write_order(seen)
 
 
-def in_order(seen: Visibility) -> list[Snapshot]:
-    return sorted(seen.snapshots.values(), key=lambda snapshot: (sum(snapshot.versions.values()), snapshot.first_seen))
+def in_order(history: History, seen: Visibility) -> list[tuple[Snapshot, dict[str, int]]]:
+    """Each snapshot with its position, in which a site not yet added is lowest and a retired one highest."""
+    absent = {
+        act.site: -1 if act.name == "add-site" else 1 << 62 for act in history.all(Act) if act.name.endswith("-site")
+    }
+    placed = [
+        (each, {**absent, **each.versions, "the vocabulary": each.vocabulary}) for each in seen.snapshots.values()
+    ]
+    return sorted(placed, key=lambda entry: (sum(entry[1].values()), entry[0].first_seen))
 
 
 def _check_names(history: History, seen: Visibility) -> Iterator[Finding]:
-    sites = set(history.header.sites)
-    for snapshot in seen.snapshots.values():
-        if set(snapshot.versions) != sites:
-            yield Finding("one-snapshot", snapshot.first_seen, f"{snapshot.id} names the sites {snapshot.versions}")
+    sites, changes = set(history.header.sites), [act for act in history.all(Act) if act.name.endswith("-site")]
+    for read, name, versions in _reads(history):
+        if isinstance(read, Answer) and not read.asked_snapshot:
+            changing = {act.site for act in changes if act.start < read.end and read.start < act.end}
+            absent = {act.site for act in changes if (act.end < read.start) == (act.name == "retire-site")}
+            if set(versions) - changing != sites - absent - changing:
+                yield Finding("one-snapshot", read.end, f"{name} names the sites {versions}")
     for read, name, versions in _reads(history):
         known = seen.snapshots.get(name)
         if known and any(known.versions.get(site) != version for site, version in versions.items()):
             yield Finding("one-snapshot", read.end, f"{name} is {versions} at {read.node}, and was {known.versions}")
         if read.asked_snapshot not in (None, name):
             yield Finding("one-snapshot", read.end, f"{read.node} was asked for {read.asked_snapshot} and used {name}")
+
+
+def _check_reach(history: History, seen: Visibility) -> Iterator[Finding]:
+    expiry = history.act("expire")
+    pinned = {act.snapshot for act in history.all(Act) if act.name == "pin"}
     reads: list[Answer | Export] = [*history.all(Answer), *history.all(Export)]
     for read in reads:
-        if read.status in (404, 410):
+        if read.status == 410 and expiry and expiry.start < read.end and read.asked_snapshot not in pinned:
+            asked = seen.snapshots.get(read.asked_snapshot or "")
+            if (
+                asked.first_seen if asked else 0 if read.asked_snapshot else read.start
+            ) < expiry.end + IN_FLIGHT_SECONDS:
+                continue
+        if read.status in (404, 410) and not (isinstance(read, Export) and is_leaving(history, [read.site], read.end)):
             yield Finding(
                 "snapshots-last", read.end, f"{read.node} on {read.asked_snapshot}: {read.status} {read.body}"
             )
 
 
-def _check_chain(seen: Visibility) -> Iterator[Finding]:
-    for older, newer in pairwise(in_order(seen)):
-        if any(version > newer.versions.get(site, inf) for site, version in older.versions.items()):
-            detail = f"neither of {older.id} {older.versions} and {newer.id} {newer.versions} contains the other"
+def _check_vocabulary(history: History, seen: Visibility) -> Iterator[Finding]:
+    loads = [act for act in history.all(Act) if act.name == "vocabulary"]
+    for read, name, _ in _reads(history):
+        if isinstance(read, Answer):
+            version = read.body["snapshot"].get("vocabularyVersion", 0)
+            if version != seen.snapshots[name].vocabulary:
+                yield Finding("one-snapshot", read.end, f"{name} has had two vocabulary versions")
+            if not read.asked_snapshot and any(act.end < read.start and (act.version or 0) > version for act in loads):
+                yield Finding("fresh", read.start, f"{name} has the vocabulary {version}, which had been replaced")
+
+
+def _check_chain(history: History, seen: Visibility) -> Iterator[Finding]:
+    for (older, low), (newer, high) in pairwise(in_order(history, seen)):
+        if any(version > high.get(site, inf) for site, version in low.items()):
+            detail = f"neither of {older.id} {low} and {newer.id} {high} contains the other"
             yield Finding("snapshots-ordered", max(older.first_seen, newer.first_seen), detail)
 
 

@@ -6,9 +6,10 @@ from dataclasses import dataclass, field
 from itertools import pairwise
 from math import inf
 
-from ..history import Export, Fault, Finding, History, MachineLoad, Mark
+from ..history import Act, Export, Fault, Finding, History, MachineLoad, Mark
 from .answers import AnswerJudge
 from .availability import AvailabilityJudge, check_statuses
+from .eras import eras, is_leaving
 from .outages import SETTLE_SECONDS
 from .snapshots import check_snapshots
 from .visibility import Visibility
@@ -16,6 +17,7 @@ from .writes import check_writes
 
 LEAST_PER_MINUTE = {"acknowledged writes": 120, "exact answers with members": 30, "corrections in effect": 1}
 _SHOWN_PER_PROMISE = 4
+_PARTS_OF_OTHER_FAULTS = ("pause for a copy", "loss not yet accepted")
 
 
 @dataclass
@@ -41,9 +43,12 @@ class Verdict:
 
 def judge(history: History) -> Verdict:
     seen, verdict = Visibility(history), Verdict(history.all(Finding))
-    verdict.findings += check_writes(history, seen)
-    verdict.findings += check_snapshots(history, seen)
-    verdict.findings += AnswerJudge(history, seen, verdict.counts).check()
+    parts = eras(history)
+    for era in parts:
+        seen_in_era = seen if len(parts) == 1 else Visibility(era)
+        verdict.findings += check_writes(era, seen_in_era)
+        verdict.findings += check_snapshots(era, seen_in_era)
+        verdict.findings += AnswerJudge(era, seen_in_era, verdict.counts).check()
     verdict.findings += check_statuses(history)
     if history.header.faults_known:
         verdict.findings += AvailabilityJudge(history, seen, verdict.timings).check()
@@ -95,12 +100,13 @@ def _count(history: History, seen: Visibility, verdict: Verdict) -> None:
     in_effect = {fate.write.correction for fate in fates if fate.present_at < inf} - {None}
     counts["corrections in effect"] = len(in_effect)
     counts["corrections never in effect"] = len({fate.write.correction for fate in fates} - in_effect - {None})
-    for fault in (each for each in history.all(Fault) if each.kind != "pause for a copy"):
+    for fault in (each for each in history.all(Fault) if each.kind not in _PARTS_OF_OTHER_FAULTS):
         counts["faults"] += 1
         counts[f"faults: {fault.kind}"] += 1
         counts["faults that hit a leader"] += fault.hit_leader
         if fault.during:
             counts[f"faults during {fault.during}"] += 1
+    counts.update(f"acts: {act.name}" for act in history.all(Act))
     for load in history.all(MachineLoad):
         verdict.timings["machine load a core"].append(load.runnable_per_core)
 
@@ -116,5 +122,5 @@ def _check_progress(history: History, counts: Counter[str]) -> Iterator[Finding]
             yield Finding("progress", end, f"only {counts[name]} {name} in {end - start:.0f} s")
     exported = {export.node for export in history.all(Export) if export.start > final and export.status == 200}
     for site in history.header.sites:
-        if silent := set(history.header.groups[site]) - exported:
+        if (silent := set(history.header.groups[site]) - exported) and not is_leaving(history, [site], final):
             yield Finding("progress", final, f"after the last fault {sorted(silent)} could not export")

@@ -16,6 +16,7 @@ class Snapshot:
     id: str
     versions: dict[str, int]
     first_seen: float
+    vocabulary: int
 
 
 @dataclass
@@ -94,7 +95,9 @@ class Visibility:
         if "snapshot" not in answer.body:
             return
         name, versions = answer.body["snapshot"]["id"], answer.body["snapshot"]["versions"]
-        self.snapshots.setdefault(name, Snapshot(name, versions, answer.end))
+        self.snapshots.setdefault(
+            name, Snapshot(name, versions, answer.end, answer.body["snapshot"].get("vocabularyVersion", 0))
+        )
         for site, version in versions.items():
             self._seen[site].append((answer.end, version))
         if not answer.buckets:
@@ -104,7 +107,7 @@ class Visibility:
             fate = self.fates.get(number)
             if fate and fate.write.site in versions:
                 present = self.names.marker_patient(number) in members
-                if present or answer.status == 200:
+                if present or fate.write.site not in answer.body.get("missingSites", []):
                     fate.observe(versions[fate.write.site], present, f"census of {name}")
 
     def _read_export(self, export: Export) -> None:

@@ -6,6 +6,7 @@ from itertools import permutations
 from math import inf
 
 from ..history import Event, Finding, History, Withdrawal
+from .eras import is_leaving
 from .visibility import Fate, Visibility
 
 
@@ -14,16 +15,34 @@ def check_writes(history: History, seen: Visibility) -> Iterator[Finding]:
     for withdrawal in history.all(Withdrawal):
         withdrawals[withdrawal.correction].append(withdrawal)
     rivals = _rivals(seen)
+    retired, final = history.act("retire-site"), history.time_of("final")
     corrections: dict[str, list[Fate]] = defaultdict(list)
     for fate in seen.fates.values():
         withdrawn_from = min((each.start for each in withdrawals[fate.write.correction]), default=inf)
+        retired_from = (
+            retired.start if retired and retired.site in (fate.write.site, *fate.write.correction_sites) else inf
+        )
         yield from _check_fate(fate)
-        yield from _check_conflicts(fate, rivals[fate.write.number], withdrawn_from)
+        yield from _check_conflicts(fate, rivals[fate.write.number], min(withdrawn_from, retired_from), retired_from)
         if fate.write.correction:
             corrections[fate.write.correction].append(fate)
     for name, parts in corrections.items():
-        yield from _check_all_or_none(name, parts, seen)
-        yield from _check_outcome(name, parts, withdrawals[name], history.time_of("final"))
+        torn = _lost_a_part(history, parts)
+        if not torn:
+            yield from _check_all_or_none(name, parts, seen)
+        stranded = torn or is_leaving(history, parts[0].write.correction_sites, inf)
+        yield from _check_outcome(name, parts, withdrawals[name], None if stranded else final)
+
+
+def _lost_a_part(history: History, parts: list[Fate]) -> bool:
+    """True after an accepted loss, if the restored site's part may have been made durable after the backup."""
+    loss, backup = history.act("accept-loss"), history.act("backup")
+    if not loss or not backup or history.time_of("final") is None:
+        return False
+    return any(
+        part.write.site == loss.site and part.write.sent < loss.end and part.first_answered(200, 202) > backup.start
+        for part in parts
+    )
 
 
 def _check_fate(fate: Fate) -> Iterator[Finding]:
@@ -52,7 +71,7 @@ def _rivals(seen: Visibility) -> dict[int, list[Fate]]:
     return rivals
 
 
-def _check_conflicts(fate: Fate, rivals: list[Fate], withdrawn_from: float) -> Iterator[Finding]:
+def _check_conflicts(fate: Fate, rivals: list[Fate], withdrawn_from: float, retired_from: float) -> Iterator[Finding]:
     for rival in rivals:
         if fate.present_at <= rival.present_at < inf:
             yield Finding("conflicts", rival.write.sent, f"{fate} and {rival} conflict, and both were applied")
@@ -61,7 +80,7 @@ def _check_conflicts(fate: Fate, rivals: list[Fate], withdrawn_from: float) -> I
     for attempt in fate.attempts:
         if attempt.status != 409:
             continue
-        if attempt.start > fate.acknowledged:
+        if fate.acknowledged < attempt.start and attempt.end < retired_from:
             yield Finding("retries-harmless", attempt.end, f"a repeat of acknowledged {fate} got {attempt.body}")
         elif attempt.end < withdrawn_from and not any(rival.write.sent < attempt.end for rival in rivals):
             yield Finding("conflicts", attempt.end, f"{fate} conflicts with nothing, but got {attempt.body}")

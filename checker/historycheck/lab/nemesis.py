@@ -1,14 +1,15 @@
 """Carries a schedule out: picks each fault's victims at the last moment, and times their recovery."""
 
 import time
-from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
 from random import Random
 
 from ..history import Fault, Finding, History
+from ..record.recorder import Recorder
+from .acts import Acts
 from .faults import KINDS, Scene
 from .nodes import Nodes
-from .schedule import EVERYBODY, Planned
+from .schedule import ACT, EVERYBODY, Planned
 
 RECOVERY_SECONDS = 60
 _CALM_SECONDS = 2.5
@@ -16,11 +17,12 @@ _COMPACTION_WAIT_SECONDS = 1.5
 
 
 class Nemesis:
-    def __init__(self, nodes: Nodes, history: History, flood: Callable[[float, Random], None]) -> None:
+    def __init__(self, nodes: Nodes, history: History, recorder: Recorder) -> None:
         self._nodes = nodes
         self._cluster = nodes.cluster
         self._history = history
-        self._flood = flood
+        self._flood = recorder.flood
+        self._acts = Acts(nodes, history, recorder)
         self._undone: list[Fault] = []
         self._available = {
             "": True,
@@ -39,7 +41,11 @@ class Nemesis:
         faults: list[Fault] = []
         try:
             with ThreadPoolExecutor(len(episode)) as lanes:
-                running = [lanes.submit(self._inject, planned, faults) for planned in episode]
+                acts = [
+                    self._acts.prepare(each.kind, each.group, Random(each.seed)) for each in episode if each.aim == ACT
+                ]
+                running = [lanes.submit(act) for act in acts]
+                running += [lanes.submit(self._inject, each, faults) for each in episode if each.aim != ACT]
                 while wait(running, timeout=0.2).not_done:
                     self._note_recoveries()
                 for lane in running:

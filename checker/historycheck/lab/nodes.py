@@ -29,6 +29,8 @@ _NODE_LINE = re.compile(r"- \{name: ([\w-]+), role: .* rpc: (\d+),.*\}")
 class Layout:
     sites: list[str]
     tls: bool
+    later_site: str = ""
+    """Gets its certificates and disks at the start, and its place in cluster.yaml when it is added."""
 
 
 class Nodes:
@@ -39,7 +41,15 @@ class Nodes:
         self._lock = threading.Lock()
         self._faketime = next(Path("/usr/lib").glob("*/faketime/libfaketime.so.1"), None)
         self.can_move_clocks = self._faketime is not None
-        self._must("layout", "--sites", ",".join(layout.sites), "--hosts", "127.0.0.1", "--tls", *_ports(sandboxed))
+        self._must(
+            "layout",
+            "--sites",
+            ",".join(filter(None, [*layout.sites, layout.later_site])),
+            "--hosts",
+            "127.0.0.1",
+            "--tls",
+            *_ports(sandboxed),
+        )
         self._must("bundle", "--out", folder / "bundles")
         self.disks = Disks(folder, sandboxed)
         self.network = Network(self._write_layout(layout.tls), sandboxed)
@@ -47,10 +57,26 @@ class Nodes:
             self.disks.create(node)
             self.set_clock(node, 0)
         self.cluster = Cluster(halvern, folder)
+        self._later_lines = ""
+        self.names = list(self.network.rpc_ports)
+        """The nodes that belong to the cluster now. The list is replaced, never changed."""
+        if layout.later_site:
+            lines = (folder / "cluster.yaml").read_text().splitlines(keepends=True)
+            self._later_lines = "".join(line for line in lines if f"site: {layout.later_site}," in line)
+            self._replace_layout("".join(lines).replace(self._later_lines, ""))
+            self.leave_out(layout.later_site)
 
-    @property
-    def names(self) -> list[str]:
-        return list(self.network.rpc_ports)
+    def bring_in(self, site: str) -> None:
+        self._replace_layout((self._folder / "cluster.yaml").read_text() + self._later_lines)
+        self.names = [*self.names, *self.cluster.groups[site]]
+
+    def leave_out(self, site: str) -> None:
+        self.names = [node for node in self.names if node not in self.cluster.groups[site]]
+
+    def await_serving(self, nodes: list[str], seconds: float = 60) -> None:
+        until = time.monotonic() + seconds
+        while not all(map(self.cluster.serves, nodes)) and time.monotonic() < until:
+            time.sleep(0.2)
 
     def start(self, nodes: list[str], bootstrap: bool = False) -> list[str]:
         """Returns once they listen, with the complaints about those that do not."""
@@ -81,7 +107,7 @@ class Nodes:
     def take_crashed(self) -> list[str]:
         """The nodes that have ended by themselves since the last call."""
         with self._lock:
-            crashed = [node for node, pid in self._pids.items() if not _alive(pid)]
+            crashed = [node for node, pid in self._pids.items() if node in self.names and not _alive(pid)]
             for node in crashed:
                 del self._pids[node]
         return crashed
@@ -121,6 +147,11 @@ class Nodes:
         text = re.sub(r"dataDir: (data/[\w-]+)", r"dataDir: \1/state, heap: 512m, cores: 2", file.read_text())
         file.write_text(text if tls else text.replace("tls: true", "tls: false"))
         return {node: int(port) for node, port in _NODE_LINE.findall(text)}
+
+    def _replace_layout(self, text: str) -> None:
+        draft = self._folder / "cluster.yaml.draft"
+        draft.write_text(text)
+        draft.replace(self._folder / "cluster.yaml")
 
     def _clock(self, node: str) -> Path:
         return self._folder / "clocks" / node

@@ -12,7 +12,7 @@ from . import sandbox
 from .leaks import find_leaks
 from .nemesis import RECOVERY_SECONDS, Nemesis
 from .nodes import Layout, Nodes
-from .schedule import draw
+from .schedule import draw, with_acts
 
 
 @dataclass
@@ -36,7 +36,7 @@ def run(settings: Settings) -> History:
     try:
         _exercise(settings, nodes, history)
     finally:
-        nodes.kill(nodes.names)
+        nodes.kill(list(nodes.network.rpc_ports))
         shutil.copytree(work / "logs", settings.out / "logs", dirs_exist_ok=True)
         if any(finding.promise in ("recovers", "stays-up") for finding in history.all(Finding)):
             sandbox.works("tar", "-czf", settings.out / "data.tar.gz", "-C", work, "data")
@@ -51,11 +51,16 @@ def _exercise(settings: Settings, nodes: Nodes, history: History) -> None:
     complaints = nodes.start(nodes.names, bootstrap=True)
     if complaints or cluster.command("status", "--wait", "120").returncode:
         raise RuntimeError(f"the cluster did not start: {complaints}")
-    recorder = Recorder(cluster, history, settings.seed, faults_known=True, pace=settings.pace)
-    nemesis = Nemesis(nodes, history, recorder.flood)
+    recorder = Recorder(
+        cluster, history, settings.seed, faults_known=True, pace=settings.pace, later_site=settings.layout.later_site
+    )
+    nemesis = Nemesis(nodes, history, recorder)
+    episodes = draw(settings.seed, settings.layout.sites, settings.faults, settings.kinds)
+    if settings.layout.later_site:
+        episodes = with_acts(episodes, settings.seed, settings.layout.sites, settings.layout.later_site)
     recorder.start()
     try:
-        whole = all(map(nemesis.run, draw(settings.seed, settings.layout.sites, settings.faults, settings.kinds)))
+        whole = all(map(nemesis.run, episodes))
     except BaseException:
         recorder.abort()
         raise

@@ -1,11 +1,13 @@
 """Draws a run's faults from its seed: episodes of overlapping faults, with the cluster whole again between them."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from random import Random
 
 from .faults import KINDS
 
 EVERYBODY = "everybody"
+ACT = "act"
+"""The aim of something that an admin does, which is no fault."""
 
 
 @dataclass
@@ -36,6 +38,30 @@ def draw(seed: int, sites: list[str], faults: int, kinds: list[str] | None = Non
             groups = [random.choice([*sites, "ledger", "ledger"])]
         episodes.append([_draw_one(group, random, kinds or list(KINDS)) for group in groups])
     return episodes
+
+
+def with_acts(episodes: list[list[Planned]], seed: int, sites: list[str], later_site: str) -> list[list[Planned]]:
+    """Adds an episode for each of the admin's acts. The first site is restored, and the last gives way to a new one."""
+    random = Random(f"acts {seed}")
+    restored, bystander, retired = sites[0], sites[1], sites[-1]
+    threads = [[("pin", ""), ("expire", "")], [("backup", restored), ("accept-loss", restored)]]
+    threads.append([("add-site", later_site), ("retire-site", retired)])
+    places = sorted(random.randint(1, len(episodes)) for thread in threads for _ in thread)
+    result = list(episodes)
+    for earlier_acts, place in enumerate(places):
+        name, site = random.choice([thread for thread in threads if thread]).pop(0)
+        groups = random.sample(["ledger", "gateway", site if name == "backup" else bystander], random.randint(0, 2))
+        faults = [replace(_draw_one(group, random, list(KINDS)), sequel=None) for group in groups]
+        at = place + earlier_acts
+        result.insert(at, [Planned(name, site, ACT, 0, 0, random.getrandbits(30)), *faults])
+        if name == "retire-site":
+            result[at + 1 :] = [[_moved(each, retired, later_site) for each in episode] for episode in result[at + 1 :]]
+    return result
+
+
+def _moved(planned: Planned, old: str, new: str) -> Planned:
+    sequel = planned.sequel and _moved(planned.sequel, old, new)
+    return replace(planned, group=new, sequel=sequel) if planned.group == old else planned
 
 
 def _draw_one(group: str, random: Random, kinds: list[str]) -> Planned:

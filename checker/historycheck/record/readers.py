@@ -1,12 +1,12 @@
 """The reading clients: queries on the newest and on earlier snapshots, censuses and exports."""
 
-from collections.abc import Callable
 from random import Random
 
 from ..cluster import Cluster
 from ..history import Answer, Export, History, Json, Query
 from ..names import Names, censuses_for
 from ..queries import QueryMaker, text_of
+from .writers import Writers
 
 _QUERIES = 40
 _CENSUS_REACH = 100
@@ -14,15 +14,17 @@ DEFAULT_TIMEOUT_MS = 9000
 
 
 class Readers:
-    def __init__(self, cluster: Cluster, history: History, newest_write: Callable[[], int]) -> None:
+    def __init__(self, cluster: Cluster, history: History, writers: Writers) -> None:
         self._cluster = cluster
         self._history = history
-        self._newest_write = newest_write
+        self._writers = writers
         self._names = Names(history.header.tag)
         self._answered: list[tuple[Query, str]] = []
         self._incomplete: list[tuple[Query, str]] = []
+        self._favourites: list[tuple[Query, str]] = []
+        self._sites_of: dict[str, list[str]] = {}
         self.queries: list[Query] = []
-        maker = QueryMaker(self._names, Random(history.header.seed))
+        maker = QueryMaker(self._names, Random(history.header.seed), vocabulary=history.header.began_empty)
         for _ in range(_QUERIES):
             self.add_query(maker.cohort())
 
@@ -37,28 +39,37 @@ class Readers:
         if "snapshot" not in answer.body:
             return
         snapshot = answer.body["snapshot"]["id"]
+        self._sites_of[snapshot] = list(answer.body["snapshot"]["versions"])
         self._answered.append((query, snapshot))
         if answer.status == 200:
-            newest = self._newest_write()
+            newest = self._writers.newest
             for buckets in censuses_for(range(max(0, newest - _CENSUS_REACH), newest + 1)):
                 self.census(snapshot, buckets, answer.node)
         else:
             self._incomplete.append((query, snapshot))
 
     def query_again(self, random: Random) -> None:
-        """Asks an earlier snapshot, often one whose answer was incomplete."""
-        earlier = self._incomplete if self._incomplete and random.random() < 0.3 else self._answered
+        """Asks an earlier snapshot, often a pinned one or one whose answer was incomplete."""
+        earlier = (
+            random.choice([self._incomplete, self._favourites, self._answered[-100:], self._answered]) or self._answered
+        )
         if earlier:
             query, snapshot = random.choice(earlier)
             self.ask(query if random.random() < 0.7 else random.choice(self.queries), random, snapshot)
+
+    def choose_favourite(self, random: Random) -> str:
+        """Picks a snapshot to pin, and keeps coming back to it."""
+        self._favourites.append(random.choice(self._answered[-30:]))
+        return self._favourites[-1][1]
 
     def walk_away(self, random: Random) -> None:
         body = {"query": random.choice(self.queries).text}
         self._cluster.request(self.gateway(random), "POST", "/v1/queries", body, hang_up_at=1)
 
     def export_any(self, random: Random) -> None:
-        site = random.choice(self._history.header.sites)
-        snapshot = random.choice(self._answered)[1] if self._answered and random.random() < 0.5 else None
+        site = random.choice(self._writers.sites)
+        recent = [name for _, name in self._answered[-300:] if site in self._sites_of[name]]
+        snapshot = random.choice(recent) if recent and random.random() < 0.5 else None
         self.export(site, random.choice(self._cluster.groups[site]), snapshot)
 
     def ask(self, query: Query, random: Random, snapshot: str | None = None) -> Answer:

@@ -11,8 +11,10 @@ from random import Random
 
 from ..cluster import Cluster
 from ..history import Finding, Header, History, MachineLoad
+from ..judge.eras import eras
 from ..judge.visibility import Visibility
 from ..names import censuses_for
+from .admin import Admin
 from .readers import Readers
 from .writers import Writers
 
@@ -23,7 +25,9 @@ _SELF_RELEASE_SECONDS = 5
 
 
 class Recorder:
-    def __init__(self, cluster: Cluster, history: History, seed: int, faults_known: bool, pace: float = 1) -> None:
+    def __init__(
+        self, cluster: Cluster, history: History, seed: int, faults_known: bool, pace: float = 1, later_site: str = ""
+    ) -> None:
         self._cluster = cluster
         self._history = history
         self._random = Random(seed)
@@ -34,13 +38,17 @@ class Recorder:
         empty = everything.get("count") == 0
         tag = "zq" + ("" if empty else secrets.token_hex(3))
         history.add(Header(seed, tag, cluster.groups, empty, faults_known, time.time() - history.now(), cluster.tls))
-        self.writers = Writers(cluster, history)
-        self.readers = Readers(cluster, history, lambda: self.writers.newest)
+        self.writers = Writers(cluster, history, [site for site in history.header.sites if site != later_site])
+        self.readers = Readers(cluster, history, self.writers)
+        self.admin = Admin(cluster, history, self.writers.give_up)
 
     def start(self) -> None:
         writers, readers = self.writers, self.readers
         for site in writers.sites:
             writers.first_load(site, self._random)
+        own_vocabulary = self._history.header.began_empty
+        if own_vocabulary:
+            self.admin.load_vocabulary(self._random)
         for query in readers.queries[:10]:
             readers.ask(query, self._random)
         self._history.mark("load-start")
@@ -53,6 +61,7 @@ class Recorder:
             (writers.correction, 1.2 if len(writers.sites) > 1 else 0, 12),
             (writers.large_write, 0.1, 1),
             (writers.bulk_load, 0.12, 2),
+            (self.admin.load_vocabulary, 0.04 * own_vocabulary, 1),
             (readers.query, 7, 60),
             (readers.query_again, 3, 30),
             (readers.walk_away, 0.5, 2),
@@ -125,7 +134,7 @@ class Recorder:
             self.readers.census(None, buckets, self.readers.gateway(self._random))
         # What one snapshot holds bounds its neighbours, so a sample first saves most of the questions.
         for stride in (16, 4, 1, 1):
-            doubts = list(Visibility(self._history).doubts().items())[::stride]
+            doubts = list(Visibility(eras(History(self._history.records))[-1]).doubts().items())[::stride]
             questions = [(snapshot, buckets) for snapshot, writes in doubts for buckets in censuses_for(writes)]
             if not self._take_censuses(questions):
                 return

@@ -16,8 +16,9 @@ from .content import Content
 
 
 class Writers:
-    def __init__(self, cluster: Cluster, history: History) -> None:
-        self.sites = history.header.sites
+    def __init__(self, cluster: Cluster, history: History, sites: list[str]) -> None:
+        self.sites = sites
+        """Those in use now. The list is replaced, never changed."""
         self.newest = 0
         self.give_up = threading.Event()
         self._cluster = cluster
@@ -34,8 +35,9 @@ class Writers:
 
     def probe(self, _: Random) -> None:
         """One try at each replica in turn, whatever became of the last: this is what times an outage."""
-        turn, site_number = divmod(next(self._probes), len(self.sites))
-        site = self.sites[site_number]
+        sites = self.sites
+        turn, site_number = divmod(next(self._probes), len(sites))
+        site = sites[site_number]
         replicas = self._cluster.groups[site]
         self._send(self._note(site, "probe", []), replicas[turn % len(replicas)])
 
@@ -62,7 +64,7 @@ class Writers:
 
     def chain(self, random: Random) -> None:
         """Each write is sent the moment that the one before, at another site, is acknowledged."""
-        for site in random.sample(self.sites, len(self.sites)) * 2:
+        for site in sorted(self.sites, key=lambda _: random.random()) * 2:
             self._deliver(self._note(site, "chain", [self._content.new(site, random)]), random)
 
     def conflict(self, random: Random) -> None:
@@ -75,7 +77,7 @@ class Writers:
 
     def correction(self, random: Random) -> None:
         """Moves events between sites, and then completes, withdraws, or races the last part with a withdrawal."""
-        sites = sorted(random.sample(self.sites, random.randint(2, len(self.sites))))
+        sites = sorted(sorted(self.sites, key=lambda _: random.random())[: random.randint(2, 3)])
         name = f"{self._names.tag}c{random.getrandbits(48):x}"
         ending = random.choice(["complete", "complete", "leave", "withdraw", "race"])
         *early_sites, last_site = random.sample(sites, len(sites))
@@ -144,7 +146,7 @@ class Writers:
         timeout = random.choice([1, 3, 15])
         while not _is_final(self._send(write, self._replica(write.site, random), timeout)):
             timeout = min(15, timeout * 2)
-            if self.give_up.wait(0.25):
+            if self._gives_up(write.site):
                 return
 
     def _send(self, write: Write, node: str, timeout: float = 15, hang_up_at: float | None = None) -> int:
@@ -162,8 +164,12 @@ class Writers:
             node, start = self._replica(site, random), self._history.now()
             reply = self._cluster.request(node, "DELETE", f"/v1/corrections/{name}")
             self._history.add(Withdrawal(node, start, self._history.now(), reply.status, reply.json(), name))
-            if _is_final(reply.status) or self.give_up.wait(0.25):
+            if _is_final(reply.status) or self._gives_up(site):
                 return
+
+    def _gives_up(self, site: str) -> bool:
+        retired = self._history.act("retire-site") if site not in self.sites else None
+        return self.give_up.wait(0.25) or (retired is not None and retired.site == site)
 
     def _replica(self, site: str, random: Random) -> str:
         return random.choice(self._cluster.groups[site])

@@ -1,0 +1,65 @@
+"""What an admin's acts excuse. An accepted loss takes saved events away, so each side of it is judged by itself."""
+
+from dataclasses import replace
+
+from ..history import NO_ANSWER, Act, Answer, Attempt, Export, History, Mark, Record, Write
+
+IN_FLIGHT_SECONDS = 10
+"""A query may first show a snapshot this long after the ledger made it."""
+
+
+def eras(history: History) -> list[History]:
+    loss = history.act("accept-loss")
+    backup = history.act("backup")
+    if not loss or not backup or loss.version is None:
+        return [history]
+    site, first_new_version = loss.site, loss.version
+    at_site = {write.number for write in history.all(Write) if write.site == site}
+
+    def is_new(record: Record) -> bool | None:
+        """None for a record that belongs to both eras."""
+        match record:
+            case Answer(body={"snapshot": {"versions": versions}}):
+                return bool(versions.get(site, first_new_version) >= first_new_version)
+            case Export(status=200):
+                return record.body["version"] >= first_new_version if record.site == site else record.end > loss.start
+            case Answer() | Export() | Mark(name="final"):
+                return True
+        return None
+
+    def holds_in(new: bool, attempt: Attempt) -> bool:
+        if attempt.write not in at_site or attempt.end < backup.start:
+            return True
+        if attempt.status == 200 and "version" in attempt.body:
+            return bool(attempt.body["version"] >= first_new_version) == new
+        return attempt.start > loss.end if new else attempt.end < loss.start
+
+    def era(new: bool) -> History:
+        return History(
+            replace(record, status=NO_ANSWER) if isinstance(record, Attempt) and not holds_in(new, record) else record
+            for record in history.records
+            if is_new(record) in (None, new)
+        )
+
+    return [era(False), era(True)]
+
+
+def lost_versions(history: History) -> dict[str, range]:
+    """The versions that a restored site's backup need not hold, so that they may answer incomplete for good."""
+    loss, backup = history.act("accept-loss"), history.act("backup")
+    if not loss or not backup or loss.version is None:
+        return {}
+    at_site = {write.number for write in history.all(Write) if write.site == loss.site}
+    saved = (each for each in history.all(Attempt) if each.write in at_site and each.end < backup.start)
+    return {loss.site: range(max((each.body.get("version", 0) for each in saved), default=0) + 1, loss.version)}
+
+
+def is_leaving(history: History, sites: list[str], moment: float) -> bool:
+    retired = history.act("retire-site")
+    return retired is not None and retired.site in sites and retired.start < moment
+
+
+def was_cut_off(history: History, first_seen: float) -> bool:
+    """True for a snapshot made while an act was putting such snapshots out of reach of a census."""
+    acts = [act for act in history.all(Act) if act.name in ("expire", "retire-site", "accept-loss")]
+    return any(act.start < first_seen < act.end + IN_FLIGHT_SECONDS for act in acts)

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import org.halvern.storage.codec.KeyIndex;
 
 /**
  * The rules of revisions. Judges one batch's events against a state, and collects the kills that
@@ -24,10 +25,15 @@ final class Admission {
   private final StoreState state;
   private final Map<RowSource, Kills.Batch> kills = new HashMap<>();
   private final List<Found> history = new ArrayList<>();
+  private final KeyIndex[] indexes;
   private long storedRevision;
+
+  @SuppressWarnings("UnusedVariable") // Without a use, the compiler would drop the loads.
+  private long touched;
 
   Admission(StoreState state) {
     this.state = state;
+    indexes = state.segments().stream().map(l -> l.segment().idIndex).toArray(KeyIndex[]::new);
   }
 
   Verdict judge(EventId id, long revision, Content content) {
@@ -70,6 +76,9 @@ final class Admission {
   private void findHistory(EventId id) {
     history.clear();
     storedRevision = 0;
+    for (KeyIndex index : indexes) {
+      touched += index.touch(id.key);
+    }
     for (Layer layer : state.layers()) {
       layer.source().find(id, row -> note(layer, row));
     }

@@ -1,7 +1,6 @@
 package org.halvern.storage;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -45,6 +44,7 @@ final class IdJoin implements AutoCloseable {
       unfiltered.forEach(segment -> joinDirectly(added, segment, match));
     }
     List<List<Segment>> members = groups.stream().map(group -> membersOf(group, stored)).toList();
+    var matches = new KeyMatches(added, match);
     long[] passed = new long[0];
     KeyIndex.Scan scan = added.idIndex.new Scan();
     for (int count = scan.next(); count > 0; count = scan.next()) {
@@ -52,33 +52,30 @@ final class IdJoin implements AutoCloseable {
       for (int i = 0; i < groups.size(); i++) {
         int passedCount = groups.get(i).filter.sift(scan.entries(), count, passed);
         for (Segment member : members.get(i)) {
-          lookUp(added, passed, passedCount, member, match);
+          lookUp(passed, passedCount, member, matches::add);
         }
       }
     }
+    matches.flush();
   }
 
   /** Joins two segments with no filter, by looking the smaller one's keys up in the larger. */
   static void joinDirectly(Segment added, Segment stored, Match match) {
     boolean swap = stored.rows < added.rows;
     Segment smaller = swap ? stored : added;
-    Match found = swap ? (storedRow, _, row) -> match.found(row, stored, storedRow) : match;
+    var matches = new KeyMatches(added, match);
+    Match found = swap ? (storedRow, _, row) -> matches.add(row, stored, storedRow) : matches::add;
     KeyIndex.Scan scan = smaller.idIndex.new Scan();
     for (int count = scan.next(); count > 0; count = scan.next()) {
-      lookUp(smaller, scan.entries(), count, swap ? added : stored, found);
+      lookUp(scan.entries(), count, swap ? added : stored, found);
     }
+    matches.flush();
   }
 
-  private static void lookUp(Segment from, long[] entries, int count, Segment in, Match match) {
+  private static void lookUp(long[] entries, int count, Segment in, Match sameKey) {
     for (int i = 0; i < count; i++) {
       int row = KeyIndex.rowOf(entries[i]);
-      in.idIndex.find(
-          KeyIndex.keyOf(entries[i]),
-          other -> {
-            if (Arrays.equals(from.ids.get(row), in.ids.get(other))) {
-              match.found(row, in, other);
-            }
-          });
+      in.idIndex.find(KeyIndex.keyOf(entries[i]), other -> sameKey.found(row, in, other));
     }
   }
 

@@ -108,8 +108,8 @@ final class Moments {
   }
 
   /** Writes the times of the first {@code size} moments to {@code out}. */
-  void times(int[] moments, int size, long[] out) {
-    times.gather(moments, size, out);
+  void times(int[] moments, int size, long[] out, long[] scratch) {
+    times.gather(moments, size, out, scratch);
     for (int i = 0; i < size; i++) {
       out[i] = timeOrigin + out[i] * timeStep;
     }

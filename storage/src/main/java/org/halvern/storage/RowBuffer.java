@@ -1,10 +1,7 @@
 package org.halvern.storage;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import org.halvern.storage.codec.KeyIndex;
 import org.halvern.storage.codec.OffHeap;
@@ -26,13 +23,10 @@ final class RowBuffer implements AutoCloseable {
   private static final int BORN = 4;
   private static final int ID_END_AND_KILL_END = 5;
 
-  private record SeriesName(String code, String unit) {}
-
   private final OffHeap fields;
   private final OffHeap ids;
   private final OffHeap kills = OffHeap.shared(1 << 12);
-  private final Map<SeriesName, SeriesTable.Draft> seriesByName = new HashMap<>();
-  private final List<SeriesTable.Draft> series = new ArrayList<>();
+  private final SeriesDrafts series = new SeriesDrafts();
   private final boolean[] idBytesUsed = new boolean[256];
   private int size;
   private int idBytes;
@@ -51,20 +45,15 @@ final class RowBuffer implements AutoCloseable {
 
   /** Whether unusually long ids or varied codes have filled the buffer before its time. */
   boolean isOutOfRoom() {
-    return size == MAX_ROWS || idBytes >= MAX_ID_BYTES || series.size() >= MAX_SERIES;
+    return size == MAX_ROWS || idBytes >= MAX_ID_BYTES || series.all().size() >= MAX_SERIES;
   }
 
   SeriesTable.Draft series(String code, String unit) {
-    return seriesByName.computeIfAbsent(new SeriesName(code, unit), this::addSeries);
-  }
-
-  private SeriesTable.Draft addSeries(SeriesName name) {
-    series.add(new SeriesTable.Draft(series.size(), name.code, name.unit));
-    return series.getLast();
+    return series.of(code, unit);
   }
 
   List<SeriesTable.Draft> allSeries() {
-    return series;
+    return series.all();
   }
 
   void add(
@@ -104,7 +93,7 @@ final class RowBuffer implements AutoCloseable {
   /** Moves retractions to an event's time, lest their own spoil the step that times share. */
   void retimeRetractions() {
     for (int row = 0; timedRows < size && row < size; row++) {
-      if (series.get(seriesOf(row)).code.isEmpty()) {
+      if (series.all().get(seriesOf(row)).code.isEmpty()) {
         fields.setLong(row * WORDS + TIME, someTime);
       }
     }
@@ -174,7 +163,7 @@ final class RowBuffer implements AutoCloseable {
     idBytes = 0;
     killCount = 0;
     timedRows = 0;
-    seriesByName.clear();
+
     series.clear();
     Arrays.fill(idBytesUsed, false);
   }

@@ -74,6 +74,10 @@ final class Segment extends RowSource {
     values = new ValueColumn(sections);
     rollups = Rollup.readAll(sections);
     rows = postings.size();
+    if (ownsFile) {
+      // Otherwise the first queries would each take thousands of page faults.
+      body.asSlice(diskBytes - queryBytes).load();
+    }
   }
 
   /** Maps a file that was just written. If it owns the file, the last release deletes it. */

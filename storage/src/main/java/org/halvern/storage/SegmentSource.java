@@ -16,6 +16,7 @@ final class SegmentSource extends InstantSource {
   private final MomentList found = new MomentList();
   private int[] ends = new int[0];
   private long[] times = new long[0];
+  private long[] scratch = new long[0];
 
   /** The first index of the list that the batch does not cover. */
   private int batchEnd;
@@ -57,10 +58,11 @@ final class SegmentSource extends InstantSource {
     ends = ends.length < batch.size ? new int[batch.indexes.length] : ends;
     found.size = 0;
     finder.find(batch, extent, found, ends);
-    times = times.length < found.size ? new long[found.moments.length] : times;
+    times = times.length < found.size ? new long[found.size + found.size / 2] : times;
     if (extent == Extent.EXISTENCE) {
       return;
     }
-    moments.times(found.moments, found.size, times);
+    scratch = scratch.length < found.size ? new long[times.length] : scratch;
+    moments.times(found.moments, found.size, times, scratch);
   }
 }

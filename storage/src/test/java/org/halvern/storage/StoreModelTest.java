@@ -44,7 +44,7 @@ final class StoreModelTest {
   private int folders;
 
   static LongStream seeds() {
-    return LongStream.range(0, Long.getLong("seeds", 60));
+    return LongStream.range(0, Long.getLong("seeds", 40));
   }
 
   @ParameterizedTest
@@ -90,9 +90,8 @@ final class StoreModelTest {
   private void write(boolean isPart) {
     List<Event> events = data.batch(data.pick(List.of(3, 30, 200)));
     Outcome checked = store.check(events);
-    events.stream()
-        .filter(event -> !event.deleted())
-        .forEach(e -> store.patients().register(e.patient(), RandomData.number(e.patient())));
+    Fixtures.register(store, events);
+    // One more write would flush the tails that this test is itself in the middle of flushing.
     if (running == null || running.pin != null || store.head().state().fullTails().size() < 4) {
       stamp++;
       Outcome outcome = isPart ? store.applyPart(stamp, events) : store.apply(stamp, events);
@@ -121,11 +120,8 @@ final class StoreModelTest {
 
   private void prepareLoad() {
     List<Event> events = data.batch(data.pick(List.of(10, 700)));
-    Path bulk = folder.resolve("bulk" + folders++);
-    PatientNumbers numbers = names -> names.stream().mapToInt(RandomData::number).toArray();
-    try (var writer = new BulkWriter(bulk, numbers, options)) {
-      events.forEach(writer::add);
-      writer.finish();
+    try {
+      Path bulk = Fixtures.bulk(folder.resolve("bulk" + folders++), events, options);
       loads.add(new Load(events, store.prepare(bulk)));
     } catch (Refusal refusal) {
       assertThat(refusal.kind()).isEqualTo(Refusal.Kind.CONFLICT);

@@ -106,6 +106,15 @@ public final class KeyIndex {
     }
   }
 
+  /**
+   * Brings the key's bucket into the processor's cache, and returns a meaningless number. It has no
+   * branch, so calls on many indexes wait for memory together.
+   */
+  public long touch(long key) {
+    int first = (int) buckets.get((int) (key >>> restBits));
+    return stored(first) + stored(Math.min(size, first + (1 << ROWS_PER_BUCKET_BITS) - 1));
+  }
+
   private long stored(int at) {
     return entries.field((long) at * entryBits, Bits.lowMask(entryBits));
   }

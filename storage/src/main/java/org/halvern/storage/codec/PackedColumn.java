@@ -6,16 +6,17 @@ package org.halvern.storage.codec;
  * searched, without decoding a block.
  *
  * <pre>
- * column = word:u64* (base:i64 firstWord:u32)* 0:i64 wordCount:u32 blockCount:u32 size:u32
+ * column = word:u64* (base:i64 layout:u32)* blockCount:u32 size:u32
+ * layout = firstWord * 128 + width
  * </pre>
  *
- * 64 fields of w bits are w words, so a block's width is the distance to the next block's first
- * word. Widths 58 to 63 are rounded up to 64. A column that holds one number throughout stores a
- * single block.
+ * 64 fields of w bits are w whole words. Widths 58 to 63 are rounded up to 64, so that one load
+ * covers any field. A column that holds one number throughout stores a single block.
  */
 public final class PackedColumn {
   public static final int BLOCK_SHIFT = 6;
   public static final int BLOCK = 1 << BLOCK_SHIFT;
+  static final int WIDTH_BITS = 7;
   private static final int ENTRY_BYTES = 12;
 
   private final Region memory;
@@ -28,7 +29,7 @@ public final class PackedColumn {
     int trailer = memory.size() - 2 * Integer.BYTES;
     int storedBlocks = memory.intAt(trailer);
     size = memory.intAt(trailer + Integer.BYTES);
-    directory = trailer - (storedBlocks + 1) * ENTRY_BYTES;
+    directory = trailer - storedBlocks * ENTRY_BYTES;
     entryStride = storedBlocks == 1 ? 0 : ENTRY_BYTES;
   }
 
@@ -38,9 +39,9 @@ public final class PackedColumn {
 
   public long get(int index) {
     int entry = entry(index >>> BLOCK_SHIFT);
-    int firstWord = firstWord(entry);
-    int width = firstWord(entry + ENTRY_BYTES) - firstWord;
-    long bit = ((long) firstWord << 6) + (long) (index & (BLOCK - 1)) * width;
+    int layout = layout(entry);
+    int width = width(layout);
+    long bit = bitOf(layout, index & (BLOCK - 1));
     return memory.longAt(entry) + memory.field(bit, Bits.lowMask(width));
   }
 
@@ -51,16 +52,15 @@ public final class PackedColumn {
 
   /** No number of the block is further than this, unsigned, above its base. */
   public long spread(int block) {
-    int entry = entry(block);
-    return Bits.lowMask(firstWord(entry + ENTRY_BYTES) - firstWord(entry));
+    return Bits.lowMask(width(layout(entry(block))));
   }
 
   /** Those of a block's given lanes whose numbers lie in [lowest, highest]. */
   public long lanesBetween(int block, long lanes, long lowest, long highest) {
     int entry = entry(block);
     long base = memory.longAt(entry);
-    int firstWord = firstWord(entry);
-    int width = firstWord(entry + ENTRY_BYTES) - firstWord;
+    int layout = layout(entry);
+    int width = width(layout);
     long mask = Bits.lowMask(width);
     long from = Math.max(lowest, base) - base;
     if (highest < base || highest < lowest || Long.compareUnsigned(from, mask) > 0) {
@@ -71,7 +71,7 @@ public final class PackedColumn {
     }
     long span = highest - base - from;
     int firstLane = Long.numberOfTrailingZeros(lanes);
-    long bit = ((long) firstWord << 6) + (long) firstLane * width;
+    long bit = bitOf(layout, firstLane);
     long inside = 0;
     for (int lane = firstLane, end = Bits.widthOf(lanes); lane < end; lane++, bit += width) {
       long distance = memory.field(bit, mask) - from;
@@ -87,10 +87,10 @@ public final class PackedColumn {
   public int read(int block, long lanes, int[] out, int end) {
     int entry = entry(block);
     int base = (int) memory.longAt(entry);
-    int firstWord = firstWord(entry);
-    int width = firstWord(entry + ENTRY_BYTES) - firstWord;
+    int layout = layout(entry);
+    int width = width(layout);
     long mask = Bits.lowMask(width);
-    long firstBit = (long) firstWord << 6;
+    long firstBit = bitOf(layout, 0);
     int at = end;
     for (long rest = lanes; rest != 0; rest &= rest - 1) {
       long bit = firstBit + (long) Long.numberOfTrailingZeros(rest) * width;
@@ -100,24 +100,18 @@ public final class PackedColumn {
   }
 
   /**
-   * Reads the numbers at many scattered indexes. One loop finds where each lies, one fetches and
-   * one unpacks. Each is so short that the processor has many cache misses under way at once.
+   * Reads the numbers at many scattered indexes. One loop finds where each lies and another fetches
+   * it. Both are so short that the processor has many cache misses under way at once.
    */
-  public void gather(int[] indexes, int count, long[] out) {
+  public void gather(int[] indexes, int count, long[] out, long[] scratch) {
     for (int i = 0; i < count; i++) {
       int entry = entry(indexes[i] >>> BLOCK_SHIFT);
-      int firstWord = firstWord(entry);
-      int width = firstWord(entry + ENTRY_BYTES) - firstWord;
-      out[i] = (long) firstWord * Long.BYTES + (((indexes[i] & (BLOCK - 1)) * width) >>> 3);
+      int layout = layout(entry);
+      out[i] = memory.longAt(entry);
+      scratch[i] = bitOf(layout, indexes[i] & (BLOCK - 1)) << WIDTH_BITS | width(layout);
     }
     for (int i = 0; i < count; i++) {
-      out[i] = memory.longAt((int) out[i]);
-    }
-    for (int i = 0; i < count; i++) {
-      int entry = entry(indexes[i] >>> BLOCK_SHIFT);
-      int width = firstWord(entry + ENTRY_BYTES) - firstWord(entry);
-      long field = (out[i] >>> ((indexes[i] * width) & 7)) & Bits.lowMask(width);
-      out[i] = memory.longAt(entry) + field;
+      out[i] += memory.field(scratch[i] >>> WIDTH_BITS, Bits.lowMask(width((int) scratch[i])));
     }
   }
 
@@ -125,10 +119,10 @@ public final class PackedColumn {
   public void setBits(int block, long lanes, long[] bits) {
     int entry = entry(block);
     int base = (int) memory.longAt(entry);
-    int firstWord = firstWord(entry);
-    int width = firstWord(entry + ENTRY_BYTES) - firstWord;
+    int layout = layout(entry);
+    int width = width(layout);
     long mask = Bits.lowMask(width);
-    long firstBit = (long) firstWord << 6;
+    long firstBit = bitOf(layout, 0);
     for (long rest = lanes; rest != 0; rest &= rest - 1) {
       long bit = firstBit + (long) Long.numberOfTrailingZeros(rest) * width;
       Bits.set(bits, base + (int) memory.field(bit, mask));
@@ -167,10 +161,10 @@ public final class PackedColumn {
   private int searchBlock(int from, int to, long target) {
     int entry = entry(from >>> BLOCK_SHIFT);
     long distance = target - memory.longAt(entry);
-    int firstWord = firstWord(entry);
-    int width = firstWord(entry + ENTRY_BYTES) - firstWord;
+    int layout = layout(entry);
+    int width = width(layout);
     long mask = Bits.lowMask(width);
-    long firstBit = (long) firstWord << 6;
+    long firstBit = bitOf(layout, 0);
     int lane = from & (BLOCK - 1);
     for (int count = to - from; count > 0; ) {
       int half = count >>> 1;
@@ -185,7 +179,15 @@ public final class PackedColumn {
     return directory + block * entryStride;
   }
 
-  private int firstWord(int entry) {
+  private static int width(int layout) {
+    return layout & ((1 << WIDTH_BITS) - 1);
+  }
+
+  private static long bitOf(int layout, int lane) {
+    return ((long) (layout >>> WIDTH_BITS) << 6) + (long) lane * width(layout);
+  }
+
+  private int layout(int entry) {
     return memory.intAt(entry + Long.BYTES);
   }
 }

@@ -8,7 +8,7 @@ import java.util.Arrays;
 public final class PackedColumnWriter implements AutoCloseable {
   private final OffHeap words = OffHeap.confined(1 << 10);
   private final LongArrayList bases = new LongArrayList();
-  private final IntArrayList firstWords = new IntArrayList();
+  private final IntArrayList layouts = new IntArrayList();
   private final long[] block = new long[PackedColumn.BLOCK];
   private int wordCount;
   private final BitPacker packer = new BitPacker(word -> words.setLong(wordCount++, word));
@@ -36,10 +36,9 @@ public final class PackedColumnWriter implements AutoCloseable {
     out.put(words.memory().asSlice(0, (long) wordCount * Long.BYTES));
     for (int i = 0; i < blocks; i++) {
       out.putLong(bases.get(i));
-      out.putInt(firstWords.get(i));
+      out.putInt(layouts.get(i));
     }
-    out.putLong(0);
-    out.putInt(wordCount);
+
     out.putInt(blocks);
     out.putInt(size);
     out.endSection();
@@ -59,7 +58,7 @@ public final class PackedColumnWriter implements AutoCloseable {
     int needed = Bits.widthOf(largest - smallest);
     int width = needed > Bits.WIDEST_UNALIGNED_FIELD ? Long.SIZE : needed;
     bases.add(smallest);
-    firstWords.add(wordCount);
+    layouts.add(Math.multiplyExact(wordCount, 1 << PackedColumn.WIDTH_BITS) + width);
     if (width > 0) {
       words.reserve((long) (wordCount + width) * Long.BYTES);
       for (long value : block) {

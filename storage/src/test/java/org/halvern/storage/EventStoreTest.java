@@ -1,0 +1,184 @@
+package org.halvern.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.halvern.storage.Fixtures.apply;
+import static org.halvern.storage.Fixtures.event;
+import static org.halvern.storage.Fixtures.live;
+
+import com.carrotsearch.hppc.LongArrayList;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.halvern.model.Event;
+import org.halvern.model.Refusal;
+import org.halvern.model.Timelines;
+import org.halvern.model.query.Comparison;
+import org.halvern.model.query.Selector;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Single stories, each with its expected answer spelt out. */
+final class EventStoreTest {
+  private static final StoreOptions OPTIONS = new StoreOptions(50, 1000, 1 << 20, false);
+  private static final Event ORIGINAL = event("e", 1, 0, "X:1", 10);
+  private static final Event CORRECTED = event("e", 2, 1, "X:2", 20);
+
+  @TempDir private Path folder;
+  private EventStore store;
+  private int loads;
+
+  @BeforeEach
+  void create() {
+    store = EventStore.create(folder.resolve("work"), OPTIONS);
+  }
+
+  @AfterEach
+  void close() {
+    store.close();
+  }
+
+  @Test
+  void aRetractionOutlivesCompactionSoAnOldFileCannotBringTheEventBack() {
+    load(1, List.of(ORIGINAL));
+    apply(store, 2, List.of(Event.retraction("e", 2)));
+    store.expireBefore(2);
+    store.compact();
+    assertThat(store.stats().rows()).isEqualTo(1);
+    assertThat(load(3, List.of(ORIGINAL))).isEqualTo(new Outcome.Applied(0));
+    assertThat(live(store, 3)).isEmpty();
+  }
+
+  @Test
+  void aWaitingPartReservesItsRevisionButDoesNotCountAsStored() {
+    apply(store, 1, List.of(ORIGINAL));
+    Fixtures.register(store, List.of(CORRECTED));
+    store.applyPart(2, List.of(CORRECTED));
+    assertThat(apply(store, 3, List.of(event("e", 2, 0, "X:3", 30))))
+        .isEqualTo(new Outcome.Conflict("e", 2));
+    assertThat(apply(store, 4, List.of(CORRECTED))).isEqualTo(new Outcome.Applied(1));
+    store.settle(5, 2, false);
+    store.compact();
+    assertThat(live(store, 3, 2L)).containsExactly(ORIGINAL);
+    assertThat(live(store, 5)).containsExactly(CORRECTED);
+  }
+
+  @Test
+  void batchesMayShareAStamp() {
+    apply(store, 1, List.of(ORIGINAL));
+    apply(store, 1, List.of(CORRECTED));
+    assertThat(live(store, 1)).containsExactly(CORRECTED);
+    assertThatThrownBy(() -> store.applyPart(1, List.of()))
+        .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @Test
+  void filesInAnyOrderEndAsDisjointSegments() {
+    for (int file = 1; file <= 12; file++) {
+      String code = "X:" + file;
+      load(
+          file,
+          IntStream.range(0, 700)
+              .mapToObj(p -> event(code + p + "/" + code, 1, p, code, p))
+              .toList());
+    }
+    List<Event> before = live(store, 7);
+    while (store.maintenance().compactOnce(Duration.ofMinutes(1))) {
+      assertThat(live(store, 7)).isEqualTo(before);
+    }
+    List<Moments> ranges =
+        store.head().state().segments().stream()
+            .map(layer -> layer.segment().moments)
+            .sorted(Comparator.comparingInt(moments -> moments.firstPatient))
+            .toList();
+    assertThat(ranges).hasSize(9);
+    for (int i = 1; i < ranges.size(); i++) {
+      assertThat(ranges.get(i).firstPatient).isGreaterThan(ranges.get(i - 1).lastPatient);
+    }
+  }
+
+  @Test
+  void aPatientLargerThanASegmentIsReadWhole() {
+    load(
+        1, IntStream.range(0, 5000).mapToObj(i -> event("e" + i, 1, 3, "X:" + i % 3, -i)).toList());
+    store.compact();
+    assertThat(store.maintenance().compactOnce(Duration.ofDays(1))).isFalse();
+    try (StoreView view = store.view(1, List.of())) {
+      var instants = new LongArrayList();
+      view.select(new Selector.Prefix("X:"))
+          .cursor(new int[] {3}, Timelines.Extent.ALL)
+          .read(3, instants);
+      assertThat(instants.toArray()).hasSize(5000).isSorted();
+    }
+  }
+
+  @Test
+  void expiryGivesTheSpaceBackWhileAnOpenViewStaysReadable() {
+    load(1, IntStream.range(0, 900).mapToObj(i -> event("e" + i, 1, i, "X:1", i)).toList());
+    load(2, IntStream.range(0, 900).mapToObj(i -> event("e" + i, 2, i, "X:2", i)).toList());
+    store.compact();
+    assertThat(store.stats().rows()).isEqualTo(1800);
+    try (StoreView old = store.view(1, List.of())) {
+      store.expireBefore(2);
+      store.compact();
+      assertThat(store.stats().rows()).isEqualTo(900);
+      assertThat(ViewCheck.export(old)).hasSize(900).allMatch(event -> event.revision() == 1);
+    }
+  }
+
+  @Test
+  void presenceAppliesValueFilters() {
+    load(
+        1,
+        IntStream.range(0, 128)
+            .mapToObj(p -> new Event("e" + p, 1, false, "p" + p, "X:1", 0, p / 10.0, "mg"))
+            .toList());
+    try (StoreView view = store.view(1, List.of())) {
+      long[] marked = new long[2];
+      view.select(
+              new Selector.Valued(
+                  new Selector.Code("X:1"), Comparison.LESS, 0.3, new Selector.Unit.Any()))
+          .markPatients(0, 128, marked);
+      assertThat(marked).containsExactly(0b111, 0);
+    }
+  }
+
+  @Test
+  void aFailedFlushRefusesTheWriteAndLosesNothing() throws IOException {
+    int stamp = 0;
+    while (store.head().state().fullTails().size() < 5) {
+      String prefix = ++stamp + "-";
+      apply(
+          store,
+          stamp,
+          IntStream.range(0, 50).mapToObj(i -> event(prefix + i, 1, 0, "X", i)).toList());
+    }
+    Files.delete(folder.resolve("work"));
+    assertThatThrownBy(() -> store.apply(6, List.of(ORIGINAL)))
+        .isInstanceOf(UncheckedIOException.class);
+    Files.createDirectory(folder.resolve("work"));
+    assertThat(store.apply(6, List.of(ORIGINAL))).isEqualTo(new Outcome.Applied(1));
+    assertThat(live(store, 6)).hasSize(251);
+  }
+
+  @Test
+  void aFileWithOneIdOnEveryRowIsRefused() {
+    List<Event> rows = Collections.nCopies(BulkWriter.MAX_ROWS_OF_ONE_ID + 1, ORIGINAL);
+    assertThatThrownBy(() -> Fixtures.bulk(folder.resolve("bulk"), rows, StoreOptions.defaults()))
+        .isInstanceOfSatisfying(
+            Refusal.class, e -> assertThat(e.kind()).isEqualTo(Refusal.Kind.TOO_LARGE));
+  }
+
+  private Outcome load(long stamp, List<Event> events) {
+    return Fixtures.load(
+        store, stamp, Fixtures.bulk(folder.resolve("bulk" + loads++), events, OPTIONS));
+  }
+}

@@ -25,6 +25,9 @@ import org.halvern.synthetic.Shape;
 final class Checker {
   private static final Duration REPLAY_TIMEOUT = Duration.ofSeconds(60);
 
+  /** The run has failed by then, and each further try could take the whole timeout. */
+  private static final int MOST_FAILED_REPLAYS = 2;
+
   /**
    * @param unrepeatable why some chosen answers could not be asked for again
    */
@@ -81,6 +84,9 @@ final class Checker {
           unrepeatable.add(outcome.query().shape().name() + ": " + refusal.getMessage());
         }
         stage.add(1);
+        if (unrepeatable.size() == MOST_FAILED_REPLAYS) {
+          break;
+        }
       }
     }
     examine(checks, stages);

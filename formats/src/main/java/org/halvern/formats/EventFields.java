@@ -86,7 +86,16 @@ public final class EventFields {
 
   /** Returns the event if it is one that {@link #parse} could have made. */
   public static Event check(Event event) {
+    checkText(Field.PATIENT, event.patient());
+    checkText(Field.CODE, event.code());
+    checkText(Field.UNIT, event.unit());
+    return checkBesidesSharedTexts(event);
+  }
+
+  /** For a reader that has put the patient, code and unit through {@link #checkText} already. */
+  static Event checkBesidesSharedTexts(Event event) {
     checkRequired(Field.ID, event.id());
+    checkText(Field.ID, event.id());
     if (event.revision() < 1) {
       throw badRevision(Long.toString(event.revision()));
     }
@@ -95,7 +104,6 @@ public final class EventFields {
     }
     checkRequired(Field.PATIENT, event.patient());
     checkRequired(Field.CODE, event.code());
-    checkText(Field.UNIT, event.unit());
     if (event.time() < Times.EARLIEST || event.time() > Times.LATEST) {
       throw new BadField(Field.TIME, "is outside the years 1 to 9999");
     }
@@ -155,10 +163,9 @@ public final class EventFields {
     if (text.isEmpty()) {
       throw new BadField(field, "is missing");
     }
-    checkText(field, text);
   }
 
-  private static void checkText(Field field, String text) {
+  static void checkText(Field field, String text) {
     if (text.length() > MAX_TEXT_CHARS) {
       throw new BadField(field, "is longer than " + MAX_TEXT_CHARS + " characters");
     }

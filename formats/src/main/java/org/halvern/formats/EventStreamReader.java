@@ -47,7 +47,7 @@ public final class EventStreamReader implements EventSource {
       if (ended) {
         return null;
       }
-      Event event = EventFields.check(readEvent());
+      Event event = EventFields.checkBesidesSharedTexts(readEvent());
       count++;
       return event;
     } catch (EOFException e) {
@@ -104,8 +104,9 @@ public final class EventStreamReader implements EventSource {
     }
     if ((flags & EventStream.HAS_PATIENT) != 0) {
       patient = decoder.readStringRequireUtf8();
+      EventFields.checkText(Field.PATIENT, patient);
     }
-    String code = readWord();
+    String code = readWord(Field.CODE);
     time += decoder.readSInt64();
     double value = Double.NaN;
     if ((flags & EventStream.HAS_HUNDREDTHS) != 0) {
@@ -114,11 +115,11 @@ public final class EventStreamReader implements EventSource {
       double read = decoder.readDouble();
       value = Double.isNaN(read) ? Double.NaN : read; // One bit pattern for "no value".
     }
-    String unit = (flags & EventStream.HAS_UNIT) != 0 ? readWord() : "";
+    String unit = (flags & EventStream.HAS_UNIT) != 0 ? readWord(Field.UNIT) : "";
     return new Event(id, revision, false, patient, code, time, value, unit);
   }
 
-  private String readWord() throws IOException {
+  private String readWord(Field field) throws IOException {
     int reference = decoder.readUInt32();
     if (reference < 0 || reference > words.size()) {
       throw refusal("an event refers to an unknown word");
@@ -127,6 +128,7 @@ public final class EventStreamReader implements EventSource {
       return words.get(reference - 1);
     }
     String word = decoder.readStringRequireUtf8();
+    EventFields.checkText(field, word);
     if (words.size() < EventStream.MAX_WORDS) {
       words.add(word);
     }

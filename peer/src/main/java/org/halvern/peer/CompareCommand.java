@@ -57,7 +57,7 @@ public final class CompareCommand extends HalvernCommand {
       names = "--memory-gib",
       paramLabel = "N",
       description =
-          "DuckDB's memory: about 6 for each 100 million events, and more for heavy queries (default: ${DEFAULT-VALUE}).")
+          "DuckDB's memory, of which 100 million events take 2.3 GB (default: ${DEFAULT-VALUE}).")
   private int memoryGiB = 16;
 
   @Option(

@@ -1,6 +1,7 @@
 """The kinds of fault. Each is a context manager: in force inside, and undone on the way out."""
 
 import threading
+import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass
@@ -32,8 +33,8 @@ class Scene:
     def group(self) -> str:
         return next(group for group, nodes in self.nodes.cluster.groups.items() if self.victims[0] in nodes)
 
-    def restart(self) -> None:
-        for complaint in self.nodes.start(self.victims):
+    def restart(self, nodes: list[str] | None = None) -> None:
+        for complaint in self.nodes.start(nodes or self.victims):
             self.history.add(Finding("recovers", self.history.now(), f"after {self.fault.kind}, {complaint}"))
 
 
@@ -81,6 +82,31 @@ def _old_disk(whole_disk: bool, scene: Scene) -> Iterator[None]:
     with _kill(scene):
         yield
         scene.nodes.disks.restore_copy(scene.victims[0], whole_disk)
+
+
+@contextmanager
+def _forgotten_commit(scene: Scene) -> Iterator[None]:
+    """Two nodes commit without the third. Then one of the two is down, and the other has forgotten."""
+    nodes, random = scene.nodes, scene.random
+    leader_first = sorted(scene.victims, key=lambda node: not nodes.cluster.status(node).get("leader"))
+    (keeper, forgetter), laggard = random.sample(leader_first[:2], 2), leader_first[2]
+    rolled_back = random.random() < 0.75
+    # Those who were told of the commits may be away too, when the two ignorant nodes meet.
+    witnesses = scene.others if random.random() < 0.4 else []
+    scene.fault.detail = f"{keeper} is down, {forgetter} is {'rolled back' if rolled_back else 'empty'}, {laggard} lags"
+    nodes.pause([laggard, forgetter])
+    nodes.disks.take_copy(forgetter, whole_disk=True)
+    nodes.kill([laggard])
+    nodes.resume([forgetter])
+    time.sleep(3)
+    nodes.kill([keeper, forgetter])
+    nodes.disks.restore_copy(forgetter, whole_disk=True) if rolled_back else nodes.disks.empty(forgetter)
+    with nodes.network.dropping([(scene.victims, witnesses), (witnesses, scene.victims)] if witnesses else []):
+        scene.restart([forgetter, laggard])
+        time.sleep(4 if witnesses else 0)
+    scene.fault.detail += ", cut off at first" * bool(witnesses)
+    yield
+    scene.restart([keeper])
 
 
 @contextmanager
@@ -160,6 +186,10 @@ class Kind:
     """Only a minority's data may be lost, so this hits one node, and only while its peers are whole."""
     needs_state: bool = False
 
+    @property
+    def leaves_node_running(self) -> bool:
+        return not self.needs_state and self.inject is not _kill
+
 
 KINDS = {
     "kill": Kind(_kill, "down", 4),
@@ -177,6 +207,7 @@ KINDS = {
     "corrupt-disk": Kind(_corrupt_disk, "down", 3, loses_data=True, needs_state=True),
     "old-files": Kind(partial(_old_disk, False), "down", 1, loses_data=True, needs_state=True),
     "old-disk-image": Kind(partial(_old_disk, True), "down", 2, "disk images", loses_data=True, needs_state=True),
+    "forgotten-commit": Kind(_forgotten_commit, "gray", 2, "disk images and nftables", needs_state=True),
     "full-disk": Kind(_full_disk, "gray", 2, "disk images", needs_state=True),
     "clock-jump": Kind(_clock_jump, "none", 2, "libfaketime"),
     "overload": Kind(_overload, "gray", 0),

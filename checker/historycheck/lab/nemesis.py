@@ -29,6 +29,7 @@ class Nemesis:
             "disk images": nodes.disks.are_images,
             "nftables": nodes.network.can_filter,
             "nftables, without TLS": nodes.network.can_filter and not self._cluster.tls,
+            "disk images and nftables": nodes.disks.are_images and nodes.network.can_filter,
             "libfaketime": nodes.can_move_clocks,
         }
         for name, kind in KINDS.items():
@@ -95,7 +96,10 @@ class Nemesis:
             fault.applied = self._history.now()
             time.sleep(planned.hold_seconds)
             fault.healing = self._history.now()
-        self._undone.append(fault)
+        if KINDS[name].leaves_node_running:
+            fault.recovered = self._history.now()
+        else:
+            self._undone.append(fault)
         if planned.sequel:
             self._inject(planned.sequel, faults, victims)
 
@@ -109,10 +113,14 @@ class Nemesis:
             "follower": leader_first[-1:],
             "majority": leader_first[: len(nodes) // 2 + 1],
             "all": nodes,
-            "half": nodes[: len(nodes) // 2],
+            "half": self._side_without_ledger(nodes[: len(nodes) // 2], nodes[len(nodes) // 2 :]),
             "same": same,
         }[planned.aim]
         return sorted(victims), leaders
+
+    def _side_without_ledger(self, *sides: list[str]) -> list[str]:
+        """The other side has the ledger's majority, and so has to carry on."""
+        return min(sides, key=lambda side: len(set(side) & set(self._cluster.groups["ledger"])))
 
     def _keep_copy(self, node: str, whole_disk: bool, random: Random, faults: list[Fault]) -> None:
         """The copy that comes back is a few seconds old, or from a much earlier episode."""

@@ -69,6 +69,8 @@ def _draw_one(group: str, random: Random, kinds: list[str]) -> Planned:
     kind = random.choices(fitting, [KINDS[kind].weight for kind in fitting])[0]
     if group == "gateway":
         aim = "follower"
+    elif kind == "forgotten-commit":
+        aim = "all"
     elif KINDS[kind].loses_data:
         aim = random.choice(["leader", "follower"])
     else:
@@ -81,4 +83,8 @@ def _draw_one(group: str, random: Random, kinds: list[str]) -> Planned:
         sequel_aim = random.choice(["same", "leader", "leader", "all"])
         planned.hold_seconds = min(hold, 2)
         planned.sequel = Planned(sequel_kind, group, sequel_aim, 0, random.uniform(0.5, 4), random.getrandbits(30))
+    elif kind in ("partition", "pause", "kill") and aim == "follower" and group != "gateway":
+        # The leader dies just as a laggard returns, whose vote is then needed.
+        planned.hold_seconds = min(hold, 4)
+        planned.sequel = Planned("kill", group, "leader", 0, 11, random.getrandbits(30))
     return planned

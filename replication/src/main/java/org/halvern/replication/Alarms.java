@@ -58,7 +58,7 @@ final class Alarms {
     try {
       var _ = bell.tryAcquire(time.toNanos(), TimeUnit.NANOSECONDS);
     } catch (InterruptedException e) {
-      throw Waits.interrupted();
+      Thread.currentThread().interrupt();
     }
   }
 }

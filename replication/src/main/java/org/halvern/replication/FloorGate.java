@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds out whether a member's log holds what the {@link Witness} vouches for. */
 final class FloorGate {
   /** An election asks several times in a row; one answer serves them all. */
-  private static final Duration ANSWER_LIFE = Duration.ofSeconds(2);
+  private static final Duration ANSWER_LIFE = Duration.ofSeconds(4);
 
   private static final Duration WITNESS_TIMEOUT = Duration.ofSeconds(10);
 

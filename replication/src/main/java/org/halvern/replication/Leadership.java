@@ -95,7 +95,12 @@ final class Leadership {
       flushedIndex = flushed;
       diskHungAt = Deadline.after(HUNG_DISK);
     }
-    if (diskHungAt.passed() || parts.space().isLow()) {
+    // If no follower is ahead either, they share a busy disk, and a new leader would do no better.
+    boolean hung =
+        diskHungAt.passed()
+            && member.appenders().values().stream()
+                .anyMatch(appender -> appender.getFollower().getMatchIndex() > flushed);
+    if (hung || parts.space().isLow()) {
       successor().ifPresent(successor -> Waits.done(transferTo(successor), ADMIN_TIMEOUT));
     }
   }

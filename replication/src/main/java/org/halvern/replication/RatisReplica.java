@@ -22,6 +22,7 @@ final class RatisReplica implements Replica {
   private final Parts parts;
   private final Housekeeper housekeeper;
   private final Supervisor supervisor;
+  private final SupervisorThread thread;
   private final Proposer proposer;
   private final PeerService service;
   private final List<Consumer<Boolean>> listeners = new CopyOnWriteArrayList<>();
@@ -32,7 +33,8 @@ final class RatisReplica implements Replica {
   RatisReplica(Parts parts) {
     this.parts = parts;
     this.housekeeper = new Housekeeper(parts);
-    this.supervisor = new Supervisor(parts, housekeeper, this::announceLeadership);
+    this.supervisor = new Supervisor(parts, housekeeper);
+    this.thread = new SupervisorThread(supervisor, parts.alarms(), this::announceLeadership);
     this.proposer = new Proposer(parts, supervisor);
     this.service = new PeerService(parts, supervisor, housekeeper);
     parts.peers().serve(service);
@@ -40,7 +42,7 @@ final class RatisReplica implements Replica {
 
   @Override
   public void start() {
-    supervisor.start();
+    thread.start();
   }
 
   @Override
@@ -141,7 +143,7 @@ final class RatisReplica implements Replica {
 
   @Override
   public void close() {
-    supervisor.stop();
+    thread.stop();
     service.close();
     parts.attachments().close();
   }

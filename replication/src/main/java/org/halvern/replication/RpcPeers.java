@@ -19,9 +19,11 @@ final class RpcPeers implements Peers {
           "replication.v1/Peer", PeerRequest.parser(), PeerReply.parser(), Role.SITE, Role.LEDGER);
 
   private final NodeContext context;
+  private volatile List<String> group;
 
   RpcPeers(NodeContext context) {
     this.context = context;
+    this.group = configuredGroup();
   }
 
   @Override
@@ -31,15 +33,21 @@ final class RpcPeers implements Peers {
 
   @Override
   public List<String> group() {
+    List<String> configured = configuredGroup();
+    // A node that is gone from the file must not take itself for the whole group.
+    if (configured.contains(self())) {
+      group = configured;
+    }
+    return group;
+  }
+
+  private List<String> configuredGroup() {
     NodeConfig self = context.self();
     List<NodeConfig> nodes =
         self.role() == Role.SITE
             ? context.cluster().replicas(self.requireSite())
             : context.cluster().nodes(self.role());
-    // A retired site is gone from the file. Its replica must not take itself for the whole group.
-    if (nodes.isEmpty()) {
-      throw Waits.unavailable(self.name() + " is no longer in the cluster's configuration");
-    }
+
     return nodes.stream().map(NodeConfig::name).toList();
   }
 

@@ -3,7 +3,6 @@ package org.halvern.replication;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.halvern.model.Refusal;
@@ -14,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The thread that keeps a replica in its group.
+ * Keeps a replica in its group, one step at a time, on one thread.
  *
  * <pre>
  * founder   -> member    a majority is founding, and none has a history
@@ -30,9 +29,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Supervisor {
   private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
-  private static final Duration IDLE_TICK = Duration.ofMillis(500);
-  private static final Duration BUSY_TICK = Duration.ofMillis(100);
-  private static final Duration MAX_RESTART_PAUSE = Duration.ofSeconds(10);
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(12);
 
   /** Ordinary elections end well within this, and need no survey. */
@@ -41,50 +37,32 @@ final class Supervisor {
   /** A newcomer that makes no progress for this long starts over. */
   private static final Duration NEWCOMER_PATIENCE = Duration.ofSeconds(30);
 
-  /** After this many failures at one entry, the fault is taken to lie in this replica's files. */
-  private static final int FAILURES_BEFORE_REJOINING = 3;
-
   private final Parts parts;
   private final Housekeeper housekeeper;
   private final Lifecycle lifecycle;
-  private final Runnable afterEachStep;
-  private final Thread thread;
+  private final RestartPlan restarts = new RestartPlan();
   private volatile boolean stopping;
+
+  /** Whether the folder has been examined since the last member stopped. */
   private volatile boolean checked;
+
   private volatile boolean newcomer;
   private volatile boolean copying;
   private volatile String obstacle = "";
-  private Deadline nextStart = Deadline.now();
+
   private Deadline nextSurvey = Deadline.now();
   private Deadline newcomerGivesUp = Deadline.now();
-  private boolean leaving;
-  private long newcomerIndex;
-  private long failedAtIndex = Long.MIN_VALUE;
-  private volatile int failures;
 
-  Supervisor(Parts parts, Housekeeper housekeeper, Runnable afterEachStep) {
+  private long newcomerIndex;
+
+  Supervisor(Parts parts, Housekeeper housekeeper) {
     this.parts = parts;
     this.housekeeper = housekeeper;
     this.lifecycle = new Lifecycle(parts, housekeeper);
-    this.afterEachStep = afterEachStep;
-    this.thread = Thread.ofPlatform().daemon().name("replica-supervisor").unstarted(this::run);
   }
 
-  void start() {
-    thread.start();
-  }
-
-  void stop() {
+  void beginStopping() {
     stopping = true;
-    parts.alarms().ring();
-    try {
-      if (thread.isAlive() && !thread.join(BUSY_TICK)) {
-        interruptStep();
-      }
-      thread.join();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
   }
 
   boolean isStopping() {
@@ -128,7 +106,7 @@ final class Supervisor {
 
   Standing standing() {
     Standing.Kind kind =
-        !checked && failures < FAILURES_BEFORE_REJOINING
+        !checked && !restarts.suggestsDamage()
             ? Standing.Kind.STARTING
             : parts.identity().mayFound() ? Standing.Kind.FOUNDER : Standing.Kind.EMPTY;
     return member()
@@ -136,47 +114,31 @@ final class Supervisor {
         .orElseGet(() -> Standing.newBuilder().setKind(kind).setNode(parts.peers().self()).build());
   }
 
-  /** A step may wait long for a peer, and can be cut short anywhere, as by a crash. */
-  private synchronized void interruptStep() {
-    if (!leaving) {
-      thread.interrupt();
+  /** A failed step becomes the status's detail, and the next step tries again. */
+  void tryStep() {
+    try {
+      step();
+    } catch (IOException | RuntimeException | Error e) {
+      String problem = e instanceof Refusal ? String.valueOf(e.getMessage()) : e.toString();
+      if (!problem.equals(obstacle) && !stopping) {
+        Throwable trace = e instanceof Refusal ? null : e;
+        LOG.warn("{} will try again: {}", parts.peers().self(), problem, trace);
+      }
+      obstacle = problem;
     }
   }
 
-  private void run() {
-    while (!stopping) {
-      try {
-        step();
-        afterEachStep.run();
-        parts.alarms().await(state() == ReplicaStatus.State.SERVING ? IDLE_TICK : BUSY_TICK);
-      } catch (IOException | RuntimeException e) {
-        String problem = e instanceof Refusal ? String.valueOf(e.getMessage()) : e.toString();
-        if (!problem.equals(obstacle) && !stopping) {
-          LOG.warn(
-              "{} will try again: {}",
-              parts.peers().self(),
-              problem,
-              e instanceof Refusal ? null : e);
-        }
-        obstacle = problem;
-        afterEachStep.run();
-        LockSupport.parkNanos(BUSY_TICK.toNanos());
-      }
-    }
-    synchronized (this) {
-      leaving = true;
-      var _ = Thread.interrupted();
-    }
+  void leave() {
     try {
+      heedDistrust();
       member().ifPresent(member -> member.leadership().handOver());
       lifecycle.stop();
     } catch (IOException | RuntimeException e) {
       LOG.warn("{} did not stop cleanly", parts.peers().self(), e);
     }
-    afterEachStep.run();
   }
 
-  private void step() throws IOException {
+  private void heedDistrust() throws IOException {
     Optional<String> distrusted = parts.alarms().distrusted();
     if (distrusted.isPresent()) {
       lifecycle.distrust(distrusted.get());
@@ -184,13 +146,17 @@ final class Supervisor {
       newcomer = false;
       nextSurvey = Deadline.now();
     }
+  }
+
+  private void step() throws IOException {
+    heedDistrust();
     Optional<String> breakdown = member().flatMap(Member::breakdown);
     if (breakdown.isPresent()) {
       checked = false;
       lifecycle.stop();
       failed(breakdown.get());
     }
-    if (!checked && nextStart.passed()) {
+    if (!checked && restarts.isDue()) {
       restart(lifecycle::start);
     }
     Member member = member().orElse(null);
@@ -198,15 +164,13 @@ final class Supervisor {
       tend(member);
     } else if (checked && parts.identity().mayFound()) {
       tryFounding();
-    } else if (checked || failures >= FAILURES_BEFORE_REJOINING) {
+    } else if (checked || restarts.suggestsDamage()) {
       tryRejoining();
     }
   }
 
   private void tend(Member member) throws IOException {
-    if (parts.applier().progress().last().getIndex() > failedAtIndex) {
-      failures = 0;
-    }
+    restarts.reached(parts.applier().progress().last().getIndex());
     if (parts.alarms().takeFloorDoubted()
         && !member.floorGate().passesAfresh()
         && member.floorGate().isBelow()) {
@@ -278,7 +242,7 @@ final class Supervisor {
     try {
       lifecycle.rebuildFrom(leader, this::copied);
       checked = true;
-      failures = 0;
+      restarts.reached(Long.MAX_VALUE);
       newcomerGivesUp = Deadline.after(NEWCOMER_PATIENCE);
       obstacle = "";
     } catch (IOException | RuntimeException e) {
@@ -341,9 +305,9 @@ final class Supervisor {
     try {
       start.run();
     } catch (Formats.UnknownFormatException e) {
-      nextStart = Deadline.after(MAX_RESTART_PAUSE);
+      restarts.waitOut();
       throw e;
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | Error e) {
       if (!stopping) {
         failed("it cannot start");
       }
@@ -361,16 +325,12 @@ final class Supervisor {
 
   /** Plans the next start. A full disk is only waited out; other repeated failures mean damage. */
   private void failed(String how) throws IOException {
-    long applied = parts.applier().progress().last().getIndex();
-    boolean diskIsLow = parts.space().isLow();
-    failures = diskIsLow ? 0 : applied == failedAtIndex ? failures + 1 : 1;
-    failedAtIndex = applied;
-    Duration pause = SURVEY_PERIOD.multipliedBy(diskIsLow ? 2 : failures - 1);
-    nextStart = Deadline.after(pause.compareTo(MAX_RESTART_PAUSE) < 0 ? pause : MAX_RESTART_PAUSE);
     obstacle = "restarting, since " + how + "; see its log";
     LOG.warn("{} restarts from its checkpoint, since {}", parts.peers().self(), how);
-    if (failures == FAILURES_BEFORE_REJOINING) {
-      lifecycle.distrust("it failed " + failures + " times at the same entry");
+    if (parts.space().isLow()) {
+      restarts.waitOut();
+    } else if (restarts.failedAt(parts.applier().progress().last().getIndex())) {
+      lifecycle.distrust("it failed repeatedly at the same entry");
     }
   }
 }

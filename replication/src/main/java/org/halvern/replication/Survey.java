@@ -19,7 +19,7 @@ import org.halvern.replication.wire.Standing;
  * @param answers from the nodes that answered, this one too
  */
 record Survey(List<Standing> answers, int groupSize) {
-  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration TIMEOUT = Duration.ofMillis(1500);
   private static final Comparator<Standing> BY_LOG =
       Comparator.comparingLong(Standing::getLastTerm)
           .thenComparingLong(Standing::getLastIndex)

@@ -127,6 +127,19 @@ class ProposalTest {
   }
 
   @Test
+  void aGroupWithARoundTripOfASecondStillElectsAndCommits() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      group.network.delayEachWay = Duration.ofMillis(500);
+      group.write(2);
+      group.kill(group.leader());
+
+      group.write(2);
+
+      group.awaitAgreement();
+    }
+  }
+
+  @Test
   void aStoppingLeaderHandsOver() throws IOException {
     try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
       String leader = group.leader();

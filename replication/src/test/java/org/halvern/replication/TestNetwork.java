@@ -23,6 +23,7 @@ final class TestNetwork {
   volatile Predicate<Packet> lost = _ -> false;
   volatile Predicate<Packet> replyLost = _ -> false;
   volatile Predicate<Packet> repeated = _ -> false;
+  volatile Duration delayEachWay = Duration.ZERO;
 
   TestNetwork(List<String> group) {
     this.group = group;
@@ -68,10 +69,21 @@ final class TestNetwork {
         if (target == null || !own.equals(handlers.get(node))) {
           return CompletableFuture.failedFuture(new IOException("connection refused"));
         }
-        return deliver(new Packet(node, to, request), target)
+        return travel(new Packet(node, to, request))
+            .thenCompose(packet -> deliver(packet, target))
+            .thenCompose(TestNetwork.this::travel)
             .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
       }
     };
+  }
+
+  private <T> CompletableFuture<T> travel(T message) {
+    return delayEachWay.isZero()
+        ? CompletableFuture.completedFuture(message)
+        : CompletableFuture.supplyAsync(
+            () -> message,
+            CompletableFuture.delayedExecutor(
+                delayEachWay.toNanos(), TimeUnit.NANOSECONDS, Thread::startVirtualThread));
   }
 
   private CompletableFuture<PeerReply> deliver(Packet packet, Peers.Handler target) {

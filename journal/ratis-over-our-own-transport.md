@@ -1,0 +1,38 @@
+# Ratis runs over the node's own RPC
+
+## The problem
+
+Ratis gives consensus, but four things that we need sit in its transport or next to it:
+
+- A replica must not campaign unless its log holds the witness's floor.
+- A follower must not store an entry before it has the files that the entry names.
+- Its built-in snapshot transfer keeps sent chunks on the heap, resends everything on each try and does not sync what it receives.
+- It listens on a port of its own, which would need its own authentication, and it writes addresses into the log.
+
+## Options
+
+1. **Ratis's gRPC transport, with a proxy for votes and `notifyInstallSnapshotFromLeader` for catch-up.** Not built. In the source, a
+   follower refuses all entries while an installation is in progress, and the state machine is paused and reloaded from the RPC thread.
+   The attachment rule would have needed the state-machine-data hooks as well. That is three separate mechanisms.
+2. **Our own `RpcType` and `LogAppender`**, both extension points of Ratis. Chosen. Every message passes one class each way
+   (`RaftTransport`, `RaftInbox`), so each gate is a few lines. Ratis can be closed and started again inside a live process, so
+   catch-up, repair and a failed apply all end in the same tested path: verify the checkpoint, restore it, replay the log.
+
+Elections, log matching, commit rules and joint consensus remain Ratis's. The price is that our appender does not pipeline.
+
+## What we found in Ratis 3.3.0
+
+| finding | how we knew | answer |
+| --- | --- | --- |
+| A leader checks that it still has a majority only when its event queue has been empty for an election timeout. Under load, a leader that is heard but hears nothing leads for good, and its heartbeats prevent an election. | Our one-way partition test passed, because it had no load. The random fault test (seed 4) ended with one replica of three leading for 30 s. | `Leadership` does the check itself. The test now has load, and times out after 30 s with the check removed. |
+| `SegmentedRaftLog.close` joins its cache thread while holding the lock that the thread wants. | One test hung once. A loop of restarts during replay reproduced it within half a minute, and the stacks showed the cycle. | Stop that thread first, by reflection. 200 of 200 restarts then finished. |
+| The appender's wake-up is lost if it comes just before the wait. | Read in `AwaitForSignal`. | A semaphore. |
+| A repeated batch makes a follower forget later changes of members. After a failed write, it still finds the entry in its cache. | Read in `ServerState` and `SegmentedRaftLog`. | Repeated batches become heartbeats, and a follower vouches only up to its flush index. |
+| A torn last entry inside the preallocated zeros fails its checksum, and the log does not open. After a power cut that could be every replica. | Read in `SegmentedRaftLogReader`. | We scan the log first, and tell a write that stops at a sector boundary from damage. |
+
+## A wrong guess
+
+We let a follower stall at the first entry whose attachment it lacked, and the leader retry after 100 ms. That caps catch-up at ten
+attachments a second. The random fault test writes small attachments at about that rate, and three times in about 360 faults a newcomer took
+over 10 s to be seated. We did not profile those, but this was the one limit that we could find. The follower now fetches a whole batch's files
+at once, and waits briefly for them.

@@ -6,7 +6,9 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.halvern.storage.codec.Bits;
 
@@ -38,8 +40,12 @@ final class CompactionPolicy {
 
   /** The most useful rewrite, if any, given how long ago a bulk load was last seen. */
   Optional<List<Layer>> next(List<Layer> segments, Duration lull) {
-    return fullTier(segments)
-        .or(() -> overlapping(segments).stream().filter(g -> isWorthMerging(g, lull)).findFirst())
+    List<Layer> base = Overlap.base(segments);
+    return fullTier(segments.stream().filter(Predicate.not(Set.copyOf(base)::contains)).toList())
+        .or(() -> smallNeighbours(base))
+        .or(
+            () ->
+                Overlap.groups(segments).stream().filter(g -> isWorthMerging(g, lull)).findFirst())
         .or(() -> mostKilled(segments).map(List::of));
   }
 
@@ -53,7 +59,7 @@ final class CompactionPolicy {
   /** The rewrites that leave nothing to improve. */
   List<List<Layer>> everything(List<Layer> segments, Retention retention) {
     List<List<Layer>> jobs = new ArrayList<>();
-    for (List<Layer> group : overlapping(segments)) {
+    for (List<Layer> group : Overlap.groups(segments)) {
       if (!jobs.isEmpty() && rowsOf(jobs.getLast()) + rowsOf(group) <= segmentRows) {
         jobs.getLast().addAll(group);
       } else {
@@ -68,8 +74,28 @@ final class CompactionPolicy {
     return jobs;
   }
 
+  /** Small neighbours of the base are joined, unless one is so large that little would be won. */
+  private Optional<List<Layer>> smallNeighbours(List<Layer> base) {
+    for (int first = 0; first < base.size(); first++) {
+      long rows = 0;
+      long largest = 0;
+      int end = first;
+      for (; end < base.size() && rows + base.get(end).rows() <= segmentRows; end++) {
+        rows += base.get(end).rows();
+        largest = Math.max(largest, base.get(end).rows());
+      }
+      List<Layer> run = base.subList(first, end);
+      if (run.size() >= SEGMENTS_PER_TIER && 2 * largest <= rows && !areSiblings(run)) {
+        return Optional.of(run);
+      }
+    }
+    return Optional.empty();
+  }
+
   /**
-   * Small segments are merged with others of their size, so a row is copied a few times at most.
+   * Small strays are merged with others of their size, so a row is copied a few times at most.
+   * Small segments of the base are left out: merged with distant ones, they would overlap all
+   * between.
    */
   private Optional<List<Layer>> fullTier(List<Layer> segments) {
     return segments.stream()
@@ -92,7 +118,7 @@ final class CompactionPolicy {
       return false;
     }
     long rows = rowsOf(group);
-    long strays = rows - mostDisjointRows(group);
+    long strays = rows - rowsOf(Overlap.base(group));
     boolean longLull = lull.minus(SHORT_LULL).toSeconds() >= rows / ROWS_MERGED_PER_SECOND;
     return strays * (longLull ? ROWS_PER_STRAY : 2) >= rows;
   }
@@ -109,39 +135,6 @@ final class CompactionPolicy {
         .max(Comparator.comparingInt(layer -> layer.kills().singles()));
   }
 
-  /** Groups of segments, in the order of patients. Sharing one patient at an end is no overlap. */
-  private static List<List<Layer>> overlapping(List<Layer> segments) {
-    List<Layer> sorted = new ArrayList<>(segments);
-    sorted.sort(
-        Comparator.comparingInt(CompactionPolicy::first).thenComparingInt(CompactionPolicy::last));
-    List<List<Layer>> groups = new ArrayList<>();
-    int reach = 0;
-    for (Layer layer : sorted) {
-      if (first(layer) >= reach) {
-        groups.add(new ArrayList<>());
-      }
-      groups.getLast().add(layer);
-      reach = Math.max(reach, last(layer));
-    }
-    return groups;
-  }
-
-  /** The most rows that segments of a sorted group hold without overlapping one another. */
-  private static long mostDisjointRows(List<Layer> group) {
-    long[] endingWith = new long[group.size()];
-    long most = 0;
-    for (int i = 0; i < endingWith.length; i++) {
-      for (int before = 0; before < i; before++) {
-        if (last(group.get(before)) <= first(group.get(i))) {
-          endingWith[i] = Math.max(endingWith[i], endingWith[before]);
-        }
-      }
-      endingWith[i] += group.get(i).rows();
-      most = Math.max(most, endingWith[i]);
-    }
-    return most;
-  }
-
   /** Roughly how many rows a rewrite would drop. */
   private static long droppableRows(Layer layer, Retention retention) {
     long count = 0;
@@ -155,13 +148,5 @@ final class CompactionPolicy {
   private static boolean areSiblings(List<Layer> group) {
     return group.stream()
         .allMatch(l -> l.segment().siblings == group.getFirst().segment().siblings);
-  }
-
-  private static int first(Layer layer) {
-    return layer.segment().moments.firstPatient;
-  }
-
-  private static int last(Layer layer) {
-    return layer.segment().moments.lastPatient;
   }
 }

@@ -234,7 +234,7 @@ public final class EventStore implements AutoCloseable {
         state.segments().stream().mapToLong(layer -> layer.segment().queryBytes).sum(),
         maintenance.hasWork(),
         maintenance.flushes.get(),
-        maintenance.compactions.get());
+        maintenance.compactor.rewrites.get());
   }
 
   Maintenance maintenance() {

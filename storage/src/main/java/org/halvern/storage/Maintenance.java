@@ -1,18 +1,15 @@
 package org.halvern.storage;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,15 +17,19 @@ import org.slf4j.LoggerFactory;
  * Runs flushes and compactions, one of each at a time, so that a long compaction holds up no flush.
  * Clocks here decide only when work is done, never what a read or a write returns.
  */
-final class Maintenance implements AutoCloseable {
+final class Maintenance implements Compactor.Disk, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Maintenance.class);
   private static final Duration TICK = Duration.ofSeconds(1);
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(30);
   private static final Duration BETWEEN_SWEEPS = Duration.ofSeconds(30);
   private static final Duration KEEP_ID_FILTERS = Duration.ofMinutes(2);
+  private static final Duration WAIT_FOR_ROOM = Duration.ofSeconds(20);
+
+  /** The spare half is for the log, and for other nodes that share the disk. */
+  private static final int FREE_BYTES_PER_BYTE_REWRITTEN = 2;
 
   final AtomicLong flushes = new AtomicLong();
-  final AtomicLong compactions = new AtomicLong();
+  final Compactor compactor;
   private final StoreHead head;
   private final Path folder;
   private final int segmentRows;
@@ -49,6 +50,7 @@ final class Maintenance implements AutoCloseable {
     this.idJoin = idJoin;
     segmentRows = options.segmentRows();
     policy = new CompactionPolicy(segmentRows);
+    compactor = new Compactor(head, folder, segmentRows, this, () -> closing);
     threads.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     if (options.background()) {
       repeat(this::flush, TICK);
@@ -70,7 +72,8 @@ final class Maintenance implements AutoCloseable {
     synchronized (flushing) {
       List<Layer> tails = head.state().fullTails();
       if (!tails.isEmpty()) {
-        try (Rewrite rewrite = rewriteOf(tails)) {
+        try (var rewrite =
+            new Rewrite(tails, head.retention(), folder, segmentRows, () -> closing)) {
           rewrite.copyTails();
           rewrite.install(head);
           flushes.addAndGet(tails.size());
@@ -111,41 +114,27 @@ final class Maintenance implements AutoCloseable {
       try (StoreHead.Pin pin = head.pin()) {
         jobs = planner.apply(pin.state.segments());
       }
-      jobs.forEach(this::rewriteSegments);
+      jobs.forEach(compactor::merge);
       return !jobs.isEmpty();
     }
   }
 
-  private void rewriteSegments(List<Layer> planned) {
-    Set<RowSource> sources = planned.stream().map(Layer::source).collect(Collectors.toSet());
-    try (StoreHead.Pin pin = head.pin()) {
-      List<Layer> inputs =
-          pin.state.segments().stream().filter(layer -> sources.contains(layer.source())).toList();
-      requireRoomFor(inputs.stream().mapToLong(layer -> layer.segment().diskBytes).sum());
-      // Otherwise a rewrite would give damaged bytes a fresh checksum.
-      inputs.forEach(layer -> head.verify(layer.segment()));
-      try (Rewrite rewrite = rewriteOf(inputs)) {
-        rewrite.copySegments();
-        rewrite.install(head);
-        compactions.incrementAndGet();
+  @Override
+  public boolean hasRoomFor(long bytes) {
+    long free = StoreFiles.on(folder, () -> Files.getFileStore(folder).getUsableSpace());
+    return bytes * FREE_BYTES_PER_BYTE_REWRITTEN <= free;
+  }
+
+  @Override
+  public boolean awaitRoomFor(long bytes) {
+    long start = System.nanoTime();
+    while (!hasRoomFor(bytes)) {
+      if (closing || since(start).compareTo(WAIT_FOR_ROOM) > 0) {
+        return false;
       }
+      Uninterruptibles.sleepUninterruptibly(TICK);
     }
-  }
-
-  /** A compaction that filled the disk would make writes fail, so it waits instead. */
-  private void requireRoomFor(long bytes) {
-    StoreFiles.on(
-        folder,
-        () -> {
-          if (Files.getFileStore(folder).getUsableSpace() < bytes + bytes / 4) {
-            throw new IOException("compaction waits for " + bytes + " bytes of free disk");
-          }
-          return folder;
-        });
-  }
-
-  private Rewrite rewriteOf(List<Layer> inputs) {
-    return new Rewrite(inputs, head.retention(), folder, segmentRows, () -> closing);
+    return true;
   }
 
   private void repeat(Runnable task, Duration delay) {

@@ -8,7 +8,8 @@ final class PatientRanges {
   private PatientRanges() {}
 
   /** The first patient of each range, and then the end of the last. No patient is split. */
-  static int[] cut(List<Segment> segments, int segmentRows) {
+  static int[] cut(List<Layer> layers, long segmentRows) {
+    List<Segment> segments = layers.stream().map(Layer::segment).toList();
     int first = segments.stream().mapToInt(s -> s.moments.firstPatient).min().orElseThrow();
     int last = segments.stream().mapToInt(s -> s.moments.lastPatient).max().orElseThrow();
     int[] rowsOfPatient = new int[last - first + 1];

@@ -68,10 +68,9 @@ final class Rewrite implements AutoCloseable {
     writeSegment();
   }
 
-  void copySegments() {
-    List<Segment> segments = inputs.stream().map(Layer::segment).toList();
-    newestStamp = segments.stream().mapToLong(Segment::newestStamp).max().orElseThrow();
-    int[] cuts = PatientRanges.cut(segments, segmentRows);
+  /** No output crosses one of the cuts, which are increasing patients that enclose all others. */
+  void copySegments(int... cuts) {
+    newestStamp = inputs.stream().mapToLong(l -> l.segment().newestStamp()).max().orElseThrow();
     for (int range = 0; range + 1 < cuts.length; range++) {
       for (Layer layer : inputs) {
         copyRange(layer, cuts[range], cuts[range + 1]);
@@ -155,8 +154,10 @@ final class Rewrite implements AutoCloseable {
   /**
    * Swaps the outputs in, carrying over the kills that the inputs suffered meanwhile. It gives up
    * if a bulk load killed some of them, as there may be too many to carry while writes wait.
+   * Returns the segments that it added.
    */
-  void install(StoreHead head) {
+  List<Segment> install(StoreHead head) {
+    List<Segment> installed = List.copyOf(outputs);
     List<Layer> replaced;
     synchronized (head) {
       StoreState state = head.state();
@@ -167,7 +168,7 @@ final class Rewrite implements AutoCloseable {
         Kills copied = copiedKills.get(layer.source());
         if (copied != null) {
           if (copied.masses().size() != layer.kills().masses().size()) {
-            return;
+            return List.of();
           }
           layer.kills().forEachSince(copied, (row, kill) -> carry(layer, row, kill, carried));
         }
@@ -184,6 +185,7 @@ final class Rewrite implements AutoCloseable {
       outputs.clear();
     }
     StoreHead.release(replaced);
+    return installed;
   }
 
   private void carry(Layer from, int row, long kill, Admission carried) {

@@ -106,6 +106,49 @@ final class EventStoreTest {
   }
 
   @Test
+  void aMergeLargerThanTheFreeDiskIsDoneInParts() {
+    for (int file = 1; file <= 12; file++) {
+      String code = "X:" + file;
+      load(
+          file,
+          IntStream.range(0, 900).mapToObj(p -> event(code + "/" + p, 1, p, code, p)).toList());
+    }
+    List<Event> before = live(store, 12);
+    long free = store.stats().diskBytes() / 3;
+    var disk =
+        new Compactor.Disk() {
+          @Override
+          public boolean hasRoomFor(long bytes) {
+            return bytes <= free;
+          }
+
+          @Override
+          public boolean awaitRoomFor(long bytes) {
+            return hasRoomFor(bytes);
+          }
+        };
+    new Compactor(store.head(), folder.resolve("work"), OPTIONS.segmentRows(), disk, () -> false)
+        .merge(store.head().state().segments());
+    assertThat(Overlap.groups(store.head().state().segments()))
+        .allMatch(group -> group.size() == 1);
+    assertThat(live(store, 12)).isEqualTo(before);
+  }
+
+  @Test
+  void filesOfDisjointPatientsAreNotRewrittenForTheirShortLastSegments() {
+    for (int file = 0; file < 8; file++) {
+      load(
+          file + 1,
+          IntStream.range(1100 * file, 1100 * (file + 1))
+              .mapToObj(p -> event("e" + p, 1, p, "X:1", p))
+              .toList());
+    }
+    apply(store, 9, List.of(event("low", 1, 0, "X:1", 0), event("high", 1, 8799, "X:1", 0)));
+    store.checkpoint(folder.resolve("checkpoint"));
+    assertThat(store.maintenance().compactOnce(Duration.ofDays(1))).isFalse();
+  }
+
+  @Test
   void aPatientLargerThanASegmentIsReadWhole() {
     load(
         1, IntStream.range(0, 5000).mapToObj(i -> event("e" + i, 1, 3, "X:" + i % 3, -i)).toList());

@@ -165,7 +165,7 @@ final class StoreModelTest {
       if (flush) {
         rewrite.copyTails();
       } else {
-        rewrite.copySegments();
+        rewrite.copySegments(PatientRanges.cut(inputs, options.segmentRows()));
       }
     }
   }

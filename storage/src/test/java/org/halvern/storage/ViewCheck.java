@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.halvern.model.Event;
@@ -56,7 +57,7 @@ final class ViewCheck {
 
   private static void checkSelector(
       StoreView view, List<Event> live, Selector selector, RandomData data) {
-    Map<Integer, TreeSet<Long>> expected =
+    Map<Integer, SortedSet<Long>> expected =
         live.stream()
             .filter(event -> ModelStore.accepts(selector, event))
             .collect(
@@ -79,7 +80,7 @@ final class ViewCheck {
 
   private static void checkCursor(
       Timelines.Selection selection,
-      Map<Integer, TreeSet<Long>> expected,
+      Map<Integer, SortedSet<Long>> expected,
       int from,
       int to,
       RandomData data) {

@@ -35,6 +35,11 @@ record ReplicaViews(Replica replica, SiteState state) implements SiteViews {
   }
 
   @Override
+  public boolean isServing() {
+    return replica.isServing();
+  }
+
+  @Override
   public void reportDamage(String what) {
     replica.reportDamage(what);
   }

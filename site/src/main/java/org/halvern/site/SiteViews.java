@@ -14,6 +14,9 @@ public interface SiteViews {
    */
   StoreView open(SiteVersion version, Duration timeout);
 
+  /** False while the replica starts, rejoins, or holds less than its site has acknowledged. */
+  boolean isServing();
+
   /** Says that a read met a corrupt file. The replica stops serving and repairs itself. */
   void reportDamage(String what);
 }

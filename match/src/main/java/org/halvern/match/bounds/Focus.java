@@ -29,6 +29,7 @@ public final class Focus {
   private final Runs[] bySelector;
   private Aim aim = Aim.EVERYTHING;
   private boolean skipsNegated;
+  private boolean witnessed;
 
   public Focus(Judge judge) {
     this.judge = judge;
@@ -51,9 +52,11 @@ public final class Focus {
     find(Aim.THRIFTY);
   }
 
-  /** Finds only the witnesses' surroundings. */
-  public void findWitnesses() {
+  /** Finds only the witnesses' surroundings, and returns whether there are any. */
+  public boolean findWitnesses() {
+    witnessed = false;
     find(Aim.WITNESSES);
+    return witnessed;
   }
 
   private void find(Aim aim) {
@@ -87,6 +90,7 @@ public final class Focus {
 
   private void onDoubtfulPattern(Node pattern) {
     if (aim != Aim.EVERYTHING && witness.find(pattern, witnessStep)) {
+      witnessed = true;
       return;
     }
     if (aim != Aim.WITNESSES) {

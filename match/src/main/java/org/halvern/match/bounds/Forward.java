@@ -111,7 +111,17 @@ final class Forward {
     if (node instanceof Node.Chain chain) {
       Runs ends = run(chain.parts().getFirst(), head, from, to, deadline, false);
       for (int part = 1; part < chain.parts().size() && !ends.isEmpty(); part++) {
-        enter(chain.parts().get(part), ends, chain.gaps().get(part - 1));
+        Range gap = chain.gaps().get(part - 1);
+        if (anyWillDo
+            && part == chain.parts().size() - 1
+            && chain.parts().get(part) instanceof Node.Step last
+            && !last.isGuarded()) {
+          return sweeps.clip(
+              sweeps.firstNear(rules.instants(last), ends, gap.min(), gap.max()),
+              -Runs.NEVER,
+              deadline);
+        }
+        enter(chain.parts().get(part), ends, gap);
         ends = ends(chain.parts().get(part), deadline);
       }
       return ends;

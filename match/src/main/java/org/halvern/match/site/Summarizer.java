@@ -90,19 +90,19 @@ final class Summarizer {
     for (int selector : leading) {
       lossy |= !writeSelector(selector, fragment.sure(selector));
     }
-    // Exact selectors already imply every prefix and suffix.
-    if (lossy) {
+    // Exact selectors imply every prefix and suffix, and a witness is a whole match but for one
+    // check.
+    if (lossy && !(plan.hasNegation() && writeWitnesses())) {
       chainPieces.find(chainPieceWriter);
-      if (plan.hasNegation()) {
-        writeWitnesses();
-      }
     }
     return finishSummary();
   }
 
   /** Adds the instants of a match that only another site's negated event could undo. */
-  private void writeWitnesses() {
-    witnesses.findWitnesses();
+  private boolean writeWitnesses() {
+    if (!witnesses.findWitnesses()) {
+      return false;
+    }
     for (int selector : leading) {
       Runs instants = fragment.sure(selector);
       if (!fitsExactly(instants)) {
@@ -110,6 +110,7 @@ final class Summarizer {
         summaryCodec.write(summary, selector, sweeps.cover(used, MAX_WITNESS_INSTANTS));
       }
     }
+    return true;
   }
 
   private int refine(int patient, ByteSource focus) {

@@ -135,13 +135,13 @@ public final class Runs {
    * Becomes the instants of {@code set} that lie from min to max after one of {@code anchors}: the
    * heart of THEN and of every window. With 0 and 0 it is a plain intersection.
    */
-  Runs setNear(Runs set, Runs anchors, long min, long max) {
+  Runs setNear(Runs set, Runs anchors, long min, long max, int maxRuns) {
     size = 0;
     long[] own = set.ends;
     long[] near = anchors.ends;
     int run = 0;
     int anchor = 0;
-    while (run < set.size && anchor < anchors.size) {
+    while (run < set.size && anchor < anchors.size && size < maxRuns) {
       long from = own[2 * run];
       long to = own[2 * run + 1];
       long opening = near[2 * anchor] + min;

@@ -54,7 +54,12 @@ public final class Sweeps {
 
   /** The instants of the set that lie from {@code min} to {@code max} after an anchor. */
   public Runs near(Runs set, Runs anchors, long min, long max) {
-    return min > max ? Runs.NONE : fresh().setNear(set, anchors, min, max);
+    return min > max ? Runs.NONE : fresh().setNear(set, anchors, min, max, Integer.MAX_VALUE);
+  }
+
+  /** The beginning of {@link #near}, for a caller that asks only whether it is empty. */
+  public Runs firstNear(Runs set, Runs anchors, long min, long max) {
+    return min > max ? Runs.NONE : fresh().setNear(set, anchors, min, max, 1);
   }
 
   public Runs subtract(Runs set, Runs removed) {

@@ -46,7 +46,7 @@ Summary kB on the same data, before and after one change that added the first th
 | | two lists of thousands of codes | 67,680 | 16,921 |
 | **Presence of negated selectors**, where the bitmap costs under 3 bytes for each holder of a positive one; otherwise the site says "everyone". It lets more sites decide alone. It is not free where the negated code is common. | `A AND NOT B` | 905 | 438 |
 | | the statin query | 641 | 1,087 |
-| **Dense selectors wait** until sparse ones have given a focus. We expected this to halve readmission queries. It did nothing for them: discharges are common among patients but few for each. It stays because it is what keeps `"LOINC:*"` after a drug at 1 byte a candidate. | washout | 1,156 | 1,130 |
+| **Dense selectors wait** until sparse ones have given a focus. We expected this to halve readmission queries. It did nothing for them: discharges are common among patients but few for each. It stays for steps like `"LOINC:*"`, where K = 1 can settle next to nothing; its share of the gain there was not measured apart. | washout | 1,156 | 1,130 |
 
 The first profile of everyday queries was a surprise: 21% of all CPU was one load instruction, a cache miss on a patient's times, and the algebra hardly showed.
 Cursors now get the whole list of patients and read ahead. Uniting 40 sites' summaries one after another was 18% of adversarial CPU, and is now pairwise.

@@ -94,3 +94,11 @@ def the_last_replica_does_not_serve_an_old_snapshot(story: Story, planted: bool)
 def a_lost_gateway_fails_another_gateways_query(story: Story, planted: bool) -> None:
     story.fault("down", ["gateway-2"] if planted else GROUPS["ledger"], 20)
     story.refuse_query(503)
+
+
+@plants(Planted, "incomplete-soon", faults_known=True)
+def a_silent_site_never_counts_as_down(story: Story, planted: bool) -> None:
+    story.fault("down", GROUPS["b"], 20)
+    story.ask_without_b(0, 0, [], 0, seconds=4).timeout_ms = 4000
+    story.now += 1.1 if planted else 0.1
+    story.ask_without_b(0, 0, [], 0, seconds=3)

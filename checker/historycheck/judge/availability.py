@@ -4,6 +4,7 @@ from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
+from math import inf
 from statistics import median
 
 from ..history import ABANDONED, Answer, Attempt, Call, Export, Finding, History, Withdrawal, Write
@@ -13,6 +14,7 @@ from .visibility import Visibility
 
 WRITE_RECOVERY_SECONDS = 5
 KNOWN_DOWN_SECONDS = 2
+SILENCE_SECONDS = 5
 WRITE_REFUSAL_SECONDS = 10
 HIDDEN_MEDIAN_SECONDS = 1
 TRANSIT_SECONDS = 1
@@ -153,16 +155,20 @@ class AvailabilityJudge:
         )
 
     def _check_known_down(self) -> Iterator[Finding]:
-        """A gateway knows that a site is down once it has itself answered without that site."""
+        """A gateway knows that a site is down once it has given up on it early, or has waited 5 s for it."""
         outages = self._outages
         reported: dict[tuple[str, str], list[Answer]] = defaultdict(list)
         for answer in self._answers:
             for site in answer.body.get("missingSites", []):
                 reported[answer.node, site].append(answer)
 
+        def knowing_from(answer: Answer) -> float:
+            gave_up = answer.end - answer.start < answer.timeout_ms / 1000 - TRANSIT_SECONDS
+            return min(answer.end if gave_up else inf, answer.start + SILENCE_SECONDS)
+
         def known_down(site: str, answer: Answer) -> bool:
             return any(
-                earlier.end < answer.start
+                knowing_from(earlier) < answer.start
                 and outages.sound(answer.node, earlier.start, answer.end)
                 and outages.down_throughout(site, earlier.start, min(answer.end, answer.start + KNOWN_DOWN_SECONDS))
                 == len(outages.groups[site])

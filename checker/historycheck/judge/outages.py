@@ -40,11 +40,13 @@ class Outages:
         clear_cut = all(fault.effect == "down" for fault in self.touching(self.groups[group], start, end))
         return clear_cut and self.has_majority(group, start, end)
 
-    def down_throughout(self, group: str, start: float, end: float, effects: tuple[str, ...] = ("down",)) -> int:
+    def down_throughout(self, group: str, start: float, end: float) -> int:
         faults = [
-            each for each in self.faults if each.effect in effects and each.applied <= start and end <= each.healing
+            each
+            for each in self.faults
+            if each.effect in ("down", "missing") and each.applied <= start and end <= each.healing
         ]
         return sum(any(node in fault.nodes for fault in faults) for node in self.groups[group])
 
     def lacks_majority(self, group: str, start: float, end: float) -> bool:
-        return 2 * self.down_throughout(group, start, end, ("down", "missing")) >= len(self.groups[group])
+        return 2 * self.down_throughout(group, start, end) >= len(self.groups[group])

@@ -14,7 +14,6 @@ def check_snapshots(history: History, seen: Visibility) -> Iterator[Finding]:
     yield from _check_names(history, seen)
     yield from _check_reach(history, seen)
     yield from _check_vocabulary(history, seen)
-    yield from _check_chain(history, seen)
     yield from _check_freshness(history, seen)
     yield from _check_write_order(seen)
 
@@ -74,7 +73,8 @@ def _check_vocabulary(history: History, seen: Visibility) -> Iterator[Finding]:
                 yield Finding("fresh", read.start, f"{name} has the vocabulary {version}, which had been replaced")
 
 
-def _check_chain(history: History, seen: Visibility) -> Iterator[Finding]:
+def check_chain(history: History, seen: Visibility) -> Iterator[Finding]:
+    """Versions only grow, even across an accepted loss."""
     for (older, low), (newer, high) in pairwise(in_order(history, seen)):
         if any(version > high.get(site, inf) for site, version in low.items()):
             detail = f"neither of {older.id} {low} and {newer.id} {high} contains the other"

@@ -11,7 +11,7 @@ from .answers import AnswerJudge
 from .availability import AvailabilityJudge, check_statuses
 from .eras import eras, is_leaving
 from .outages import SETTLE_SECONDS
-from .snapshots import check_snapshots
+from .snapshots import check_chain, check_snapshots
 from .visibility import Visibility
 from .writes import check_writes
 
@@ -49,6 +49,7 @@ def judge(history: History) -> Verdict:
         verdict.findings += check_writes(era, seen_in_era)
         verdict.findings += check_snapshots(era, seen_in_era)
         verdict.findings += AnswerJudge(era, seen_in_era, verdict.counts).check()
+    verdict.findings += check_chain(history, seen)
     verdict.findings += check_statuses(history)
     if history.header.faults_known:
         verdict.findings += AvailabilityJudge(history, seen, verdict.timings).check()

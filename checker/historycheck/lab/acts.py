@@ -9,7 +9,7 @@ from ..history import Act, Fault, Finding, History
 from ..record.recorder import Recorder
 from .nodes import Nodes
 
-_MISSING_SECONDS = 4
+_MISSING_SECONDS = 8
 """How long a site restored from an old backup is watched, to see that it stays missing."""
 
 
@@ -50,8 +50,11 @@ class Acts:
         self._perform(Act("restore", self._history.now(), site=act.site), *words, self._backup(act.site))
         fault.healing = self._history.now()
         self._start(replicas)
+        listening = self._history.now()
         self._recorder.writers.give_up.wait(_MISSING_SECONDS)
-        unaccepted = replace(fault, kind="loss not yet accepted", effect="missing", healing=self._history.now())
+        unaccepted = replace(
+            fault, kind="loss not yet accepted", effect="missing", applied=listening, healing=self._history.now()
+        )
         self._perform(act, "accept-loss", "--site", act.site)
         self._nodes.await_serving(replicas)
         for each in (fault, unaccepted):

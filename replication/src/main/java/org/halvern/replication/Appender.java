@@ -217,6 +217,7 @@ final class Appender extends LogAppenderBase {
         Append.newBuilder()
             .setRaft(UnsafeByteOperations.unsafeWrap(raft.toByteArray()))
             .setVerdict(verdict)
+            .setLeaderPosition(member.parts().applier().progress().history().position())
             .build();
     getFollower().updateLastRpcSendTime(entries.isEmpty());
     return member

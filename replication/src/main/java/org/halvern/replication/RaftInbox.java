@@ -26,6 +26,7 @@ import org.halvern.replication.wire.PeerReply;
 final class RaftInbox {
   private final Member member;
   private final Parts parts;
+  private final Lag lag = new Lag();
 
   /** Held until an append is synced, so that no reply can vouch for an entry that is not. */
   private final ReentrantLock appending = new ReentrantLock();
@@ -33,6 +34,10 @@ final class RaftInbox {
   RaftInbox(Member member) {
     this.member = member;
     this.parts = member.parts();
+  }
+
+  String lagProblem() {
+    return lag.problem(appliedPosition());
   }
 
   PeerReply vote(String caller, ByteString message) throws IOException {
@@ -71,6 +76,7 @@ final class RaftInbox {
     }
     if (request.getLeaderTerm() == member.term()) {
       member.heardFromLeader();
+      lag.leaderIsAt(append.getLeaderPosition(), appliedPosition());
       switch (append.getVerdict()) {
         case BEHIND -> parts.alarms().behind();
         case FORGOT ->
@@ -111,6 +117,10 @@ final class RaftInbox {
     }
   }
 
+  private long appliedPosition() {
+    return parts.applier().progress().history().position();
+  }
+
   private boolean isStored(LogEntryProto entry) {
     return entry.getIndex() <= member.log().getLastCommittedIndex() || holds(entry);
   }
@@ -130,9 +140,11 @@ final class RaftInbox {
             .fetch(files, leader)
             .whenComplete(
                 (_, failure) -> {
-                  if (failure != null
-                      && Failures.unwrap(failure) instanceof Refusal refusal
-                      && refusal.kind() == Refusal.Kind.NOT_FOUND) {
+                  if (failure == null || !(Failures.unwrap(failure) instanceof Refusal refusal)) {
+                    return;
+                  }
+                  lag.blame(String.valueOf(refusal.getMessage()));
+                  if (refusal.kind() == Refusal.Kind.NOT_FOUND) {
                     parts.alarms().behind(); // The leader's checkpoint has taken the file's place.
                   }
                 });

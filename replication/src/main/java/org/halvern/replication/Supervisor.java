@@ -96,6 +96,10 @@ final class Supervisor {
                 ? "rejoining, since " + lifecycle.suspicion()
                 : "",
             obstacle,
+            member()
+                .filter(Member::isTrusted)
+                .map(member -> member.inbox().lagProblem())
+                .orElse(""),
             member().map(member -> member.floorGate().problem()).orElse(""),
             parts.space().isLow()
                 ? "the disk is nearly full, so writes are refused; free some space"

@@ -54,6 +54,24 @@ class LargeFileTest {
   }
 
   @Test
+  void aFollowerWithoutRoomForAFileSaysSoAndRecovers() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      String cramped = group.followers().getFirst();
+      group.freeBytes.put(cramped, TestGroup.DISK_BYTES / 16 + FILE_BYTES / 2);
+      Path file = Mishaps.randomFile(root.resolve("bulk"), FILE_BYTES);
+
+      group.propose(group.replica(group.leader()), "bulk", List.of(file), PATIENCE);
+
+      await(
+          "it says why",
+          () -> group.replica(cramped).status().detail().matches("lags the leader.*no room.*"));
+      group.freeBytes.clear();
+      group.awaitAgreement();
+      assertThat(group.replica(cramped).status().detail()).doesNotContain("lags");
+    }
+  }
+
+  @Test
   void aLostAttachmentIsDamage() throws IOException {
     try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
       Path file = attach(group, "bulk");

@@ -76,7 +76,7 @@ final class FakeCluster implements Snapshots, AutoCloseable {
     this.data = data;
     directory = LoopbackLayout.create(folder, SITES, 2, 1, 2);
     config = directory.readConfig();
-    transport = new Transport(new PeerSecurity.SharedSecret("", directory.readClusterSecret()), 1);
+    transport = new Transport(new PeerSecurity.SharedSecret("", directory.readClusterSecret()));
     for (String site : SITES) {
       startSite(site);
     }
@@ -100,7 +100,7 @@ final class FakeCluster implements Snapshots, AutoCloseable {
     for (NodeConfig node : config.replicas(site)) {
       RpcServer server = new RpcServer(transport, node, () -> config);
       SiteMatcher matcher = new SiteMatcher();
-      server.handle(SiteCalls.PING, (empty, _) -> CompletableFuture.completedFuture(empty));
+      server.handle(SiteCalls.PING, (_, _) -> CompletableFuture.completedFuture(true));
       server.handleBlocking(SiteCalls.SUMMARIZE, (asked, call) -> summarize(matcher, asked, call));
       server.start();
       replicas.put(node.name(), server);

@@ -99,7 +99,7 @@ class GatewayTest {
 
   private void awaitSecondGateway() throws IOException {
     while (members().body().at("/stats/shares").asInt() < 2) {
-      Thread.yield();
+      Thread.onSpinWait();
     }
   }
 

@@ -17,7 +17,6 @@ import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.config.ConfigException;
 import org.halvern.node.config.LiveConfig;
 import org.halvern.node.config.NodeConfig;
-import org.halvern.node.config.Role;
 import org.halvern.node.http.HttpServer;
 import org.halvern.node.rpc.PeerSecurity;
 import org.halvern.node.rpc.RpcClient;
@@ -63,9 +62,9 @@ public final class Node implements NodeContext, AutoCloseable {
     this.http = new HttpServer(self, tls, new TokenFiles(directory));
     PeerSecurity security =
         tls.isPresent()
-            ? new PeerSecurity.MutualTls(tls.get())
+            ? new PeerSecurity.MutualTls(tls.get().sslContext())
             : new PeerSecurity.SharedSecret(name, directory.readClusterSecret());
-    this.transport = new Transport(security, networkThreads(self.role()));
+    this.transport = new Transport(security);
     this.rpcServer = new RpcServer(transport, self, config::current);
     this.rpcClient = new RpcClient(transport);
     timer.setRemoveOnCancelPolicy(true);
@@ -105,11 +104,6 @@ public final class Node implements NodeContext, AutoCloseable {
     } catch (RuntimeException e) {
       LOG.error("Could not act on the new configuration", e);
     }
-  }
-
-  /** A site talks to a few peers; a gateway or the ledger talks to every site. */
-  private static int networkThreads(Role role) {
-    return role == Role.SITE ? 1 : Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
   }
 
   @Override

@@ -6,18 +6,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.halvern.model.Refusal;
 import org.halvern.node.config.ClusterDirectory;
+import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
 import org.halvern.node.rpc.Codec;
+import org.halvern.node.rpc.RpcClient;
 import org.halvern.node.rpc.RpcException;
 import org.halvern.node.rpc.RpcMethod;
 import org.junit.jupiter.api.AfterEach;
@@ -35,6 +43,8 @@ class RpcTest {
       RpcMethod.unary("test.v1/Other", TEXT, TEXT, Role.GATEWAY);
   private static final RpcMethod<String, byte[]> DOWNLOAD =
       RpcMethod.streaming("test.v1/Download", TEXT, Codec.BYTES, Role.GATEWAY);
+  private static final RpcMethod<byte[], byte[]> ECHO =
+      RpcMethod.unary("test.v1/Echo", Codec.BYTES, Codec.BYTES, Role.GATEWAY);
   private static final NodeRole IDLE = _ -> () -> {};
   private static final NodeRole GREETER =
       context -> {
@@ -174,5 +184,89 @@ class RpcTest {
           LockSupport.parkNanos(5_000_000);
         });
     assertThat(received).hasValue(100);
+  }
+
+  @Test
+  void messagesOfEverySizeArriveWholeAmongCancelledOnes() {
+    server.rpcServer().handleBlocking(ECHO, (bytes, _) -> bytes);
+    Random random = new Random(3);
+    List<Runnable> checks = new ArrayList<>();
+    int[] sizes = {0, 1, 16_000, 65_500, 65_536, 65_537, 131_072, 1_000_000};
+    for (int i = 0; i < 600; i++) {
+      byte[] sent = new byte[Math.max(0, sizes[random.nextInt(sizes.length)] - random.nextInt(24))];
+      random.nextBytes(sent);
+      CompletableFuture<byte[]> call = gateway.rpcClient().call(server.self(), ECHO, sent, AMPLE);
+      if (random.nextInt(3) == 0) {
+        call.cancel(false);
+      } else {
+        checks.add(() -> assertThat(call.join()).isEqualTo(sent));
+      }
+    }
+    checks.forEach(Runnable::run);
+  }
+
+  @Test
+  void aPeerThatReadsNothingBlocksNoCallerAndIsGivenUp() throws IOException {
+    server.close();
+    try (ServerSocket _ =
+        new ServerSocket(server.self().rpcPort(), 1, InetAddress.getLoopbackAddress())) {
+      long start = System.nanoTime();
+      List<CompletableFuture<byte[]>> calls = new ArrayList<>();
+      for (int i = 0; i < 3000; i++) {
+        calls.add(gateway.rpcClient().call(server.self(), ECHO, new byte[10_000], AMPLE));
+      }
+      assertThat(Duration.ofNanos(System.nanoTime() - start)).isLessThan(Duration.ofSeconds(4));
+      calls.forEach(call -> assertFails(call, RpcException.Kind.UNREACHABLE));
+    }
+  }
+
+  @Test
+  void noiseOnThePortEndsOnlyItsOwnConnection() throws IOException {
+    Random random = new Random(5);
+    for (int i = 0; i < 300; i++) {
+      byte[] noise = new byte[13 + random.nextInt(60)];
+      random.nextBytes(noise);
+      if (i % 2 == 0) {
+        ByteBuffer.wrap(noise).putInt(noise.length - 13).put((byte) random.nextInt(8));
+      }
+      try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.self().rpcPort())) {
+        socket.getOutputStream().write(noise);
+      }
+    }
+    assertThat(call(gateway, GREET).join()).isEqualTo("hello gateway-1");
+  }
+
+  @Test
+  void aCallForAnotherNodeIsNotServed() {
+    NodeConfig real = server.self();
+    NodeConfig moved =
+        new NodeConfig("a-2", Role.SITE, "a", real.host(), 1, real.rpcPort(), real.dataDir(), 0, 0);
+    assertFails(gateway.rpcClient().call(moved, GREET, "", AMPLE), RpcException.Kind.UNREACHABLE);
+  }
+
+  @Test
+  void aReceiverThatThrowsStopsTheSender() {
+    CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+    server
+        .rpcServer()
+        .handleStream(
+            DOWNLOAD,
+            (_, call, replies) -> {
+              try {
+                while (!call.isCancelled()) {
+                  replies.accept(new byte[1000]);
+                }
+              } finally {
+                stopped.complete(true);
+              }
+            });
+    RpcClient.Receiver<byte[]> fullDisk =
+        _ -> {
+          throw new IOException("disk full");
+        };
+    assertThatThrownBy(
+            () -> gateway.rpcClient().stream(server.self(), DOWNLOAD, "", AMPLE, fullDisk))
+        .hasMessage("disk full");
+    assertThat(stopped).succeedsWithin(Duration.ofSeconds(10));
   }
 }

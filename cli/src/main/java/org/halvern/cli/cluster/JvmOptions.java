@@ -9,8 +9,6 @@ import org.halvern.node.config.Role;
 
 /** Sizes each node's JVM from the machine and from the nodes that share it. */
 record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMachine) {
-  private static final String NETTY = "-Dorg.apache.ratis.thirdparty.io.netty.";
-
   /** From this heap up, a serial full collection would pause long enough to cost an election. */
   private static final int CONCURRENT_GC_FROM_MIB = 1536;
 
@@ -48,9 +46,7 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
             "-XX:+UnlockDiagnosticVMOptions",
             "-XX:ArchiveRelocationMode=0",
             "--enable-native-access=ALL-UNNAMED",
-            "--sun-misc-unsafe-memory-access=allow",
-            NETTY + "allocator.numDirectArenas=" + Math.clamp(cores / 4, 1, 4),
-            NETTY + "allocator.numHeapArenas=1"));
+            "--sun-misc-unsafe-memory-access=allow"));
     // The launcher has picked the ahead-of-time cache that suits this Java, if there is one.
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(option -> option.startsWith("-XX:AOTCache="))

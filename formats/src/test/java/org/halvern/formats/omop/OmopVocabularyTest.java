@@ -65,8 +65,14 @@ class OmopVocabularyTest {
   @Test
   void athenasTabsInAnotherOrderGiveTheSameBytes() throws IOException {
     String tabs =
-        "concept_code\tconcept_id\tconcept_name\tvocabulary_id\r\n"
-            + "a7\t-2\tMénière\tRxNorm\r\n10\t1\tBleed\tSNOMED\r\n30\t3\tBleed, upper\tSNOMED\r\n";
+        """
+        concept_code|concept_id|concept_name|vocabulary_id
+        a7|-2|Ménière|RxNorm
+        10|1|Bleed|SNOMED
+        30|3|Bleed, upper|SNOMED
+        """
+            .replace('|', '\t')
+            .replace("\n", "\r\n");
     assertThat(build(tabs, ANCESTORS.replace(',', '\t'))).isEqualTo(build(CONCEPTS, ANCESTORS));
     assertThat(open(build(tabs.replace("\tBleed\t", "\t\"5 inch\t"), ANCESTORS)).find("SNOMED:10"))
         .contains(new Concept("SNOMED:10", "\"5 inch", 2));

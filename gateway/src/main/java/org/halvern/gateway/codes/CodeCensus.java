@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -79,7 +80,7 @@ public final class CodeCensus {
 
   private Count count(Snapshot snapshot) {
     Map<String, StoredCode> codes = new ConcurrentHashMap<>();
-    Map<String, Future<Integer>> rowsBySite = new ConcurrentHashMap<>();
+    Map<String, Future<Integer>> rowsBySite = new HashMap<>();
     try (ExecutorService askers =
         Executors.newFixedThreadPool(
             SITES_AT_ONCE, Thread.ofPlatform().name("census").daemon().factory())) {

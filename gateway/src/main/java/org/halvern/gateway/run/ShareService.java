@@ -47,7 +47,7 @@ public final class ShareService {
   }
 
   public void serve(RpcServer server) {
-    server.handle(SiteCalls.PING, (empty, _) -> CompletableFuture.completedFuture(empty));
+    server.handle(SiteCalls.PING, (_, _) -> CompletableFuture.completedFuture(true));
     server.handleStream(MERGE, this::merge);
   }
 

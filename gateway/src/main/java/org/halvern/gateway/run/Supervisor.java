@@ -34,7 +34,7 @@ public final class Supervisor<R> {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(40);
 
   /** Longer than the RPC client's pause between dials, so that a fresh dial has been refused. */
-  private static final long REDIAL_NANOS = MILLISECONDS.toNanos(120);
+  private static final long REDIAL_NANOS = MILLISECONDS.toNanos(70);
 
   /** How long a down site that neither refuses nor answers gets to show that it is back. */
   private static final long GRACE_NANOS = MILLISECONDS.toNanos(700);

@@ -29,6 +29,7 @@ final class Replica {
   private boolean pingOutstanding;
   private long pingSent;
 
+  private boolean serving = true;
   private boolean unreachable;
   private long failedCallSent;
 
@@ -54,7 +55,8 @@ final class Replica {
   }
 
   /** Falls at once and rises slowly, so one hiccup does not pass for a slow link. */
-  synchronized void ponged(long sent, long now) {
+  synchronized void ponged(long sent, long now, boolean nowServing) {
+    serving = nowServing;
     long sample = now - sent;
     roundTripNanos = !measured || sample < roundTripNanos ? sample : (roundTripNanos + sample) / 2;
     measured = true;
@@ -83,6 +85,7 @@ final class Replica {
   }
 
   synchronized void served(long now) {
+    serving = true;
     heard(now);
     avoidanceNanos /= 2;
   }
@@ -121,7 +124,7 @@ final class Replica {
   }
 
   synchronized boolean isDown() {
-    return unreachable || silentBeats > SILENT_BEATS_WHEN_DOWN;
+    return unreachable || !serving || silentBeats > SILENT_BEATS_WHEN_DOWN;
   }
 
   synchronized boolean wasUnreachableSince(long since) {

@@ -20,8 +20,9 @@ import org.halvern.node.summaries.SiteCalls;
 /**
  * Watches every site replica, through the replies to queries and a ping each second.
  *
- * <p>A replica is <em>down</em> if connections to it fail, or if it has answered nothing for five
- * seconds. A site is down if all of its replicas are. A site that answers late is only slow.
+ * <p>A replica is <em>down</em> if connections to it fail, if it says that it serves no reads, or
+ * if it has answered nothing for five seconds. A site is down if all of its replicas are. A site
+ * that answers late is only slow.
  */
 public final class SiteHealth implements SiteWatch {
   /** How often {@link #beat} must be called. */
@@ -102,7 +103,7 @@ public final class SiteHealth implements SiteWatch {
                 new ReplicaReport(
                     replica.node().name(),
                     standing.toLowerCase(Locale.ROOT),
-                    replica.roundTripNanos() / 1000 / 1000.0));
+                    Math.round(replica.roundTripNanos() / 1e3) / 1e3));
           }
           report.put(site, rows);
         });
@@ -140,9 +141,9 @@ public final class SiteHealth implements SiteWatch {
     var _ =
         rpc.callDirect(replica.node(), SiteCalls.PING, EMPTY, PING_TIMEOUT)
             .whenComplete(
-                (_, failure) -> {
+                (serving, failure) -> {
                   if (failure == null) {
-                    replica.ponged(sent, System.nanoTime());
+                    replica.ponged(sent, System.nanoTime(), serving);
                   } else if (!(failure instanceof RpcException rpcFailure
                       && rpcFailure.kind() == RpcException.Kind.TIMED_OUT)) {
                     replica.unreachable(sent);

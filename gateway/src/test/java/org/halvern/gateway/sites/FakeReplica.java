@@ -25,12 +25,13 @@ final class FakeReplica implements AutoCloseable {
   volatile long linkMillis;
 
   volatile long workMillis;
+  volatile boolean serving = true;
   volatile Refusal refusal;
   private final RpcServer server;
 
   FakeReplica(Transport transport, NodeConfig self, ClusterConfig cluster) throws IOException {
     server = new RpcServer(transport, self, () -> cluster);
-    server.handle(SiteCalls.PING, (empty, _) -> after(linkMillis, empty));
+    server.handle(SiteCalls.PING, (_, _) -> after(linkMillis, serving));
     SummaryReply reply =
         SummaryReply.newBuilder().setReply(ByteString.copyFromUtf8(self.name())).build();
     server.handle(

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -39,7 +40,7 @@ class HedgingTest {
       new Snapshot("s", 1, ImmutableSortedMap.of("a", VERSION, "b", VERSION, "c", VERSION), 0);
 
   private final Transport transport =
-      new Transport(new PeerSecurity.SharedSecret("gateway-1", "secret"), 1);
+      new Transport(new PeerSecurity.SharedSecret("gateway-1", "secret"));
   private final RpcClient rpc = new RpcClient(transport);
   private final Map<String, FakeReplica> replicas = new HashMap<>();
   private ClusterConfig cluster;
@@ -164,6 +165,17 @@ class HedgingTest {
     assertThat(health.downAmong(SITES)).isEmpty();
   }
 
+  @Test
+  void aSiteWhoseReplicasRunButServeNothingIsDown() throws InterruptedException {
+    replicasOf("a").forEach(replica -> replica.serving = false);
+    health.beat();
+    await(() -> health.downAmong(SITES).contains("a"));
+    replicas.get("a-2").serving = true;
+    health.beat();
+    await(() -> health.downAmong(SITES).isEmpty());
+    assertThat(repliers(whole("a"))).containsExactly("a-2");
+  }
+
   private void restart(String name) throws IOException {
     replicas.put(name, new FakeReplica(transport, cluster.node(name).orElseThrow(), cluster));
   }
@@ -192,13 +204,14 @@ class HedgingTest {
   void cancellingARoundReachesTheReplicas() throws InterruptedException {
     FakeReplica busy = replicas.get("a-1");
     busy.workMillis = FakeReplica.FOREVER_MILLIS;
-    Thread.startVirtualThread(
-        () -> {
-          while (busy.calls.get() == 0) {
-            Thread.yield();
-          }
-          cancelled = true;
-        });
+    var _ =
+        Executors.newVirtualThreadPerTaskExecutor()
+            .submit(
+                () -> {
+                  await(() -> busy.calls.get() > 0);
+                  cancelled = true;
+                  return true;
+                });
     assertThatThrownBy(() -> repliers(whole("a"))).isInstanceOf(CancellationException.class);
     await(() -> busy.cancellations.get() == 1);
   }

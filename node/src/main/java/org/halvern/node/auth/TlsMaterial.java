@@ -5,22 +5,26 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
 import java.security.KeyStore;
 import java.security.PrivateKey;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
-import org.apache.ratis.thirdparty.io.grpc.util.CertificateUtils;
 import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.config.ConfigException;
 
 /**
- * A node's certificate and the authorities it trusts, in the form that gRPC and Jetty both accept.
- * The certificate's subject is {@code CN=NODE}, and its alternative names hold the node's name and
- * its host's address.
+ * A node's certificate and the authorities it trusts, for both of its ports. The certificate's
+ * subject is {@code CN=NODE}, and its alternative names hold the node's name and its host's
+ * address.
  */
 public record TlsMaterial(KeyManager keyManager, TrustManager trustManager) {
   private static final char[] NO_PASSWORD = {};
@@ -32,7 +36,7 @@ public record TlsMaterial(KeyManager keyManager, TrustManager trustManager) {
       return new TlsMaterial(
           keyManager(folder.resolve(node + ".key"), folder.resolve(node + ".crt")),
           trustManager(folder.resolve("ca.crt")));
-    } catch (IOException | GeneralSecurityException e) {
+    } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
       throw new ConfigException(
           "the certificate of " + node + " cannot be loaded from " + folder + ": " + e);
     }
@@ -62,12 +66,13 @@ public record TlsMaterial(KeyManager keyManager, TrustManager trustManager) {
 
   private static KeyManager keyManager(Path keyFile, Path chainFile)
       throws IOException, GeneralSecurityException {
-    PrivateKey key;
-    try (InputStream in = Files.newInputStream(keyFile)) {
-      key = CertificateUtils.getPrivateKey(in);
-    }
+    X509Certificate[] chain = certificates(chainFile);
+    String encoded = Files.readString(keyFile).replaceAll("-----[A-Z ]+-----", "");
+    PrivateKey key =
+        KeyFactory.getInstance(chain[0].getPublicKey().getAlgorithm())
+            .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(encoded)));
     KeyStore store = emptyStore();
-    store.setKeyEntry("node", key, NO_PASSWORD, certificates(chainFile));
+    store.setKeyEntry("node", key, NO_PASSWORD, chain);
     KeyManagerFactory factory = KeyManagerFactory.getInstance("SunX509");
     factory.init(store, NO_PASSWORD);
     return factory.getKeyManagers()[0];
@@ -76,7 +81,14 @@ public record TlsMaterial(KeyManager keyManager, TrustManager trustManager) {
   private static X509Certificate[] certificates(Path file)
       throws IOException, GeneralSecurityException {
     try (InputStream in = Files.newInputStream(file)) {
-      return CertificateUtils.getX509Certificates(in);
+      X509Certificate[] found =
+          CertificateFactory.getInstance("X.509").generateCertificates(in).stream()
+              .map(X509Certificate.class::cast)
+              .toArray(X509Certificate[]::new);
+      if (found.length == 0) {
+        throw new CertificateException(file + " holds no certificate");
+      }
+      return found;
     }
   }
 

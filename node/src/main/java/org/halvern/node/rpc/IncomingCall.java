@@ -3,35 +3,30 @@ package org.halvern.node.rpc;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
-import org.apache.ratis.thirdparty.io.grpc.Context;
-import org.apache.ratis.thirdparty.io.grpc.Deadline;
-import org.apache.ratis.thirdparty.io.grpc.Metadata;
-import org.apache.ratis.thirdparty.io.grpc.ServerCall;
-import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.halvern.node.config.NodeConfig;
 import org.jspecify.annotations.Nullable;
 
-/** The server's end of one admitted call. gRPC calls the listener methods on an event loop. */
-final class IncomingCall extends ServerCall.Listener<byte[]> implements RpcCall {
-  private final ServerCall<byte[], byte[]> call;
+/** The server's end of one admitted call. */
+final class IncomingCall implements RpcCall {
+  final int number;
+  final long deadlineNanos;
+  private final ServedConnection connection;
   private final NodeConfig caller;
-  private final @Nullable Deadline deadline = Context.current().getDeadline();
-  private final BiFunction<byte[], IncomingCall, CompletableFuture<?>> handler;
+  private final String method;
   private volatile boolean cancelled;
-  private byte @Nullable [] request;
-  private @Nullable CompletableFuture<?> work;
-  private boolean headersSent;
+  private volatile @Nullable CompletableFuture<?> work;
 
-  /** The handler returns the work to cancel if the caller leaves. */
   IncomingCall(
-      ServerCall<byte[], byte[]> call,
+      ServedConnection connection,
+      int number,
       NodeConfig caller,
-      BiFunction<byte[], IncomingCall, CompletableFuture<?>> handler) {
-    this.call = call;
+      String method,
+      long deadlineNanos) {
+    this.connection = connection;
+    this.number = number;
     this.caller = caller;
-    this.handler = handler;
+    this.method = method;
+    this.deadlineNanos = deadlineNanos;
   }
 
   @Override
@@ -41,9 +36,7 @@ final class IncomingCall extends ServerCall.Listener<byte[]> implements RpcCall 
 
   @Override
   public Duration timeLeft() {
-    return deadline == null
-        ? Duration.ZERO
-        : Duration.ofNanos(Math.max(0, deadline.timeRemaining(TimeUnit.NANOSECONDS)));
+    return Duration.ofNanos(Math.max(0, deadlineNanos - System.nanoTime()));
   }
 
   @Override
@@ -51,71 +44,50 @@ final class IncomingCall extends ServerCall.Listener<byte[]> implements RpcCall 
     return cancelled;
   }
 
-  @Override
-  public void onMessage(byte[] message) {
-    request = message;
-  }
-
-  @Override
-  public void onHalfClose() {
-    byte[] message = request;
-    request = null;
-    if (message == null) {
-      call.close(Status.INVALID_ARGUMENT.withDescription("no request"), new Metadata());
-      return;
-    }
-    try {
-      work = handler.apply(message, this);
-    } catch (RuntimeException e) {
-      finish(e);
+  /** Names the work to cancel if the caller leaves. */
+  void attach(CompletableFuture<?> started) {
+    work = started;
+    if (cancelled) {
+      started.cancel(false);
     }
   }
 
-  @Override
-  public void onCancel() {
+  void cancel() {
     cancelled = true;
-    onReady();
-    if (work != null) {
-      work.cancel(false);
+    CompletableFuture<?> started = work;
+    if (started != null) {
+      started.cancel(false);
     }
   }
 
-  @Override
-  public synchronized void onReady() {
-    notifyAll();
-  }
-
-  void send(byte[] reply) {
-    if (!headersSent) {
-      headersSent = true;
-      call.sendHeaders(new Metadata());
-    }
-    call.sendMessage(reply);
-  }
-
-  /** Blocks until the connection can take more without queueing it. */
-  synchronized void awaitRoom() {
+  /** Blocks until the socket has taken the item, which also keeps items in their order. */
+  void sendItem(byte[] item) {
+    Outbox outbox = connection.outbox();
+    outbox.send(new Message(Message.Type.ITEM, number, checked(item)));
     try {
-      while (!cancelled && !call.isReady()) {
-        wait();
+      if (!outbox.awaitEmpty() || cancelled) {
+        throw new CancellationException("the caller has left");
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new CancellationException("interrupted");
     }
-    if (cancelled) {
-      throw new CancellationException("the caller has left");
+  }
+
+  void reply(byte[] reply) {
+    connection.finish(new Message(Message.Type.REPLY, number, checked(reply)));
+  }
+
+  void fail(Throwable failure) {
+    if (!cancelled) {
+      connection.finish(Failures.ofHandler(number, method, failure));
     }
   }
 
-  void finish(@Nullable Throwable failure) {
-    if (cancelled) {
-      return;
+  private static byte[] checked(byte[] message) {
+    if (message.length > RpcMethod.MAX_MESSAGE_BYTES) {
+      throw new IllegalStateException("a reply of " + message.length + " bytes is too large");
     }
-    if (failure == null) {
-      call.close(Status.OK, new Metadata());
-    } else {
-      Failures.send(call, failure);
-    }
+    return message;
   }
 }

@@ -2,69 +2,56 @@ package org.halvern.node.rpc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.IOException;
+import java.net.Socket;
 import java.security.MessageDigest;
 import java.util.Optional;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLPeerUnverifiedException;
-import javax.net.ssl.SSLSession;
-import org.apache.ratis.thirdparty.io.grpc.Attributes;
-import org.apache.ratis.thirdparty.io.grpc.ChannelCredentials;
-import org.apache.ratis.thirdparty.io.grpc.Grpc;
-import org.apache.ratis.thirdparty.io.grpc.InsecureChannelCredentials;
-import org.apache.ratis.thirdparty.io.grpc.InsecureServerCredentials;
-import org.apache.ratis.thirdparty.io.grpc.Metadata;
-import org.apache.ratis.thirdparty.io.grpc.ServerCredentials;
-import org.apache.ratis.thirdparty.io.grpc.TlsChannelCredentials;
-import org.apache.ratis.thirdparty.io.grpc.TlsServerCredentials;
-import org.halvern.node.auth.TlsMaterial;
+import javax.net.ssl.SSLSocket;
+import org.halvern.node.config.NodeConfig;
 
-/** How nodes prove to each other who they are. */
+/** How nodes prove to each other who they are, once for each connection. */
 public sealed interface PeerSecurity {
-  ServerCredentials serverCredentials();
+  /** What a caller says of itself in its first message. */
+  record Claim(String name, String secret) {
+    @Override
+    public String toString() {
+      return name;
+    }
+  }
 
-  ChannelCredentials channelCredentials();
+  /** Secures a connection that this node has made. */
+  Socket secureOutgoing(Socket plain, NodeConfig callee) throws IOException;
 
-  /** Adds to an outgoing call whatever its connection does not already prove. */
-  void identify(Metadata headers);
+  /** Secures a connection that this node has accepted. */
+  Socket secureIncoming(Socket plain) throws IOException;
+
+  Claim claim();
 
   /** The name of the calling node; empty if it has proved none. */
-  Optional<String> callerName(Attributes connection, Metadata headers);
+  Optional<String> callerName(Socket secured, Claim claim) throws IOException;
 
   /** For loopback only: whoever knows the cluster's secret is believed about its name. */
-  final class SharedSecret implements PeerSecurity {
-    private static final Metadata.Key<String> CALLER =
-        Metadata.Key.of("halvern-caller", Metadata.ASCII_STRING_MARSHALLER);
-    private static final Metadata.Key<String> SECRET =
-        Metadata.Key.of("halvern-secret", Metadata.ASCII_STRING_MARSHALLER);
-
-    private final String self;
-    private final String secret;
-
+  record SharedSecret(Claim claim) implements PeerSecurity {
     public SharedSecret(String self, String secret) {
-      this.self = self;
-      this.secret = secret;
+      this(new Claim(self, secret));
     }
 
     @Override
-    public ServerCredentials serverCredentials() {
-      return InsecureServerCredentials.create();
+    public Socket secureOutgoing(Socket plain, NodeConfig callee) {
+      return plain;
     }
 
     @Override
-    public ChannelCredentials channelCredentials() {
-      return InsecureChannelCredentials.create();
+    public Socket secureIncoming(Socket plain) {
+      return plain;
     }
 
     @Override
-    public void identify(Metadata headers) {
-      headers.put(CALLER, self);
-      headers.put(SECRET, secret);
-    }
-
-    @Override
-    public Optional<String> callerName(Attributes connection, Metadata headers) {
-      String shown = headers.get(SECRET);
-      return shown != null && MessageDigest.isEqual(shown.getBytes(UTF_8), secret.getBytes(UTF_8))
-          ? Optional.ofNullable(headers.get(CALLER))
+    public Optional<String> callerName(Socket secured, Claim shown) {
+      return MessageDigest.isEqual(shown.secret.getBytes(UTF_8), claim.secret.getBytes(UTF_8))
+          ? Optional.of(shown.name)
           : Optional.empty();
     }
   }
@@ -72,40 +59,51 @@ public sealed interface PeerSecurity {
   /**
    * Both ends show a certificate from the cluster's authority, with the subject {@code CN=NODE}.
    */
-  record MutualTls(TlsMaterial material) implements PeerSecurity {
+  record MutualTls(SSLContext context) implements PeerSecurity {
     private static final String COMMON_NAME = "CN=";
 
     @Override
-    public ServerCredentials serverCredentials() {
-      return TlsServerCredentials.newBuilder()
-          .keyManager(material.keyManager())
-          .trustManager(material.trustManager())
-          .clientAuth(TlsServerCredentials.ClientAuth.REQUIRE)
-          .build();
-    }
-
-    @Override
-    public ChannelCredentials channelCredentials() {
-      return TlsChannelCredentials.newBuilder()
-          .keyManager(material.keyManager())
-          .trustManager(material.trustManager())
-          .build();
-    }
-
-    @Override
-    public void identify(Metadata headers) {}
-
-    @Override
-    public Optional<String> callerName(Attributes connection, Metadata headers) {
-      SSLSession session = connection.get(Grpc.TRANSPORT_ATTR_SSL_SESSION);
-      try {
-        String subject = session == null ? "" : session.getPeerPrincipal().getName();
-        return subject.startsWith(COMMON_NAME)
-            ? Optional.of(subject.substring(COMMON_NAME.length()))
-            : Optional.empty();
-      } catch (SSLPeerUnverifiedException e) {
-        return Optional.empty();
+    public Socket secureOutgoing(Socket plain, NodeConfig callee) throws IOException {
+      SSLSocket secured =
+          (SSLSocket)
+              context
+                  .getSocketFactory()
+                  .createSocket(plain, callee.host().address(), callee.rpcPort(), true);
+      // It must be that node's own certificate, not just any on its host.
+      if (!peerName(handshake(secured)).equals(Optional.of(callee.name()))) {
+        throw new SSLPeerUnverifiedException("its port shows the certificate of another node");
       }
+      return secured;
+    }
+
+    @Override
+    public Socket secureIncoming(Socket plain) throws IOException {
+      SSLSocket secured = (SSLSocket) context.getSocketFactory().createSocket(plain, null, true);
+      secured.setNeedClientAuth(true);
+      return handshake(secured);
+    }
+
+    @Override
+    public Claim claim() {
+      return new Claim("", "");
+    }
+
+    @Override
+    public Optional<String> callerName(Socket secured, Claim ignored) throws IOException {
+      return peerName((SSLSocket) secured);
+    }
+
+    private static SSLSocket handshake(SSLSocket socket) throws IOException {
+      socket.setEnabledProtocols(new String[] {"TLSv1.3"});
+      socket.startHandshake();
+      return socket;
+    }
+
+    private static Optional<String> peerName(SSLSocket socket) throws SSLPeerUnverifiedException {
+      String subject = socket.getSession().getPeerPrincipal().getName();
+      return subject.startsWith(COMMON_NAME)
+          ? Optional.of(subject.substring(COMMON_NAME.length()))
+          : Optional.empty();
     }
   }
 }

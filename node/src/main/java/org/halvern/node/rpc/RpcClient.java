@@ -4,27 +4,16 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.Map;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
-import org.apache.ratis.thirdparty.io.grpc.CallOptions;
-import org.apache.ratis.thirdparty.io.grpc.ClientCall;
-import org.apache.ratis.thirdparty.io.grpc.Context;
-import org.apache.ratis.thirdparty.io.grpc.Metadata;
-import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.halvern.node.config.NodeConfig;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Calls other nodes, over one connection each. It never retries. A call fails with the handler's
  * {@link org.halvern.model.Refusal} or with an {@link RpcException}.
  */
 public final class RpcClient implements AutoCloseable {
-  private static final int STREAM_READ_AHEAD = 2;
-
   /** Takes the items of a streamed reply. */
   @FunctionalInterface
   public interface Receiver<R> {
@@ -40,8 +29,8 @@ public final class RpcClient implements AutoCloseable {
   }
 
   /**
-   * Starts a call. The future completes on a virtual thread, where stages may block. Cancelling
-   * this future (not a stage derived from it) cancels the handler.
+   * Starts a call, without blocking. The future completes on a virtual thread, where stages may
+   * block. Cancelling this future (not a stage derived from it) cancels the handler.
    */
   public <Q, R> CompletableFuture<R> call(
       NodeConfig node, RpcMethod<Q, R> method, Q request, Duration timeout) {
@@ -55,50 +44,46 @@ public final class RpcClient implements AutoCloseable {
   }
 
   /**
-   * Makes a streaming call, and hands each item to the receiver on this thread. The sender is held
-   * back while the receiver is busy, and cancelled if it throws.
+   * Makes a streaming call, and hands each item to the receiver on this thread. It has a connection
+   * of its own, so TCP holds the sender back while the receiver is busy, and no other call waits.
    *
-   * @param timeout for the whole stream; a peer that falls silent is noticed within 15 seconds
+   * @param timeout for the whole stream; a peer that falls silent is noticed within 7 seconds
    */
   public <Q, R> void stream(
       NodeConfig node, RpcMethod<Q, R> method, Q request, Duration timeout, Receiver<R> receiver)
       throws IOException {
-    record End(Status status, Metadata trailers) {}
-    BlockingQueue<Object> arrivals = new LinkedBlockingQueue<>(); // bounded by what is requested
-    ClientCall.Listener<byte[]> listener =
-        new ClientCall.Listener<>() {
+    Connection connection = new Connection(transport, node);
+    CompletableFuture<Boolean> end = new CompletableFuture<>();
+    var _ = end.whenComplete((_, _) -> connection.close());
+    Connection.Listener listener =
+        new Connection.Listener() {
           @Override
-          public void onMessage(byte[] message) {
-            arrivals.add(message);
+          public void onItem(byte[] item) throws IOException {
+            receiver.accept(method.reply.decoder().apply(item));
           }
 
           @Override
-          public void onClose(Status status, Metadata trailers) {
-            arrivals.add(new End(status, trailers));
+          public void onReply(byte[] empty) {
+            end.complete(true);
+          }
+
+          @Override
+          public void onFailure(RuntimeException failure) {
+            end.completeExceptionally(failure);
           }
         };
-    ClientCall<byte[], byte[]> call = start(node, method, request, timeout, listener);
-    try {
-      Object arrival = arrivals.take();
-      while (arrival instanceof byte[] message) {
-        receiver.accept(method.reply.decoder().apply(message));
-        call.request(1);
-        arrival = arrivals.take();
-      }
-      End end = (End) arrival;
-      if (!end.status().isOk()) {
-        throw Failures.received(node.name(), end.status(), end.trailers());
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+    connection.start(method.name(), method.request.encoder().apply(request), timeout, listener);
+    connection.run();
+    Throwable failure = end.handle((_, thrown) -> thrown).join();
+    if (failure != null && Thread.currentThread().isInterrupted()) {
       throw new InterruptedIOException("interrupted while reading from " + node.name());
-    } finally {
-      call.cancel("the caller stopped reading", null);
+    } else if (failure instanceof RuntimeException cause) {
+      throw cause;
     }
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
     closed = true;
     connections.values().forEach(Connection::close);
   }
@@ -106,27 +91,19 @@ public final class RpcClient implements AutoCloseable {
   private <Q, R> CompletableFuture<R> call(
       NodeConfig node, RpcMethod<Q, R> method, Q request, Duration timeout, Executor completer) {
     CompletableFuture<R> result = new CompletableFuture<>();
-    ClientCall.Listener<byte[]> listener =
-        new ClientCall.Listener<>() {
-          private byte @Nullable [] reply;
-
+    Connection.Listener listener =
+        new Connection.Listener() {
           @Override
-          public void onMessage(byte[] message) {
-            reply = message;
+          public void onReply(byte[] reply) {
+            completer.execute(() -> complete(reply));
           }
 
           @Override
-          public void onClose(Status status, Metadata trailers) {
-            if (!result.isDone()) {
-              completer.execute(() -> complete(status, trailers));
-            }
+          public void onFailure(RuntimeException failure) {
+            completer.execute(() -> result.completeExceptionally(failure));
           }
 
-          private void complete(Status status, Metadata trailers) {
-            if (!status.isOk() || reply == null) {
-              result.completeExceptionally(Failures.received(node.name(), status, trailers));
-              return;
-            }
+          private void complete(byte[] reply) {
             try {
               result.complete(method.reply.decoder().apply(reply));
             } catch (RuntimeException e) {
@@ -135,62 +112,51 @@ public final class RpcClient implements AutoCloseable {
             }
           }
         };
-    ClientCall<byte[], byte[]> call = start(node, method, request, timeout, listener);
+    byte[] encoded = method.request.encoder().apply(request);
+    Connection connection = connection(node);
+    Connection.Call call = connection.start(method.name(), encoded, timeout, listener);
     var _ =
-        result.whenComplete(
-            (_, _) -> {
-              if (result.isCancelled()) {
-                call.cancel("the caller no longer needs it", null);
-              }
+        result.exceptionally(
+            _ -> {
+              connection.cancel(call);
+              return null;
             });
     return result;
   }
 
-  private <Q> ClientCall<byte[], byte[]> start(
-      NodeConfig node,
-      RpcMethod<Q, ?> method,
-      Q request,
-      Duration timeout,
-      ClientCall.Listener<byte[]> listener) {
-    byte[] message = method.request.encoder().apply(request);
-    Metadata headers = new Metadata();
-    headers.put(Transport.RECIPIENT, node.name());
-    transport.security.identify(headers);
-    CallOptions options =
-        CallOptions.DEFAULT.withDeadlineAfter(timeout.toNanos(), TimeUnit.NANOSECONDS);
-    // Made inside a handler, a call would otherwise die with the call that the handler serves.
-    Context outer = Context.ROOT.attach();
-    try {
-      ClientCall<byte[], byte[]> call =
-          connection(node).channel().newCall(method.descriptor, options);
-      call.start(listener, headers);
-      call.request(STREAM_READ_AHEAD);
-      call.sendMessage(message);
-      call.halfClose();
-      return call;
-    } finally {
-      Context.ROOT.detach(outer);
-    }
-  }
-
   private Connection connection(NodeConfig node) {
     Connection known = connections.get(node.name());
-    return known != null && known.leadsTo(node) ? known : connect(node);
+    if (known != null && known.serves(node)) {
+      return known;
+    }
+    Connection current = connect(node);
+    // Outside the lock, since it runs the stages of any calls to an address that the node has left.
+    if (known != null && known != current) {
+      known.close();
+    }
+    return current;
   }
 
   private synchronized Connection connect(NodeConfig node) {
     Connection known = connections.get(node.name());
-    if (known != null && known.leadsTo(node)) {
+    if (known != null && known.serves(node)) {
       return known;
     }
     Connection fresh = new Connection(transport, node);
     connections.put(node.name(), fresh);
-    if (known != null) {
-      known.close();
-    }
     if (closed) {
       fresh.close();
+    } else {
+      transport.socketThreads.execute(() -> read(fresh));
     }
     return fresh;
+  }
+
+  private static void read(Connection connection) {
+    try {
+      connection.run();
+    } catch (IOException e) {
+      // The peer broke the protocol. The connection has ended, and its calls have failed.
+    }
   }
 }

@@ -3,7 +3,6 @@ package org.halvern.node.rpc;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import java.util.Set;
-import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
 import org.halvern.node.config.Role;
 
 /**
@@ -20,29 +19,25 @@ public final class RpcMethod<Q, R> {
   final Codec<Q> request;
   final Codec<R> reply;
   final Set<Role> callers;
-  final MethodDescriptor<byte[], byte[]> descriptor;
+  final boolean streaming;
+  private final String name;
 
   private RpcMethod(
-      String name,
-      MethodDescriptor.MethodType type,
-      Codec<Q> request,
-      Codec<R> reply,
-      Role[] callers) {
+      String name, boolean streaming, Codec<Q> request, Codec<R> reply, Role[] callers) {
     if (!name.matches("[a-z.]+\\.v[0-9]+/[A-Za-z]+")) {
       throw new IllegalArgumentException(name + " is not of the form service.v1/Method");
     }
     this.request = request;
     this.reply = reply;
     this.callers = Set.of(callers);
-    BytesMarshaller bytes = new BytesMarshaller();
-    this.descriptor =
-        MethodDescriptor.newBuilder(bytes, bytes).setType(type).setFullMethodName(name).build();
+    this.name = name;
+    this.streaming = streaming;
   }
 
   /** One request and one reply, open to nodes of the given roles. */
   public static <Q, R> RpcMethod<Q, R> unary(
       String name, Codec<Q> request, Codec<R> reply, Role... callers) {
-    return new RpcMethod<>(name, MethodDescriptor.MethodType.UNARY, request, reply, callers);
+    return new RpcMethod<>(name, /* streaming= */ false, request, reply, callers);
   }
 
   public static <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> unary(
@@ -53,8 +48,7 @@ public final class RpcMethod<Q, R> {
   /** One request and any number of replies, sent no faster than the caller takes them. */
   public static <Q, R> RpcMethod<Q, R> streaming(
       String name, Codec<Q> request, Codec<R> reply, Role... callers) {
-    return new RpcMethod<>(
-        name, MethodDescriptor.MethodType.SERVER_STREAMING, request, reply, callers);
+    return new RpcMethod<>(name, /* streaming= */ true, request, reply, callers);
   }
 
   public static <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> streaming(
@@ -63,6 +57,6 @@ public final class RpcMethod<Q, R> {
   }
 
   public String name() {
-    return descriptor.getFullMethodName();
+    return name;
   }
 }

@@ -1,35 +1,39 @@
 package org.halvern.node.rpc;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.apache.ratis.thirdparty.io.grpc.HandlerRegistry;
-import org.apache.ratis.thirdparty.io.grpc.Metadata;
-import org.apache.ratis.thirdparty.io.grpc.Server;
-import org.apache.ratis.thirdparty.io.grpc.ServerCall;
-import org.apache.ratis.thirdparty.io.grpc.ServerMethodDefinition;
-import org.apache.ratis.thirdparty.io.grpc.Status;
-import org.apache.ratis.thirdparty.io.grpc.netty.InternalNettyServerBuilder;
-import org.apache.ratis.thirdparty.io.grpc.netty.NettyServerBuilder;
-import org.apache.ratis.thirdparty.io.netty.channel.ChannelOption;
 import org.halvern.node.config.ClusterConfig;
 import org.halvern.node.config.NodeConfig;
+import org.halvern.node.config.Role;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Serves calls from other nodes. Handlers may be added at any time. A {@link
  * org.halvern.model.Refusal} that one throws reaches the caller with its kind and text.
  */
 public final class RpcServer implements AutoCloseable {
-  private static final int MAX_CALLS_PER_CONNECTION = 4096;
+  private static final Logger LOG = LoggerFactory.getLogger(RpcServer.class);
+  private static final int ACCEPT_QUEUE_LENGTH = 1024;
+
+  private static final Duration ACCEPT_PAUSE = Duration.ofMillis(200);
+
+  /** Bounds the threads that strangers can tie up. More connections wait to be accepted. */
+  private static final int MAX_UNPROVED_CONNECTIONS = 256;
 
   /**
    * Runs on a network thread, so it must not block. Its future is cancelled if the caller leaves.
@@ -54,11 +58,17 @@ public final class RpcServer implements AutoCloseable {
     void handle(Q request, RpcCall call, Consumer<R> replies) throws Exception;
   }
 
+  /** A method as it is served. */
+  record Endpoint(Set<Role> callers, BiConsumer<byte[], IncomingCall> handler) {}
+
   private final Transport transport;
   private final NodeConfig self;
   private final Supplier<ClusterConfig> cluster;
-  private final Map<String, ServerMethodDefinition<?, ?>> methods = new ConcurrentHashMap<>();
-  private @Nullable Server server;
+  private final Map<String, Endpoint> endpoints = new ConcurrentHashMap<>();
+  private final Set<ServedConnection> connections = ConcurrentHashMap.newKeySet();
+  private final Semaphore unproved = new Semaphore(MAX_UNPROVED_CONNECTIONS);
+  private @Nullable ServerSocket port;
+  private @Nullable Thread acceptor;
 
   public RpcServer(Transport transport, NodeConfig self, Supplier<ClusterConfig> cluster) {
     this.transport = transport;
@@ -69,117 +79,150 @@ public final class RpcServer implements AutoCloseable {
   public <Q, R> void handle(RpcMethod<Q, R> method, AsyncHandler<Q, R> handler) {
     register(
         method,
+        /* streaming= */ false,
         (request, call) -> {
           CompletableFuture<R> work = handler.handle(method.request.decoder().apply(request), call);
+          call.attach(work);
           var _ =
-              work.thenAccept(reply -> call.send(method.reply.encoder().apply(reply)))
-                  .whenComplete((_, failure) -> call.finish(failure));
-          return work;
+              work.thenAccept(reply -> call.reply(method.reply.encoder().apply(reply)))
+                  .exceptionally(
+                      failure -> {
+                        call.fail(failure);
+                        return null;
+                      });
         });
   }
 
   public <Q, R> void handleBlocking(RpcMethod<Q, R> method, BlockingHandler<Q, R> handler) {
-    handle(method, (request, call) -> onVirtualThread(() -> handler.handle(request, call)));
+    handleBlocking(method, transport.virtualThreads, handler);
+  }
+
+  /** The same, on the given threads, which must not queue or refuse. */
+  public <Q, R> void handleBlocking(
+      RpcMethod<Q, R> method, Executor threads, BlockingHandler<Q, R> handler) {
+    register(
+        method,
+        /* streaming= */ false,
+        (request, call) ->
+            replyFrom(
+                threads,
+                call,
+                () ->
+                    method
+                        .reply
+                        .encoder()
+                        .apply(handler.handle(method.request.decoder().apply(request), call))));
   }
 
   public <Q, R> void handleStream(RpcMethod<Q, R> method, StreamHandler<Q, R> handler) {
     register(
         method,
-        (request, call) -> {
-          Consumer<R> replies =
-              reply -> {
-                call.awaitRoom();
-                call.send(method.reply.encoder().apply(reply));
-              };
-          return onVirtualThread(
-                  () -> {
-                    handler.handle(method.request.decoder().apply(request), call, replies);
-                    return true;
-                  })
-              .whenComplete((_, failure) -> call.finish(failure));
-        });
+        /* streaming= */ true,
+        (request, call) ->
+            replyFrom(
+                transport.virtualThreads,
+                call,
+                () -> {
+                  Consumer<R> items = item -> call.sendItem(method.reply.encoder().apply(item));
+                  handler.handle(method.request.decoder().apply(request), call, items);
+                  return Message.EMPTY;
+                }));
   }
 
   /** Opens the port. */
   public synchronized void start() throws IOException {
-    InetSocketAddress address = new InetSocketAddress(self.host().bind(), self.rpcPort());
-    NettyServerBuilder builder =
-        NettyServerBuilder.forAddress(address, transport.security.serverCredentials())
-            .channelType(Transport.serverChannelType())
-            .bossEventLoopGroup(transport.eventLoops)
-            .workerEventLoopGroup(transport.eventLoops)
-            .withOption(ChannelOption.SO_REUSEADDR, true)
-            .directExecutor()
-            .flowControlWindow(Transport.FLOW_CONTROL_WINDOW_BYTES)
-            .maxInboundMessageSize(RpcMethod.MAX_MESSAGE_BYTES)
-            .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
-            .keepAliveTime(6L * Transport.KEEP_ALIVE_SECONDS, TimeUnit.SECONDS)
-            .permitKeepAliveTime(1, TimeUnit.SECONDS)
-            .permitKeepAliveWithoutCalls(true)
-            .fallbackHandlerRegistry(
-                new HandlerRegistry() {
-                  @Override
-                  public @Nullable ServerMethodDefinition<?, ?> lookupMethod(
-                      String name, @Nullable String authority) {
-                    return methods.get(name);
-                  }
-                });
-    InternalNettyServerBuilder.setStatsEnabled(builder, false);
-    InternalNettyServerBuilder.setTracingEnabled(builder, false);
-    server = builder.build().start();
+    ServerSocket socket = new ServerSocket();
+    port = socket;
+    socket.setReuseAddress(true);
+    try {
+      socket.bind(new InetSocketAddress(self.host().bind(), self.rpcPort()), ACCEPT_QUEUE_LENGTH);
+    } catch (IOException e) {
+      throw new IOException("cannot listen on " + self.host().authority(self.rpcPort()), e);
+    }
+    acceptor = Thread.ofPlatform().name("rpc-accept").daemon().start(() -> accept(socket));
   }
 
+  /** When it returns the port is free, and every call has been cancelled. */
   @Override
   public synchronized void close() {
-    if (server != null) {
-      server.shutdownNow();
+    try {
+      if (port != null) {
+        port.close();
+      }
+    } catch (IOException e) {
+      LOG.warn("The RPC port did not close cleanly", e);
     }
+    if (acceptor != null) {
+      acceptor.interrupt();
+      Uninterruptibles.joinUninterruptibly(acceptor);
+    }
+    connections.forEach(ServedConnection::close);
+  }
+
+  String name() {
+    return self.name();
+  }
+
+  @Nullable NodeConfig node(String name) {
+    return cluster.get().node(name).orElse(null);
+  }
+
+  @Nullable Endpoint endpoint(String method) {
+    return endpoints.get(method);
   }
 
   private void register(
-      RpcMethod<?, ?> method, BiFunction<byte[], IncomingCall, CompletableFuture<?>> handler) {
-    ServerMethodDefinition<byte[], byte[]> definition =
-        ServerMethodDefinition.create(
-            method.descriptor, (call, headers) -> admit(method, call, headers, handler));
-    if (methods.putIfAbsent(method.name(), definition) != null) {
+      RpcMethod<?, ?> method, boolean streaming, BiConsumer<byte[], IncomingCall> handler) {
+    if (method.streaming != streaming) {
+      throw new IllegalArgumentException(method.name() + " needs the other kind of handler");
+    }
+    if (endpoints.putIfAbsent(method.name(), new Endpoint(method.callers, handler)) != null) {
       throw new IllegalStateException(method.name() + " already has a handler");
     }
   }
 
-  private ServerCall.Listener<byte[]> admit(
-      RpcMethod<?, ?> method,
-      ServerCall<byte[], byte[]> call,
-      Metadata headers,
-      BiFunction<byte[], IncomingCall, CompletableFuture<?>> handler) {
-    Optional<NodeConfig> caller =
-        transport.security.callerName(call.getAttributes(), headers).flatMap(cluster.get()::node);
-    Status denial;
-    if (caller.isEmpty()) {
-      denial = Status.UNAUTHENTICATED.withDescription("the caller is no node of this cluster");
-    } else if (!self.name().equals(headers.get(Transport.RECIPIENT))) {
-      denial = Status.UNAVAILABLE.withDescription("this port belongs to " + self.name());
-    } else if (!method.callers.contains(caller.get().role())) {
-      denial =
-          Status.PERMISSION_DENIED.withDescription(
-              "a " + caller.get().role().label() + " may not call " + method.name());
-    } else {
-      call.request(1);
-      return new IncomingCall(call, caller.get(), handler);
-    }
-    call.close(denial, new Metadata());
-    return new ServerCall.Listener<>() {};
-  }
-
-  private <R> CompletableFuture<R> onVirtualThread(Callable<R> work) {
-    CompletableFuture<R> result = new CompletableFuture<>();
-    transport.virtualThreads.execute(
+  private static void replyFrom(Executor threads, IncomingCall call, Callable<byte[]> work) {
+    threads.execute(
         () -> {
           try {
-            result.complete(work.call());
+            call.reply(work.call());
           } catch (Throwable failure) {
-            result.completeExceptionally(failure);
+            call.fail(failure);
           }
         });
-    return result;
+  }
+
+  private void accept(ServerSocket socket) {
+    try {
+      while (!socket.isClosed()) {
+        unproved.acquire();
+        try {
+          serve(new ServedConnection(this, transport, socket.accept()));
+        } catch (IOException e) {
+          unproved.release();
+          if (!socket.isClosed()) {
+            LOG.warn("Could not accept a connection: {}", e.toString());
+            Thread.sleep(ACCEPT_PAUSE);
+          }
+        }
+      }
+    } catch (InterruptedException closing) {
+      // The port is closed.
+    }
+  }
+
+  private void serve(ServedConnection connection) {
+    connections.add(connection);
+    transport.socketThreads.execute(
+        () -> {
+          try {
+            connection.run(unproved::release);
+          } finally {
+            connections.remove(connection);
+            if (!connection.isProved()) {
+              unproved.release();
+            }
+          }
+        });
   }
 }

@@ -1,60 +1,94 @@
 package org.halvern.node.rpc;
 
-import java.util.concurrent.ExecutorService;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
-import org.apache.ratis.thirdparty.io.grpc.Metadata;
-import org.apache.ratis.thirdparty.io.netty.channel.Channel;
-import org.apache.ratis.thirdparty.io.netty.channel.EventLoopGroup;
-import org.apache.ratis.thirdparty.io.netty.channel.ServerChannel;
-import org.apache.ratis.thirdparty.io.netty.channel.epoll.Epoll;
-import org.apache.ratis.thirdparty.io.netty.channel.epoll.EpollEventLoopGroup;
-import org.apache.ratis.thirdparty.io.netty.channel.epoll.EpollServerSocketChannel;
-import org.apache.ratis.thirdparty.io.netty.channel.epoll.EpollSocketChannel;
-import org.apache.ratis.thirdparty.io.netty.channel.nio.NioEventLoopGroup;
-import org.apache.ratis.thirdparty.io.netty.channel.socket.nio.NioServerSocketChannel;
-import org.apache.ratis.thirdparty.io.netty.channel.socket.nio.NioSocketChannel;
-import org.apache.ratis.thirdparty.io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.locks.LockSupport;
 
-/** The threads and credentials that a node's RPC server and client share. */
+/**
+ * The threads and credentials that a node's RPC server and client share.
+ *
+ * <p>One watchdog thread keeps every deadline. It ticks each second, and a call wakes it only if it
+ * falls due sooner, so most calls cost it nothing. Silence is counted in its ticks, not by the
+ * clock, so a process that was itself paused does not blame its peers.
+ */
 public final class Transport implements AutoCloseable {
-  /** Names the node a call is meant for, in case another has taken over its port. */
-  static final Metadata.Key<String> RECIPIENT =
-      Metadata.Key.of("halvern-to", Metadata.ASCII_STRING_MARSHALLER);
+  private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** Fixed, and enough for 800 Mbit/s at 40 ms; gRPC's own tuning costs a ping on most replies. */
-  static final int FLOW_CONTROL_WINDOW_BYTES = 4 << 20;
+  /** One end of a connection, as the watchdog sees it. Its methods must not block. */
+  interface Watched {
+    void tick();
 
-  /** The shortest interval that gRPC allows. */
-  static final int KEEP_ALIVE_SECONDS = 10;
+    /**
+     * Ends the calls that are due, and returns the earlier of {@code next} and its next deadline.
+     */
+    long expire(long now, long next);
 
-  /** On Linux also how long sent data may go unacknowledged before a connection is given up. */
-  static final int KEEP_ALIVE_TIMEOUT_SECONDS = 4;
+    void close();
+  }
 
   final PeerSecurity security;
-  final EventLoopGroup eventLoops;
-  final ExecutorService virtualThreads = Executors.newVirtualThreadPerTaskExecutor();
 
-  public Transport(PeerSecurity security, int threads) {
+  /**
+   * For reading and writing sockets: a virtual thread would need a second wake-up for each read.
+   */
+  final Executor socketThreads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("rpc-", 1).daemon().factory());
+
+  final Executor virtualThreads = Thread::startVirtualThread;
+  private final Set<Watched> watched = ConcurrentHashMap.newKeySet();
+  private final Thread watchdog;
+  private volatile long nextWake = System.nanoTime() + TICK_NANOS;
+  private volatile boolean closed;
+
+  public Transport(PeerSecurity security) {
     this.security = security;
-    ThreadFactory factory = new DefaultThreadFactory("rpc", /* daemon= */ true);
-    this.eventLoops =
-        Epoll.isAvailable()
-            ? new EpollEventLoopGroup(threads, factory)
-            : new NioEventLoopGroup(threads, factory);
+    this.watchdog = Thread.ofPlatform().name("rpc-watchdog").daemon().start(this::keepWatch);
   }
 
-  static Class<? extends ServerChannel> serverChannelType() {
-    return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  void watch(Watched connection) {
+    watched.add(connection);
+    if (closed) {
+      connection.close();
+    }
   }
 
-  static Class<? extends Channel> channelType() {
-    return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
+  void forget(Watched connection) {
+    watched.remove(connection);
+  }
+
+  /** Call it after the deadline has been put where {@link Watched#expire} finds it. */
+  void wakeBy(long deadlineNanos) {
+    if (deadlineNanos - nextWake < 0) {
+      LockSupport.unpark(watchdog);
+    }
   }
 
   @Override
   public void close() {
-    eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+    closed = true;
+    LockSupport.unpark(watchdog);
+    watched.forEach(Watched::close);
+  }
+
+  private void keepWatch() {
+    long nextTick = nextWake;
+    while (!closed) {
+      long now = System.nanoTime();
+      if (now - nextTick >= 0) {
+        nextTick = now + TICK_NANOS;
+        watched.forEach(Watched::tick);
+      }
+      // Published first, so that a deadline which the scan misses leaves a wake-up behind.
+      nextWake = nextTick;
+      long next = nextTick;
+      for (Watched connection : watched) {
+        next = connection.expire(now, next);
+      }
+      nextWake = next;
+      LockSupport.parkNanos(next - System.nanoTime());
+    }
   }
 }

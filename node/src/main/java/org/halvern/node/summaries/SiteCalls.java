@@ -13,10 +13,15 @@ public final class SiteCalls {
           "summaries.v1/Summarize", SummaryCall.parser(), SummaryReply.parser(), Role.GATEWAY);
 
   /**
-   * Empty both ways, and answered ahead of all work: it tells a busy replica from a stopped one.
+   * Answered ahead of all work, so it tells a busy replica from a stopped one. The request is
+   * empty, and the reply is one byte: whether the replica serves reads.
    */
-  public static final RpcMethod<byte[], byte[]> PING =
-      RpcMethod.unary("summaries.v1/Ping", Codec.BYTES, Codec.BYTES, Role.GATEWAY);
+  public static final RpcMethod<byte[], Boolean> PING =
+      RpcMethod.unary(
+          "summaries.v1/Ping",
+          Codec.BYTES,
+          new Codec<>(serving -> new byte[] {(byte) (serving ? 1 : 0)}, reply -> reply[0] == 1),
+          Role.GATEWAY);
 
   /** The codes that one version of the site stores, as {@link StoredCodes}. */
   public static final RpcMethod<SummaryCall, SummaryReply> LIST_CODES =

@@ -78,7 +78,7 @@ class SchedulerTest {
       assertThatThrownBy(
               () ->
                   job.run(
-                      2,
+                      3,
                       slice -> {
                         bothRunning.countDown();
                         awaitUninterruptibly(bothRunning);

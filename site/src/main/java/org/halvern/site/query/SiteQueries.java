@@ -55,7 +55,8 @@ public final class SiteQueries implements AutoCloseable {
 
   public static SiteQueries serve(NodeContext node, SiteViews views) {
     SiteQueries queries = new SiteQueries(node, views);
-    node.rpcServer().handle(SiteCalls.PING, (empty, _) -> CompletableFuture.completedFuture(empty));
+    node.rpcServer()
+        .handle(SiteCalls.PING, (_, _) -> CompletableFuture.completedFuture(views.isServing()));
     node.rpcServer()
         .handleBlocking(
             SiteCalls.SUMMARIZE, (asked, call) -> queries.answer(asked, call, queries::match));

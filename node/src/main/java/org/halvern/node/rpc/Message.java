@@ -1,0 +1,62 @@
+package org.halvern.node.rpc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+
+/** What one end of a connection says to the other. A text is a length byte and UTF-8. */
+final class Message {
+  /** The kinds of message, in the order of their numbers on the wire. */
+  enum Type {
+    /**
+     * The caller's first: the protocol, the node it wants, its own name and its secret, as texts.
+     */
+    HELLO(0),
+    /** The timeout in milliseconds as an int32, the method's name as a text, and the request. */
+    CALL(1),
+    CANCEL(2),
+    /** The reply to a unary call, or the empty end of a stream. */
+    REPLY(3),
+    /** One item of a stream. */
+    ITEM(4),
+    /** See {@link Failures}. With the call number 0 it refuses the whole connection. */
+    FAILURE(5),
+    PING(6),
+    PONG(7);
+
+    final byte number;
+
+    Type(int number) {
+      this.number = (byte) number;
+    }
+  }
+
+  /** Names the protocol and its version in a {@code HELLO}. */
+  static final String PROTOCOL = "halvern-rpc/1";
+
+  static final byte[] EMPTY = {};
+
+  final Type type;
+  final int call;
+  final byte[] body;
+
+  Message(Type type, int call, byte[] body) {
+    this.type = type;
+    this.call = call;
+    this.body = body;
+  }
+
+  static ByteBuffer putText(ByteBuffer target, String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    if (bytes.length > 255) {
+      throw new IllegalArgumentException("a name or secret may have 255 bytes");
+    }
+    return target.put((byte) bytes.length).put(bytes);
+  }
+
+  static String getText(ByteBuffer source) {
+    byte[] bytes = new byte[Byte.toUnsignedInt(source.get())];
+    source.get(bytes);
+    return new String(bytes, UTF_8);
+  }
+}

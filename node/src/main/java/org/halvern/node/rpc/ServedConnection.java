@@ -1,0 +1,180 @@
+package org.halvern.node.rpc;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.ProtocolException;
+import java.net.Socket;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.halvern.node.config.NodeConfig;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The server's end of one connection. Until the caller has proved itself, it reads only a hello.
+ */
+final class ServedConnection implements Transport.Watched {
+  static final int MAX_HELLO_BYTES = 1024;
+
+  private static final int MAX_CALL_BYTES = RpcMethod.MAX_MESSAGE_BYTES + MAX_HELLO_BYTES;
+  private static final int MAX_CALLS = 4096;
+  private static final int TICKS_TO_PROVE_ITSELF = 10;
+  private static final int SILENT_TICKS_WHEN_LOST = 120;
+
+  private final RpcServer server;
+  private final Transport transport;
+  private final Link link;
+  private final Map<Integer, IncomingCall> calls = new ConcurrentHashMap<>();
+  private volatile @Nullable String callerName;
+  private int ageTicks;
+
+  ServedConnection(RpcServer server, Transport transport, Socket socket) {
+    this.server = server;
+    this.transport = transport;
+    this.link = new Link(socket, transport.socketThreads);
+  }
+
+  /**
+   * Serves the connection until it ends.
+   *
+   * @param onProved run if and when the caller has proved who it is
+   */
+  void run(Runnable onProved) {
+    transport.watch(this);
+    try {
+      link.socket.setTcpNoDelay(true);
+      Socket secured = transport.security.secureIncoming(link.socket);
+      link.open(secured);
+      String name = greet(secured);
+      callerName = name;
+      onProved.run();
+      while (true) {
+        handle(name, link.receive(MAX_CALL_BYTES));
+      }
+    } catch (IOException | BufferUnderflowException e) {
+      // The caller has gone, or is no node of this cluster. It is the one to report that.
+    } finally {
+      close();
+      transport.forget(this);
+    }
+  }
+
+  boolean isProved() {
+    return callerName != null;
+  }
+
+  Outbox outbox() {
+    return link.outbox;
+  }
+
+  /** Sends a call's last message, unless it has been cancelled. */
+  void finish(Message last) {
+    if (calls.remove(last.call) != null) {
+      link.outbox.send(last);
+    }
+  }
+
+  @Override
+  public void tick() {
+    boolean lingers = !isProved() && ++ageTicks > TICKS_TO_PROVE_ITSELF;
+    if (lingers || link.addSilentTick() > SILENT_TICKS_WHEN_LOST) {
+      close();
+    }
+  }
+
+  /** A live caller cancels at its deadline; this is for one that cannot, and need not be prompt. */
+  @Override
+  public long expire(long now, long next) {
+    for (IncomingCall call : calls.values()) {
+      if (now - call.deadlineNanos >= 0) {
+        cancel(call.number);
+      }
+    }
+    return next;
+  }
+
+  @Override
+  public void close() {
+    link.close();
+    calls.keySet().forEach(this::cancel);
+  }
+
+  private String greet(Socket secured) throws IOException {
+    Message hello = link.receive(MAX_HELLO_BYTES);
+    ByteBuffer texts = ByteBuffer.wrap(hello.body);
+    if (hello.type != Message.Type.HELLO || !Message.getText(texts).equals(Message.PROTOCOL)) {
+      throw refuse(secured, RpcException.Kind.FAILED, "it speaks only " + Message.PROTOCOL);
+    }
+    String recipient = Message.getText(texts);
+    var claim = new PeerSecurity.Claim(Message.getText(texts), Message.getText(texts));
+    Optional<String> name = transport.security.callerName(secured, claim);
+    if (name.isEmpty()) {
+      throw refuse(secured, RpcException.Kind.DENIED, "the caller is no node of this cluster");
+    } else if (!recipient.equals(server.name())) {
+      throw refuse(secured, RpcException.Kind.UNREACHABLE, "its port belongs to " + server.name());
+    }
+    return name.get();
+  }
+
+  /** Says why, and waits for the caller to hang up: closing first could reset the reason away. */
+  private IOException refuse(Socket secured, RpcException.Kind kind, String reason)
+      throws IOException {
+    link.outbox.send(Failures.encode(0, kind, reason));
+    secured.getInputStream().transferTo(OutputStream.nullOutputStream());
+    return new ProtocolException(reason);
+  }
+
+  private void handle(String name, Message message) throws ProtocolException {
+    switch (message.type) {
+      case CALL -> admit(name, message);
+      case CANCEL -> cancel(message.call);
+      default -> throw new ProtocolException("a caller sent " + message.type);
+    }
+  }
+
+  /** The caller is looked up each time, so a node that leaves the configuration is shut out. */
+  private void admit(String name, Message message) {
+    ByteBuffer body = ByteBuffer.wrap(message.body);
+    long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(body.getInt());
+    String method = Message.getText(body);
+    NodeConfig caller = server.node(name);
+    RpcServer.Endpoint endpoint = server.endpoint(method);
+    if (caller == null) {
+      deny(message, RpcException.Kind.DENIED, name + " is not in its configuration");
+    } else if (endpoint == null) {
+      deny(message, RpcException.Kind.FAILED, "it has no method " + method);
+    } else if (!endpoint.callers().contains(caller.role())) {
+      deny(
+          message,
+          RpcException.Kind.DENIED,
+          "a " + caller.role().label() + " may not call " + method);
+    } else if (calls.size() >= MAX_CALLS) {
+      deny(message, RpcException.Kind.FAILED, "it already has " + MAX_CALLS + " calls from here");
+    } else {
+      IncomingCall call = new IncomingCall(this, message.call, caller, method, deadline);
+      calls.put(call.number, call);
+      try {
+        endpoint
+            .handler()
+            .accept(Arrays.copyOfRange(message.body, body.position(), body.limit()), call);
+      } catch (RuntimeException e) {
+        call.fail(e);
+      }
+    }
+  }
+
+  private void deny(Message call, RpcException.Kind kind, String reason) {
+    link.outbox.send(Failures.encode(call.call, kind, reason));
+  }
+
+  private void cancel(int number) {
+    IncomingCall call = calls.remove(number);
+    if (call != null) {
+      call.cancel();
+    }
+  }
+}

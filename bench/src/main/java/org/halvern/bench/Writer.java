@@ -27,6 +27,9 @@ final class Writer {
   /** Each open request is a socket, so a dead site must not collect them without bound. */
   private static final int MOST_OPEN_PER_SITE = 256;
 
+  /** Shared out over the sites, so that an overloaded network cannot use up the descriptors. */
+  private static final int MOST_OPEN = 4_096;
+
   private static final int MOST_RESENT_AT_ONCE = 512;
   private static final int RESERVED_SECONDS = 2;
   private static final Duration PATIENCE = Duration.ofSeconds(20);
@@ -188,7 +191,8 @@ final class Writer {
   }
 
   private <T> T call(String site, Supplier<T> request) throws InterruptedException {
-    Semaphore open = openBySite.computeIfAbsent(site, _ -> new Semaphore(MOST_OPEN_PER_SITE, true));
+    int mostOpen = Math.clamp(MOST_OPEN / before.sites().size(), 1, MOST_OPEN_PER_SITE);
+    Semaphore open = openBySite.computeIfAbsent(site, _ -> new Semaphore(mostOpen, true));
     if (!open.tryAcquire(PATIENCE.toNanos(), TimeUnit.NANOSECONDS)) {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "site " + site + " has too many writes open");
     }

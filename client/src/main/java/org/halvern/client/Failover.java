@@ -24,6 +24,9 @@ import org.halvern.model.Refusal;
  */
 final class Failover {
   private static final Duration AVOID_FAILED_FOR = Duration.ofSeconds(10);
+  private static final Duration SHARE_ANSWERED_FOR = Duration.ofMillis(250);
+  private static final Duration SHARE_UNANSWERED_FOR = Duration.ofSeconds(2);
+  private static final Duration HEALTH_CHECK_TIMEOUT = Duration.ofSeconds(20);
   private static final long FIRST_PAUSE_MILLIS = 50;
   private static final long LONGEST_PAUSE_MILLIS = 1000;
 
@@ -32,6 +35,14 @@ final class Failover {
     T at(URI node) throws IOException, InterruptedException;
   }
 
+  private record HealthCheck(long startNanos, CompletableFuture<Boolean> answered) {
+    boolean isRecent() {
+      Duration sharedFor = answered.isDone() ? SHARE_ANSWERED_FOR : SHARE_UNANSWERED_FOR;
+      return System.nanoTime() - startNanos < sharedFor.toNanos();
+    }
+  }
+
+  private final Map<URI, HealthCheck> healthChecks = new ConcurrentHashMap<>();
   private final String description;
   private final List<URI> nodes;
   private final HttpClient http;
@@ -153,12 +164,25 @@ final class Failover {
     return checks.length > 0 && finishes(CompletableFuture.anyOf(checks), within);
   }
 
-  /** Completes when the node answers, and never if it does not. */
+  /**
+   * Completes when the node answers, and never if it does not. Waiting requests share a recent
+   * check: each is a socket, and one for every request would swamp a node that is merely busy.
+   */
   private CompletableFuture<Boolean> answersHealthCheck(URI node) {
-    var check = HttpRequest.newBuilder(node.resolve("/health")).timeout(Duration.ofMinutes(1));
-    return http.sendAsync(check.build(), HttpResponse.BodyHandlers.discarding())
-        .thenApply(_ -> true)
-        .exceptionallyCompose(_ -> new CompletableFuture<>());
+    return healthChecks
+        .compute(
+            node.resolve("/health"),
+            (uri, last) -> last != null && last.isRecent() ? last : startHealthCheck(uri))
+        .answered();
+  }
+
+  private HealthCheck startHealthCheck(URI uri) {
+    var check = HttpRequest.newBuilder(uri).timeout(HEALTH_CHECK_TIMEOUT);
+    return new HealthCheck(
+        System.nanoTime(),
+        http.sendAsync(check.build(), HttpResponse.BodyHandlers.discarding())
+            .thenApply(_ -> true)
+            .exceptionallyCompose(_ -> new CompletableFuture<>()));
   }
 
   private static boolean finishes(CompletableFuture<?> future, Duration within)

@@ -103,6 +103,28 @@ class HalvernClientTest {
   }
 
   @Test
+  void slowRequestsShareTheirHealthChecks() throws IOException {
+    var checks = new AtomicInteger();
+    URI slow =
+        node(
+            exchange -> {
+              if (exchange.getRequestURI().getPath().equals("/health")) {
+                checks.incrementAndGet();
+              } else {
+                Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+              }
+              reply(exchange, 200, "{\"version\":1}");
+            });
+    try (var client = client(slow);
+        var writers = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int i = 0; i < 100; i++) {
+        writers.execute(() -> client.write("a", EVENTS));
+      }
+    }
+    assertThat(checks.get()).isBetween(1, 60);
+  }
+
+  @Test
   void aFrozenNodeIsLeftAndThenAvoided() throws IOException {
     var writesToFrozen = new AtomicInteger();
     URI frozen =

@@ -59,7 +59,7 @@ def is_leaving(history: History, sites: list[str], moment: float) -> bool:
     return retired is not None and retired.site in sites and retired.start < moment
 
 
-def was_cut_off(history: History, first_seen: float) -> bool:
+def was_cut_off(history: History, first_seen: float, slack_seconds: float = IN_FLIGHT_SECONDS) -> bool:
     """True for a snapshot made while an act was putting such snapshots out of reach of a census."""
     acts = [act for act in history.all(Act) if act.name in ("expire", "retire-site", "accept-loss")]
-    return any(act.start < first_seen < act.end + IN_FLIGHT_SECONDS for act in acts)
+    return any(act.start < first_seen < act.end + slack_seconds for act in acts)

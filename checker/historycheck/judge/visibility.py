@@ -4,6 +4,7 @@ import csv
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from dataclasses import dataclass, field
+from functools import cache
 from itertools import accumulate
 from math import inf
 
@@ -112,7 +113,7 @@ class Visibility:
 
     def _read_export(self, export: Export) -> None:
         if export.status == 200:
-            ids = {row["id"] for row in csv.DictReader(export.body["csv"].splitlines())}
+            ids = _ids_in(export.body["csv"])
             self._seen[export.site].append((export.end, export.body["version"]))
             because = f"export of {export.body['snapshot']} by {export.node}"
             for fate in self.by_site[export.site]:
@@ -127,6 +128,12 @@ class Visibility:
             for fate in self.by_site[site]:
                 if earlier := bisect_left(times, fate.write.sent):
                     fate.observe(highest[earlier - 1], False, "that version was seen before the write was sent")
+
+
+@cache
+def _ids_in(text: str) -> set[str]:
+    """Cached, because the recorder reads the evidence again and again while its clients run."""
+    return {row["id"] for row in csv.DictReader(text.splitlines())}
 
 
 def exported_events(export: Export) -> list[Event]:

@@ -9,7 +9,7 @@ from ..queries import QueryMaker, text_of
 from .writers import Writers
 
 _QUERIES = 40
-_CENSUS_REACH = 100
+_CENSUS_REACH = 400
 DEFAULT_TIMEOUT_MS = 9000
 
 
@@ -23,6 +23,7 @@ class Readers:
         self._incomplete: list[tuple[Query, str]] = []
         self._favourites: list[tuple[Query, str]] = []
         self._sites_of: dict[str, list[str]] = {}
+        self._counted: set[str] = set()
         self.queries: list[Query] = []
         maker = QueryMaker(self._names, Random(history.header.seed), vocabulary=history.header.began_empty)
         for _ in range(_QUERIES):
@@ -41,12 +42,13 @@ class Readers:
         snapshot = answer.body["snapshot"]["id"]
         self._sites_of[snapshot] = list(answer.body["snapshot"]["versions"])
         self._answered.append((query, snapshot))
-        if answer.status == 200:
+        if answer.status != 200:
+            self._incomplete.append((query, snapshot))
+        if snapshot not in self._counted:
+            self._counted.add(snapshot)
             newest = self._writers.newest
             for buckets in censuses_for(range(max(0, newest - _CENSUS_REACH), newest + 1)):
                 self.census(snapshot, buckets, answer.node)
-        else:
-            self._incomplete.append((query, snapshot))
 
     def query_again(self, random: Random) -> None:
         """Asks an earlier snapshot, often a pinned one or one whose answer was incomplete."""

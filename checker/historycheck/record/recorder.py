@@ -11,7 +11,7 @@ from random import Random
 
 from ..cluster import Cluster
 from ..history import Finding, Header, History, MachineLoad
-from ..judge.eras import eras
+from ..judge.eras import eras, was_cut_off
 from ..judge.visibility import Visibility
 from ..names import censuses_for
 from .admin import Admin
@@ -134,7 +134,10 @@ class Recorder:
             self.readers.census(None, buckets, self.readers.gateway(self._random))
         # What one snapshot holds bounds its neighbours, so a sample first saves most of the questions.
         for stride in (16, 4, 1, 1):
-            doubts = list(Visibility(eras(History(self._history.records))[-1]).doubts().items())[::stride]
+            era = eras(History(self._history.records))[-1]
+            seen = Visibility(era)
+            reachable = {name for name, each in seen.snapshots.items() if not was_cut_off(era, each.first_seen, 0)}
+            doubts = [doubt for doubt in seen.doubts().items() if doubt[0] in reachable][::stride]
             questions = [(snapshot, buckets) for snapshot, writes in doubts for buckets in censuses_for(writes)]
             if not self._take_censuses(questions):
                 return

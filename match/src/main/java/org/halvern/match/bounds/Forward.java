@@ -4,6 +4,7 @@ import org.halvern.match.plan.Condition;
 import org.halvern.match.plan.Node;
 import org.halvern.match.time.Runs;
 import org.halvern.match.time.Sweeps;
+import org.halvern.model.Cancellation;
 import org.halvern.model.query.Range;
 import org.jspecify.annotations.Nullable;
 
@@ -136,27 +137,59 @@ final class Forward {
     return ends;
   }
 
-  /** A span ties an end to its own start, so each run of starts is tried by itself. */
   private Runs runSpan(
       Node.Span span, int head, long from, long to, long deadline, boolean anyWillDo) {
-    Runs nearAnEnd =
-        sweeps.clip(
-            sweeps.shift(run(span.inner(), head, from, to, deadline, false), -span.maxSeconds(), 0),
-            from,
-            to);
     Runs ends = sweeps.fresh();
     for (Node.Step step : span.heads()) {
-      Runs starts =
-          isHead(step, head) ? sweeps.intersect(entered[step.id()], nearAnEnd) : Runs.NONE;
-      int mark = sweeps.mark();
-      for (int run = 0; run < starts.size() && (!anyWillDo || ends.isEmpty()); run++) {
-        long limit = Math.min(deadline, starts.to(run) + span.maxSeconds());
-        sweeps.uniteInto(
-            ends, run(span.inner(), step.id(), starts.from(run), starts.to(run), limit, anyWillDo));
-        sweeps.release(mark);
+      Runs starts = isHead(step, head) ? sweeps.clip(entered[step.id()], from, to) : Runs.NONE;
+      if (!starts.isEmpty()) {
+        new SpanSearch(span, step.id(), starts, deadline, anyWillDo, ends)
+            .search(0, starts.size() - 1);
       }
     }
     return ends;
+  }
+
+  /**
+   * A span ties an end to its own start, but trying each start of a dense patient is quadratic. So
+   * starts are tried in blocks, later ones first. An end that even a block's first start may have
+   * is taken, and the block is halved only if it reaches others that have not been taken yet.
+   */
+  private final class SpanSearch {
+    private final Node.Span span;
+    private final int head;
+    private final Runs starts;
+    private final long deadline;
+    private final boolean anyWillDo;
+    private final Runs ends;
+
+    SpanSearch(Node.Span span, int head, Runs starts, long deadline, boolean anyWillDo, Runs ends) {
+      this.span = span;
+      this.head = head;
+      this.starts = starts;
+      this.deadline = deadline;
+      this.anyWillDo = anyWillDo;
+      this.ends = ends;
+    }
+
+    void search(int first, int last) {
+      if (anyWillDo && !ends.isEmpty()) {
+        return;
+      }
+      Cancellation.check();
+      int mark = sweeps.mark();
+      long limit = Math.min(deadline, starts.to(last) + span.maxSeconds());
+      Runs reached = run(span.inner(), head, starts.from(first), starts.to(last), limit, false);
+      sweeps.uniteInto(
+          ends, sweeps.clip(reached, -Runs.NEVER, starts.to(first) + span.maxSeconds()));
+      boolean settled = first == last || sweeps.subtract(reached, ends).isEmpty();
+      sweeps.release(mark);
+      if (!settled) {
+        int middle = (first + last) >>> 1;
+        search(middle + 1, last);
+        search(first, middle);
+      }
+    }
   }
 
   private static boolean isHead(Node.Step step, int head) {

@@ -16,6 +16,7 @@ import org.halvern.match.wire.ShareReply;
 import org.halvern.match.wire.ShareRequest;
 import org.halvern.match.wire.SitePresence;
 import org.halvern.match.wire.SummaryTask;
+import org.halvern.model.Cancellation;
 
 /**
  * Decides one share of a query's patients: a round of verdicts and summaries, then refinements for
@@ -187,6 +188,7 @@ public final class ShareMerge {
               int end = Math.min(open.length, (slice + 1) * slicePatients);
               for (int i = slice * slicePatients; i < end; i++) {
                 if (i % READ_AHEAD_PATIENTS == 0) {
+                  Cancellation.check();
                   stitcher.readAhead(open, i, Math.min(end, i + READ_AHEAD_PATIENTS));
                 }
                 stitcher.stitch(

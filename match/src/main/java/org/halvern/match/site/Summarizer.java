@@ -15,10 +15,13 @@ import org.halvern.match.wire.Outcome;
 import org.halvern.match.wire.PieceCodec;
 import org.halvern.match.wire.Result;
 import org.halvern.match.wire.SummaryTask;
+import org.halvern.model.Cancellation;
 import org.halvern.model.Timelines;
 
 /** Says, for each patient of one task, the verdict if this site can tell, and else a summary. */
 final class Summarizer {
+  private static final int PATIENTS_PER_CHECK = 64;
+
   /** From this K on, only dense patients lose instants. */
   private static final int DENSE_RUNS = 64;
 
@@ -66,6 +69,9 @@ final class Summarizer {
   Result run() {
     byte[] outcomes = Outcome.bytesFor(patients.length);
     for (int i = 0; i < patients.length; i++) {
+      if (i % PATIENTS_PER_CHECK == 0) {
+        Cancellation.check();
+      }
       Outcome.set(
           outcomes,
           i,

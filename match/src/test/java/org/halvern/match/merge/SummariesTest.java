@@ -1,12 +1,14 @@
 package org.halvern.match.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.halvern.language.ParsedQuery;
@@ -17,10 +19,12 @@ import org.halvern.match.time.Sweeps;
 import org.halvern.match.wire.ByteSink;
 import org.halvern.match.wire.ByteSource;
 import org.halvern.match.wire.PieceCodec;
+import org.halvern.model.Cancellation;
 import org.halvern.model.Event;
 import org.halvern.model.Times;
 import org.halvern.testkit.SiteEvent;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** What summaries hold, what they cost, and how they merge. */
 class SummariesTest {
@@ -150,6 +154,31 @@ class SummariesTest {
     Verdicts verdicts = run(query);
     assertThat(verdicts.memberCount()).isOne();
     return verdicts.summaryBytes();
+  }
+
+  @Test
+  @Timeout(30)
+  void aSpanOverADensePatientIsNotQuadratic() {
+    assertThat(run(denseSpan()).memberCount()).isZero();
+  }
+
+  @Test
+  void cancellationIsNoticedInsideOnePatient() {
+    String query = denseSpan();
+    int[] checks = {0};
+    assertThatThrownBy(() -> Cancellation.run(() -> ++checks[0] > 2, () -> run(query)))
+        .isInstanceOf(CancellationException.class);
+  }
+
+  /** Tried start by start, this costs 20,000 sweeps of 49 steps. */
+  private String denseSpan() {
+    for (int pair = 0; pair < 20_000; pair++) {
+      addAt("north", "X", 10L * pair);
+      addAt("north", "Y", 10L * pair + 5);
+    }
+    return "("
+        + "\"X\" THEN \"Y\" THEN ".repeat(24)
+        + "\"Y\" ALL WITHIN 100000 SECONDS) THEN FROM 0 SECONDS TO 0 SECONDS \"X\"";
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
+import org.halvern.model.Cancellation;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +49,7 @@ public final class Scheduler implements AutoCloseable {
    *
    * @param ageNanos how long ago the query was submitted
    * @param spentNanos the core time that it had in earlier calls
-   * @param cancelled asked before each slice
+   * @param cancelled asked before each slice, and by {@link Cancellation#check} inside one
    */
   public Job job(long ageNanos, long spentNanos, BooleanSupplier cancelled) {
     return new Job(System.nanoTime() - ageNanos + RANK_PER_NANO_SPENT * spentNanos, cancelled);
@@ -128,7 +129,11 @@ public final class Scheduler implements AutoCloseable {
     }
   }
 
-  private record Claim(Batch batch, int index) {}
+  private record Claim(Batch batch, int index) {
+    void run() {
+      Cancellation.run(batch.job.cancelled, () -> batch.slice.accept(index));
+    }
+  }
 
   /** Saves two thread wake-ups, which cost as much as a light request, when nothing else waits. */
   private boolean runInline(Job job, IntConsumer slice, int index) {
@@ -139,7 +144,7 @@ public final class Scheduler implements AutoCloseable {
     }
     long start = System.nanoTime();
     try {
-      slice.accept(index);
+      Cancellation.run(job.cancelled, () -> slice.accept(index));
       return true;
     } finally {
       inlineBusy.set(false);
@@ -170,7 +175,7 @@ public final class Scheduler implements AutoCloseable {
       Throwable failure = null;
       long start = System.nanoTime();
       try {
-        claim.batch.slice.accept(claim.index);
+        claim.run();
       } catch (Throwable thrown) {
         failure = thrown;
       }

@@ -26,7 +26,7 @@ final class AnswerText {
       out.println("Attrition:");
       for (JsonNode stage : body.path("attrition")) {
         String after = printable(stage.path("after").asText());
-        out.printf(Locale.ROOT, "%,14d  %s%n", stage.path("count").asLong(), after);
+        out.printf(Locale.ROOT, "%14s  %s%n", shownCount(stage.path("count")), after);
       }
     }
     out.println("Snapshot: " + answer.snapshotId());
@@ -44,9 +44,21 @@ final class AnswerText {
 
   static void printCount(Answer answer, PrintWriter out) {
     switch (answer) {
-      case Answer.Complete complete -> out.println(counted(complete.count(), "patient"));
+      case Answer.Complete complete -> out.println(patients(complete, "count"));
       case Answer.Incomplete incomplete -> printIncomplete(incomplete, out);
     }
+  }
+
+  /** A number, or the words that a counts-only token gets in its place. */
+  static String shownCount(JsonNode count) {
+    return count.isNumber()
+        ? String.format(Locale.ROOT, "%,d", count.asLong())
+        : printable(count.asText());
+  }
+
+  private static String patients(Answer answer, String field) {
+    JsonNode count = answer.body().required(field);
+    return count.isNumber() ? counted(count.asLong(), "patient") : shownCount(count) + " patients";
   }
 
   private static void printIncomplete(Answer.Incomplete answer, PrintWriter out) {
@@ -54,8 +66,8 @@ final class AnswerText {
     out.printf(
         Locale.ROOT,
         "Certainly in the cohort: %s. Undetermined: %s.%n",
-        counted(answer.certainCount(), "patient"),
-        counted(answer.undeterminedCount(), "patient"));
+        patients(answer, "certainCount"),
+        patients(answer, "undeterminedCount"));
     out.println("Once the sites are back, ask again with --snapshot " + answer.snapshotId());
   }
 

@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.util.List;
-import java.util.Locale;
 import org.halvern.client.HalvernClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -57,7 +56,7 @@ final class CodesCommand extends HalvernCommand {
       return;
     }
     int width = codes.valueStream().mapToInt(c -> c.path("code").asText().length()).max().orElse(0);
-    String row = "%-" + Math.max(width, "CODE".length()) + "s  %11s  %11s  %s%n";
+    String row = "%-" + Math.max(width, "CODE".length()) + "s  %13s  %11s  %s%n";
     out().printf(row, "CODE", "PATIENTS", "DESCENDANTS", "NAME [UNITS]");
     for (JsonNode code : codes) {
       String units = code.path("units").isEmpty() ? "" : " [" + list(code.path("units")) + "]";
@@ -65,16 +64,10 @@ final class CodesCommand extends HalvernCommand {
           .printf(
               row,
               printable(code.path("code").asText()),
-              number(code.path("patients")),
-              number(code.path("descendants")),
+              AnswerText.shownCount(code.path("patients")),
+              AnswerText.shownCount(code.path("descendants")),
               (printable(code.path("name").asText()) + units).strip());
     }
-  }
-
-  private static String number(JsonNode value) {
-    return value.isNumber()
-        ? String.format(Locale.ROOT, "%,d", value.asLong())
-        : printable(value.asText());
   }
 
   private static String list(JsonNode texts) {

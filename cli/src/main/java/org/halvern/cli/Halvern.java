@@ -46,6 +46,8 @@ import picocli.CommandLine.Command;
       RetireSiteCommand.class,
       AcceptLossCommand.class,
       SnapshotsCommand.class,
+      TokenCommand.class,
+      AuditCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
       GenerateCommand.class,

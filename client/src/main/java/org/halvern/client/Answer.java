@@ -14,7 +14,7 @@ public sealed interface Answer {
   /** The exact cohort. */
   record Complete(JsonNode body) implements Answer {
     public long count() {
-      return body.required("count").asLong();
+      return exact(body, "count");
     }
 
     /** In no set order. The request must have asked for them. */
@@ -30,7 +30,7 @@ public sealed interface Answer {
     }
 
     public long certainCount() {
-      return body.required("certainCount").asLong();
+      return exact(body, "certainCount");
     }
 
     /** In no set order. The request must have asked for members. */
@@ -39,8 +39,18 @@ public sealed interface Answer {
     }
 
     public long undeterminedCount() {
-      return body.required("undeterminedCount").asLong();
+      return exact(body, "undeterminedCount");
     }
+  }
+
+  /** A count that is hidden from this token is refused, so that it cannot pass for 0. */
+  private static long exact(JsonNode body, String field) {
+    JsonNode count = body.required(field);
+    if (!count.isNumber()) {
+      throw new Refusal(
+          Refusal.Kind.FORBIDDEN, "this token may only know that the count is " + count.asText());
+    }
+    return count.asLong();
   }
 
   /** This answer if it is complete; a refusal that names the missing sites if not. */

@@ -191,6 +191,11 @@ public final class HalvernClient implements AutoCloseable {
     return download(gateways, path, "*/*").body();
   }
 
+  /** Opens any body of the ledger, likewise. */
+  public InputStream downloadFromLedger(String path) {
+    return download(ledger, path, "*/*").body();
+  }
+
   /** Any repeatable JSON call of a site. The body is anything that Jackson can write, or null. */
   public JsonNode callSite(String site, String method, String path, @Nullable Object body) {
     return call(replicas(site), method, path, body);

@@ -5,10 +5,12 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
+import org.halvern.gateway.privacy.Disclosure;
 import org.halvern.match.merge.Verdicts;
 
 /** Writes an answer as JSON. The lists of patients come last, and are never held as text. */
-record AnswerWriter(QueryRequest request, Answer answer, JsonGenerator json) {
+record AnswerWriter(
+    QueryRequest request, Answer answer, Disclosure disclosure, JsonGenerator json) {
   void write() throws IOException {
     json.writeStartObject();
     if (answer.isComplete()) {
@@ -21,7 +23,7 @@ record AnswerWriter(QueryRequest request, Answer answer, JsonGenerator json) {
 
   private void complete() throws IOException {
     json.writeStringField("status", "complete");
-    json.writeNumberField("count", verdicts().memberCount());
+    count("count", disclosure.count(verdicts().memberCount()));
     strings("unmatchedCodes", answer.unmatchedCodes());
     if (request.attrition()) {
       attrition();
@@ -39,8 +41,8 @@ record AnswerWriter(QueryRequest request, Answer answer, JsonGenerator json) {
   private void incomplete() throws IOException {
     json.writeStringField("status", "incomplete");
     strings("missingSites", answer.missingSites());
-    json.writeNumberField("certainCount", verdicts().memberCount());
-    json.writeNumberField("undeterminedCount", verdicts().undeterminedCount());
+    count("certainCount", disclosure.count(verdicts().memberCount()));
+    count("undeterminedCount", disclosure.count(verdicts().undeterminedCount()));
     context();
     if (request.members()) {
       members("certainMembers");
@@ -48,6 +50,9 @@ record AnswerWriter(QueryRequest request, Answer answer, JsonGenerator json) {
   }
 
   private void context() throws IOException {
+    if (disclosure.hides()) {
+      json.writeBooleanField(Disclosure.MARK, true);
+    }
     json.writeStringField("reading", answer.query().reading());
     json.writeObjectFieldStart("snapshot");
     json.writeStringField("id", answer.snapshot().id());
@@ -66,21 +71,28 @@ record AnswerWriter(QueryRequest request, Answer answer, JsonGenerator json) {
     json.writeNumberField("millis", answer.timing().totalMillis());
     json.writeNumberField("queuedMillis", answer.timing().queuedMillis());
     json.writeNumberField("snapshotMillis", answer.timing().snapshotMillis());
+    if (!disclosure.hides()) {
+      work();
+    }
+    json.writeEndObject();
+  }
+
+  /** Each of these grows with the number of patients, and so would give a small one away. */
+  private void work() throws IOException {
     json.writeNumberField("rounds", verdicts().rounds());
     json.writeNumberField("summaryBytes", verdicts().summaryBytes());
     json.writeNumberField("candidates", answer.findings().candidates());
     json.writeNumberField("instantsRevealed", verdicts().instantsRevealed());
     json.writeNumberField("shares", answer.findings().shares());
-    json.writeEndObject();
   }
 
   private void attrition() throws IOException {
-    List<Long> counts = verdicts().stageCounts();
+    List<Object> counts = disclosure.stages(verdicts().stageCounts());
     json.writeArrayFieldStart("attrition");
     for (int stage = 0; stage < counts.size(); stage++) {
       json.writeStartObject();
       json.writeStringField("after", answer.query().stages().get(stage).label());
-      json.writeNumberField("count", counts.get(stage));
+      count("count", counts.get(stage));
       json.writeEndObject();
     }
     json.writeEndArray();
@@ -100,6 +112,14 @@ record AnswerWriter(QueryRequest request, Answer answer, JsonGenerator json) {
                 json.writeStringField(
                     answer.directory().name(patient), Instant.ofEpochSecond(time).toString()));
     json.writeEndObject();
+  }
+
+  private void count(String field, Object shown) throws IOException {
+    if (shown instanceof Long number) {
+      json.writeNumberField(field, number);
+    } else {
+      json.writeStringField(field, shown.toString());
+    }
   }
 
   private void strings(String field, Collection<String> values) throws IOException {

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSortedSet;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
@@ -18,6 +17,7 @@ import org.halvern.gateway.run.Setting;
 import org.halvern.gateway.run.Supervisor;
 import org.halvern.gateway.sites.SiteWatch;
 import org.halvern.language.ParsedQuery;
+import org.halvern.ledger.Act;
 import org.halvern.ledger.Directories;
 import org.halvern.ledger.Snapshots;
 import org.halvern.model.Directory;
@@ -45,7 +45,7 @@ record Coordinator(
   /**
    * Blocks until there is an answer.
    *
-   * @param token whose share of the gateway the query uses
+   * @param token whose share of the gateway the query uses, and who the audit trail names
    * @param startNanos when the request arrived
    * @param abandoned whether the client has left; asked now and then, on this thread
    */
@@ -58,7 +58,8 @@ record Coordinator(
     ParsedQuery written = parse(request.text());
     try (Admission.Ticket _ = lanes.of(written).enter(token, lastStart, abandoned)) {
       long admitted = System.nanoTime();
-      Snapshots.Found found = snapshot(request, deadline);
+      Act act = Act.query(token, request.text(), request.options());
+      Snapshots.Found found = snapshots.take(request.snapshot(), act, deadline.left()).join();
       Snapshot snapshot = found.snapshot();
       Directory directory = directories.covering(snapshot, deadline.left()).join();
       long ready = System.nanoTime();
@@ -100,11 +101,5 @@ record Coordinator(
         .job(0, 100L * text.length(), () -> false)
         .run(1, _ -> parsed.set(ParsedQuery.parse(text)));
     return Objects.requireNonNull(parsed.get());
-  }
-
-  private Snapshots.Found snapshot(QueryRequest request, Deadline deadline) {
-    return request.snapshot().isPresent()
-        ? snapshots.find(request.snapshot().get(), deadline.left()).join()
-        : new Snapshots.Found(snapshots.newest(deadline.left()).join(), ImmutableSet.of());
   }
 }

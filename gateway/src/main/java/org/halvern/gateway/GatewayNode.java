@@ -49,7 +49,7 @@ public final class GatewayNode implements AutoCloseable {
             ledger.followDirectory(),
             vocabularies,
             GatewaySettings.fromSystemProperties());
-    gateway.serveCodes(ledger.snapshots(), vocabularies);
+    gateway.serveCodes(ledger, vocabularies);
     return () -> {
       gateway.close();
       ledger.close();
@@ -102,9 +102,11 @@ public final class GatewayNode implements AutoCloseable {
                 TimeUnit.MILLISECONDS);
   }
 
-  private void serveCodes(Snapshots snapshots, VocabularyStore vocabularies) {
+  private void serveCodes(LedgerClient ledger, VocabularyStore vocabularies) {
     CodeCensus census = new CodeCensus(siteCaller, health);
-    new CodeRoutes(snapshots, vocabularies, census, lanes.light(), scheduler).addTo(node.http());
+    new CodeRoutes(
+            ledger.snapshots(), ledger.audit(), vocabularies, census, lanes.light(), scheduler)
+        .addTo(node.http());
   }
 
   /** The first query in a process would otherwise wait a third of a second for its classes. */

@@ -2,6 +2,7 @@ package org.halvern.gateway;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.halvern.model.Refusal;
@@ -34,6 +35,21 @@ record QueryRequest(
         flag(body, "index"),
         text(body, "snapshot"),
         timeout(body));
+  }
+
+  /** What it asks for besides the count. */
+  List<String> options() {
+    List<String> options = new ArrayList<>();
+    if (members) {
+      options.add("members");
+    }
+    if (index) {
+      options.add("index");
+    }
+    if (attrition) {
+      options.add("attrition");
+    }
+    return options;
   }
 
   private static Optional<JsonNode> field(JsonNode body, String name) {

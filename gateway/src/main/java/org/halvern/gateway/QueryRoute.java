@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import org.halvern.gateway.admission.MemoryBudget;
+import org.halvern.gateway.privacy.Disclosure;
 import org.halvern.node.auth.Permission;
 import org.halvern.node.auth.Principal;
 import org.halvern.node.http.ClientWatch;
@@ -36,7 +37,7 @@ record QueryRoute(Coordinator coordinator, MemoryBudget memory, MeterRegistry me
           coordinator.answer(request, principal.name(), start, () -> ClientWatch.hasLeft(http));
       // A slow reader keeps the cohort in memory, though it no longer has a place in a lane.
       account.charge(answer.findings().verdicts().memberCount() * (request.index() ? 10 : 2));
-      send(http, request, answer);
+      send(http, request, answer, Disclosure.to(principal));
       outcome = answer.isComplete() ? "complete" : "incomplete";
     } finally {
       metrics
@@ -55,11 +56,12 @@ record QueryRoute(Coordinator coordinator, MemoryBudget memory, MeterRegistry me
     return request;
   }
 
-  private static void send(Context http, QueryRequest request, Answer answer) throws IOException {
+  private static void send(Context http, QueryRequest request, Answer answer, Disclosure disclosure)
+      throws IOException {
     http.status(answer.isComplete() ? 200 : 503).contentType(Json.CONTENT_TYPE);
     // Closed only on success: closing completes the JSON, which would make a part look whole.
     JsonGenerator json = Json.FACTORY.createGenerator(http.res().getOutputStream());
-    new AnswerWriter(request, answer, json).write();
+    new AnswerWriter(request, answer, disclosure, json).write();
     json.close();
   }
 }

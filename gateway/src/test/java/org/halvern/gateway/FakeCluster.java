@@ -14,10 +14,12 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.halvern.ledger.Act;
 import org.halvern.ledger.Directories;
 import org.halvern.ledger.Snapshots;
 import org.halvern.match.site.SiteMatcher;
@@ -143,6 +145,13 @@ final class FakeCluster implements Snapshots, AutoCloseable {
     return id.equals(data.snapshot().id())
         ? CompletableFuture.completedFuture(new Found(data.snapshot(), retiredSites))
         : CompletableFuture.failedFuture(new Refusal(Refusal.Kind.NOT_FOUND, "no such snapshot"));
+  }
+
+  @Override
+  public CompletableFuture<Found> take(Optional<String> id, Act act, Duration timeout) {
+    return id.isPresent()
+        ? find(id.get(), timeout)
+        : CompletableFuture.completedFuture(new Found(data.snapshot(), ImmutableSet.of()));
   }
 
   /** Sends a query to the first gateway. Cancelling the future hangs up. */

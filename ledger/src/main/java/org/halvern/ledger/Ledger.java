@@ -31,7 +31,11 @@ interface Ledger {
 
   /** For a command whose late duplicate would do harm: the ledger applies it once. */
   default Result callOnce(Command.Builder command) {
-    return call(command.setRequestId(ByteString.copyFromUtf8(UUID.randomUUID().toString())));
+    return call(once(command));
+  }
+
+  static Command.Builder once(Command.Builder command) {
+    return command.setRequestId(ByteString.copyFromUtf8(UUID.randomUUID().toString()));
   }
 
   static <T> CompletableFuture<T> inBackground(Supplier<T> calls) {

@@ -1,8 +1,6 @@
 package org.halvern.ledger;
 
-import com.google.protobuf.ByteString;
 import java.time.Duration;
-import java.time.Instant;
 import org.halvern.ledger.wire.AcceptLoss;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Holdings;
@@ -11,22 +9,20 @@ import org.halvern.ledger.wire.Overview;
 import org.halvern.ledger.wire.Pin;
 import org.halvern.ledger.wire.Result;
 import org.halvern.ledger.wire.Standing;
-import org.halvern.ledger.wire.WriteRecord;
-import org.halvern.node.http.Json;
+import org.halvern.ledger.wire.StoredToken;
+import org.halvern.ledger.wire.TokenList;
 
-/**
- * An admin's acts. Calls block. Each act that succeeds is appended to {@link #AUDIT_COLLECTION} in
- * the same step, as JSON with {@code time}, {@code who}, {@code act} and {@code subject}.
- */
+/** An admin's acts. Calls block. Each that succeeds enters the audit trail in the same step. */
 public final class LedgerAdmin {
-  public static final String AUDIT_COLLECTION = "audit/admin";
 
   private static final Nothing NOTHING = Nothing.getDefaultInstance();
 
   private final Ledger ledger;
+  private final AuditTrail trail;
 
-  LedgerAdmin(Ledger ledger) {
+  LedgerAdmin(Ledger ledger, AuditTrail trail) {
     this.ledger = ledger;
+    this.trail = trail;
   }
 
   public Overview overview() {
@@ -74,20 +70,26 @@ public final class LedgerAdmin {
     return act(who, "expire", "older than " + olderThan, expire).getNumber();
   }
 
-  private Result act(String who, String act, String subject, Command.Builder command) {
-    String entry =
-        Json.MAPPER
-            .createObjectNode()
-            .put("time", Instant.now().toString())
-            .put("who", who)
-            .put("act", act)
-            .put("subject", subject)
-            .toString();
-    return ledger.callOnce(
-        command.setAudit(
-            WriteRecord.newBuilder()
-                .setCollection(AUDIT_COLLECTION)
-                .setValue(ByteString.copyFromUtf8(entry))));
+  public TokenList tokens() {
+    return ledger.call(Command.newBuilder().setReadTokens(NOTHING)).getTokenList();
+  }
+
+  /** Creating the same token again changes nothing. */
+  public void createToken(String who, StoredToken token) {
+    String subject = token.getName() + " " + token.getRolesList();
+    act(who, "create-token", subject, Command.newBuilder().setCreateToken(token));
+  }
+
+  public void revokeToken(String who, String name) {
+    act(who, "revoke-token", name, Command.newBuilder().setRevokeToken(name));
+  }
+
+  private Result act(String who, String kind, String subject, Command.Builder command) {
+    Act act =
+        command.getSite().isEmpty()
+            ? Act.onNetwork(who, kind, subject)
+            : Act.onSite(who, kind, subject);
+    return ledger.callOnce(command.addAudit(trail.entryFor(act)));
   }
 
   private static Command.Builder about(String site) {

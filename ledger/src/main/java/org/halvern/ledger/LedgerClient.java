@@ -1,6 +1,7 @@
 package org.halvern.ledger;
 
 import java.io.IOException;
+import java.time.InstantSource;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.halvern.ledger.wire.Holdings;
@@ -12,13 +13,16 @@ import org.jspecify.annotations.Nullable;
 /** A node's way to the ledger. Make one for each node, while its role starts. */
 public final class LedgerClient implements AutoCloseable {
   private static final String SEEN_FILE = "ledger-seen";
+  private static final String TOKENS_FILE = "issued-tokens";
 
   private final NodeContext node;
   private final Ledger ledger;
+  private final AuditTrail audit;
   private final Snapshots snapshots;
+  private final IssuedTokens tokens;
   private @Nullable DirectoryFollower follower;
 
-  /** On a site replica, this also makes the node a witness of how far the ledger got. */
+  /** Makes the node accept the ledger's tokens, and a site replica a witness of how far it got. */
   public LedgerClient(NodeContext node) throws IOException {
     this.node = node;
     boolean witness = node.self().role() == Role.SITE;
@@ -34,7 +38,10 @@ public final class LedgerClient implements AutoCloseable {
             (to, request, timeout) ->
                 node.rpcClient().callDirect(to, LedgerMethods.CALL, request, timeout),
             seen);
-    snapshots = new SnapshotCalls(ledger);
+    audit = new AuditTrail(ledger, node.self().name());
+    snapshots = new SnapshotCalls(ledger, audit);
+    tokens = new IssuedTokens(ledger, node.dataDir().resolve(TOKENS_FILE), InstantSource.system());
+    node.http().alsoAccept(tokens);
   }
 
   /** For a replica of the named site, which should keep the result. */
@@ -78,17 +85,22 @@ public final class LedgerClient implements AutoCloseable {
     return new RecordCollection(ledger, collection);
   }
 
+  public AuditTrail audit() {
+    return audit;
+  }
+
   public Blobs blobs() {
     return new Blobs(ledger);
   }
 
   /** For ledger nodes alone. */
   public LedgerAdmin admin() {
-    return new LedgerAdmin(ledger);
+    return new LedgerAdmin(ledger, audit);
   }
 
   @Override
   public synchronized void close() {
+    tokens.close();
     if (follower != null) {
       follower.close();
     }

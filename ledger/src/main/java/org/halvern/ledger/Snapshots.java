@@ -2,6 +2,7 @@ package org.halvern.ledger;
 
 import com.google.common.collect.ImmutableSet;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.halvern.model.Snapshot;
 
@@ -22,4 +23,11 @@ public interface Snapshots {
 
   /** Fails with {@code NOT_FOUND} for an id that was never issued, or else with {@code EXPIRED}. */
   CompletableFuture<Found> find(String id, Duration timeout);
+
+  /**
+   * The snapshot with that id, or else the newest, for an act that must be in the audit trail. The
+   * one ledger entry that gives the snapshot also records the act, so neither comes without the
+   * other, and recording costs no round trip.
+   */
+  CompletableFuture<Found> take(Optional<String> id, Act act, Duration timeout);
 }

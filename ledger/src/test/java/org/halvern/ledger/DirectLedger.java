@@ -19,8 +19,9 @@ final class DirectLedger implements Ledger, AutoCloseable {
 
   final List<Command> log = new ArrayList<>();
   final List<Result> results = new ArrayList<>();
-  final Snapshots snapshots = new SnapshotCalls(this);
-  final LedgerAdmin admin = new LedgerAdmin(this);
+  final AuditTrail audit = new AuditTrail(this, "node");
+  final Snapshots snapshots = new SnapshotCalls(this, audit);
+  final LedgerAdmin admin = new LedgerAdmin(this, audit);
 
   private final Path folder;
   private LedgerState state;

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Holdings;
+import org.halvern.ledger.wire.ReadAudit;
 import org.halvern.model.Refusal;
 import org.halvern.model.SiteVersion;
 import org.halvern.model.Snapshot;
@@ -111,10 +112,9 @@ class ReportsTest extends ThreeSites {
     assertThat(found.retiredSites()).containsExactly("c");
     assertRefused(FORBIDDEN, c::write);
     assertRefused(CONFLICT, () -> ledger.admin.addSite("admin", "c"));
-    assertThat(new RecordCollection(ledger, LedgerAdmin.AUDIT_COLLECTION).list("", 9).entries())
-        .singleElement()
-        .satisfies(
-            entry -> assertThat(entry.value().toStringUtf8()).contains("retire-site", "admin"));
+    assertThat(ledger.audit.read("c", ReadAudit.newBuilder().setLimit(9).build()).getEntriesList())
+        .extracting(entry -> entry.getWho() + " " + entry.getAct())
+        .containsExactly("admin retire-site");
   }
 
   @Test

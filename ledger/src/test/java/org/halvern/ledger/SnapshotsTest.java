@@ -55,7 +55,7 @@ class SnapshotsTest extends ThreeSites {
       shared.forEach(forgetful::apply);
       Ledger forked = (command, _) -> forgetful.apply(command);
       new SiteLog("b", new SiteCalls(forked, "b")).write();
-      Snapshots snapshots = new SnapshotCalls(forked);
+      Snapshots snapshots = snapshotsOf(forked);
       Snapshot twin = snapshots.newest(Ledger.TIMEOUT).join();
       assertThat(twin.sequence()).isEqualTo(forgotten.sequence());
       assertThat(twin.id()).isNotEqualTo(forgotten.id());
@@ -106,7 +106,7 @@ class SnapshotsTest extends ThreeSites {
     Semaphore committed = new Semaphore(0);
     Semaphore replies = new Semaphore(0);
     Snapshots snapshots =
-        new SnapshotCalls(
+        snapshotsOf(
             (command, timeout) -> {
               Result result = ledger.send(command, timeout);
               committed.release();
@@ -127,7 +127,7 @@ class SnapshotsTest extends ThreeSites {
   @Test
   void aCallerIsRefusedAtItsOwnDeadline() {
     CompletableFuture<Result> never = new CompletableFuture<>();
-    Snapshots stuck = new SnapshotCalls((_, _) -> never.join());
+    Snapshots stuck = snapshotsOf((_, _) -> never.join());
     assertThat(assertRefused(UNAVAILABLE, () -> stuck.newest(Duration.ofMillis(20)).join()))
         .hasMessageContaining("majority");
     never.cancel(false);
@@ -135,5 +135,9 @@ class SnapshotsTest extends ThreeSites {
 
   private Snapshot find(String id) {
     return ledger.snapshots.find(id, Ledger.TIMEOUT).join().snapshot();
+  }
+
+  private static Snapshots snapshotsOf(Ledger link) {
+    return new SnapshotCalls(link, new AuditTrail(link, "node"));
   }
 }

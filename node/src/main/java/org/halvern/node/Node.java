@@ -17,6 +17,7 @@ import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.config.ConfigException;
 import org.halvern.node.config.LiveConfig;
 import org.halvern.node.config.NodeConfig;
+import org.halvern.node.http.Gate;
 import org.halvern.node.http.HttpServer;
 import org.halvern.node.rpc.PeerSecurity;
 import org.halvern.node.rpc.RpcClient;
@@ -38,6 +39,7 @@ public final class Node implements NodeContext, AutoCloseable {
   private final Transport transport;
   private final RpcServer rpcServer;
   private final RpcClient rpcClient;
+  private final TokenFiles tokenFiles;
   private final HttpServer http;
   private final PrometheusMeterRegistry metrics =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -59,7 +61,8 @@ public final class Node implements NodeContext, AutoCloseable {
                 () -> new ConfigException(directory.configFile() + " has no node named " + name));
     this.tls =
         config.current().tls() ? Optional.of(TlsMaterial.load(directory, name)) : Optional.empty();
-    this.http = new HttpServer(self, tls, new TokenFiles(directory));
+    this.tokenFiles = new TokenFiles(directory);
+    this.http = new HttpServer(self, tls, new Gate(tokenFiles, metrics));
     PeerSecurity security =
         tls.isPresent()
             ? new PeerSecurity.MutualTls(tls.get().sslContext())
@@ -100,6 +103,7 @@ public final class Node implements NodeContext, AutoCloseable {
 
   private void refreshConfig() {
     try {
+      tokenFiles.refresh();
       config.refresh();
     } catch (RuntimeException e) {
       LOG.error("Could not act on the new configuration", e);

@@ -13,10 +13,12 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.halvern.node.auth.Permission;
+import org.halvern.node.auth.Principal;
+import org.halvern.node.auth.TokenRole;
 import org.halvern.node.http.HttpServer;
 import org.halvern.node.http.Json;
 
-/** The routes that every node has: health, readiness, status and metrics. */
+/** The routes that every node has: health, readiness, status, metrics and who is asking. */
 final class StatusRoutes {
   private final NodeContext node;
   private final Supplier<NodeStatus> status;
@@ -33,7 +35,16 @@ final class StatusRoutes {
     http.openRoute(HandlerType.GET, "/health", request -> request.result("ok\n"));
     http.openRoute(HandlerType.GET, "/ready", this::ready);
     http.get("/v1/status", Permission.STATUS, (request, _) -> Json.send(request, 200, describe()));
+    http.get("/v1/token", Permission.IDENTITY, StatusRoutes::describeToken);
     http.get("/metrics", Permission.STATUS, (request, _) -> scrape(request));
+  }
+
+  private static void describeToken(Context request, Principal holder) {
+    Map<String, Object> body = new LinkedHashMap<>();
+    body.put("name", holder.name());
+    body.put("roles", holder.roles().stream().map(TokenRole::toString).toList());
+    holder.expires().ifPresent(time -> body.put("expires", time.toString()));
+    Json.send(request, 200, body);
   }
 
   private void ready(Context request) {

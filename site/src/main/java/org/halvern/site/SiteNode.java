@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.halvern.ledger.AuditRoutes;
 import org.halvern.ledger.LedgerClient;
 import org.halvern.ledger.SiteLedger;
 import org.halvern.ledger.SiteReport;
@@ -68,7 +69,9 @@ public final class SiteNode implements AutoCloseable {
             node, writer, loader, replica, settings.writeMemoryBytes(), settings.loadsAtOnce())
         .serve();
     new ExportRoute(node, ledgerClient.snapshots(), views).serve();
-    new BackupRoute(node, new Backups(node, replica, witness, scratch)).serve();
+    new BackupRoute(node, new Backups(node, replica, witness, scratch), ledgerClient.audit())
+        .serve();
+    AuditRoutes.serve(node, ledgerClient.audit());
     ledgerClient.showHoldings(this::holdings, reporter::holds);
     SiteStatus status = new SiteStatus(replica, state, reporter);
     node.reportStatus(status::get);

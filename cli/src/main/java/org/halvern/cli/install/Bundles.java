@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.halvern.node.auth.Principal;
 import org.halvern.node.auth.TokenFiles;
 import org.halvern.node.config.ClusterConfig;
 import org.halvern.node.config.ClusterDirectory;
@@ -34,15 +35,13 @@ public final class Bundles {
     this.config = config;
     this.authority = CertificateAuthority.openOrCreate(source, config.id());
     source.createSecrets();
-    Map<TokenFiles.Holder, String> tokens = new LinkedHashMap<>();
-    tokens.put(TokenFiles.Holder.ADMIN, source.readAdminToken());
+    Map<Principal, String> tokens = new LinkedHashMap<>();
+    tokens.put(TokenFiles.ADMIN, source.readAdminToken());
     for (HostConfig host : config.hosts()) {
       if (!Files.exists(statusTokenOf(host))) {
         ClusterDirectory.writePrivately(statusTokenOf(host), ClusterDirectory.newSecret() + "\n");
       }
-      tokens.put(
-          new TokenFiles.Holder("host-" + host.name(), false),
-          Files.readString(statusTokenOf(host)).strip());
+      tokens.put(TokenFiles.host(host.name()), Files.readString(statusTokenOf(host)).strip());
     }
     this.tokenHashes = TokenFiles.render(tokens);
   }

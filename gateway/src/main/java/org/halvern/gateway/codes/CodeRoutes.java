@@ -1,6 +1,6 @@
 package org.halvern.gateway.codes;
 
-import com.google.common.primitives.Longs;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.time.Duration;
@@ -11,6 +11,9 @@ import java.util.Set;
 import java.util.concurrent.Semaphore;
 import org.halvern.formats.vocabulary.VocabularyFile;
 import org.halvern.gateway.admission.Admission;
+import org.halvern.gateway.privacy.Disclosure;
+import org.halvern.ledger.Act;
+import org.halvern.ledger.AuditTrail;
 import org.halvern.ledger.Snapshots;
 import org.halvern.model.Refusal;
 import org.halvern.model.Snapshot;
@@ -19,6 +22,7 @@ import org.halvern.node.auth.Permission;
 import org.halvern.node.auth.Principal;
 import org.halvern.node.http.HttpServer;
 import org.halvern.node.http.Json;
+import org.halvern.node.http.Parameters;
 import org.halvern.node.http.RequestBody;
 import org.halvern.node.work.Scheduler;
 
@@ -30,9 +34,14 @@ public final class CodeRoutes {
   private static final int MOST_SEARCH_CHARS = 200;
 
   /** The body of a search's answer. */
-  record Found(List<CodeSearch.Hit> codes, Set<String> missingSites, long vocabularyVersion) {}
+  record Found(
+      List<CodeSearch.Hit> codes,
+      Set<String> missingSites,
+      long vocabularyVersion,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean smallCountsHidden) {}
 
   private final Snapshots snapshots;
+  private final AuditTrail audit;
   private final VocabularyStore vocabularies;
   private final CodeCensus census;
   private final Admission lane;
@@ -41,11 +50,13 @@ public final class CodeRoutes {
 
   public CodeRoutes(
       Snapshots snapshots,
+      AuditTrail audit,
       VocabularyStore vocabularies,
       CodeCensus census,
       Admission lane,
       Scheduler scheduler) {
     this.snapshots = snapshots;
+    this.audit = audit;
     this.vocabularies = vocabularies;
     this.census = census;
     this.lane = lane;
@@ -54,7 +65,7 @@ public final class CodeRoutes {
 
   public void addTo(HttpServer http) {
     http.get("/v1/codes", Permission.COUNT, this::search);
-    http.post("/v1/vocabularies", Permission.ADMIN, (request, _) -> load(request));
+    http.post("/v1/vocabularies", Permission.ADMIN, this::load);
     http.get("/v1/vocabularies/{version}", Permission.COUNT, (request, _) -> download(request));
   }
 
@@ -65,7 +76,7 @@ public final class CodeRoutes {
           Refusal.Kind.BAD_INPUT, "\"search\" may have " + MOST_SEARCH_CHARS + " characters");
     }
     String wanted = request.queryParam("limit");
-    int limit = wanted == null ? DEFAULT_HITS : number("limit", wanted, MOST_HITS);
+    int limit = wanted == null ? DEFAULT_HITS : (int) Parameters.number("limit", wanted, MOST_HITS);
     Deadline deadline = Deadline.after(SEARCH_TIMEOUT);
     try (Admission.Ticket _ = lane.enter(principal.name(), deadline.endNanos(), () -> false)) {
       Snapshot snapshot = snapshots.newest(deadline.left()).join();
@@ -73,18 +84,20 @@ public final class CodeRoutes {
       CodeCensus.Count count = census.at(snapshot, deadline);
       Optional<VocabularyFile> vocabulary =
           version == 0 ? Optional.empty() : Optional.of(vocabularies.at(version, deadline));
+      Disclosure disclosure = Disclosure.to(principal);
       List<CodeSearch.Hit> hits =
-          new CodeSearch(text, limit, count.codes(), vocabulary)
+          new CodeSearch(text, limit, count.codes(), vocabulary, disclosure)
               .run(scheduler.job(0, 0, deadline::passed));
-      Json.send(request, 200, new Found(hits, count.missingSites(), version));
+      Json.send(request, 200, new Found(hits, count.missingSites(), version, disclosure.hides()));
     }
   }
 
-  private void load(Context request) throws IOException {
+  private void load(Context request, Principal who) throws IOException {
     if (!loading.tryAcquire()) {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "this gateway is loading another vocabulary");
     }
     try {
+      audit.record(Act.onNetwork(who.name(), Act.VOCABULARY, ""));
       Json.send(
           request, 200, vocabularies.load(RequestBody.open(request, VocabularyFile.MAX_BYTES)));
     } finally {
@@ -93,17 +106,8 @@ public final class CodeRoutes {
   }
 
   private void download(Context request) throws IOException {
-    int version = number("version", request.pathParam("version"), Integer.MAX_VALUE);
+    long version = Parameters.number("version", request.pathParam("version"), Integer.MAX_VALUE);
     request.contentType(VocabularyFile.MEDIA_TYPE);
     vocabularies.copyTo(version, request.res().getOutputStream());
-  }
-
-  private static int number(String name, String text, int most) {
-    Long number = Longs.tryParse(text);
-    if (number == null || number < 1 || number > most) {
-      throw new Refusal(
-          Refusal.Kind.BAD_INPUT, "\"" + name + "\" must be a whole number from 1 to " + most);
-    }
-    return number.intValue();
   }
 }

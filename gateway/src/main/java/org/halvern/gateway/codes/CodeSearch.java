@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.halvern.formats.vocabulary.VocabularyFile;
 import org.halvern.formats.vocabulary.VocabularyFile.Concept;
+import org.halvern.gateway.privacy.Disclosure;
 import org.halvern.node.work.Scheduler;
 
 /**
@@ -26,19 +27,35 @@ import org.halvern.node.work.Scheduler;
 final class CodeSearch {
   private static final int SLICE_CODES = 20_000;
 
-  /** A row of the result. */
+  /** A row of the result. Its counts are as {@link Disclosure} gives them. */
   record Hit(
-      String code, String name, Set<String> units, long patients, long events, int descendants) {}
+      String code,
+      String name,
+      Set<String> units,
+      Object patients,
+      Object events,
+      int descendants) {
+    /** Hidden counts rank alike, or their order would tell them apart. */
+    private long rank() {
+      return patients instanceof Long shown ? shown : 1;
+    }
+  }
 
   private final String text;
   private final List<String> words;
   private final int limit;
   private final Map<String, StoredCode> stored;
   private final Optional<VocabularyFile> vocabulary;
+  private final Disclosure disclosure;
   private final Comparator<Hit> bestFirst;
 
   CodeSearch(
-      String text, int limit, Map<String, StoredCode> stored, Optional<VocabularyFile> vocabulary) {
+      String text,
+      int limit,
+      Map<String, StoredCode> stored,
+      Optional<VocabularyFile> vocabulary,
+      Disclosure disclosure) {
+    this.disclosure = disclosure;
     this.text = CharMatcher.is('*').trimTrailingFrom(text.strip());
     this.words =
         Splitter.on(CharMatcher.whitespace()).omitEmptyStrings().splitToList(lower(this.text));
@@ -47,7 +64,7 @@ final class CodeSearch {
     this.vocabulary = vocabulary;
     this.bestFirst =
         Comparator.comparing((Hit hit) -> !hit.code.equals(this.text))
-            .thenComparingLong(hit -> -hit.patients)
+            .thenComparingLong(hit -> -hit.rank())
             .thenComparingInt(hit -> -hit.descendants)
             .thenComparing(Hit::code);
   }
@@ -98,12 +115,13 @@ final class CodeSearch {
 
   private Hit hit(Concept concept) {
     StoredCode usage = stored.getOrDefault(concept.code(), StoredCode.NOWHERE);
+    Object patients = disclosure.sumOverSites(usage.patients(), usage.mostPatientsAtOneSite());
     return new Hit(
         concept.code(),
         concept.name(),
         usage.units(),
-        usage.patients(),
-        usage.events(),
+        patients,
+        patients instanceof Long ? (Object) usage.events() : Disclosure.WITHHELD,
         concept.descendants());
   }
 

@@ -1,5 +1,9 @@
 package org.halvern.ledger.server;
 
+import java.util.List;
+import java.util.Set;
+import org.halvern.ledger.Act;
+import org.halvern.ledger.wire.AuditEntry;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.WriteRecord;
 import org.halvern.model.Refusal;
@@ -13,7 +17,8 @@ final class Access {
   private Access() {}
 
   static void check(NodeConfig caller, Command command) {
-    if (!allows(caller, command) || (command.hasAudit() && caller.role() != Role.LEDGER)) {
+    if (!allows(caller, command)
+        || !command.getAuditList().stream().allMatch(entry -> mayRecord(caller, entry))) {
       throw new Refusal(
           Refusal.Kind.FORBIDDEN,
           "node " + caller.name() + " may not send the ledger that " + command.getKindCase());
@@ -30,9 +35,12 @@ final class Access {
     return switch (command.getKindCase()) {
       case REGISTER, REPORT, WITHDRAW -> ownSite;
       case FLOOR -> ownSite || !site;
+      case READ_AUDIT -> ownSite || caller.role() == Role.LEDGER;
+      case NOTE, READ_TOKENS, TOKEN_VERSION -> true;
+      case CREATE_TOKEN, REVOKE_TOKEN, DELETE_BLOB -> caller.role() == Role.LEDGER;
       case NEWEST_SNAPSHOT, FIND_SNAPSHOT, READ_CHUNK, BLOB_CHUNK_COUNT, VOCABULARY_BLOB -> true;
       case READ_DIRECTORY -> caller.role() == Role.GATEWAY;
-      case WRITE_CHUNK, DELETE_BLOB, SET_VOCABULARY -> !site;
+      case WRITE_CHUNK, SET_VOCABULARY -> !site;
       case READ_RECORDS -> {
         String collection = command.getReadRecords().getCollection();
         yield !site || collection.startsWith("shared/") || belongsTo(caller, collection);
@@ -46,6 +54,20 @@ final class Access {
           caller.role() == Role.LEDGER;
       case GENESIS, TICK, KIND_NOT_SET -> false;
     };
+  }
+
+  /** A node writes to the audit trail only in its own name, and only of its own kind of work. */
+  private static boolean mayRecord(NodeConfig caller, AuditEntry entry) {
+    return entry.getNode().equals(caller.name())
+        && switch (caller.role()) {
+          case LEDGER -> true;
+          case GATEWAY ->
+              Set.of(Act.QUERY, Act.VOCABULARY).contains(entry.getAct())
+                  && entry.getSitesCount() == 0;
+          case SITE ->
+              Set.of(Act.EXPORT, Act.BACKUP).contains(entry.getAct())
+                  && entry.getSitesList().equals(List.of(caller.requireSite()));
+        };
   }
 
   private static boolean belongsTo(NodeConfig replica, String collection) {

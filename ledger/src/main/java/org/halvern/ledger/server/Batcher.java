@@ -40,6 +40,7 @@ final class Batcher {
 
   private static final int SNAPSHOT_BYTES = 32 << 10;
   private static final int PAGE_BYTES = 600 << 10;
+  private static final int TOKEN_LIST_BYTES = 1 << 20;
 
   /** A command's result, and the entry that gave it. */
   record Committed(Result result, Mark mark) {}
@@ -67,7 +68,8 @@ final class Batcher {
         + switch (command.getKindCase()) {
           case READ_RECORDS ->
               command.getReadRecords().getLimit() > 0 ? PAGE_BYTES : OVERHEAD_BYTES;
-          case OVERVIEW -> PAGE_BYTES;
+          case OVERVIEW, READ_AUDIT -> PAGE_BYTES;
+          case READ_TOKENS -> TOKEN_LIST_BYTES;
           case NEWEST_SNAPSHOT, FIND_SNAPSHOT -> SNAPSHOT_BYTES;
           default -> OVERHEAD_BYTES;
         };

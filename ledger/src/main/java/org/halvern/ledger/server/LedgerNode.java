@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.halvern.ledger.AuditRoutes;
 import org.halvern.ledger.LedgerClient;
 import org.halvern.ledger.wire.LedgerMethods;
 import org.halvern.node.NodeContext;
@@ -36,6 +37,8 @@ public final class LedgerNode {
         .handleBlocking(
             LedgerMethods.CALL, new CallHandler(node.self().name(), replica, machine, batcher));
     new AdminRoutes(node, client.admin(), timing.retention()).addTo(node.http());
+    new TokenRoutes(node, client.admin()).addTo(node.http());
+    AuditRoutes.serve(node, client.audit());
     node.reportStatus(() -> status(replica, machine));
     Gauge.builder("halvern.ledger.position", () -> replica.applied().position())
         .register(node.metrics());

@@ -3,7 +3,9 @@ package org.halvern.ledger.state;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Cut;
 import org.halvern.ledger.wire.Genesis;
@@ -29,6 +31,8 @@ public final class LedgerState implements AutoCloseable {
   private final Reports reports;
   private final RecordStore records;
   private final BlobStore blobs;
+  private final AuditLog audit;
+  private final TokenTable tokens;
   private final RecentRequests recentRequests;
   private SnapshotChain chain;
 
@@ -48,6 +52,8 @@ public final class LedgerState implements AutoCloseable {
       reports = new Reports(directory, corrections);
       records = new RecordStore(store);
       blobs = new BlobStore(store);
+      audit = new AuditLog(store);
+      tokens = new TokenTable(store);
       recentRequests = new RecentRequests(store);
       chain =
           new SnapshotChain(
@@ -81,6 +87,9 @@ public final class LedgerState implements AutoCloseable {
     if (command.getRequestId().isEmpty() || readsImmutable(command) || !isFounded()) {
       return resultOf(command);
     }
+    if (command.hasNewestSnapshot() || command.hasFindSnapshot()) {
+      return snapshotOnce(command);
+    }
     return recentRequests.once(command.getRequestId(), ageMillis(), () -> resultOf(command));
   }
 
@@ -104,14 +113,37 @@ public final class LedgerState implements AutoCloseable {
         .build();
   }
 
+  /**
+   * A repeat gets the snapshot that the audit trail names. Only its id is remembered, since a whole
+   * snapshot for each query would outweigh the trail.
+   */
+  private Result snapshotOnce(Command command) {
+    AtomicReference<Result> first = new AtomicReference<>();
+    Result remembered =
+        recentRequests.once(
+            command.getRequestId(),
+            ageMillis(),
+            () -> {
+              Result result = resultOf(command);
+              first.set(result);
+              return result.hasCut()
+                  ? Result.newBuilder().setData(result.getCut().getIdBytes()).build()
+                  : result;
+            });
+    if (first.get() == null && remembered.hasData()) {
+      return resultOf(Command.newBuilder().setFindSnapshotBytes(remembered.getData()).build());
+    }
+    return Objects.requireNonNullElse(first.get(), remembered);
+  }
+
   private Result resultOf(Command command) {
     try {
       if (!isFounded() && !command.hasGenesis()) {
         throw new Refusal(Refusal.Kind.UNAVAILABLE, "the ledger is starting");
       }
       Result result = carryOut(command);
-      if (command.hasAudit()) {
-        records.write(command.getAudit());
+      if (command.getAuditCount() > 0) {
+        audit.append(command.getAuditList(), result);
       }
       return result;
     } catch (Refusal refusal) {
@@ -167,6 +199,12 @@ public final class LedgerState implements AutoCloseable {
       case VOCABULARY_BLOB ->
           result.setData(
               ByteString.copyFromUtf8(blobs.vocabularyBlob(command.getVocabularyBlob())));
+      case NOTE -> {}
+      case READ_AUDIT -> result.setAuditPage(audit.read(site, command.getReadAudit()));
+      case CREATE_TOKEN -> tokens.create(command.getCreateToken());
+      case REVOKE_TOKEN -> tokens.revoke(command.getRevokeToken());
+      case READ_TOKENS -> result.setTokenList(tokens.list());
+      case TOKEN_VERSION -> result.setNumber(tokens.version());
       // Skipping a command that a newer leader logged would make this replica differ.
       case KIND_NOT_SET -> throw new IllegalStateException("a command is from a newer release");
     }

@@ -32,7 +32,11 @@ enum Table {
   /** Blob id to its number of chunks, once all are stored. */
   BLOBS('b'),
   /** Vocabulary version to blob id. */
-  VOCABULARIES('v');
+  VOCABULARIES('v'),
+  /** Number to {@code AuditEntry}, kept for good. */
+  AUDIT('u'),
+  /** Name to {@code StoredToken}, kept for good, so that a name means one token. */
+  TOKENS('t');
 
   private final byte letter;
 

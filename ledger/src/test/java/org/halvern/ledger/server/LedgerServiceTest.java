@@ -18,14 +18,17 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.halvern.ledger.Act;
 import org.halvern.ledger.LedgerClient;
 import org.halvern.ledger.SiteLog;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.LedgerMethods;
 import org.halvern.ledger.wire.Nothing;
+import org.halvern.ledger.wire.ReadAudit;
 import org.halvern.ledger.wire.Reply;
 import org.halvern.ledger.wire.Request;
 import org.halvern.ledger.wire.Seen;
+import org.halvern.ledger.wire.StoredToken;
 import org.halvern.model.Snapshot;
 import org.halvern.node.Node;
 import org.halvern.node.config.NodeConfig;
@@ -96,6 +99,14 @@ class LedgerServiceTest {
     assertRefused(FORBIDDEN, () -> site.records("site/y/audit").version());
     assertRefused(FORBIDDEN, () -> site.records("site/x/audit").delete("1"));
     assertRefused(FORBIDDEN, () -> site.blobs().put(ByteSource.empty()));
+    assertRefused(FORBIDDEN, () -> site.admin().revokeToken("me", "t"));
+    assertRefused(
+        FORBIDDEN,
+        () -> cluster.client(GATEWAY).admin().createToken("me", StoredToken.getDefaultInstance()));
+    assertRefused(FORBIDDEN, () -> site.audit().read("y", ReadAudit.getDefaultInstance()));
+    assertRefused(FORBIDDEN, () -> site.audit().read("", ReadAudit.getDefaultInstance()));
+    assertRefused(FORBIDDEN, () -> site.audit().record(Act.onSite("me", Act.EXPORT, "y")));
+    assertRefused(FORBIDDEN, () -> site.audit().record(Act.query("me", "text", List.of())));
 
     cluster.client(GATEWAY).records("shared/tokens").put("t", value);
     assertThat(site.records("shared/tokens").get("t")).isPresent();

@@ -5,16 +5,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * Something that a token may or may not do.
  *
- * @param site the site that a write or an export concerns; null for the other actions
+ * @param site the site that a write, an export or an audit concerns; null for the other actions
  */
 public record Permission(Action action, @Nullable String site) {
+  /** Learn the token's own name and roles, which every valid token may. */
+  public static final Permission IDENTITY = new Permission(Action.IDENTITY, null);
+
   /** Read a node's status and metrics. */
   public static final Permission STATUS = new Permission(Action.STATUS, null);
 
-  /** Run queries and see their counts. */
+  /** Run queries and see their counts, unless those are small. */
   public static final Permission COUNT = new Permission(Action.COUNT, null);
 
-  /** See who is in a cohort. */
+  /** See who is in a cohort, and so small counts too. */
   public static final Permission MEMBERS = new Permission(Action.MEMBERS, null);
 
   /** Change the cluster. */
@@ -22,11 +25,13 @@ public record Permission(Action action, @Nullable String site) {
 
   /** The kinds of permission. */
   public enum Action {
+    IDENTITY,
     STATUS,
     COUNT,
     MEMBERS,
     WRITE,
     EXPORT,
+    AUDIT,
     ADMIN
   }
 
@@ -38,14 +43,20 @@ public record Permission(Action action, @Nullable String site) {
     return new Permission(Action.EXPORT, site);
   }
 
+  public static Permission audit(String site) {
+    return new Permission(Action.AUDIT, site);
+  }
+
   /** Completes the sentence "this token may not ...". */
   public String describe() {
     return switch (action) {
+      case IDENTITY -> "read its own name";
       case STATUS -> "read the status of a node";
       case COUNT -> "run queries";
       case MEMBERS -> "see the members of a cohort";
       case WRITE -> "write to site " + site;
       case EXPORT -> "export site " + site;
+      case AUDIT -> "read the audit trail of site " + site;
       case ADMIN -> "administer the cluster";
     };
   }

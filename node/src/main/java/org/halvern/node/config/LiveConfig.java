@@ -1,9 +1,6 @@
 package org.halvern.node.config;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -20,15 +17,14 @@ public final class LiveConfig {
   private static final Logger LOG = LoggerFactory.getLogger(LiveConfig.class);
 
   private final Path file;
+  private final FileWatch watch;
   private final List<Consumer<ClusterConfig>> listeners = new CopyOnWriteArrayList<>();
   private volatile ClusterConfig current;
   private volatile @Nullable String problem;
-  private String fileStamp;
 
   public LiveConfig(Path file) {
     this.file = file;
-    // The stamp comes first, so that an edit made during the read is seen as a change later.
-    this.fileStamp = stamp(file);
+    this.watch = new FileWatch(file);
     this.current = ConfigReader.read(file);
   }
 
@@ -48,11 +44,9 @@ public final class LiveConfig {
 
   /** Reads the file again if it has changed. A node calls this every second. */
   public synchronized void refresh() {
-    String stamp = stamp(file);
-    if (stamp.equals(fileStamp)) {
+    if (!watch.hasChanged()) {
       return;
     }
-    fileStamp = stamp;
     try {
       adopt(ConfigReader.read(file));
     } catch (ConfigException e) {
@@ -70,15 +64,6 @@ public final class LiveConfig {
       current = next;
       LOG.info("Read a new configuration: {} nodes", next.nodes().size());
       listeners.forEach(listener -> listener.accept(next));
-    }
-  }
-
-  private static String stamp(Path file) {
-    try {
-      BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
-      return attributes.fileKey() + " " + attributes.size() + " " + attributes.lastModifiedTime();
-    } catch (IOException e) {
-      return "unreadable";
     }
   }
 }

@@ -36,7 +36,6 @@ import org.jspecify.annotations.Nullable;
  * a handler may block; a {@link Refusal} that it throws becomes the JSON error with its status.
  */
 public final class HttpServer implements AutoCloseable {
-  private static final String BEARER = "Bearer ";
   private static final int ACCEPT_QUEUE_LENGTH = 2048;
   private static final long IDLE_TIMEOUT_MILLIS = 120_000;
 
@@ -46,16 +45,20 @@ public final class HttpServer implements AutoCloseable {
     void handle(Context request, Principal principal) throws Exception;
   }
 
+  /** A route as it was added. */
+  public record Endpoint(String method, String path) {}
+
   private final NodeConfig self;
   private final Optional<TlsMaterial> tls;
+  private final Gate gate;
   private final List<Consumer<JavalinConfig>> routes = new ArrayList<>();
-  private volatile Authenticator authenticator;
+  private final List<Endpoint> endpoints = new ArrayList<>();
   private @Nullable Javalin server;
 
-  public HttpServer(NodeConfig self, Optional<TlsMaterial> tls, Authenticator authenticator) {
+  public HttpServer(NodeConfig self, Optional<TlsMaterial> tls, Gate gate) {
     this.self = self;
     this.tls = tls;
-    this.authenticator = authenticator;
+    this.gate = gate;
   }
 
   public void get(String path, Permission needed, Route route) {
@@ -75,8 +78,7 @@ public final class HttpServer implements AutoCloseable {
         method,
         path,
         request -> {
-          Principal principal = authenticate(request);
-          principal.require(needed);
+          Principal principal = gate.admit(request, needed);
           request.header("Cache-Control", "no-store");
           route.handle(request, principal);
         });
@@ -87,12 +89,17 @@ public final class HttpServer implements AutoCloseable {
     if (server != null) {
       throw new IllegalStateException(path + " was added after the port opened");
     }
+    endpoints.add(new Endpoint(method.name(), path));
     routes.add(config -> config.routes.addHttpHandler(method, path, handler));
   }
 
-  /** Replaces the way that tokens are checked. */
-  public void authenticateWith(Authenticator next) {
-    authenticator = next;
+  public synchronized List<Endpoint> endpoints() {
+    return List.copyOf(endpoints);
+  }
+
+  /** Sets where a token is looked up if it is not in the node's own files. */
+  public void alsoAccept(Authenticator issuedTokens) {
+    gate.alsoAccept(issuedTokens);
   }
 
   /** Opens the port. */
@@ -110,18 +117,6 @@ public final class HttpServer implements AutoCloseable {
       server.stop();
       server = null;
     }
-  }
-
-  private Principal authenticate(Context request) {
-    String header = request.header("Authorization");
-    if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
-      throw new Refusal(
-          Refusal.Kind.UNAUTHENTICATED,
-          "send a token in the header \"Authorization: Bearer TOKEN\"");
-    }
-    return authenticator
-        .authenticate(header.substring(BEARER.length()).strip())
-        .orElseThrow(() -> new Refusal(Refusal.Kind.UNAUTHENTICATED, "this token is not valid"));
   }
 
   private void configure(JavalinConfig config) {

@@ -5,10 +5,12 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Optional;
 import org.halvern.formats.EventFileWriter;
 import org.halvern.formats.EventSink;
 import org.halvern.formats.EventStream;
 import org.halvern.formats.EventStreamWriter;
+import org.halvern.ledger.Act;
 import org.halvern.ledger.Snapshots;
 import org.halvern.model.Refusal;
 import org.halvern.model.SiteVersion;
@@ -16,6 +18,7 @@ import org.halvern.model.Snapshot;
 import org.halvern.node.Deadline;
 import org.halvern.node.NodeContext;
 import org.halvern.node.auth.Permission;
+import org.halvern.node.auth.Principal;
 import org.halvern.site.SiteViews;
 import org.halvern.storage.CorruptStoreException;
 import org.halvern.storage.StoreView;
@@ -43,11 +46,11 @@ public final class ExportRoute {
   }
 
   public void serve() {
-    node.http().get("/v1/export", Permission.export(site), (request, _) -> export(request));
+    node.http().get("/v1/export", Permission.export(site), this::export);
   }
 
-  private void export(Context request) throws IOException {
-    Snapshot snapshot = snapshotFor(request);
+  private void export(Context request, Principal who) throws IOException {
+    Snapshot snapshot = snapshotFor(request, who);
     SiteVersion version = snapshot.sites().get(site);
     if (version == null) {
       throw new Refusal(Refusal.Kind.NOT_FOUND, "site " + site + " is not in that snapshot");
@@ -69,12 +72,10 @@ public final class ExportRoute {
         });
   }
 
-  private Snapshot snapshotFor(Context request) {
-    String id = request.queryParam("snapshot");
-    Deadline deadline = Deadline.after(TIMEOUT);
-    return id == null
-        ? deadline.await(snapshots.newest(TIMEOUT), LATE)
-        : deadline.await(snapshots.find(id, TIMEOUT), LATE).snapshot();
+  private Snapshot snapshotFor(Context request, Principal who) {
+    Optional<String> id = Optional.ofNullable(request.queryParam("snapshot"));
+    Act act = Act.onSite(who.name(), Act.EXPORT, site);
+    return Deadline.after(TIMEOUT).await(snapshots.take(id, act, TIMEOUT), LATE).snapshot();
   }
 
   private static void send(StoreView view, OutputStream output, boolean binary) throws IOException {

@@ -1,0 +1,265 @@
+package org.halvern.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.halvern.client.HalvernClient;
+import org.halvern.client.Reply;
+import org.halvern.node.auth.Authenticator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Tokens, small counts and the audit trail, through the command line. */
+class SecurityTest {
+  @RegisterExtension
+  static final TestCluster CLUSTER =
+      new TestCluster("--sites=a,b", "--replicas=1", "--ledgers=1", "--gateways=1");
+
+  private static final String SMALL = "fewer than 11";
+
+  /**
+   * Patients 1 to 40 have W, 35 of them then X, 11 then Y and 10 then Z. Six have S at both sites.
+   */
+  @BeforeAll
+  static void load() throws IOException {
+    String header = "patient,code,time\n";
+    String a =
+        header
+            + rows("W", 40, 1)
+            + rows("Y", 11, 3)
+            + rows("S", 6, 5)
+            + rows("RARE:b", 9, 5)
+            + rows("RARE:a", 1, 5);
+    CLUSTER.run("load", "--site=a", CLUSTER.file("a.csv", a)).succeeded();
+    String b =
+        header
+            + rows("X", 35, 2)
+            + rows("Z", 10, 4)
+            + rows("S", 6, 5)
+            + rows("Q", 3, 1).replace('p', 'q');
+    CLUSTER
+        .run("load", "--site=b", CLUSTER.file("b.csv", b), as(token("loader", "write:b")))
+        .succeeded();
+  }
+
+  @AfterEach
+  void mend() {
+    CLUSTER.run("up").succeeded();
+  }
+
+  @Test
+  void aCountsTokenSeesNoSmallNumber() throws IOException {
+    String counts = as(token("counter", "counts"));
+    String query = "\"W\" THEN \"X\" THEN \"Y\" THEN \"Z\"";
+    JsonNode hidden =
+        CLUSTER.run("query", "--json", "--attrition", counts, query).succeeded().json();
+    assertThat(hidden.path("count").asText()).isEqualTo(SMALL);
+    assertThat(hidden.path("smallCountsHidden").booleanValue()).isTrue();
+    assertThat(hidden.path("attrition").findValuesAsText("count"))
+        .containsExactly("withheld", "35", "11", SMALL);
+    assertThat(hidden.path("stats").fieldNames())
+        .toIterable()
+        .containsExactly("millis", "queuedMillis", "snapshotMillis");
+    assertThat(CLUSTER.run("query", counts, query).succeeded().out())
+        .startsWith(SMALL + " patients");
+    assertThat(CLUSTER.run("query", counts, "\"Y\"").succeeded().out()).startsWith("11 patients");
+    assertThat(CLUSTER.run("query", counts, "\"NONE\"").succeeded().out()).startsWith("0 patients");
+
+    JsonNode codes = CLUSTER.run("codes", "--json", counts).succeeded().json().path("codes");
+    assertThat(
+            codes
+                .valueStream()
+                .map(
+                    c ->
+                        String.join(
+                            " ",
+                            c.path("code").asText(),
+                            c.path("patients").asText(),
+                            c.path("events").asText())))
+        .containsExactly(
+            "W 40 40",
+            "X 35 35",
+            "Y 11 11",
+            "Q fewer than 11 withheld",
+            "RARE:a fewer than 11 withheld",
+            "RARE:b fewer than 11 withheld",
+            "S withheld withheld",
+            "Z fewer than 11 withheld");
+
+    String members = as(token("lister", "members"));
+    JsonNode exact =
+        CLUSTER.run("query", "--json", "--attrition", members, query).succeeded().json();
+    assertThat(exact.path("attrition").findValuesAsText("count"))
+        .containsExactly("40", "35", "11", "10");
+    assertThat(exact.has("smallCountsHidden")).isFalse();
+  }
+
+  @Test
+  void anIncompleteAnswerHidesSmallNumbersToo() throws Exception {
+    String counts = as(token("partial", "counts"));
+    CLUSTER.kill(List.of(CLUSTER.node("b-1")));
+    JsonNode certain =
+        CLUSTER.run("query", "--json", counts, "\"RARE:b\"").expect(Exit.INCOMPLETE).json();
+    assertThat(certain.path("certainCount").asText()).isEqualTo(SMALL);
+    // Three patients are known to b alone.
+    JsonNode open = CLUSTER.run("query", "--json", counts, "\"W\"").expect(Exit.INCOMPLETE).json();
+    assertThat(open.path("certainCount").asInt()).isEqualTo(40);
+    assertThat(open.path("undeterminedCount").asText()).isEqualTo(SMALL);
+  }
+
+  @Test
+  void aTokenIsStoredHashedAndEndsAtOnceWhenRevoked() throws Exception {
+    String token = token("leaver", "members,export:a,export:b");
+    String leaver = as(token);
+    CLUSTER.run("verify", leaver, "\"W\" THEN \"X\"").succeeded();
+    CLUSTER.kill(CLUSTER.config().nodes());
+    try (Stream<Path> files = Files.walk(CLUSTER.directory().root().resolve("data"))) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        assertThat(file).content(StandardCharsets.ISO_8859_1).doesNotContain(token);
+      }
+    }
+    CLUSTER.run("up").succeeded();
+    CLUSTER.run("query", leaver, "\"W\"").succeeded();
+    CLUSTER.run("token revoke", "leaver").succeeded();
+    assertThat(CLUSTER.run("query", leaver, "\"W\"").expect(Exit.FAILED).err()).contains("revoked");
+    assertThat(CLUSTER.run("export", leaver, "--site=a").expect(Exit.FAILED).err())
+        .contains("revoked");
+    assertThat(CLUSTER.run("token list").succeeded().out())
+        .containsPattern("leaver +revoked .* members,export:a,export:b");
+    assertThat(CLUSTER.run("token create", "leaver", "--role=counts").expect(Exit.FAILED).err())
+        .contains("used once");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "x --role=root",
+        "x --role=write",
+        "x --role=write:c",
+        "x --role=counts:a",
+        "admin --role=counts",
+        "x --role=counts --expires-in=1y",
+        "x --role=counts --expires-in=9999d",
+        "x --role=counts --rate=0"
+      })
+  void badTermsAreRefused(String options) {
+    Run run = CLUSTER.run("token create", (Object[]) options.split(" "));
+    assertThat(run.exitCode()).isEqualTo(2);
+    assertThat(run.out()).isEmpty();
+  }
+
+  @Test
+  void aTokenPastItsRateIsRefusedWhileOthersAreServed() throws Exception {
+    String slow =
+        CLUSTER.run("token create", "slow", "--role=counts", "--rate=2").succeeded().out().strip();
+    assertThat(
+            List.of(
+                get(slow, "gateway-1", "/v1/token"),
+                get(slow, "gateway-1", "/v1/token"),
+                get(slow, "gateway-1", "/v1/token")))
+        .containsExactly(200, 200, 503);
+    CLUSTER.run("query", "\"W\"").succeeded();
+  }
+
+  @Test
+  void aSiteRestartedWithoutTheLedgerShowsItsStatusAndTakesNoWrite() throws Exception {
+    String token = token("operator", "status,write:a");
+    assertThat(get(token, "a-1", "/v1/status")).isEqualTo(200);
+    CLUSTER.kill(List.of(CLUSTER.node("ledger-1"), CLUSTER.node("a-1")));
+    CLUSTER.run("up", "--node=a-1");
+    assertThat(get(token, "a-1", "/metrics")).isEqualTo(200);
+    Reply write = call(token, "a-1", "POST", "/v1/events");
+    assertThat(write.status()).isEqualTo(503);
+    assertThat(write.body().path("error").asText()).contains("cannot check the token");
+  }
+
+  @Test
+  void theTrailSurvivesACrashAndEachSiteSeesItsPart() throws Exception {
+    String ada = as(token("ada", "members,export:a,export:b"));
+    String longText = "\"W\"" + " ".repeat(100_000) + "THEN \"X\"";
+    String snapshot =
+        CLUSTER
+            .run("query", "--json", "--members", ada, "\"W\"")
+            .succeeded()
+            .json()
+            .at("/snapshot/id")
+            .asText();
+    CLUSTER.run("query", ada, "--snapshot", snapshot, longText).succeeded();
+    CLUSTER.run("export", ada, "--site=a", "--snapshot", snapshot).succeeded();
+    CLUSTER.run("backup", ada, "--site=b", CLUSTER.directory().root().resolve("b.zip")).succeeded();
+    CLUSTER.kill(CLUSTER.config().nodes());
+    CLUSTER.run("up").succeeded();
+
+    List<String> all = CLUSTER.run("audit", "--who=ada").succeeded().out().lines().toList();
+    assertThat(all.stream().map(line -> line.substring(line.indexOf("ada"))))
+        .containsExactly(
+            "ada  backup  b",
+            "ada  export on " + snapshot + "  a",
+            "ada  query on " + snapshot + "  \"W\"...",
+            "ada  query+members on " + snapshot + "  \"W\"");
+    String auditor = as(token("auditor", "audit:a"));
+    assertThat(CLUSTER.run("audit", auditor, "--site=a", "--who=ada").succeeded().out().lines())
+        .isEqualTo(all.subList(1, 4));
+    assertThat(
+            CLUSTER
+                .run("audit", auditor, "--site=a", "--text", number(all.get(2)))
+                .succeeded()
+                .out()
+                .strip())
+        .isEqualTo(longText);
+    CLUSTER.run("audit", auditor, "--site=a", "--text", number(all.get(0))).expect(Exit.FAILED);
+    CLUSTER.run("audit", auditor, "--site=b").expect(Exit.FAILED);
+    CLUSTER.run("audit", auditor).expect(Exit.FAILED);
+    assertThat(
+            CLUSTER
+                .run("audit", "--act=create-token", "--limit=1", "--json")
+                .succeeded()
+                .json()
+                .path("subject")
+                .asText())
+        .isEqualTo("auditor [audit:a]");
+  }
+
+  private static String number(String line) {
+    return line.substring(0, line.indexOf(' '));
+  }
+
+  private static String rows(String code, int patients, int day) {
+    return IntStream.rangeClosed(1, patients)
+        .mapToObj(patient -> "p%d,%s,2024-01-0%d\n".formatted(patient, code, day))
+        .collect(Collectors.joining());
+  }
+
+  private static String token(String name, String roles) {
+    return CLUSTER.run("token create", name, "--role", roles).succeeded().out().strip();
+  }
+
+  private static String as(String token) throws IOException {
+    return "--token-file=" + CLUSTER.file(Authenticator.hash(token), token);
+  }
+
+  private static int get(String token, String node, String path) throws Exception {
+    return call(token, node, "GET", path).status();
+  }
+
+  private static Reply call(String token, String node, String method, String path)
+      throws Exception {
+    try (var client = HalvernClient.forCluster(CLUSTER.directory(), CLUSTER.config(), token)) {
+      return client.callNode(
+          CLUSTER.config().url(CLUSTER.node(node)), method, path, null, Duration.ofSeconds(30));
+    }
+  }
+}

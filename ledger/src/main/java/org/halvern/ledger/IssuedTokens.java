@@ -1,0 +1,194 @@
+package org.halvern.ledger;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.halvern.ledger.wire.Command;
+import org.halvern.ledger.wire.Nothing;
+import org.halvern.ledger.wire.StoredToken;
+import org.halvern.ledger.wire.TokenList;
+import org.halvern.model.Refusal;
+import org.halvern.node.Deadline;
+import org.halvern.node.auth.Authenticator;
+import org.halvern.node.auth.Permission;
+import org.halvern.node.auth.Principal;
+import org.halvern.node.auth.TokenRole;
+import org.halvern.node.config.ClusterDirectory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's copy of the ledger's tokens, held on a lease. The copy is trusted for {@link #LEASE}
+ * from the moment at which the node asked whether it is current, so once that long has passed since
+ * a revocation no node accepts the token, whoever is paused or cut off.
+ *
+ * <p>Refusing on a lapsed lease costs no availability, since writes, queries and exports need the
+ * ledger anyway. Reading a node's status does not, so for that alone any copy will do, even the one
+ * on disk after a restart. The lease is renewed ahead of time, but only while tokens are in use.
+ */
+public final class IssuedTokens implements Authenticator, AutoCloseable {
+  /** What every issued token starts with. Nothing else is worth asking the ledger about. */
+  public static final String PREFIX = "hv1_";
+
+  public static final Duration LEASE = Duration.ofSeconds(3);
+
+  private static final Logger LOG = LoggerFactory.getLogger(IssuedTokens.class);
+  private static final Nothing NOTHING = Nothing.getDefaultInstance();
+  private static final Duration RENEW_WHILE_USED_WITHIN = Duration.ofMinutes(10);
+  private static final Duration STATUS_PATIENCE = Duration.ofMillis(500);
+
+  /** However many unknown tokens arrive, they reach the ledger no more often than this. */
+  private static final Duration CHECK_SPACING = Duration.ofMillis(100);
+
+  private static final String FILE_HEADER = "halvern issued tokens, version 1\n";
+
+  private record Known(Principal holder, boolean revoked) {}
+
+  private record Copy(long version, Map<String, Known> byHash, Deadline lease) {}
+
+  private final Ledger ledger;
+  private final Path file;
+  private final InstantSource clock;
+  private final Semaphore demand = new Semaphore(0);
+  private final Thread checker;
+  private volatile Copy copy;
+  private volatile Deadline inUse = Deadline.now();
+
+  /** Completed by a check that has not been sent yet. */
+  private final AtomicReference<CompletableFuture<Copy>> nextCheck =
+      new AtomicReference<>(new CompletableFuture<>());
+
+  IssuedTokens(Ledger ledger, Path file, InstantSource clock) {
+    this.ledger = ledger;
+    this.file = file;
+    this.clock = clock;
+    this.copy = copyOf(load(), Deadline.now());
+    this.checker = Thread.startVirtualThread(this::keepChecking);
+  }
+
+  @Override
+  public Optional<Principal> authenticate(String token, Permission needed) {
+    if (!token.startsWith(PREFIX)) {
+      return Optional.empty();
+    }
+    String hash = Authenticator.hash(token);
+    Copy current = copy;
+    Known known = current.byHash.get(hash);
+    // One that is unknown may have been made a moment ago. A revoked one stays revoked.
+    if (known == null || (!known.revoked && current.lease.passed())) {
+      boolean anyCopyWillDo = known != null && needed.equals(Permission.STATUS);
+      known = checked(anyCopyWillDo).byHash.get(hash);
+    }
+    if (known == null) {
+      return Optional.empty();
+    } else if (known.revoked) {
+      throw new Refusal(Refusal.Kind.UNAUTHENTICATED, "this token was revoked");
+    }
+    Instant expires = known.holder.expires().orElseThrow();
+    if (!clock.instant().isBefore(expires)) {
+      throw new Refusal(Refusal.Kind.UNAUTHENTICATED, "this token expired at " + expires);
+    }
+    inUse = Deadline.after(RENEW_WHILE_USED_WITHIN);
+    return Optional.of(known.holder);
+  }
+
+  @Override
+  public void close() {
+    checker.interrupt();
+  }
+
+  /** A copy that was current at some moment after this call began. */
+  private Copy checked(boolean anyCopyWillDo) {
+    CompletableFuture<Copy> check = nextCheck.get();
+    demand.release();
+    try {
+      return Deadline.after(anyCopyWillDo ? STATUS_PATIENCE : Ledger.TIMEOUT)
+          .await(check, "this node cannot check the token, since the ledger does not answer");
+    } catch (Refusal ledgerIsAway) {
+      if (anyCopyWillDo) {
+        return copy;
+      }
+      throw ledgerIsAway;
+    }
+  }
+
+  private void keepChecking() {
+    try {
+      while (true) {
+        boolean asked = demand.tryAcquire(LEASE.toMillis() / 2, TimeUnit.MILLISECONDS);
+        if (asked || !inUse.passed()) {
+          demand.drainPermits();
+          check(nextCheck.getAndSet(new CompletableFuture<>()));
+          Thread.sleep(CHECK_SPACING);
+        }
+      }
+    } catch (InterruptedException closed) {
+      LOG.debug("Stopped checking tokens");
+    }
+  }
+
+  private void check(CompletableFuture<Copy> waiting) {
+    Deadline lease = Deadline.after(LEASE);
+    try {
+      Copy known = copy;
+      if (ledger.call(Command.newBuilder().setTokenVersion(NOTHING)).getNumber() == known.version) {
+        copy = new Copy(known.version, known.byHash, lease);
+      } else {
+        TokenList list = ledger.call(Command.newBuilder().setReadTokens(NOTHING)).getTokenList();
+        copy = copyOf(list, lease);
+        save(list);
+      }
+      waiting.complete(copy);
+    } catch (RuntimeException e) {
+      waiting.completeExceptionally(e);
+    }
+  }
+
+  private static Copy copyOf(TokenList list, Deadline lease) {
+    Map<String, Known> byHash = new HashMap<>();
+    for (StoredToken token : list.getTokensList()) {
+      // A role from a newer release allows nothing here.
+      List<TokenRole> roles =
+          token.getRolesList().stream().flatMap(role -> TokenRole.parse(role).stream()).toList();
+      Optional<Instant> expires = Optional.of(Instant.ofEpochMilli(token.getExpiresMillis()));
+      var holder = new Principal(token.getName(), roles, expires, token.getRequestsPerMinute());
+      byHash.put(token.getHash(), new Known(holder, token.getRevoked()));
+    }
+    return new Copy(list.getVersion(), byHash, lease);
+  }
+
+  private void save(TokenList list) {
+    try {
+      ClusterDirectory.writePrivately(
+          file, FILE_HEADER + Base64.getEncoder().encodeToString(list.toByteArray()));
+    } catch (IOException e) {
+      LOG.warn("Could not keep a copy of the tokens: {}", e.toString());
+    }
+  }
+
+  /** Its version is dropped, so that the first check replaces it, damaged or not. */
+  private TokenList load() {
+    try {
+      String text = Files.exists(file) ? Files.readString(file) : "";
+      if (text.startsWith(FILE_HEADER)) {
+        byte[] bytes = Base64.getDecoder().decode(text.substring(FILE_HEADER.length()));
+        return TokenList.parseFrom(bytes).toBuilder().setVersion(-1).build();
+      }
+    } catch (IOException | IllegalArgumentException e) {
+      LOG.warn("Passing over {}, which is damaged", file);
+    }
+    return TokenList.getDefaultInstance();
+  }
+}

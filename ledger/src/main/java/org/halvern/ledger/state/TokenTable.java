@@ -1,0 +1,66 @@
+package org.halvern.ledger.state;
+
+import org.halvern.ledger.wire.StoredToken;
+import org.halvern.ledger.wire.TokenList;
+import org.halvern.model.Refusal;
+
+/** The tokens that admins have issued, by their hashes. A name or a hash is never used twice. */
+final class TokenTable {
+  /** Nodes read the whole list in one reply. */
+  private static final int MAX_LIST_BYTES = 1 << 20;
+
+  private static final byte[] VERSION = Table.HEAD.key("token version");
+
+  private final Store store;
+
+  TokenTable(Store store) {
+    this.store = store;
+  }
+
+  void create(StoredToken token) {
+    TokenList all = list();
+    for (StoredToken other : all.getTokensList()) {
+      boolean sameName = other.getName().equals(token.getName());
+      boolean sameHash = other.getHash().equals(token.getHash());
+      if (sameName && sameHash && !other.getRevoked() && sameTerms(other, token)) {
+        return;
+      } else if (sameName || sameHash) {
+        throw new Refusal(
+            Refusal.Kind.CONFLICT,
+            "a token has had that %s already; the audit trail needs each to be used once"
+                .formatted(sameName ? "name" : "hash"));
+      }
+    }
+    if (all.getSerializedSize() + token.getSerializedSize() > MAX_LIST_BYTES) {
+      throw new Refusal(Refusal.Kind.TOO_LARGE, "the list of tokens has reached its 1 MiB");
+    }
+    put(token);
+  }
+
+  void revoke(String name) {
+    StoredToken token = store.get(Table.TOKENS.key(name), StoredToken.parser());
+    if (token == null) {
+      throw new Refusal(Refusal.Kind.NOT_FOUND, "no token has that name");
+    }
+    put(token.toBuilder().setRevoked(true).build());
+  }
+
+  long version() {
+    return store.getLong(VERSION);
+  }
+
+  TokenList list() {
+    TokenList.Builder list = TokenList.newBuilder().setVersion(version());
+    store.forEach(Table.TOKENS, StoredToken.parser(), list::addTokens);
+    return list.build();
+  }
+
+  private static boolean sameTerms(StoredToken stored, StoredToken repeated) {
+    return stored.equals(repeated.toBuilder().setCreatedMillis(stored.getCreatedMillis()).build());
+  }
+
+  private void put(StoredToken token) {
+    store.put(Table.TOKENS.key(token.getName()), token);
+    store.putLong(VERSION, version() + 1);
+  }
+}

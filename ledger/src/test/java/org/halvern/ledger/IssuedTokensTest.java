@@ -1,0 +1,96 @@
+package org.halvern.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.halvern.ledger.wire.Command;
+import org.halvern.ledger.wire.Result;
+import org.halvern.ledger.wire.StoredToken;
+import org.halvern.model.Refusal;
+import org.halvern.node.auth.Authenticator;
+import org.halvern.node.auth.Permission;
+import org.halvern.node.auth.Principal;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class IssuedTokensTest {
+  private static final String TOKEN = IssuedTokens.PREFIX + "secret";
+  private static final Instant EXPIRY = Instant.parse("2030-01-01T00:00:00Z");
+
+  private final AtomicInteger calls = new AtomicInteger();
+  private volatile boolean cutOff;
+  private Instant now = EXPIRY.minusSeconds(1);
+  private DirectLedger ledger;
+  private IssuedTokens tokens;
+
+  @BeforeEach
+  void issue(@TempDir Path folder) throws IOException {
+    ledger = new DirectLedger(folder, "a");
+    tokens = new IssuedTokens(this::send, folder.resolve("tokens"), () -> now);
+    StoredToken token =
+        StoredToken.newBuilder()
+            .setName("ada")
+            .setHash(Authenticator.hash(TOKEN))
+            .addRoles("admin")
+            .setExpiresMillis(EXPIRY.toEpochMilli())
+            .build();
+    ledger.admin.createToken("admin", token);
+    ledger.admin.createToken("admin", token);
+  }
+
+  private synchronized Result send(Command command, Duration timeout) {
+    calls.incrementAndGet();
+    if (cutOff) {
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "cut off");
+    }
+    return ledger.send(command, timeout);
+  }
+
+  @AfterEach
+  synchronized void close() {
+    cutOff = true;
+    tokens.close();
+    ledger.close();
+  }
+
+  @Test
+  void aTokenWorksAtOnceAndUntilItExpires() {
+    assertThat(tokens.authenticate(TOKEN, Permission.COUNT).map(Principal::name)).contains("ada");
+    now = EXPIRY;
+    assertThatThrownBy(() -> tokens.authenticate(TOKEN, Permission.STATUS))
+        .hasMessageContaining("expired");
+  }
+
+  @Test
+  void requestsAndStrangersDoNotReachTheLedger() {
+    assertThat(tokens.authenticate("guess", Permission.COUNT)).isEmpty();
+    assertThat(calls).hasValue(0);
+    for (int i = 0; i < 2000; i++) {
+      assertThat(tokens.authenticate(TOKEN, Permission.COUNT)).isPresent();
+    }
+    assertThat(calls).hasValueLessThan(10);
+  }
+
+  @Test
+  void aNodeThatMissesARevocationStopsAcceptingWhenItsLeaseEnds() throws InterruptedException {
+    assertThat(tokens.authenticate(TOKEN, Permission.write("a"))).isPresent();
+    cutOff = true;
+    ledger.admin.revokeToken("admin", "ada");
+    Thread.sleep(IssuedTokens.LEASE);
+    assertThatThrownBy(() -> tokens.authenticate(TOKEN, Permission.write("a")))
+        .hasMessage("cut off");
+    assertThat(tokens.authenticate(TOKEN, Permission.STATUS)).isPresent();
+    cutOff = false;
+    assertThatThrownBy(() -> tokens.authenticate(TOKEN, Permission.write("a")))
+        .hasMessageContaining("revoked");
+    assertThatThrownBy(() -> tokens.authenticate(TOKEN, Permission.STATUS))
+        .hasMessageContaining("revoked");
+  }
+}

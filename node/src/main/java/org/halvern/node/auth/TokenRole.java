@@ -1,0 +1,66 @@
+package org.halvern.node.auth;
+
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A set of permissions with a name, such as {@code counts} or {@code write:north}.
+ *
+ * @param site present exactly for the kinds that concern one site
+ */
+public record TokenRole(Kind kind, @Nullable String site) {
+  public static final TokenRole ADMIN = new TokenRole(Kind.ADMIN, null);
+  public static final TokenRole STATUS = new TokenRole(Kind.STATUS, null);
+
+  /** The kinds of role. */
+  public enum Kind {
+    COUNTS,
+    MEMBERS,
+    WRITE,
+    EXPORT,
+    AUDIT,
+    STATUS,
+    ADMIN;
+
+    private boolean concernsOneSite() {
+      return this == WRITE || this == EXPORT || this == AUDIT;
+    }
+
+    private String label() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** Reads what {@link #toString} writes. Empty for anything else. */
+  public static Optional<TokenRole> parse(String text) {
+    int colon = text.indexOf(':');
+    String label = colon < 0 ? text : text.substring(0, colon);
+    String site = colon < 0 ? null : text.substring(colon + 1);
+    return Arrays.stream(Kind.values())
+        .filter(kind -> kind.label().equals(label) && kind.concernsOneSite() == (site != null))
+        .findAny()
+        .map(kind -> new TokenRole(kind, site));
+  }
+
+  public boolean allows(Permission permission) {
+    boolean ownSite = site != null && site.equals(permission.site());
+    return kind == Kind.ADMIN
+        || switch (permission.action()) {
+          case IDENTITY -> true;
+          case STATUS -> kind == Kind.STATUS;
+          case COUNT -> kind == Kind.COUNTS || kind == Kind.MEMBERS;
+          case MEMBERS -> kind == Kind.MEMBERS;
+          case WRITE -> kind == Kind.WRITE && ownSite;
+          case EXPORT -> kind == Kind.EXPORT && ownSite;
+          case AUDIT -> (kind == Kind.AUDIT || kind == Kind.EXPORT) && ownSite;
+          case ADMIN -> false;
+        };
+  }
+
+  @Override
+  public String toString() {
+    return site == null ? kind.label() : kind.label() + ":" + site;
+  }
+}

@@ -64,6 +64,7 @@ public final class SiteNode implements AutoCloseable {
     views = new ReplicaViews(replica, state);
 
     siblings.serve();
+    writer.serve();
     queries = SiteQueries.serve(node, views);
     new WriteRoutes(
             node, writer, loader, replica, settings.writeMemoryBytes(), settings.loadsAtOnce())

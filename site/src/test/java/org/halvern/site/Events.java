@@ -12,7 +12,7 @@ public final class Events {
     return new Event(id, revision, false, patient, "X:1", 1_700_000_000, Double.NaN, "");
   }
 
-  /** Events with the ids {@code prefix0}, {@code prefix1} and so on, over 50 patients. */
+  /** Events whose ids are the prefix and a number from 0, over 50 patients. */
   public static List<Event> many(String prefix, int count) {
     return IntStream.range(0, count)
         .mapToObj(

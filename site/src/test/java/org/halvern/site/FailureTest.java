@@ -290,7 +290,7 @@ class FailureTest {
       largest =
           paths
               .filter(Files::isRegularFile)
-              .max(Comparator.comparing(p -> p.toFile().length()))
+              .max(Comparator.comparingLong(p -> p.toFile().length()))
               .orElseThrow();
     }
     try (FileChannel file = FileChannel.open(largest, StandardOpenOption.WRITE)) {

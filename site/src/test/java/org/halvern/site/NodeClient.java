@@ -16,6 +16,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.halvern.formats.EventStream;
 import org.halvern.model.Event;
@@ -100,9 +101,9 @@ record NodeClient(HttpClient http, URI url, String token) {
 
   /** Sends a request again after each 503, as clients are told to. */
   Reply persistently(Function<NodeClient, Reply> request) {
-    Reply[] last = new Reply[1];
-    TestCluster.eventually(url + " answers", () -> (last[0] = request.apply(this)).status() != 503);
-    return last[0];
+    return TestCluster.found(
+        url + " answers",
+        () -> Optional.of(request.apply(this)).filter(reply -> reply.status() != 503));
   }
 
   Reply send(String method, String path, String json) {

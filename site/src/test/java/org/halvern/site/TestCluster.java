@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -104,10 +105,7 @@ final class TestCluster implements AutoCloseable {
                 .filter(name -> running.containsKey(name))
                 .filter(name -> at(name).status().path("leader").asBoolean())
                 .findAny();
-    String[] found = new String[1];
-    eventually(
-        "site " + site + " has a leader", () -> (found[0] = leader.call().orElse(null)) != null);
-    return found[0];
+    return found("site " + site + " has a leader", leader);
   }
 
   List<String> followersOf(String site) {
@@ -120,6 +118,12 @@ final class TestCluster implements AutoCloseable {
 
   void awaitServing(String name) {
     eventually(name + " serves", () -> at(name).send("GET", "/ready", "").status() == 200);
+  }
+
+  static <T> T found(String what, Callable<Optional<T>> search) {
+    List<T> results = new ArrayList<>();
+    eventually(what, () -> search.call().map(results::add).isPresent());
+    return results.getFirst();
   }
 
   static void eventually(String what, Callable<Boolean> condition) {

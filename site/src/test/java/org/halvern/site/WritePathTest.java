@@ -213,10 +213,11 @@ class WritePathTest {
   void aClientThatSendsItsWholeBodyFirstStillReadsAnEarlyRefusal() throws IOException {
     byte[] body = ("{\"events\": [{\"id\": true}," + " ".repeat(32 << 20) + "{}]}").getBytes(UTF_8);
     String head =
-        "POST /v1/events HTTP/1.1\r\nHost: site\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n";
+        "POST /v1/events HTTP/1.1\r\nHost: site\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+            .formatted(a.token(), body.length);
 
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), a.url().getPort())) {
-      socket.getOutputStream().write(head.formatted(a.token(), body.length).getBytes(UTF_8));
+      socket.getOutputStream().write(head.getBytes(UTF_8));
       socket.getOutputStream().write(body);
 
       assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 400");

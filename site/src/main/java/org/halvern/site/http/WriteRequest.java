@@ -41,7 +41,7 @@ record WriteRequest(List<Event> events, Optional<Correction> correction) {
   private static final int HEAP_BYTES_PER_EVENT = 256;
 
   /** Text is held as strings, as an event stream, and in the log entry. */
-  private static final int HEAP_BYTES_PER_CHAR = 4;
+  private static final long HEAP_BYTES_PER_CHAR = 4;
 
   /**
    * A value is buffered before it can be counted, so it must be stopped while it is still small.
@@ -100,7 +100,7 @@ record WriteRequest(List<Event> events, Optional<Correction> correction) {
             "a request may have " + MAX_EVENTS + " events; split it, or use the load command");
       }
       Event event = readEvent(json, events.size());
-      long chars =
+      int chars =
           event.id().length()
               + event.patient().length()
               + event.code().length()

@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.halvern.formats.EventStream;
@@ -12,27 +13,42 @@ import org.halvern.ledger.SiteLedger;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
+import org.halvern.node.config.Role;
+import org.halvern.node.rpc.RpcMethod;
 import org.halvern.replication.Applied;
 import org.halvern.site.proto.Command;
 import org.halvern.site.proto.Covered;
+import org.halvern.site.proto.Logged;
 import org.halvern.site.proto.PartStatus;
 import org.halvern.site.proto.PartWrite;
 import org.halvern.site.proto.Write;
 import org.halvern.site.proto.Writes;
 import org.halvern.site.state.Commands;
-import org.halvern.site.write.SiteLog.Logged;
 
 /** Saves live writes and correction parts. Concurrent writes share a log entry. */
 public final class EventWriter {
   /** Long enough for an election at the site and then one in the ledger. */
   static final Duration TIMEOUT = Duration.ofSeconds(10);
 
+  private static final RpcMethod<Write, Logged> FORWARD =
+      RpcMethod.unary("site.v1/Write", Write.parser(), Logged.parser(), Role.SITE);
+
+  /** What a request weighs apart from its events, so that eight of any size are worth an entry. */
+  private static final int REQUEST_WEIGHT_BYTES = 512;
+
   /**
-   * An entry costs every replica a sync and several messages whatever its size, so under load the
-   * senders pause briefly for more writes to gather.
+   * An entry and its report cost several syncs and a dozen messages whatever their size, so small
+   * writes wait briefly for company. Around a distant ledger that adds nothing: see {@link
+   * #commitTogether}.
    */
   private static final Batcher.Limits BATCHES =
-      new Batcher.Limits(1, 1 << 20, Duration.ofMillis(30));
+      new Batcher.Limits(1, 1 << 20, 8 * REQUEST_WEIGHT_BYTES, Duration.ofMillis(60));
+
+  /** A larger write is worth an entry of its own, and is too costly to risk logging twice. */
+  private static final int MAX_FORWARDED_BYTES = 16 << 10;
+
+  /** How long the next entry waits for the ledger to cover the last. */
+  private static final Duration REPORT_PATIENCE = Duration.ofMillis(200);
 
   private static final String LATE =
       "the site did not commit the write in time; it may have lost its majority."
@@ -49,12 +65,16 @@ public final class EventWriter {
     this.ledger = ledger;
   }
 
+  /** Starts to take the small writes that the other replicas pass to their leader. */
+  public void serve() {
+    log.siblings().answer(FORWARD, this::logHere);
+  }
+
   /** Saves all of the events or none. After {@code UNAVAILABLE} it is unknown which. */
   public Receipt.Saved write(List<Event> events) {
     Deadline deadline = Deadline.after(TIMEOUT);
     Write.Builder write = encode(events, deadline);
-    long bytes = write.getEvents().size();
-    Logged logged = log.accepted(() -> batcher.call(withNewNonce(write), bytes, deadline, LATE));
+    Logged logged = log.accepted(() -> logAnywhere(withNewNonce(write), deadline));
     return log.acknowledge(logged, deadline);
   }
 
@@ -69,8 +89,8 @@ public final class EventWriter {
               () ->
                   log.commit(
                       Command.newBuilder().setPart(part.setWrite(withNewNonce(write))), deadline));
-      Covered covered = log.siblings().cover(logged.mark(), true, deadline);
-      PartStatus status = covered.getPartsMap().get(logged.verdict().getPartStamp());
+      Covered covered = log.coverWithParts(logged, deadline);
+      PartStatus status = covered.getPartsMap().get(logged.getVerdict().getPartStamp());
       if (status != null) {
         return receipt(status, covered.getVersion());
       }
@@ -114,12 +134,38 @@ public final class EventWriter {
     return write.setNonce(ThreadLocalRandom.current().nextLong()).build();
   }
 
+  /** The leader gathers the small writes of the whole site, which makes for fewer entries. */
+  private Logged logAnywhere(Write write, Deadline deadline) {
+    Optional<Logged> byLeader =
+        write.getSerializedSize() <= MAX_FORWARDED_BYTES
+            ? log.siblings().askLeader(FORWARD, write, deadline)
+            : Optional.empty();
+    return byLeader.orElseGet(() -> logHere(write, deadline));
+  }
+
+  private Logged logHere(Write write, Deadline deadline) {
+    return batcher.call(write, REQUEST_WEIGHT_BYTES + write.getSerializedSize(), deadline, LATE);
+  }
+
+  /**
+   * Commits one entry and has it covered. An entry committed sooner could only wait for the report
+   * in flight to return, so one entry for each report costs no time.
+   */
   private List<Logged> commitTogether(List<Write> writes) {
     Command.Builder command =
         Command.newBuilder().setWrites(Writes.newBuilder().addAllWrites(writes));
     Applied applied = log.replica().propose(Commands.encode(command), TIMEOUT);
-    return Commands.verdicts(applied).stream()
-        .map(verdict -> new Logged(applied.mark(), verdict))
-        .toList();
+    List<Logged.Builder> results =
+        Commands.verdicts(applied).stream()
+            .map(verdict -> SiteLog.logged(applied.mark(), verdict))
+            .toList();
+    try {
+      long version =
+          log.siblings().cover(applied.mark(), false, Deadline.after(REPORT_PATIENCE)).getVersion();
+      results.forEach(result -> result.setVersion(version));
+    } catch (Refusal _) {
+      // Each request goes on waiting by itself, and learns the reason if there is one.
+    }
+    return results.stream().map(Logged.Builder::build).toList();
   }
 }

@@ -16,7 +16,8 @@ import org.halvern.storage.PatientTable;
 public final class Registrar {
   private static final Duration LIVE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration BULK_TIMEOUT = Duration.ofMinutes(5);
-  private static final Batcher.Limits LIMITS = new Batcher.Limits(4, 20_000, Duration.ofMillis(10));
+  private static final Batcher.Limits LIMITS =
+      new Batcher.Limits(4, 20_000, 100, Duration.ofMillis(10));
   private static final String LATE = "the ledger did not register the new patients in time";
 
   private final SiteState state;

@@ -4,10 +4,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
 import org.halvern.node.NodeContext;
-import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
 import org.halvern.node.rpc.RpcCall;
 import org.halvern.node.rpc.RpcException;
@@ -21,7 +21,7 @@ import org.halvern.site.proto.Prepared;
 import org.halvern.site.state.SiteState;
 
 /**
- * What the replicas of one site ask of each other outside the log. Both calls only save time: when
+ * What the replicas of one site ask of each other outside the log. These calls only save time: when
  * one fails, the caller carries on alone.
  */
 public final class Siblings {
@@ -50,8 +50,13 @@ public final class Siblings {
 
   /** Starts to answer the other replicas. */
   public void serve() {
-    node.rpcServer().handleBlocking(COVER, (request, call) -> coverHere(request, admit(call)));
-    node.rpcServer().handleBlocking(PREPARE, (request, call) -> prepareHere(request, admit(call)));
+    answer(COVER, this::coverHere);
+    answer(PREPARE, this::prepareHere);
+  }
+
+  /** Serves a method to the replicas of this site alone. */
+  <Q, R> void answer(RpcMethod<Q, R> method, BiFunction<Q, Deadline, R> handler) {
+    node.rpcServer().handleBlocking(method, (request, call) -> handler.apply(request, admit(call)));
   }
 
   /**
@@ -65,22 +70,23 @@ public final class Siblings {
             .setHash(mark.hash())
             .setWithParts(withParts)
             .build();
-    Optional<NodeConfig> leader =
-        replica
-            .status()
-            .leaderNode()
-            .filter(name -> !name.equals(node.self().name()))
-            .flatMap(node.cluster()::node);
-    if (leader.isPresent()) {
-      try {
-        return deadline.await(
-            node.rpcClient().callDirect(leader.get(), COVER, request, LEADER_PATIENCE),
-            "the site's leader did not answer");
-      } catch (RpcException | Refusal _) {
-        // This replica's own report finds out what is wrong, if anything is.
-      }
+    return askLeader(COVER, request, deadline).orElseGet(() -> coverHere(request, deadline));
+  }
+
+  /** Empty if this replica leads, knows of no leader, or gets no good answer soon. */
+  <Q, R> Optional<R> askLeader(RpcMethod<Q, R> method, Q request, Deadline deadline) {
+    try {
+      return replica
+          .status()
+          .leaderNode()
+          .filter(name -> !name.equals(node.self().name()))
+          .flatMap(node.cluster()::node)
+          .map(leader -> node.rpcClient().callDirect(leader, method, request, LEADER_PATIENCE))
+          .map(reply -> deadline.await(reply, "the site's leader did not answer"));
+    } catch (RpcException | Refusal _) {
+      // Doing the work here finds out what is wrong, if anything is.
+      return Optional.empty();
     }
-    return coverHere(request, deadline);
   }
 
   /**

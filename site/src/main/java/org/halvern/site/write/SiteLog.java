@@ -8,19 +8,31 @@ import org.halvern.replication.Mark;
 import org.halvern.replication.Replica;
 import org.halvern.site.proto.Command;
 import org.halvern.site.proto.Covered;
+import org.halvern.site.proto.Logged;
 import org.halvern.site.proto.Settlements;
 import org.halvern.site.proto.Verdict;
 import org.halvern.site.state.Commands;
 
 /** The steps that writes, parts and loads share, between proposing and answering. */
 public record SiteLog(Replica replica, Siblings siblings) {
-  /** A request's verdict, and the entry that gave it. */
-  record Logged(Mark mark, Verdict verdict) {}
-
   /** Commits a command that has one verdict. */
   Logged commit(Command.Builder command, Deadline deadline) {
     Applied applied = replica.propose(Commands.encode(command), deadline.left());
-    return new Logged(applied.mark(), Commands.verdicts(applied).getFirst());
+    return logged(applied.mark(), Commands.verdicts(applied).getFirst()).build();
+  }
+
+  static Logged.Builder logged(Mark mark, Verdict verdict) {
+    return Logged.newBuilder()
+        .setPosition(mark.position())
+        .setHash(mark.hash())
+        .setVerdict(verdict);
+  }
+
+  /**
+   * Waits until the ledger covers the entry, and learns what it has decided on the site's parts.
+   */
+  Covered coverWithParts(Logged logged, Deadline deadline) {
+    return siblings.cover(markOf(logged), true, deadline);
   }
 
   /**
@@ -32,12 +44,12 @@ public record SiteLog(Replica replica, Siblings siblings) {
    */
   Logged accepted(Supplier<Logged> attempt) {
     Logged logged = attempt.get();
-    if (logged.verdict().hasConflict() && logged.verdict().getPartsWaiting()) {
+    if (logged.getVerdict().hasConflict() && logged.getVerdict().getPartsWaiting()) {
       Deadline deadline = Deadline.after(EventWriter.TIMEOUT);
-      settle(siblings.cover(logged.mark(), true, deadline), deadline);
+      settle(coverWithParts(logged, deadline), deadline);
       logged = attempt.get();
     }
-    Verdict verdict = logged.verdict();
+    Verdict verdict = logged.getVerdict();
     if (verdict.hasConflict()) {
       throw new Refusal(Refusal.Kind.CONFLICT, verdict.getConflict());
     }
@@ -49,8 +61,11 @@ public record SiteLog(Replica replica, Siblings siblings) {
 
   /** Waits for the ledger to cover a write or a load. */
   Receipt.Saved acknowledge(Logged logged, Deadline deadline) {
-    long version = siblings.cover(logged.mark(), false, deadline).getVersion();
-    return new Receipt.Saved(version, logged.verdict().getStored());
+    long version =
+        logged.hasVersion()
+            ? logged.getVersion()
+            : siblings.cover(markOf(logged), false, deadline).getVersion();
+    return new Receipt.Saved(version, logged.getVerdict().getStored());
   }
 
   /** Logs the ledger's final decisions on parts, if it has made any. */
@@ -74,5 +89,9 @@ public record SiteLog(Replica replica, Siblings siblings) {
   /** Commits a command that has no verdict. */
   void record(Command.Builder command, Deadline deadline) {
     replica.propose(Commands.encode(command), deadline.left());
+  }
+
+  private static Mark markOf(Logged logged) {
+    return new Mark(logged.getPosition(), logged.getHash());
   }
 }

@@ -21,7 +21,7 @@ class BatcherTest {
   @Test
   void concurrentCallersShareBatchesAndGetTheirOwnResults() throws Exception {
     Batcher<Integer, Integer> batcher =
-        new Batcher<>(new Batcher.Limits(1, 50, Duration.ofMillis(20)), this::negate);
+        new Batcher<>(new Batcher.Limits(1, 50, 50, Duration.ofMillis(20)), this::negate);
 
     try (ExecutorService callers = Executors.newVirtualThreadPerTaskExecutor()) {
       List<Future<Integer>> results =
@@ -40,7 +40,7 @@ class BatcherTest {
     Semaphore mayFinish = new Semaphore(0);
     Batcher<Integer, Integer> batcher =
         new Batcher<>(
-            new Batcher.Limits(1, 50, Duration.ZERO),
+            new Batcher.Limits(1, 50, 50, Duration.ZERO),
             items -> {
               entered.release();
               mayFinish.acquireUninterruptibly();
@@ -62,7 +62,7 @@ class BatcherTest {
   void aFailedBatchFailsItsCallersAndNoOthers() {
     Batcher<Integer, Integer> batcher =
         new Batcher<>(
-            new Batcher.Limits(1, 50, Duration.ZERO), items -> List.of(6 / items.getFirst()));
+            new Batcher.Limits(1, 50, 50, Duration.ZERO), items -> List.of(6 / items.getFirst()));
 
     assertThatThrownBy(() -> call(batcher, 0)).isInstanceOf(ArithmeticException.class);
     assertThat(call(batcher, 2)).isEqualTo(3);

@@ -1,0 +1,45 @@
+# A bulk load takes two log entries
+
+## The problem
+
+A file of millions of events must be saved whole or not at all, on a majority, without holding up live
+writes. Two kinds of work stand in the way: building segments, and checking the file's ids against the
+store.
+
+## The choice
+
+The replica that receives the file builds its segments once, and the others copy them. For 15 million
+events the builder used 33 s of CPU and each other replica 6 s, so building on all three would have cost
+about twice as much in all. The client parses the CSV (19 s of CPU), which keeps that work off the site
+and lets it name a bad row by file and line.
+
+The id check cannot be shared, because each replica has compacted differently. With one entry it would
+run on the apply thread, with every live write behind it. So the first entry only *stages* the files,
+each replica checks them in the background, and a second entry *adopts* them after rechecking what has
+changed meanwhile.
+
+One site of three replicas, 9.9 million events (173 MiB) into a store of 10 million, on a busy machine:
+
+| | copying | checking | adopting |
+| --- | --- | --- | --- |
+| new events | 1.1 s | 0.3 s | 67 ms |
+| the same file again | 0.7 s | 44 s | 43 ms |
+
+After the first row the second entry looked hardly worth having. The second row is why it is: every id
+matches and must be compared, and that is what any retry does. The store has since made that comparison
+faster, but it still grows with the file, and adoption does not.
+
+Staged files are part of the replicated state, and go into checkpoints. No replica deletes them on its own
+judgement. If the proposer dies, the leader logs a third kind of entry that drops them, and doing so too
+early only makes the client send the file again.
+
+A file that fits the store's tail is saved as an ordinary write, so that many small files do not become
+many small segments.
+
+## A wrong turn: when to checkpoint
+
+A checkpoint holds hard links to segments, so after a compaction it keeps the replaced ones on disk. The
+first rule asked for a checkpoint whenever the number of segments fell. Reading the store's code showed
+that this feeds itself under live writes: a checkpoint flushes the tail, which causes a merge, which
+lowers the count. The rule now adds up the checkpoint's files that the store no longer uses, and asks when
+they pass 2% of the store.

@@ -61,6 +61,9 @@ final class FakeCluster implements Snapshots, AutoCloseable {
   /** Gateways that stop for good when they are next given a share, as if paused. */
   final Set<String> frozenGateways = ConcurrentHashMap.newKeySet();
 
+  /** Sites that hold another history. */
+  final Set<String> rewoundSites = ConcurrentHashMap.newKeySet();
+
   final AtomicInteger heldCalls = new AtomicInteger();
   volatile ImmutableSet<String> retiredSites = ImmutableSet.of();
 
@@ -119,6 +122,9 @@ final class FakeCluster implements Snapshots, AutoCloseable {
 
   private SummaryReply summarize(SiteMatcher matcher, SummaryCall asked, RpcCall call)
       throws InvalidProtocolBufferException, InterruptedException {
+    if (rewoundSites.contains(asked.getSite())) {
+      throw new Refusal(SiteCalls.NEVER_HERE, "another history");
+    }
     while (!call.isCancelled()
         && (stalledSites.contains(asked.getSite())
             || stalledGateways.contains(call.caller().name()))) {

@@ -185,6 +185,15 @@ class GatewayTest {
   }
 
   @Test
+  void aSiteThatHasLostTheVersionIsNotAwaited() throws IOException {
+    assertExact(members());
+    cluster.rewoundSites.add("b");
+    Reply reply = members();
+    assertIncomplete(reply, "b");
+    assertThat(reply.body().at("/stats/millis").asInt()).isLessThan(2000);
+  }
+
+  @Test
   void aSiteRetiredSinceTheSnapshotIsMissing() throws IOException {
     String id = members().body().at("/snapshot/id").asText();
     cluster.retiredSites = ImmutableSet.of("a");

@@ -40,6 +40,11 @@ record ReplicaViews(Replica replica, SiteState state) implements SiteViews {
   }
 
   @Override
+  public boolean contradicts(SiteVersion version) {
+    return replica.hashAt(version.position()).orElse(version.hash()) != version.hash();
+  }
+
+  @Override
   public void reportDamage(String what) {
     replica.reportDamage(what);
   }

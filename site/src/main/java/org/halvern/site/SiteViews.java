@@ -17,6 +17,9 @@ public interface SiteViews {
   /** False while the replica starts, rejoins, or holds less than its site has acknowledged. */
   boolean isServing();
 
+  /** Whether this replica has passed the version in another history, so that no wait will help. */
+  boolean contradicts(SiteVersion version);
+
   /** Says that a read met a corrupt file. The replica stops serving and repairs itself. */
   void reportDamage(String what);
 }

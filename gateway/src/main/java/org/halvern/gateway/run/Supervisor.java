@@ -3,14 +3,17 @@ package org.halvern.gateway.run;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.Collections;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.halvern.gateway.sites.Conversation;
 import org.halvern.gateway.sites.SiteWatch;
 import org.halvern.model.Refusal;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +47,10 @@ public final class Supervisor<R> {
 
   private final SiteWatch watch;
   private final Set<String> sites;
-  private final Set<String> retired;
+
+  /** Sites that have been retired, or have lost the version. */
+  private final Set<String> gone;
+
   private final long deadlineNanos;
   private final Function<Set<String>, Run<R>> starter;
   private Run<R> hopeful;
@@ -59,7 +65,7 @@ public final class Supervisor<R> {
       Function<Set<String>, Run<R>> starter) {
     this.watch = watch;
     this.sites = sites;
-    this.retired = retired;
+    this.gone = new TreeSet<>(retired);
     this.deadlineNanos = deadlineNanos;
     this.starter = starter;
     this.hopefulSince = System.nanoTime();
@@ -92,7 +98,7 @@ public final class Supervisor<R> {
 
   private Outcome<R> supervise(BooleanSupplier abandoned) throws InterruptedException {
     while (true) {
-      Set<String> doubted = Sets.difference(hopeful.missingSites(), retired);
+      Set<String> doubted = Sets.difference(hopeful.missingSites(), gone);
       watch.recheck(doubted);
       pause();
       long now = System.nanoTime();
@@ -117,7 +123,7 @@ public final class Supervisor<R> {
     long nanos = Math.min(TICK_NANOS, deadlineNanos - System.nanoTime());
     if (!hopeful.result().isDone()) {
       Background.await(hopeful.result(), nanos);
-    } else if (!retired.containsAll(hopeful.missingSites())) {
+    } else if (!gone.containsAll(hopeful.missingSites())) {
       NANOSECONDS.sleep(nanos);
     }
   }
@@ -128,12 +134,14 @@ public final class Supervisor<R> {
   }
 
   private void followHealth(long now) {
-    Set<String> down = Sets.union(retired, watch.downAmong(sites)).immutableCopy();
+    Map<String, Long> waits = hopeful.waits();
+    gone.addAll(Maps.filterValues(waits, nanos -> nanos == Conversation.IN_VAIN).keySet());
+    Set<String> down = Sets.union(gone, watch.downAmong(sites)).immutableCopy();
     Run<R> previous = hopeful;
     if (!down.containsAll(previous.missingSites())) {
       hopeful = starter.apply(down);
       replaceFallback(previous);
-    } else if (!Collections.disjoint(previous.waits().keySet(), down)) {
+    } else if (!Collections.disjoint(waits.keySet(), down)) {
       previous.cancel();
       if (fallback != null && fallback.missingSites().equals(down)) {
         hopeful = fallback;

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The rounds of one query with the sites. One thread asks; any may see what it is waiting for. */
 public final class Conversation {
+  /** In {@link #waits}, marks a site that has lost the version for good. */
+  public static final long IN_VAIN = Long.MAX_VALUE;
+
   /**
    * The query that a conversation serves.
    *

@@ -12,6 +12,7 @@ import org.halvern.gateway.sites.SiteCaller.Reason;
 import org.halvern.model.Refusal;
 import org.halvern.node.rpc.Failures;
 import org.halvern.node.rpc.RpcException;
+import org.halvern.node.summaries.SiteCalls;
 import org.halvern.node.summaries.SummaryCall;
 import org.halvern.node.summaries.SummaryReply;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,10 @@ final class HedgedRequest {
   /** Replicas that have failed since the last pause. */
   private final List<Replica> failed = new ArrayList<>(0);
 
+  /** Replicas that will never have the version. */
+  private final List<Replica> lacking = new ArrayList<>(0);
+
+  private volatile boolean hopeless;
   private long pauseNanos;
   private long pauseEnd;
   private volatile @Nullable ByteString reply;
@@ -70,6 +75,11 @@ final class HedgedRequest {
     return reply != null;
   }
 
+  /** Whether every replica that is up has said that it will never have the version. */
+  boolean isHopeless() {
+    return hopeless;
+  }
+
   ByteString reply() {
     return Objects.requireNonNull(reply);
   }
@@ -84,6 +94,10 @@ final class HedgedRequest {
   }
 
   void tick(long now, long stragglerNanos) {
+    hopeless =
+        !lacking.isEmpty()
+            && replicas().stream()
+                .allMatch(replica -> lacking.contains(replica) || replica.isDown());
     if (now - pauseEnd >= 0 && !failed.isEmpty()) {
       failed.clear();
     }
@@ -127,7 +141,9 @@ final class HedgedRequest {
     return Routing.another(
         replicas(),
         replica ->
-            !failed.contains(replica) && running.stream().noneMatch(c -> c.replica == replica));
+            !failed.contains(replica)
+                && !lacking.contains(replica)
+                && running.stream().noneMatch(c -> c.replica == replica));
   }
 
   private void send(@Nullable Replica replica, Reason reason) {
@@ -197,6 +213,7 @@ final class HedgedRequest {
 
     private void onFailure(Throwable failure) {
       switch (failure) {
+        case Refusal refusal when refusal.kind() == SiteCalls.NEVER_HERE -> lacking.add(replica);
         // Every replica would say the same.
         case Refusal refusal when refusal.kind() != Refusal.Kind.UNAVAILABLE -> throw refusal;
         case RpcException rpc when rpc.kind() == RpcException.Kind.UNREACHABLE ->

@@ -63,7 +63,8 @@ final class Round {
     Map<String, Long> waits = new HashMap<>();
     for (HedgedRequest request : requests) {
       if (!request.isAnswered()) {
-        waits.put(request.site(), waitedNanos);
+        waits.merge(
+            request.site(), request.isHopeless() ? Conversation.IN_VAIN : waitedNanos, Math::max);
       }
     }
     return waits;

@@ -1,5 +1,6 @@
 package org.halvern.node.summaries;
 
+import org.halvern.model.Refusal;
 import org.halvern.model.SiteVersion;
 import org.halvern.node.config.Role;
 import org.halvern.node.rpc.Codec;
@@ -27,6 +28,9 @@ public final class SiteCalls {
   public static final RpcMethod<SummaryCall, SummaryReply> LIST_CODES =
       RpcMethod.unary(
           "summaries.v1/ListCodes", SummaryCall.parser(), SummaryReply.parser(), Role.GATEWAY);
+
+  /** How a replica refuses a version that it will never have, as after a loss was accepted. */
+  public static final Refusal.Kind NEVER_HERE = Refusal.Kind.CONFLICT;
 
   private SiteCalls() {}
 

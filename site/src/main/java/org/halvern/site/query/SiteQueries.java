@@ -11,12 +11,15 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import org.halvern.match.site.SiteMatcher;
 import org.halvern.match.site.SiteWork;
 import org.halvern.match.wire.MatchReply;
 import org.halvern.match.wire.MatchRequest;
 import org.halvern.match.wire.Result;
 import org.halvern.model.Refusal;
+import org.halvern.model.SiteVersion;
 import org.halvern.node.NodeContext;
 import org.halvern.node.rpc.RpcCall;
 import org.halvern.node.summaries.SiteCalls;
@@ -42,6 +45,14 @@ public final class SiteQueries implements AutoCloseable {
   private final SiteMatcher matcher = new SiteMatcher();
   private final Scheduler scheduler = new Scheduler(Runtime.getRuntime().availableProcessors());
   private final Backlog backlog = new Backlog(Runtime.getRuntime().maxMemory() / 32);
+
+  /**
+   * A light call is answered on its own thread. A virtual one would cost more to wake, and keep its
+   * carrier from replication meanwhile. The backlog bounds how many there are.
+   */
+  private final Executor callThreads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("query-", 1).daemon().factory());
+
   private final Counter calls;
   private final Counter seconds;
 
@@ -59,10 +70,13 @@ public final class SiteQueries implements AutoCloseable {
         .handle(SiteCalls.PING, (_, _) -> CompletableFuture.completedFuture(views.isServing()));
     node.rpcServer()
         .handleBlocking(
-            SiteCalls.SUMMARIZE, (asked, call) -> queries.answer(asked, call, queries::match));
+            SiteCalls.SUMMARIZE,
+            queries.callThreads,
+            (asked, call) -> queries.answer(asked, call, queries::match));
     node.rpcServer()
         .handleBlocking(
             SiteCalls.LIST_CODES,
+            queries.callThreads,
             (asked, call) -> queries.answer(asked, call, SiteQueries::listCodes));
     return queries;
   }
@@ -85,7 +99,7 @@ public final class SiteQueries implements AutoCloseable {
     Duration patience = Duration.ofMillis(envelope.getPatienceMillis());
     int bytes = envelope.getRequest().size();
     backlog.enter(bytes);
-    try (StoreView view = views.open(SiteCalls.decode(envelope.getVersion()), patience)) {
+    try (StoreView view = open(SiteCalls.decode(envelope.getVersion()), patience)) {
       MessageLite reply = reader.read(envelope.getRequest(), view, job);
       return SummaryReply.newBuilder()
           .setReply(reply.toByteString())
@@ -98,6 +112,16 @@ public final class SiteQueries implements AutoCloseable {
       backlog.leave(bytes);
       calls.increment();
       seconds.increment(job.spentNanos() / 1e9);
+    }
+  }
+
+  private StoreView open(SiteVersion version, Duration patience) {
+    try {
+      return views.open(version, patience);
+    } catch (Refusal refusal) {
+      throw views.contradicts(version)
+          ? new Refusal(SiteCalls.NEVER_HERE, "this replica holds another history")
+          : refusal;
     }
   }
 

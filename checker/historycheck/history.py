@@ -145,6 +145,15 @@ class Act:
 
 
 @dataclass
+class Aftermath:
+    """The cores that each node of an otherwise idle cluster kept using, seconds after a heavy query was given up."""
+
+    how: str
+    time: float
+    cores: dict[str, float]
+
+
+@dataclass
 class Finding:
     """A broken promise: found by the judge, or seen directly by the lab, like a crash."""
 
@@ -169,7 +178,21 @@ class MachineLoad:
     recorder_stall_seconds: float
 
 
-Record = Header | Write | Attempt | Withdrawal | Query | Answer | Export | Fault | Act | Finding | Mark | MachineLoad
+Record = (
+    Header
+    | Write
+    | Attempt
+    | Withdrawal
+    | Query
+    | Answer
+    | Export
+    | Fault
+    | Act
+    | Aftermath
+    | Finding
+    | Mark
+    | MachineLoad
+)
 _TYPES = {kind.__name__: kind for kind in Record.__args__}
 R = TypeVar("R")
 
@@ -178,7 +201,10 @@ class History:
     """Records in the order noted. Safe to add to from many threads."""
 
     def __init__(self, records: Iterable[Record] = (), path: Path | None = None) -> None:
-        self.records = list(records)
+        self.records: list[Record] = []
+        self._by_type: dict[type, list[Any]] = {kind: [] for kind in (*_TYPES.values(), Call)}
+        for record in list(records):
+            self._index(record)
         self._file = path.open("w", buffering=1) if path else None
         self._lock = threading.Lock()
         self._origin = time.monotonic()
@@ -204,7 +230,7 @@ class History:
     def add(self, record: Record) -> None:
         line = json.dumps({"type": type(record).__name__, **vars(record)}, separators=(",", ":"))
         with self._lock:
-            self.records.append(record)
+            self._index(record)
             if self._file:
                 self._file.write(line + "\n")
 
@@ -212,7 +238,7 @@ class History:
         self.add(Mark(name, self.now(), detail))
 
     def all(self, kind: type[R]) -> list[R]:
-        return [record for record in self.records if isinstance(record, kind)]
+        return list(self._by_type[kind])
 
     def time_of(self, mark: str) -> float | None:
         return next((each.time for each in self.all(Mark) if each.name == mark), None)
@@ -222,7 +248,13 @@ class History:
 
     @property
     def header(self) -> Header:
-        return next(record for record in self.records if isinstance(record, Header))
+        return self.all(Header)[0]
 
     def wall_clock(self, moment: float) -> str:
         return datetime.fromtimestamp(self.header.epoch_seconds + moment, UTC).strftime("%H:%M:%S.%f")[:-3]
+
+    def _index(self, record: Record) -> None:
+        self.records.append(record)
+        self._by_type[type(record)].append(record)
+        if isinstance(record, Call):
+            self._by_type[Call].append(record)

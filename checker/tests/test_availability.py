@@ -2,6 +2,8 @@
 
 import unittest
 
+from historycheck.history import Aftermath
+
 from .story import GROUPS, Story, plants
 
 
@@ -26,10 +28,8 @@ def an_election_takes_too_long(story: Story, planted: bool) -> None:
 
 @plants(Planted, "writes-resume", faults_known=True)
 def a_dead_site_stops_another(story: Story, planted: bool) -> None:
-    story.fault("down", GROUPS["b" if planted else "a"], 20)
+    story.fault("down", GROUPS["b" if planted else "a"], 8)
     site_a_pauses(story, 8)
-    if not planted:
-        story.history.records.pop(-2)
 
 
 @plants(Planted, "needs-majority", faults_known=True)
@@ -102,3 +102,8 @@ def a_silent_site_never_counts_as_down(story: Story, planted: bool) -> None:
     story.ask_without_b(0, 0, [], 0, seconds=4).timeout_ms = 4000
     story.now += 1.1 if planted else 0.1
     story.ask_without_b(0, 0, [], 0, seconds=3)
+
+
+@plants(Planted, "stops-work")
+def a_site_works_on_after_the_deadline(story: Story, planted: bool) -> None:
+    story.history.add(Aftermath("timed out", 0, {"a-1": 1 if planted else 0.02}))

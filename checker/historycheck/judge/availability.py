@@ -7,7 +7,7 @@ from itertools import pairwise
 from math import inf
 from statistics import median
 
-from ..history import ABANDONED, Answer, Attempt, Call, Export, Finding, History, Withdrawal, Write
+from ..history import ABANDONED, Aftermath, Answer, Attempt, Call, Export, Finding, History, Withdrawal, Write
 from .eras import lost_versions
 from .outages import SETTLE_SECONDS, Outages
 from .visibility import Visibility
@@ -17,6 +17,7 @@ KNOWN_DOWN_SECONDS = 2
 SILENCE_SECONDS = 5
 WRITE_REFUSAL_SECONDS = 10
 HIDDEN_MEDIAN_SECONDS = 1
+IDLE_CORES = 0.25
 TRANSIT_SECONDS = 1
 """Allowed on top of a deadline, for the reply to reach a client on a busy machine."""
 
@@ -41,6 +42,12 @@ def check_statuses(history: History) -> Iterator[Finding]:
         ):
             detail = f"{type(call).__name__} at {call.node or 'the command line'}: {call.status} {call.body}"
             yield Finding("refuses-clearly", call.end, detail)
+
+
+def check_aftermath(history: History) -> Iterator[Finding]:
+    for aftermath in history.all(Aftermath):
+        if busy := {node: cores for node, cores in aftermath.cores.items() if cores > IDLE_CORES}:
+            yield Finding("stops-work", aftermath.time, f"after a query {aftermath.how}, cores stayed in use: {busy}")
 
 
 class AvailabilityJudge:

@@ -14,6 +14,8 @@ class Timeline:
     descendants: Mapping[str, Sequence[str]] = field(default_factory=dict)
     partial: bool = False
     """A missing site may hold anything more, so only matches that no further event could undo are found."""
+    _found: dict[int, tuple[Json, set[int]]] = field(default_factory=dict)
+    """Each selector's instants. Holding the selector keeps its id from being reused."""
 
     def holds(self, cohort: Json) -> bool:
         return self.index(cohort) is not None
@@ -46,7 +48,7 @@ class Timeline:
                     return set()
                 kept = {min(instants) if pattern["op"] == "first" else max(instants)}
                 if pattern["op"] == "last-above":
-                    kept &= self._instants({**pattern, "op": "above"})
+                    kept = kept & self._instants({**pattern, "op": "above"})
             case _:
                 kept = self._instants(pattern)
         return {(instant, instant) for instant in kept}
@@ -77,7 +79,9 @@ class Timeline:
         return True
 
     def _instants(self, selector: Json) -> set[int]:
-        return {event.time for event in self.events if self._accepts(selector, event)}
+        if id(selector) not in self._found:
+            self._found[id(selector)] = selector, {each.time for each in self.events if self._accepts(selector, each)}
+        return self._found[id(selector)][1]
 
     def _accepts(self, selector: Json, event: Event) -> bool:
         match selector["op"]:

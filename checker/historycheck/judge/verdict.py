@@ -6,9 +6,9 @@ from dataclasses import dataclass, field
 from itertools import pairwise
 from math import inf
 
-from ..history import Act, Export, Fault, Finding, History, MachineLoad, Mark
+from ..history import Act, Aftermath, Export, Fault, Finding, History, MachineLoad, Mark
 from .answers import AnswerJudge
-from .availability import AvailabilityJudge, check_statuses
+from .availability import AvailabilityJudge, check_aftermath, check_statuses
 from .eras import eras, is_leaving
 from .outages import SETTLE_SECONDS
 from .snapshots import check_chain, check_snapshots
@@ -50,6 +50,7 @@ def judge(history: History) -> Verdict:
         verdict.findings += check_snapshots(era, seen_in_era)
         verdict.findings += AnswerJudge(era, seen_in_era, verdict.counts).check()
     verdict.findings += check_chain(history, seen)
+    verdict.findings += check_aftermath(history)
     verdict.findings += check_statuses(history)
     if history.header.faults_known:
         verdict.findings += AvailabilityJudge(history, seen, verdict.timings).check()
@@ -108,6 +109,7 @@ def _count(history: History, seen: Visibility, verdict: Verdict) -> None:
         if fault.during:
             counts[f"faults during {fault.during}"] += 1
     counts.update(f"acts: {act.name}" for act in history.all(Act))
+    counts["rounds of heavy queries given up"] = len(history.all(Aftermath))
     for load in history.all(MachineLoad):
         verdict.timings["machine load a core"].append(load.runnable_per_core)
 

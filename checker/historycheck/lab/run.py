@@ -12,6 +12,7 @@ from . import sandbox
 from .leaks import find_leaks
 from .nemesis import RECOVERY_SECONDS, Nemesis
 from .nodes import Layout, Nodes
+from .runaway import abandon_heavy_queries
 from .schedule import draw, with_acts
 
 
@@ -65,6 +66,8 @@ def _exercise(settings: Settings, nodes: Nodes, history: History) -> None:
         recorder.abort()
         raise
     recorder.finish(RECOVERY_SECONDS if whole else 0)
+    if whole:
+        abandon_heavy_queries(cluster, nodes.names, recorder.writers.sites, history)
     for node in nodes.take_crashed():
         history.add(Finding("stays-up", history.now(), f"{node} ended by itself"))
     folders = {nodes.disks.data(node): group for group, members in cluster.groups.items() for node in members}

@@ -10,8 +10,9 @@ import org.halvern.storage.codec.Bits;
 import org.halvern.storage.codec.ValueColumn;
 
 /**
- * Plain timelines by code, then patient, then time, each row with its own time. A few codes are read
- * by seeking; many are gathered for a whole range of patients, and each patient's times sorted.
+ * Plain timelines by code, then patient, then time, each row with its own time. A few codes are
+ * read by seeking; many are gathered for a whole range of patients, and each patient's times
+ * sorted.
  */
 final class ByCode implements Layout {
   private static final int SOUGHT_CODES = 16;
@@ -74,7 +75,9 @@ final class ByCode implements Layout {
 
     @Override
     public Timelines.Cursor cursor(int[] asked, Timelines.Extent extent) {
-      return selected.length <= SOUGHT_CODES ? seeking() : gathering(asked[0], asked[asked.length - 1] + 1);
+      return selected.length <= SOUGHT_CODES
+          ? seeking()
+          : gathering(asked[0], asked[asked.length - 1] + 1);
     }
 
     private Timelines.Cursor seeking() {

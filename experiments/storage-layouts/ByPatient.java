@@ -9,8 +9,8 @@ import org.halvern.storage.codec.Bits;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Timelines by patient, behind a bitmap of patients for each code. Within a patient, rows are either
- * by time, and scanned, or by code and then time, and searched.
+ * Timelines by patient, behind a bitmap of patients for each code. Within a patient, rows are
+ * either by time, and scanned, or by code and then time, and searched.
  */
 final class ByPatient implements Layout {
   private static final int SEARCHED_TERMS = 16;

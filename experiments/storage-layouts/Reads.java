@@ -18,7 +18,9 @@ import org.halvern.synthetic.LiveWrites;
 import org.halvern.synthetic.QueryClass;
 import org.halvern.synthetic.Workload;
 
-/** Replays the benchmark's queries on each layout of one site, and prints the CPU that they take. */
+/**
+ * Replays the benchmark's queries on each layout of one site, and prints the CPU that they take.
+ */
 final class Reads {
   private static final int QUERIES = Integer.getInteger("queries", 1000);
   private static final int PASSES = 3;
@@ -47,10 +49,11 @@ final class Reads {
         Stream.generate(workload::next).limit(QUERIES).map(q -> new Replay(q, patients)).toList();
     List<String> names = List.of(args).subList(1, args.length);
     Rows rows = names.stream().anyMatch(name -> name.startsWith("by-")) ? new Rows(site) : null;
-    List<Long> expected = null;
+    Map<String, Layout> layouts = new LinkedHashMap<>();
     for (String name : names) {
       Path file = folder.resolve(name);
-      Layout layout =
+      layouts.put(
+          name,
           switch (name) {
             case "moments" -> stored(site);
             case "live" -> stored(withLiveWrites(site, events / 100));
@@ -58,16 +61,15 @@ final class Reads {
             case "by-patient-time" -> new ByPatient(rows, patients, false, file);
             case "by-patient-code" -> new ByPatient(rows, patients, true, file);
             default -> throw new IllegalArgumentException("no such layout: " + name);
-          };
-      Map<Replay, Replay.Cost> costs = measure(queries, layout);
-      List<Long> digests = costs.values().stream().map(Replay.Cost::digest).toList();
-      expected = expected == null ? digests : expected;
-      if (!name.equals("live") && !digests.equals(expected)) {
-        throw new IllegalStateException(name + " read other instants than the first layout");
-      }
-      System.out.printf("%s: %.2f bytes an event%n", name, (double) layout.bytes() / events);
-      report(costs);
+          });
     }
+    measure(queries, layouts)
+        .forEach(
+            (name, costs) -> {
+              double bytes = layouts.get(name).bytes();
+              System.out.printf("%s: %.2f bytes an event%n", name, bytes / events);
+              report(costs);
+            });
     site.store.close();
     MoreFiles.deleteRecursively(folder);
   }
@@ -91,16 +93,28 @@ final class Reads {
       nanos += System.nanoTime() - start;
       written += events.size();
     }
-    System.out.printf("%d live events at %d ns each: %s%n", written, nanos / written, site.store.stats());
+    System.out.printf(
+        "%d live events at %d ns each: %s%n", written, nanos / written, site.store.stats());
     return site;
   }
 
-  /** Each query's cheapest pass. */
-  private static Map<Replay, Replay.Cost> measure(List<Replay> queries, Layout layout) {
-    Map<Replay, Replay.Cost> costs = new LinkedHashMap<>();
+  /** Each query's cheapest pass. Layouts take turns, so that a busy machine slows them alike. */
+  private static Map<String, Map<Replay, Replay.Cost>> measure(
+      List<Replay> queries, Map<String, Layout> layouts) {
+    Map<String, Map<Replay, Replay.Cost>> costs = new LinkedHashMap<>();
     for (int pass = 0; pass < PASSES; pass++) {
       for (Replay query : queries) {
-        costs.merge(query, query.run(layout), (a, b) -> total(a) < total(b) ? a : b);
+        Long expected = null;
+        for (String name : layouts.keySet()) {
+          Replay.Cost cost = query.run(layouts.get(name));
+          expected = expected == null ? cost.digest() : expected;
+          if (!name.equals("live") && cost.digest() != expected) {
+            throw new IllegalStateException(name + " read other instants than the first layout");
+          }
+          costs
+              .computeIfAbsent(name, _ -> new LinkedHashMap<>())
+              .merge(query, cost, (a, b) -> total(a) < total(b) ? a : b);
+        }
       }
     }
     return costs;

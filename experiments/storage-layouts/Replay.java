@@ -62,8 +62,7 @@ final class Replay {
       int[] slice = Arrays.copyOfRange(candidates, first, end);
       var cursors = new Timelines.Cursor[selections.size()];
       for (int i = 0; i < cursors.length; i++) {
-        cursors[i] =
-            selections.get(i).cursor(slice, Timelines.Extent.ALL);
+        cursors[i] = selections.get(i).cursor(slice, Timelines.Extent.ALL);
       }
       for (int candidate = first; candidate < end; candidate++) {
         for (Timelines.Cursor cursor : cursors) {

@@ -21,7 +21,9 @@ import org.halvern.storage.codec.SealedFileWriter;
 import org.halvern.storage.codec.Sections;
 import org.halvern.storage.codec.ValueColumn;
 
-/** A site's events as plain arrays, from which the rival layouts are built with the store's codecs. */
+/**
+ * A site's events as plain arrays, from which the rival layouts are built with the store's codecs.
+ */
 final class Rows {
   /** Rows in some order, mapped. {@code key} is the patient or the code, whichever is not first. */
   record Columns(PackedColumn key, PackedColumn times, ValueColumn values, long bytes) {}

@@ -15,7 +15,8 @@ import org.halvern.synthetic.Population;
 /** The largest of 60 synthetic sites, in a store of its own. */
 final class Site {
   static final String NAME = "site-01";
-  static final StoreOptions OPTIONS = new StoreOptions(16_000, 4_000_000, 64 << 20, false);
+  static final StoreOptions OPTIONS =
+      new StoreOptions(16_000, StoreOptions.defaults().segmentRows(), 64 << 20, false);
 
   final Population population;
   final NameTable patients = new NameTable();
@@ -42,7 +43,8 @@ final class Site {
   Path build(int from, int to) throws IOException {
     Path bulk = folder.resolve("bulk-" + from + "-" + stamp);
     try (var writer =
-        new BulkWriter(bulk, names -> names.stream().mapToInt(patients::intern).toArray(), OPTIONS)) {
+        new BulkWriter(
+            bulk, names -> names.stream().mapToInt(patients::intern).toArray(), OPTIONS)) {
       generate(from, to, writer::add);
       writer.finish();
     }

@@ -1,0 +1,35 @@
+# Timelines by code, by patient, or by moment
+
+**Problem.** A query touches a few codes and most patients, but the slowest queries name whole code systems or thousands of codes. Queries may read 6 bytes an event.
+
+**Options, all built** (`experiments/storage-layouts`, which checks that they read the same instants). One site of 31.6 million events and 132,000 patients, 500 benchmark
+queries, milliseconds of one thread's CPU as mean / p99. The machine, a 32-core AMD EPYC, was at a load average of 90 to 150, so the times are high; the layouts took
+turns on each query, so they were slowed alike.
+
+| Layout | Bytes an event | Everyday | Heavy | Adversarial |
+| --- | --- | --- | --- | --- |
+| **By code, as postings of moments** | 4.87 | 2.4 / 9.3 | 32 / 117 | 28 / 66 |
+| By code, each row with its time | 5.57 | 2.4 / 14 | 342 / 1,843 | 46 / 128 |
+| By patient and code, behind a code index | 7.39 | 17 / 98 | 259 / 1,140 | 189 / 310 |
+| By patient and time, behind a code index | 8.26 | 55 / 274 | 513 / 2,233 | 428 / 652 |
+| `live`: the first, after 1% of live writes, uncompacted | 4.95 | 3.5 / 13 | 49 / 168 | 37 / 97 |
+
+By patient loses everywhere: the index says who has a code, but a value filter must visit each of those patients, and each visit is a cache miss or a scan. Plain by-code
+timelines tie on everyday queries, and find who has a code faster (0.35 ms against 0.61), but a wide selector must gather and sort. With moments it is an OR into a bitset.
+That decides the tail, so moments stay. The rivals had no round of tuning, and carry no versions; tuned like the winner, plain by-code would probably lead on everyday queries.
+
+**A wrong estimate.** We expected tens of nanoseconds for each patient and selector. The first version, which read one patient at a time, took 440, and 150 an instant.
+The price of storing times once is that a narrow selector's times are scattered, and nearly each is a cache miss.
+
+**A wrong guess.** We blamed `MemorySegment`'s checks. Side by side, an everyday query took 3.5 ms through it, 3.6 through a `ByteBuffer` and 3.3 through `Unsafe`. With the
+optimizing compiler off, though, the buffer took 1.3 ms where the segment took 2.1 (on a smaller site), and many JVMs start cold. Reads go through buffers over the mapping.
+
+**What helped.** Telling the cursor its patients in advance, so that it finds a batch's moments first and then fetches all their times in one short loop: 165 to 225 ns a
+patient and 57 to 78 an instant, in different runs under load. That is still short of the aim. In the same change, presence for wide selectors moved onto the cached bitset and whole
+code systems got stored rollups; heavy queries' presence fell from 23 ms on 26 million events to 6 ms on 32 million. Those additions cost 0.54 bytes an event.
+
+**Rollups under corrections.** A bitset cannot say whether a moment survives a retracted row. Counts that saturate were rejected on paper, because a correction tends to hit
+several rows of one visit. So a rollup keeps each set moment's exact count.
+
+**Left on the table.** Fetching times is still a quarter to a third of the profile. Storing times beside the postings of mid-frequency codes would remove those misses, but only
+1 byte an event is left of the 20.

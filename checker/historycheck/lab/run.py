@@ -5,6 +5,7 @@ import tempfile
 from dataclasses import dataclass
 from pathlib import Path
 
+from ..cluster import run_halvern
 from ..history import Finding, History
 from ..names import Names
 from ..record.recorder import Recorder
@@ -28,6 +29,8 @@ class Settings:
 
 
 def run(settings: Settings) -> History:
+    # A checkout builds on first use, which may need the network that the sandbox lacks.
+    run_halvern(settings.halvern, "--version", timeout=1800)
     sandboxed = sandbox.enter()
     history = History(path=settings.out / "history.jsonl")
     work = Path(tempfile.mkdtemp(prefix="cluster-", dir=settings.out))

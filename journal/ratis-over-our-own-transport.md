@@ -36,3 +36,7 @@ We let a follower stall at the first entry whose attachment it lacked, and the l
 attachments a second. The random fault test writes small attachments at about that rate, and three times in about 360 faults a newcomer took
 over 10 s to be seated. We did not profile those, but this was the one limit that we could find. The follower now fetches a whole batch's files
 at once, and waits briefly for them.
+
+We also made failover slower ourselves. A leaderless replica surveys its peers on the same thread that verifies a new leader, and a paused peer
+kept that survey waiting 1.5 s. With the leader paused, writes stopped for 3.0 and 4.0 s. The survey now ends when the replica is elected, and the
+floor is fetched as soon as the leader falls silent: 1.1 to 2.2 s in eight pauses. The machine was less busy the second time (load 60 to 120 against 100 to 150).

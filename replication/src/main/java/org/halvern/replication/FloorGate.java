@@ -40,6 +40,11 @@ final class FloorGate {
     return check(recentFloor());
   }
 
+  /** Asks ahead of a likely election, which then need not wait for the answer. */
+  void prepare() {
+    var _ = recentFloor();
+  }
+
   /** Checks against an answer given after this call began. */
   boolean passesAfresh() {
     return check(ask());

@@ -3,6 +3,7 @@ package org.halvern.replication;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.halvern.model.Refusal;
@@ -192,12 +193,13 @@ final class Supervisor {
       nextSurvey = Deadline.after(SURVEY_PERIOD);
       obstacle = "";
     } else {
+      member.floorGate().prepare();
       tryRejoining();
     }
   }
 
   private void tryFounding() throws IOException {
-    Survey survey = Survey.take(parts.peers(), standing());
+    Survey survey = Survey.take(parts.peers(), standing(), () -> false);
     obstacle = "waiting for most of " + parts.peers().group() + " to start";
     if (survey.showsHistory()) {
       lifecycle.distrust("its group was founded without it");
@@ -214,7 +216,13 @@ final class Supervisor {
     Optional<Member> member = member();
     boolean trusted = member.filter(Member::isTrusted).isPresent();
     nextSurvey = Deadline.after(trusted && !newcomer ? SURVEY_PERIOD : SURVEY_PERIOD.dividedBy(4));
-    Survey survey = Survey.take(parts.peers(), standing());
+    // A member that wins an election meanwhile needs this thread at once, to verify it.
+    BooleanSupplier elected =
+        () -> member.filter(own -> trusted && own.info().isLeader()).isPresent();
+    Survey survey = Survey.take(parts.peers(), standing(), elected);
+    if (elected.getAsBoolean()) {
+      return;
+    }
     Optional<String> leader = survey.leader().filter(node -> !node.equals(parts.peers().self()));
     if (leader.isEmpty()) {
       obstacle = survey.whyNoLeader(parts.peers().group());

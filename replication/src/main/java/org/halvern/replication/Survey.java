@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.halvern.node.Deadline;
 import org.halvern.replication.wire.PeerReply;
@@ -20,20 +21,23 @@ import org.halvern.replication.wire.Standing;
  */
 record Survey(List<Standing> answers, int groupSize) {
   private static final Duration TIMEOUT = Duration.ofMillis(1500);
+  private static final Duration POLL = Duration.ofMillis(20);
   private static final Comparator<Standing> BY_LOG =
       Comparator.comparingLong(Standing::getLastTerm)
           .thenComparingLong(Standing::getLastIndex)
           .thenComparing(standing -> standing.getKind() == Standing.Kind.MEMBER)
           .thenComparing(Standing::getNode);
 
-  static Survey take(Peers peers, Standing own) {
+  /** Stops waiting for silent nodes once the survey is {@code moot}. */
+  static Survey take(Peers peers, Standing own, BooleanSupplier moot) {
     PeerRequest request = PeerRequest.newBuilder().setSurvey(true).build();
     List<CompletableFuture<PeerReply>> replies =
         peers.others().stream().map(node -> peers.send(node, request, TIMEOUT)).toList();
     Deadline deadline = Deadline.after(TIMEOUT);
     List<Standing> answers = new ArrayList<>(List.of(own));
     for (CompletableFuture<PeerReply> reply : replies) {
-      if (Waits.done(reply, deadline.left()) && !reply.isCompletedExceptionally()) {
+      while (!Waits.done(reply, POLL) && !deadline.passed() && !moot.getAsBoolean()) {}
+      if (reply.isDone() && !reply.isCompletedExceptionally()) {
         answers.add(reply.join().getStanding());
       }
     }

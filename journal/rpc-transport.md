@@ -48,4 +48,4 @@ Three things that gRPC had done for us needed care:
 - **A long message must not hold up a heartbeat.** It goes in 64 KiB frames, and short messages pass between them. A stream has a connection of its own, so TCP is its flow control.
 - **Deadlines** are swept by one thread that ticks each second, and is woken only by a call due sooner than that.
 
-The price is about a thousand lines that are ours to keep right, a thread for each connection (some 190 at a gateway of a full network), and no interoperability, which calls between our own nodes never needed.
+The price is a package of some 1,700 lines that is ours to keep right, a thread for each connection (some 190 at a gateway of a full network), and no interoperability, which calls between our own nodes never needed.

@@ -1,0 +1,30 @@
+# Slow replicas, slow sites and the deadline
+
+These decisions were reasoned out and then tested against fake replicas on real sockets (`HedgingTest`, `SupervisorTest`, `GatewayTest`). The alternatives were not built, and the constants are not tuned by measurement.
+
+## When to call a second replica
+
+The usual rule is to hedge at a percentile of past latency. It does not fit: requests differ a thousandfold in cost, so every call of a heavy query would pass the percentile,
+and the queries that cost most would run twice. The gateway asks two other questions instead.
+
+1. *Is the replica there?* A call that outlasts the site's round trip by a margin is followed by a ping, which the replica answers ahead of all work. If the ping is late too, a second replica is called at once.
+2. *Is it far behind its round?* Once half of a round's calls are back, one that has taken three times what they predict for its size is doubled. These hedges are limited to a tenth of all calls, because under overload everything is late.
+
+A replica that is overtaken is avoided for a time that doubles with each lapse. Silence is counted in the gateway's own beats, so a gateway that was paused does not wake to find every site down.
+
+## Waiting to the deadline, and answering by it
+
+A slow site must be awaited to the deadline, but the answer without it needs rounds of its own and is due at the same moment. Dropping the site from a merge in progress
+would need time held back, which a merely slow site may have needed. So a run's set of missing sites is fixed, and a second run starts beside the first once a site has stalled it. The second's result is given only if the first has none at the deadline.
+That costs the other sites a second evaluation, and keeps every change of health out of the matching code.
+
+## What we got wrong: "down" is more than unreachable
+
+At first a site was down only if its replicas refused connections or were silent. The fault checker showed that a site restored from an old backup, whose replicas run and answer pings but decline every read,
+made each query wait 8.9 s, for as long as no admin accepted the loss. With those replicas stopped, the same answer took 0.2 s. A ping now says whether the replica serves, and a replica says so when it
+holds another history than the snapshot's. A replica that only lags is still awaited.
+
+## Sharing the cores
+
+A query's cost is not known beforehand, so the scheduler ranks by what it has used: its start time plus ten times its core time. Light queries overtake heavy ones, and a heavy one is
+not starved, since newcomers rank ever later. The gateway sends a query's age and earlier core time with each round, so sites keep nothing between calls.

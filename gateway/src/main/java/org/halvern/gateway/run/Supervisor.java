@@ -114,6 +114,7 @@ public final class Supervisor<R> {
       if (abandoned.getAsBoolean()) {
         throw new CancellationException();
       }
+      failIfFallbackWasRefused();
       followHealth(now);
       prepareForStalls(now);
     }
@@ -125,6 +126,16 @@ public final class Supervisor<R> {
       Background.await(hopeful.result(), nanos);
     } else if (!gone.containsAll(hopeful.missingSites())) {
       NANOSECONDS.sleep(nanos);
+    }
+  }
+
+  /** The hopeful run needs all the sites that the fallback does, so it would be refused as well. */
+  private void failIfFallbackWasRefused() {
+    if (fallback != null
+        && fallback.result().state() == Future.State.FAILED
+        && fallback.result().exceptionNow() instanceof Refusal refusal
+        && refusal.kind() != Refusal.Kind.UNAVAILABLE) {
+      throw refusal;
     }
   }
 

@@ -25,7 +25,7 @@ class SupervisorTest {
   private static final Set<String> SITES = Set.of("a", "b", "c");
 
   private final Map<String, CompletableFuture<Boolean>> replies =
-      new HashMap<>(Map.of("a", replied(), "b", replied(), "c", replied()));
+      new ConcurrentHashMap<>(Map.of("a", replied(), "b", replied(), "c", replied()));
   private final Set<String> down = ConcurrentHashMap.newKeySet();
   private final List<FakeRun> runs = new CopyOnWriteArrayList<>();
   private Set<String> retired = Set.of();
@@ -162,6 +162,15 @@ class SupervisorTest {
     Refusal expired = new Refusal(Refusal.Kind.EXPIRED, "expired");
     replies.put("c", CompletableFuture.failedFuture(expired));
     assertThatThrownBy(() -> missingAfter(9000)).hasCause(expired);
+  }
+
+  @Test
+  void aSnapshotThatExpiresWhileASiteStallsIsRefusedAsExpired() {
+    Refusal expired = new Refusal(Refusal.Kind.EXPIRED, "expired");
+    replies.put("c", new CompletableFuture<>());
+    CompletableFuture.delayedExecutor(100, MILLISECONDS)
+        .execute(() -> replies.put("a", CompletableFuture.failedFuture(expired)));
+    assertThatThrownBy(() -> missingAfter(2000)).isSameAs(expired);
   }
 
   @Test

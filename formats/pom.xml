@@ -21,5 +21,10 @@
       <groupId>com.google.protobuf</groupId>
       <artifactId>protobuf-java</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.halvern</groupId>
+      <artifactId>halvern-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -42,5 +42,10 @@
       <groupId>org.snakeyaml</groupId>
       <artifactId>snakeyaml-engine</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.halvern</groupId>
+      <artifactId>halvern-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

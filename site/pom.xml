@@ -25,5 +25,10 @@
       <groupId>org.halvern</groupId>
       <artifactId>halvern-formats</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.halvern</groupId>
+      <artifactId>halvern-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -3,11 +3,13 @@ package org.halvern.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.List;
 import org.halvern.cli.install.Bundles;
 import org.halvern.model.Refusal;
 import org.halvern.node.config.ClusterConfig;
 import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.config.HostConfig;
+import org.halvern.node.config.NodeConfig;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,9 +33,20 @@ final class BundleCommand extends HalvernCommand {
 
   @Option(
       names = "--renew",
-      description =
-          "Gives every node a new key and certificate, which it uses from its next restart.")
+      description = "Gives nodes new keys and certificates, which they take up without a restart.")
   private boolean renew;
+
+  @Option(
+      names = "--revoke",
+      description = "Revokes the certificates that nodes had before their present ones.")
+  private boolean revoke;
+
+  @Option(
+      names = "--node",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Limits --renew and --revoke to these nodes.")
+  private List<String> names = List.of();
 
   @Override
   public Integer call() throws IOException, GeneralSecurityException {
@@ -42,8 +55,13 @@ final class BundleCommand extends HalvernCommand {
       throw new Refusal(Refusal.Kind.BAD_INPUT, "a bundle would be D itself; choose another --out");
     }
     var bundles = new Bundles(cluster.directory(), config);
+    List<NodeConfig> nodes =
+        names.isEmpty() ? config.nodes() : names.stream().map(name -> named(config, name)).toList();
     if (renew) {
-      bundles.renewCertificates();
+      bundles.renewCertificates(nodes);
+    }
+    if (revoke) {
+      out().println("Revoked " + counted(bundles.revokeReplaced(nodes), "certificate") + ".");
     }
     for (HostConfig host : config.hosts()) {
       bundles.write(host, bundleOf(host));
@@ -55,6 +73,12 @@ final class BundleCommand extends HalvernCommand {
                 + "Add --bootstrap for the first start of a new network or site, and only then.%n",
             counted(config.hosts().size(), "bundle"), folder);
     return Exit.DONE;
+  }
+
+  private static NodeConfig named(ClusterConfig config, String name) {
+    return config
+        .node(name)
+        .orElseThrow(() -> new Refusal(Refusal.Kind.BAD_INPUT, "there is no node " + name));
   }
 
   private ClusterDirectory bundleOf(HostConfig host) {

@@ -1,24 +1,45 @@
 package org.halvern.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLSocket;
 import org.halvern.client.HalvernClient;
 import org.halvern.client.QueryRequest;
+import org.halvern.ledger.wire.Command;
+import org.halvern.ledger.wire.LedgerMethods;
+import org.halvern.ledger.wire.Report;
+import org.halvern.ledger.wire.Request;
+import org.halvern.node.Deadline;
 import org.halvern.node.LoopbackLayout;
+import org.halvern.node.auth.LiveTls;
 import org.halvern.node.auth.TlsMaterial;
 import org.halvern.node.config.ClusterConfig;
 import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.config.NodeConfig;
+import org.halvern.node.config.Role;
+import org.halvern.node.rpc.Codec;
+import org.halvern.node.rpc.PeerSecurity;
+import org.halvern.node.rpc.RpcClient;
+import org.halvern.node.rpc.RpcException;
+import org.halvern.node.rpc.RpcMethod;
+import org.halvern.node.rpc.Transport;
+import org.halvern.node.summaries.SiteCalls;
+import org.halvern.node.summaries.SummaryCall;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -29,6 +50,7 @@ import org.junit.jupiter.api.condition.OS;
 @EnabledOnOs(value = OS.LINUX, disabledReason = "other systems have a single loopback address")
 class ManyHostsTest {
   private static final List<String> HOSTS = List.of("x", "y", "z");
+  private static final Duration AMPLE = Duration.ofSeconds(20);
   private static Path folder;
   private static ClusterDirectory operator;
 
@@ -73,6 +95,7 @@ class ManyHostsTest {
     try (Stream<Path> tree = Files.walk(folder.resolve("copies/x"))) {
       List<Path> files = tree.filter(Files::isRegularFile).toList();
       assertThat(files.stream().map(file -> file.getFileName().toString()))
+          .filteredOn(name -> !name.equals("ca.crl"))
           .containsExactlyInAnyOrderElementsOf(expected);
       for (Path file : files) {
         assertThat(file).content().doesNotContain(operator.readAdminToken());
@@ -122,15 +145,76 @@ class ManyHostsTest {
   }
 
   @Test
-  void aRenewedCertificateIsUsedAfterARestart() throws Exception {
-    BigInteger before = serialNumberShownBy("a-2");
+  void everyCertificateIsReplacedAndTheOldOnesRevokedWhileTrafficGoesOn() throws Exception {
+    Map<String, BigInteger> before = new HashMap<>();
+    for (NodeConfig node : operator.readConfig().nodes()) {
+      before.put(node.name(), serialNumberShownBy(node.name()));
+    }
     try (HalvernClient client = client();
         var traffic = new Traffic(() -> client, "a", "b", "RENEW")) {
-      Run.of("bundle", "--dir", operator.root(), "--out", folder, "--renew").succeeded();
-      onHost(nodeNamed("a-2").host().name(), "restart", "--node", "a-2").succeeded();
+      bundle("--renew");
+      for (var node : before.entrySet()) {
+        while (serialNumberShownBy(node.getKey()).equals(node.getValue())) {
+          traffic.awaitRound();
+          Thread.sleep(20);
+        }
+      }
+      bundle("--revoke");
+      for (Deadline linksCut = Deadline.after(Duration.ofSeconds(3)); !linksCut.passed(); ) {
+        traffic.awaitRound();
+      }
       traffic.awaitRound();
     }
-    assertThat(serialNumberShownBy("a-2")).isNotEqualTo(before);
+    awaitWhole("x");
+  }
+
+  @Test
+  void aCertificateServesOnlyItsOwnRoleAndNothingOnceRevoked() throws Exception {
+    // A copy of a-3's key, as a thief would hold it, with no news of revocations.
+    var stolen = new ClusterDirectory(folder.resolve("stolen"));
+    for (String file : List.of("ca.crt", "a-3.key", "a-3.crt")) {
+      Files.copy(
+          operator.tlsDir().resolve(file), Files.createDirectories(stolen.tlsDir()).resolve(file));
+    }
+    var tls = new PeerSecurity.MutualTls(new LiveTls(stolen, "a-3"));
+    try (var transport = new Transport(tls);
+        var rpc = new RpcClient(transport);
+        HalvernClient client = client();
+        var traffic = new Traffic(() -> client, "a", "b", "STOLEN")) {
+      Function<String, CompletableFuture<?>> report =
+          site -> {
+            var command = Command.newBuilder().setSite(site).setReport(Report.getDefaultInstance());
+            Request request = Request.newBuilder().setCommand(command).build();
+            return rpc.call(nodeNamed("ledger-1"), LedgerMethods.CALL, request, AMPLE);
+          };
+      var consensus = RpcMethod.unary("replication.v1/Peer", Codec.BYTES, Codec.BYTES, Role.SITE);
+      assertThat(report.apply("a")).succeedsWithin(AMPLE);
+      assertThatThrownBy(report.apply("b")::join).hasMessageContaining("a-3 may not send");
+      for (String other : List.of("b-1", "ledger-1")) {
+        // Votes, appends and proposals all go through this one method.
+        assertThatThrownBy(rpc.call(nodeNamed(other), consensus, new byte[0], AMPLE)::join)
+            .hasMessageContaining("a-3 is not in the group of " + other);
+      }
+      assertThatThrownBy(
+              rpc.call(
+                      nodeNamed("b-1"),
+                      SiteCalls.SUMMARIZE,
+                      SummaryCall.getDefaultInstance(),
+                      AMPLE)
+                  ::join)
+          .hasMessageContaining("a site may not call");
+
+      bundle("--renew", "--revoke", "--node=a-3");
+      // The connection that it already has is cut, and then it can make no other.
+      Deadline limit = Deadline.after(AMPLE);
+      while (report.apply("a").handle((_, failure) -> failure == null).join() && !limit.passed()) {
+        Thread.sleep(100);
+      }
+      traffic.awaitRound();
+      Thread.sleep(100);
+      assertThatThrownBy(report.apply("a")::join).hasCauseInstanceOf(RpcException.class);
+    }
+    awaitWhole("x");
   }
 
   private static BigInteger serialNumberShownBy(String name) throws IOException {
@@ -150,8 +234,13 @@ class ManyHostsTest {
     return HalvernClient.forCluster(operator, config, operator.readAdminToken());
   }
 
-  private static void bundle() {
-    Run.of("bundle", "--dir", operator.root(), "--out", folder).succeeded();
+  private static void bundle(String... options) {
+    Run.of(
+            Stream.concat(
+                    Stream.of("bundle", "--dir", operator.root(), "--out", folder),
+                    Stream.of(options))
+                .toArray())
+        .succeeded();
   }
 
   private static void awaitWhole(String askingHost) {

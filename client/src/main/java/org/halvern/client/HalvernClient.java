@@ -12,7 +12,6 @@ import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
@@ -26,7 +25,7 @@ import javax.net.ssl.TrustManager;
 import org.halvern.formats.EventStream;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
-import org.halvern.node.auth.TlsMaterial;
+import org.halvern.node.auth.Trust;
 import org.halvern.node.config.ClusterConfig;
 import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.config.ConfigException;
@@ -110,18 +109,18 @@ public final class HalvernClient implements AutoCloseable {
   /** A client of the cluster in this folder, which trusts that cluster's authority alone. */
   public static HalvernClient forCluster(
       ClusterDirectory directory, ClusterConfig config, String token) {
-    SSLContext tls = config.tls() ? trusting(directory.tlsDir().resolve("ca.crt")) : null;
+    SSLContext tls = config.tls() ? trusting(directory) : null;
     return new HalvernClient(Endpoints.of(config), token, tls, DEFAULT_PATIENCE);
   }
 
-  private static SSLContext trusting(Path authority) {
+  private static SSLContext trusting(ClusterDirectory directory) {
     try {
       SSLContext tls = SSLContext.getInstance("TLSv1.3");
-      tls.init(null, new TrustManager[] {TlsMaterial.trustManager(authority)}, null);
+      tls.init(null, new TrustManager[] {Trust.load(directory)}, null);
       return tls;
     } catch (IOException | GeneralSecurityException e) {
       throw new ConfigException(
-          "the cluster's authority cannot be read from " + authority + ": " + e);
+          "the cluster's authority cannot be read from " + directory.tlsDir() + ": " + e);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.halvern.gateway;
 
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.util.List;
@@ -66,6 +67,9 @@ public final class GatewayNode implements AutoCloseable {
     MeterRegistry metrics = node.metrics();
     health = new SiteHealth(node.rpcClient(), node.cluster());
     node.config().onChange(health::reconfigure);
+    Gauge.builder(
+            "halvern.gateway.sites.down", () -> health.downAmong(node.cluster().sites()).size())
+        .register(metrics);
     MemoryBudget memory = new MemoryBudget(settings.memoryBytes());
     metrics.gauge("halvern.gateway.query.memory.bytes", memory, MemoryBudget::usedBytes);
     siteCaller = new SiteCaller(node.rpcClient(), health, metrics);

@@ -1,17 +1,22 @@
 package org.halvern.gateway;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonProcessingException;
 import io.javalin.http.Context;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.io.CharConversionException;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import org.halvern.gateway.admission.MemoryBudget;
 import org.halvern.gateway.privacy.Disclosure;
+import org.halvern.model.Refusal;
 import org.halvern.node.auth.Permission;
 import org.halvern.node.auth.Principal;
 import org.halvern.node.http.ClientWatch;
 import org.halvern.node.http.HttpServer;
 import org.halvern.node.http.Json;
+import org.halvern.node.http.RequestBody;
 
 /** {@code POST /v1/queries}. */
 record QueryRoute(Coordinator coordinator, MemoryBudget memory, MeterRegistry metrics) {
@@ -28,7 +33,7 @@ record QueryRoute(Coordinator coordinator, MemoryBudget memory, MeterRegistry me
   private void handle(Context http, Principal principal) throws IOException, InterruptedException {
     long start = System.nanoTime();
     String outcome = "refused";
-    try (MemoryBudget.Account account = memory.open()) {
+    try (MemoryBudget.Account account = memory.openFor(principal.name())) {
       QueryRequest request = read(http, account);
       if (request.members() || request.index()) {
         principal.require(Permission.MEMBERS);
@@ -47,13 +52,15 @@ record QueryRoute(Coordinator coordinator, MemoryBudget memory, MeterRegistry me
   }
 
   private static QueryRequest read(Context http, MemoryBudget.Account account) throws IOException {
-    long statedBytes = http.req().getContentLengthLong();
-    if (statedBytes <= MAX_BODY_BYTES) {
-      account.charge(statedBytes < 0 ? MAX_BODY_BYTES : statedBytes);
+    // As it arrives: a length that is only stated costs nothing, and must not reserve anything.
+    IntConsumer charge = bytes -> account.charge((long) HEAP_PER_BODY_BYTE * bytes);
+    try {
+      return QueryRequest.from(Json.readObject(RequestBody.open(http, MAX_BODY_BYTES, charge)));
+    } catch (Refusal | JsonProcessingException | CharConversionException refused) {
+      account.close();
+      RequestBody.skip(http, 4 * MAX_BODY_BYTES);
+      throw refused;
     }
-    QueryRequest request = QueryRequest.from(Json.readObject(http, MAX_BODY_BYTES));
-    account.charge((long) HEAP_PER_BODY_BYTE * request.text().length());
-    return request;
   }
 
   private static void send(Context http, QueryRequest request, Answer answer, Disclosure disclosure)

@@ -81,10 +81,6 @@ public final class LedgerClient implements AutoCloseable {
     return follower;
   }
 
-  public RecordCollection records(String collection) {
-    return new RecordCollection(ledger, collection);
-  }
-
   public AuditTrail audit() {
     return audit;
   }

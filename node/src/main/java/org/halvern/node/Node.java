@@ -11,13 +11,12 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.halvern.node.auth.TlsMaterial;
+import org.halvern.node.auth.LiveTls;
 import org.halvern.node.auth.TokenFiles;
 import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.config.ConfigException;
 import org.halvern.node.config.LiveConfig;
 import org.halvern.node.config.NodeConfig;
-import org.halvern.node.http.Gate;
 import org.halvern.node.http.HttpServer;
 import org.halvern.node.rpc.PeerSecurity;
 import org.halvern.node.rpc.RpcClient;
@@ -35,7 +34,7 @@ public final class Node implements NodeContext, AutoCloseable {
   private final LiveConfig config;
   private final NodeConfig self;
   private final boolean firstBootstrap;
-  private final Optional<TlsMaterial> tls;
+  private final Optional<LiveTls> tls;
   private final Transport transport;
   private final RpcServer rpcServer;
   private final RpcClient rpcClient;
@@ -50,6 +49,7 @@ public final class Node implements NodeContext, AutoCloseable {
   private @Nullable AutoCloseable role;
 
   private Node(ClusterDirectory directory, String name, boolean firstBootstrap) throws IOException {
+    metrics.config().meterFilter(new LatencyBuckets());
     this.directory = directory;
     this.firstBootstrap = firstBootstrap;
     this.config = new LiveConfig(directory.configFile());
@@ -60,12 +60,12 @@ public final class Node implements NodeContext, AutoCloseable {
             .orElseThrow(
                 () -> new ConfigException(directory.configFile() + " has no node named " + name));
     this.tls =
-        config.current().tls() ? Optional.of(TlsMaterial.load(directory, name)) : Optional.empty();
+        config.current().tls() ? Optional.of(new LiveTls(directory, name)) : Optional.empty();
     this.tokenFiles = new TokenFiles(directory);
-    this.http = new HttpServer(self, tls, new Gate(tokenFiles, metrics));
+    this.http = new HttpServer(self, tls, tokenFiles, metrics);
     PeerSecurity security =
         tls.isPresent()
-            ? new PeerSecurity.MutualTls(tls.get().sslContext())
+            ? new PeerSecurity.MutualTls(tls.get())
             : new PeerSecurity.SharedSecret(name, directory.readClusterSecret());
     this.transport = new Transport(security);
     this.rpcServer = new RpcServer(transport, self, config::current);
@@ -104,6 +104,7 @@ public final class Node implements NodeContext, AutoCloseable {
   private void refreshConfig() {
     try {
       tokenFiles.refresh();
+      tls.ifPresent(LiveTls::refresh);
       config.refresh();
     } catch (RuntimeException e) {
       LOG.error("Could not act on the new configuration", e);
@@ -161,7 +162,7 @@ public final class Node implements NodeContext, AutoCloseable {
   }
 
   @Override
-  public Optional<TlsMaterial> tls() {
+  public Optional<LiveTls> tls() {
     return tls;
   }
 

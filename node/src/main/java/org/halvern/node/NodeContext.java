@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
-import org.halvern.node.auth.TlsMaterial;
+import org.halvern.node.auth.LiveTls;
 import org.halvern.node.config.ClusterConfig;
 import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.config.LiveConfig;
@@ -49,7 +49,7 @@ public interface NodeContext {
   ScheduledExecutorService timer();
 
   /** Present exactly when the cluster speaks TLS. */
-  Optional<TlsMaterial> tls();
+  Optional<LiveTls> tls();
 
   /** Sets where the status and readiness routes get their answer. It must not block. */
   void reportStatus(Supplier<NodeStatus> source);

@@ -2,8 +2,11 @@ package org.halvern.node;
 
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import org.halvern.node.auth.LiveTls;
 import org.halvern.node.auth.Permission;
 import org.halvern.node.auth.Principal;
 import org.halvern.node.auth.TokenRole;
@@ -54,8 +58,6 @@ final class StatusRoutes {
 
   private Map<String, Object> describe() {
     NodeStatus now = status.get();
-    List<String> problems = new ArrayList<>(now.problems());
-    node.config().problem().ifPresent(problems::add);
     ProcessHandle process = ProcessHandle.current();
     Map<String, Object> body = new LinkedHashMap<>();
     body.put("name", node.self().name());
@@ -68,10 +70,18 @@ final class StatusRoutes {
     body.put("pid", process.pid());
     body.put("state", now.state().label());
     body.put("leader", now.leader());
-    body.put("problems", problems);
+    body.put("problems", problems(now));
+    node.tls().ifPresent(tls -> body.put("certificateSerial", tls.serialNumber()));
     body.put("cpuMillis", process.info().totalCpuDuration().orElse(Duration.ZERO).toMillis());
     now.details().forEach(body::putIfAbsent);
     return body;
+  }
+
+  private List<String> problems(NodeStatus now) {
+    List<String> problems = new ArrayList<>(now.problems());
+    node.config().problem().ifPresent(problems::add);
+    node.tls().flatMap(LiveTls::problem).ifPresent(problems::add);
+    return problems;
   }
 
   private void scrape(Context request) {
@@ -79,6 +89,16 @@ final class StatusRoutes {
     if (!scrapedBefore.getAndSet(true)) {
       new JvmMemoryMetrics().bindTo(metrics);
       new ProcessorMetrics().bindTo(metrics);
+      new UptimeMetrics().bindTo(metrics);
+      new FileDescriptorMetrics().bindTo(metrics);
+      Gauge.builder("halvern.problems", () -> problems(status.get()).size()).register(metrics);
+      node.tls()
+          .ifPresent(
+              tls ->
+                  Gauge.builder(
+                          "halvern.certificate.expiry.seconds",
+                          () -> tls.expires().getEpochSecond())
+                      .register(metrics));
     }
     request.contentType("text/plain; version=0.0.4; charset=utf-8").result(metrics.scrape());
   }

@@ -90,7 +90,12 @@ class HttpTest {
   void statusAndMetricsDescribeTheNode() throws Exception {
     assertThat(get("/v1/status", token))
         .contains("\"site\":\"a\"", "\"state\":\"catching-up\"", "\"leader\":true");
-    assertThat(get("/metrics", token)).contains("jvm_memory_used_bytes");
+    assertThat(get("/metrics", token)).contains("jvm_memory_used_bytes", "halvern_problems 0");
+    assertThat(get("/metrics", "x")).startsWith("401");
+    assertThat(get("/metrics", token))
+        .contains(
+            "halvern_http_denied_total{reason=\"token\"}",
+            "halvern_http_requests_seconds_bucket{route=\"/v1/status\",status=\"2xx\",le=\"0.005\"}");
   }
 
   @Test

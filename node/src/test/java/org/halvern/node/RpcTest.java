@@ -5,10 +5,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +23,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.halvern.model.Refusal;
 import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.config.NodeConfig;
@@ -28,6 +33,7 @@ import org.halvern.node.rpc.Codec;
 import org.halvern.node.rpc.RpcClient;
 import org.halvern.node.rpc.RpcException;
 import org.halvern.node.rpc.RpcMethod;
+import org.halvern.testkit.Fuzzer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -234,6 +240,49 @@ class RpcTest {
       }
     }
     assertThat(call(gateway, GREET).join()).isEqualTo("hello gateway-1");
+  }
+
+  @Test
+  void damagedFramesFromAProvedCallerEndOnlyItsOwnConnection() throws IOException {
+    byte[] hello =
+        frame(0, texts("halvern-rpc/1", "a-1", "gateway-1", directory.readClusterSecret()));
+    byte[] call =
+        frame(1, Bytes.concat(Ints.toByteArray(9000), texts(GREET.name()), "hi".getBytes(UTF_8)));
+    byte[] good = Bytes.concat(call, frame(6, new byte[0]), frame(2, new byte[0]), call);
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.self().rpcPort())) {
+      socket.getOutputStream().write(Bytes.concat(hello, call));
+      assertThat(new String(socket.getInputStream().readNBytes(25), UTF_8))
+          .endsWith("hi gateway-1");
+    }
+    Random random = new Random(6);
+    for (int i = 0; i < 500; i++) {
+      try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.self().rpcPort())) {
+        socket.setSoTimeout((int) AMPLE.toMillis());
+        socket.getOutputStream().write(Bytes.concat(hello, Fuzzer.damage(good, random)));
+        socket.shutdownOutput();
+        socket.getInputStream().readAllBytes();
+      } catch (SocketException reset) {
+        // The server hung up with bytes unread.
+      }
+    }
+    assertThat(call(gateway, GREET).join()).isEqualTo("hello gateway-1");
+  }
+
+  private static byte[] frame(int type, byte[] body) {
+    return ByteBuffer.allocate(13 + body.length)
+        .putInt(body.length)
+        .put((byte) type)
+        .putInt(1)
+        .putInt(0)
+        .put(body)
+        .array();
+  }
+
+  private static byte[] texts(String... texts) {
+    return Stream.of(texts)
+        .map(text -> (char) text.length() + text)
+        .collect(Collectors.joining())
+        .getBytes(UTF_8);
   }
 
   @Test

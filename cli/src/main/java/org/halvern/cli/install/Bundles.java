@@ -5,9 +5,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.halvern.node.auth.Principal;
 import org.halvern.node.auth.TokenFiles;
+import org.halvern.node.auth.Trust;
 import org.halvern.node.config.ClusterConfig;
 import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.config.ConfigException;
@@ -70,16 +72,25 @@ public final class Bundles {
         Files.deleteIfExists(bundle.tlsDir().resolve(node.name() + ".crt"));
       }
     }
+    if (Files.exists(Trust.revocationFile(source))) {
+      copy(Trust.revocationFile(source), Trust.revocationFile(bundle));
+    }
     copy(statusTokenOf(host), statusTokenFile(bundle));
     ClusterDirectory.writePrivately(TokenFiles.hashesFile(bundle), tokenHashes);
     copy(source.configFile(), bundle.configFile());
   }
 
-  /** Replaces every node's key and certificate, for the bundles that are written afterwards. */
-  public void renewCertificates() throws IOException, GeneralSecurityException {
-    for (NodeConfig node : config.nodes()) {
+  /** Replaces the nodes' keys and certificates, for the bundles that are written afterwards. */
+  public void renewCertificates(List<NodeConfig> nodes)
+      throws IOException, GeneralSecurityException {
+    for (NodeConfig node : nodes) {
       authority.issue(node);
     }
+  }
+
+  /** See {@link CertificateAuthority#revokeReplaced}. */
+  public int revokeReplaced(List<NodeConfig> nodes) throws IOException, GeneralSecurityException {
+    return authority.revokeReplaced(nodes);
   }
 
   private Path statusTokenOf(HostConfig host) {

@@ -1,5 +1,6 @@
 package org.halvern.cli.install;
 
+import com.google.common.io.MoreFiles;
 import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.io.Reader;
@@ -15,17 +16,22 @@ import java.security.SecureRandom;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Date;
+import java.util.List;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.CRLReason;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509CRLHolder;
 import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v2CRLBuilder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
@@ -33,8 +39,10 @@ import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+import org.bouncycastle.operator.ContentSigner;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.halvern.node.auth.Trust;
 import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.config.ConfigException;
 import org.halvern.node.config.NodeConfig;
@@ -69,7 +77,8 @@ public final class CertificateAuthority {
       X509v3CertificateBuilder root =
           draft(name, name, keys, AUTHORITY_LIFE)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-              .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+              .addExtension(
+                  Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
       write(keyFile(directory), new JcaPKCS8Generator(keys.getPrivate(), null).generate());
       write(certificateFile(directory), sign(root, keys.getPrivate()));
     } else if (!Files.exists(keyFile(directory))) {
@@ -93,7 +102,7 @@ public final class CertificateAuthority {
     var purposes =
         new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
     X509v3CertificateBuilder leaf =
-        draft(certificate.getSubject(), new X500Name("CN=" + node.name()), keys, NODE_LIFE)
+        draft(certificate.getSubject(), subjectOf(node), keys, NODE_LIFE)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
             .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
@@ -104,11 +113,49 @@ public final class CertificateAuthority {
                 new JcaX509ExtensionUtils()
                     .createAuthorityKeyIdentifier(certificate.getSubjectPublicKeyInfo()));
     Path file = directory.tlsDir().resolve(node.name() + ".crt");
-    Files.deleteIfExists(file); // A crash must not leave the old certificate beside the new key.
+    if (Files.exists(file)) {
+      // Kept so that it can be revoked. A crash must not leave it beside the new key.
+      X509CertificateHolder old = read(file, X509CertificateHolder.class);
+      write(replacedFolder().resolve(old.getSerialNumber().toString(16) + ".crt"), old);
+      Files.delete(file);
+    }
     write(
         directory.tlsDir().resolve(node.name() + ".key"),
         new JcaPKCS8Generator(keys.getPrivate(), null).generate());
     write(file, sign(leaf, key));
+  }
+
+  /** Revokes the certificates that these nodes had before their present ones, and counts them. */
+  public int revokeReplaced(List<NodeConfig> nodes) throws IOException, GeneralSecurityException {
+    Date backdated = Date.from(Instant.now().minus(BACKDATING));
+    var list = new X509v2CRLBuilder(certificate.getSubject(), backdated);
+    list.setNextUpdate(certificate.getNotAfter());
+    Path file = Trust.revocationFile(directory);
+    if (Files.exists(file)) {
+      list.addCRL(read(file, X509CRLHolder.class));
+    }
+    List<X500Name> subjects = nodes.stream().map(CertificateAuthority::subjectOf).toList();
+    List<Path> revoked = new ArrayList<>();
+    for (Path replaced : MoreFiles.listFiles(Files.createDirectories(replacedFolder()))) {
+      X509CertificateHolder old = read(replaced, X509CertificateHolder.class);
+      if (subjects.contains(old.getSubject())) {
+        list.addCRLEntry(old.getSerialNumber(), backdated, CRLReason.superseded);
+        revoked.add(replaced);
+      }
+    }
+    write(file, list.build(signer(key)));
+    for (Path replaced : revoked) {
+      Files.delete(replaced);
+    }
+    return revoked.size();
+  }
+
+  private Path replacedFolder() {
+    return directory.secretsDir().resolve("replaced");
+  }
+
+  private static X500Name subjectOf(NodeConfig node) {
+    return new X500Name("CN=" + node.name());
   }
 
   /** Other nodes check the node's name, and HTTP clients its host's address. */
@@ -145,8 +192,12 @@ public final class CertificateAuthority {
 
   private static X509CertificateHolder sign(X509v3CertificateBuilder draft, PrivateKey key)
       throws GeneralSecurityException {
+    return draft.build(signer(key));
+  }
+
+  private static ContentSigner signer(PrivateKey key) throws GeneralSecurityException {
     try {
-      return draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key));
+      return new JcaContentSignerBuilder("SHA256withECDSA").build(key);
     } catch (OperatorCreationException e) {
       throw new GeneralSecurityException(e);
     }
@@ -177,7 +228,7 @@ public final class CertificateAuthority {
   }
 
   private static Path certificateFile(ClusterDirectory directory) {
-    return directory.tlsDir().resolve("ca.crt");
+    return Trust.authorityFile(directory);
   }
 
   private static Path keyFile(ClusterDirectory directory) {

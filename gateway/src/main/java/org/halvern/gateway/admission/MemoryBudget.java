@@ -1,5 +1,7 @@
 package org.halvern.gateway.admission;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.halvern.model.Refusal;
 
@@ -7,13 +9,22 @@ import org.halvern.model.Refusal;
 public final class MemoryBudget {
   private final long limitBytes;
   private final AtomicLong usedBytes = new AtomicLong();
+  private final Map<String, AtomicLong> usedBytesByToken = new ConcurrentHashMap<>();
 
   public MemoryBudget(long limitBytes) {
     this.limitBytes = limitBytes;
   }
 
   public Account open() {
-    return new Account();
+    return new Account(new AtomicLong());
+  }
+
+  /**
+   * For memory that is held for as long as a client likes, by sending or reading slowly. Such
+   * accounts of one token hold at most a quarter of the budget, unless one is alone.
+   */
+  public Account openFor(String token) {
+    return new Account(usedBytesByToken.computeIfAbsent(token, _ -> new AtomicLong()));
   }
 
   public long usedBytes() {
@@ -27,10 +38,13 @@ public final class MemoryBudget {
 
   /** What one request holds, all of which closing gives back. */
   public final class Account implements AutoCloseable {
+    private final AtomicLong tokenBytes;
     private long heldBytes;
     private boolean closed;
 
-    private Account() {}
+    private Account(AtomicLong tokenBytes) {
+      this.tokenBytes = tokenBytes;
+    }
 
     /**
      * Call it before allocating, or at the latest before keeping what has arrived.
@@ -41,6 +55,12 @@ public final class MemoryBudget {
       if (closed) {
         return;
       }
+      long others = tokenBytes.get() - heldBytes;
+      if (others > 0 && others + heldBytes + bytes > limitBytes / 4) {
+        throw new Refusal(
+            Refusal.Kind.UNAVAILABLE,
+            "this token's requests hold its whole share of the gateway's memory; try again shortly");
+      }
       if (usedBytes.addAndGet(bytes) > limitBytes) {
         usedBytes.addAndGet(-bytes);
         throw new Refusal(
@@ -50,12 +70,14 @@ public final class MemoryBudget {
                     .formatted(limitBytes >> 20)
                 : "the gateway is short of memory; try again shortly");
       }
+      tokenBytes.addAndGet(bytes);
       heldBytes += bytes;
     }
 
     @Override
     public synchronized void close() {
       usedBytes.addAndGet(-heldBytes);
+      tokenBytes.addAndGet(-heldBytes);
       heldBytes = 0;
       closed = true;
     }

@@ -85,4 +85,16 @@ class AdmissionTest {
     delayed.join();
     assertThat(memory.usedBytes()).isZero();
   }
+
+  @Test
+  void oneTokensSlowRequestsLeaveMemoryForOthers() {
+    MemoryBudget budget = new MemoryBudget(1000);
+    MemoryBudget.Account first = budget.openFor("greedy");
+    first.charge(200);
+    MemoryBudget.Account second = budget.openFor("greedy");
+    assertThatThrownBy(() -> second.charge(100)).hasMessageContaining("whole share");
+    budget.openFor("other").charge(400);
+    first.close();
+    second.charge(600);
+  }
 }

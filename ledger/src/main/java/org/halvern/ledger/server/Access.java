@@ -5,7 +5,6 @@ import java.util.Set;
 import org.halvern.ledger.Act;
 import org.halvern.ledger.wire.AuditEntry;
 import org.halvern.ledger.wire.Command;
-import org.halvern.ledger.wire.WriteRecord;
 import org.halvern.model.Refusal;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
@@ -41,15 +40,6 @@ final class Access {
       case NEWEST_SNAPSHOT, FIND_SNAPSHOT, READ_CHUNK, BLOB_CHUNK_COUNT, VOCABULARY_BLOB -> true;
       case READ_DIRECTORY -> caller.role() == Role.GATEWAY;
       case WRITE_CHUNK, SET_VOCABULARY -> !site;
-      case READ_RECORDS -> {
-        String collection = command.getReadRecords().getCollection();
-        yield !site || collection.startsWith("shared/") || belongsTo(caller, collection);
-      }
-      case WRITE_RECORD -> {
-        WriteRecord write = command.getWriteRecord();
-        boolean append = !write.hasKey() && write.hasValue();
-        yield !site || (append && belongsTo(caller, write.getCollection()));
-      }
       case ADD_SITE, RETIRE_SITE, ACCEPT_LOSS, PIN, UNPIN, EXPIRE_OLDER_THAN_MILLIS, OVERVIEW ->
           caller.role() == Role.LEDGER;
       case GENESIS, TICK, KIND_NOT_SET -> false;
@@ -68,9 +58,5 @@ final class Access {
               Set.of(Act.EXPORT, Act.BACKUP).contains(entry.getAct())
                   && entry.getSitesList().equals(List.of(caller.requireSite()));
         };
-  }
-
-  private static boolean belongsTo(NodeConfig replica, String collection) {
-    return collection.startsWith("site/" + replica.site() + "/");
   }
 }

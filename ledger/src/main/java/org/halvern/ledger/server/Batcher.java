@@ -66,8 +66,6 @@ final class Batcher {
   private static int weightBytes(Command command) {
     return command.getSerializedSize()
         + switch (command.getKindCase()) {
-          case READ_RECORDS ->
-              command.getReadRecords().getLimit() > 0 ? PAGE_BYTES : OVERHEAD_BYTES;
           case OVERVIEW, READ_AUDIT -> PAGE_BYTES;
           case READ_TOKENS -> TOKEN_LIST_BYTES;
           case NEWEST_SNAPSHOT, FIND_SNAPSHOT -> SNAPSHOT_BYTES;

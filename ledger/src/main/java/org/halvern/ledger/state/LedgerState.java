@@ -29,7 +29,6 @@ public final class LedgerState implements AutoCloseable {
   private final PatientDirectory directory;
   private final Corrections corrections;
   private final Reports reports;
-  private final RecordStore records;
   private final BlobStore blobs;
   private final AuditLog audit;
   private final TokenTable tokens;
@@ -50,7 +49,6 @@ public final class LedgerState implements AutoCloseable {
       directory = new PatientDirectory(store);
       corrections = new Corrections(store, sites);
       reports = new Reports(directory, corrections);
-      records = new RecordStore(store);
       blobs = new BlobStore(store);
       audit = new AuditLog(store);
       tokens = new TokenTable(store);
@@ -189,8 +187,6 @@ public final class LedgerState implements AutoCloseable {
       case UNPIN -> chain.unpin(command.getUnpin());
       case EXPIRE_OLDER_THAN_MILLIS -> result.setNumber(expire(command.getExpireOlderThanMillis()));
       case OVERVIEW -> result.setOverview(overview());
-      case WRITE_RECORD -> result.setNumber(records.write(command.getWriteRecord()));
-      case READ_RECORDS -> result.setRecords(records.read(command.getReadRecords()));
       case WRITE_CHUNK -> blobs.write(command.getWriteChunk());
       case READ_CHUNK -> result.setData(blobs.read(command.getReadChunk()));
       case BLOB_CHUNK_COUNT -> result.setNumber(blobs.chunkCount(command.getBlobChunkCount()));

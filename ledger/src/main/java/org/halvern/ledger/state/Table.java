@@ -23,10 +23,6 @@ enum Table {
   AGES('a'),
   /** Period, then request id, to the {@code Result} that it got. */
   REQUESTS('q'),
-  /** Collection, a zero byte and key to {@code KeyedRecord}. */
-  RECORDS('r'),
-  /** Collection to the version of its last change. */
-  COLLECTIONS('l'),
   /** Blob id, then index, to the chunk's bytes. */
   CHUNKS('k'),
   /** Blob id to its number of chunks, once all are stored. */

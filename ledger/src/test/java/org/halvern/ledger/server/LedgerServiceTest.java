@@ -8,7 +8,6 @@ import static org.halvern.model.Refusal.Kind.EXPIRED;
 import static org.halvern.model.Refusal.Kind.FORBIDDEN;
 
 import com.google.common.io.ByteSource;
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
@@ -89,15 +88,11 @@ class LedgerServiceTest {
   @Test
   void aNodeActsOnlyInItsOwnRole() {
     LedgerClient site = cluster.client("x-1");
-    ByteString value = ByteString.copyFromUtf8("v");
     assertRefused(FORBIDDEN, () -> site.site("y").register(List.of("p")).join());
     assertRefused(FORBIDDEN, () -> site.site("y").withdraw("c").join());
     assertRefused(FORBIDDEN, () -> new SiteLog("y", site.site("y")).write());
     assertRefused(FORBIDDEN, () -> new SiteLog("y", cluster.client(GATEWAY).site("y")).write());
     assertRefused(FORBIDDEN, () -> cluster.client(GATEWAY).admin().retireSite("me", "y"));
-    assertRefused(FORBIDDEN, () -> site.records("shared/tokens").put("t", value));
-    assertRefused(FORBIDDEN, () -> site.records("site/y/audit").version());
-    assertRefused(FORBIDDEN, () -> site.records("site/x/audit").delete("1"));
     assertRefused(FORBIDDEN, () -> site.blobs().put(ByteSource.empty()));
     assertRefused(FORBIDDEN, () -> site.admin().revokeToken("me", "t"));
     assertRefused(
@@ -107,10 +102,6 @@ class LedgerServiceTest {
     assertRefused(FORBIDDEN, () -> site.audit().read("", ReadAudit.getDefaultInstance()));
     assertRefused(FORBIDDEN, () -> site.audit().record(Act.onSite("me", Act.EXPORT, "y")));
     assertRefused(FORBIDDEN, () -> site.audit().record(Act.query("me", "text", List.of())));
-
-    cluster.client(GATEWAY).records("shared/tokens").put("t", value);
-    assertThat(site.records("shared/tokens").get("t")).isPresent();
-    assertThat(site.records("site/x/audit").append(value)).isPositive();
   }
 
   @Test

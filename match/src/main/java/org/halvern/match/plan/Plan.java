@@ -5,6 +5,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.stream.IntStream;
 import org.halvern.model.query.Cohort;
 import org.halvern.model.query.Selector;
@@ -81,7 +82,12 @@ public final class Plan {
   }
 
   public static Plan fromBytes(ByteString bytes) {
-    return new Plan(PlanBytes.read(bytes), bytes);
+    try {
+      return new Plan(PlanBytes.read(bytes), bytes);
+    } catch (IndexOutOfBoundsException | NoSuchElementException | ArithmeticException e) {
+      // Bytes that end early, or a tree that the analyzer never makes, such as an empty sequence.
+      throw new IllegalArgumentException("a damaged plan", e);
+    }
   }
 
   /** Only decides which selectors are tried first, so a bad guess costs time and nothing else. */

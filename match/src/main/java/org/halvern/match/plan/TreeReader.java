@@ -1,5 +1,7 @@
 package org.halvern.match.plan;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -13,8 +15,12 @@ import org.halvern.model.query.Selector;
 
 /** Reads what {@link TreeWriter} wrote. */
 final class TreeReader {
+  /** Deeper than the language allows a query to be, and shallow enough for any stack. */
+  private static final int MAX_DEPTH = 768;
+
   private final ByteSource in;
   private final List<Selector> lists = new ArrayList<>();
+  private int depth;
 
   TreeReader(ByteSource in) {
     this.in = in;
@@ -25,6 +31,25 @@ final class TreeReader {
   }
 
   private Cohort cohort() {
+    return nested(this::readCohort);
+  }
+
+  private Pattern pattern() {
+    return nested(this::readPattern);
+  }
+
+  private Selector selector() {
+    return nested(this::readSelector);
+  }
+
+  private <T> T nested(Supplier<T> reader) {
+    checkArgument(++depth <= MAX_DEPTH, "a plan is nested too deeply");
+    T tree = reader.get();
+    depth--;
+    return tree;
+  }
+
+  private Cohort readCohort() {
     return switch (in.readByte()) {
       case 'M' -> new Cohort.Matching(pattern());
       case 'U' -> new Cohort.Union(cohorts());
@@ -33,7 +58,7 @@ final class TreeReader {
     };
   }
 
-  private Pattern pattern() {
+  private Pattern readPattern() {
     return switch (in.readByte()) {
       case 'e' -> new Pattern.Each(selector());
       case 'f' -> new Pattern.Edge(true, selector(), selector());
@@ -55,7 +80,7 @@ final class TreeReader {
     };
   }
 
-  private Selector selector() {
+  private Selector readSelector() {
     return switch (in.readByte()) {
       case 'c' -> new Selector.Code(in.readText());
       case 'p' -> new Selector.Prefix(in.readText());

@@ -1,5 +1,7 @@
 package org.halvern.match.site;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.Map;
@@ -86,6 +88,11 @@ public final class SiteWork {
    * A bitmap may name too many, so a site says "everyone" where the truth is not worth its cost.
    */
   private Result presence(PresenceTask task) {
+    checkArgument(
+        0 <= task.getFromPatient()
+            && task.getFromPatient() <= task.getToPatient()
+            && task.getToPatient() <= task.getSitePatients(),
+        "a range of patients lies outside the site");
     RoaringBitmap among =
         task.getAmong().isEmpty()
             ? RoaringBitmap.bitmapOfRange(task.getFromPatient(), task.getToPatient())

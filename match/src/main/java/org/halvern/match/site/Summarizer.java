@@ -1,5 +1,7 @@
 package org.halvern.match.site;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
@@ -49,6 +51,7 @@ final class Summarizer {
     this.task = task;
     leading = task.getLeadingList().stream().mapToInt(Integer::intValue).toArray();
     questions = new ByteSource(task.getQuestions().toByteArray());
+    checkArgument(task.getPatientCount() <= task.getPatients().size(), "a task lacks patients");
     patients = new int[task.getPatientCount()];
     ByteSource gaps = new ByteSource(task.getPatients().toByteArray());
     for (int i = 0, patient = 0; i < patients.length; i++) {

@@ -51,6 +51,10 @@ public final class Bitmaps {
   }
 
   public static long[] toWords(RoaringBitmap bitmap, int bitCount) {
-    return Arrays.copyOf(BitSetUtil.toLongArray(bitmap), Math.ceilDiv(bitCount, Long.SIZE));
+    // One stray bit from another node would otherwise ask for up to 512 MiB.
+    boolean fits = bitmap.isEmpty() || Integer.compareUnsigned(bitmap.last(), bitCount) < 0;
+    RoaringBitmap kept =
+        fits ? bitmap : RoaringBitmap.and(bitmap, RoaringBitmap.bitmapOfRange(0, bitCount));
+    return Arrays.copyOf(BitSetUtil.toLongArray(kept), Math.ceilDiv(bitCount, Long.SIZE));
   }
 }

@@ -18,7 +18,7 @@ import java.util.Base64;
  * cluster.yaml              the layout
  * admin.token               a bearer token that may do everything
  * secrets/cluster.secret    what nodes show each other when TLS is off
- * secrets/tls/              ca.crt, and NODE.crt and NODE.key for each node, in PEM
+ * secrets/tls/              ca.crt, ca.crl, and NODE.crt and NODE.key for each node, in PEM
  * data/NODE/                the default place for a node's state
  * </pre>
  */

@@ -11,7 +11,7 @@ import org.halvern.node.auth.Principal;
 import org.jspecify.annotations.Nullable;
 
 /** What every request passes before its route: a valid token, its rate, and the permission. */
-public final class Gate {
+final class Gate {
   private static final String BEARER = "Bearer ";
 
   private final Authenticator files;
@@ -19,7 +19,7 @@ public final class Gate {
   private final RateLimits rates = new RateLimits(System::nanoTime);
   private volatile Authenticator issued = (_, _) -> Optional.empty();
 
-  public Gate(Authenticator files, MeterRegistry metrics) {
+  Gate(Authenticator files, MeterRegistry metrics) {
     this.files = files;
     this.metrics = metrics;
   }

@@ -37,7 +37,10 @@ final class HttpErrors {
       case HttpResponseException routing ->
           send(request, routing.getStatus(), routing.getMessage());
       case StreamConstraintsException _ ->
-          send(request, 413, "the JSON is nested too deeply, or holds too long a value");
+          send(
+              request,
+              413,
+              "the JSON is nested too deeply, or holds too many values or too long a one");
       case JsonProcessingException json -> send(request, 400, describe(json));
       case CharConversionException _ -> send(request, 400, "the body is not UTF-8");
       case EOFException _ -> send(request, 400, "the body ended early");

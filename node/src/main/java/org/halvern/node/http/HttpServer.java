@@ -8,16 +8,20 @@ import io.javalin.http.Handler;
 import io.javalin.http.HandlerType;
 import io.javalin.http.HttpResponseException;
 import io.javalin.util.JavalinException;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.server.ConnectionFactory;
 import org.eclipse.jetty.server.Connector;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.SslConnectionFactory;
@@ -25,9 +29,9 @@ import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.halvern.model.Refusal;
 import org.halvern.node.auth.Authenticator;
+import org.halvern.node.auth.LiveTls;
 import org.halvern.node.auth.Permission;
 import org.halvern.node.auth.Principal;
-import org.halvern.node.auth.TlsMaterial;
 import org.halvern.node.config.NodeConfig;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  * a handler may block; a {@link Refusal} that it throws becomes the JSON error with its status.
  */
 public final class HttpServer implements AutoCloseable {
+  private static final String ROUTE = "route";
+  private static final int MAX_CONNECTIONS = 8192;
   private static final int ACCEPT_QUEUE_LENGTH = 2048;
   private static final long IDLE_TIMEOUT_MILLIS = 120_000;
 
@@ -49,16 +55,19 @@ public final class HttpServer implements AutoCloseable {
   public record Endpoint(String method, String path) {}
 
   private final NodeConfig self;
-  private final Optional<TlsMaterial> tls;
+  private final Optional<LiveTls> tls;
   private final Gate gate;
+  private final MeterRegistry metrics;
   private final List<Consumer<JavalinConfig>> routes = new ArrayList<>();
   private final List<Endpoint> endpoints = new ArrayList<>();
   private @Nullable Javalin server;
 
-  public HttpServer(NodeConfig self, Optional<TlsMaterial> tls, Gate gate) {
+  public HttpServer(
+      NodeConfig self, Optional<LiveTls> tls, Authenticator tokenFiles, MeterRegistry metrics) {
     this.self = self;
     this.tls = tls;
-    this.gate = gate;
+    this.gate = new Gate(tokenFiles, metrics);
+    this.metrics = metrics;
   }
 
   public void get(String path, Permission needed, Route route) {
@@ -78,6 +87,7 @@ public final class HttpServer implements AutoCloseable {
         method,
         path,
         request -> {
+          request.attribute(ROUTE, path);
           Principal principal = gate.admit(request, needed);
           request.header("Cache-Control", "no-store");
           route.handle(request, principal);
@@ -130,7 +140,27 @@ public final class HttpServer implements AutoCloseable {
     config.routes.before(request -> request.header("X-Content-Type-Options", "nosniff"));
     config.routes.exception(Exception.class, HttpErrors::send);
     config.routes.exception(HttpResponseException.class, HttpErrors::send);
+    config.requestLogger.http(this::measure);
     routes.forEach(route -> route.accept(config));
+  }
+
+  /** By the route's pattern, never the path, so that clients cannot multiply the series. */
+  private void measure(Context request, float millis) {
+    String route = request.attribute(ROUTE);
+    if (route != null) {
+      metrics
+          .timer("halvern.http.requests", ROUTE, route, "status", request.statusCode() / 100 + "xx")
+          .record((long) (millis * 1000), TimeUnit.MICROSECONDS);
+    }
+  }
+
+  /** Open connections keep their certificate; new ones get the new one. */
+  private static void reload(SslContextFactory certificates, SSLContext context) {
+    try {
+      certificates.reload(factory -> factory.setSslContext(context));
+    } catch (Exception e) {
+      throw new IllegalStateException("the HTTP port could not take the new certificate", e);
+    }
   }
 
   /** Platform threads only watch the sockets. */
@@ -148,7 +178,8 @@ public final class HttpServer implements AutoCloseable {
     List<ConnectionFactory> protocols = new ArrayList<>();
     if (tls.isPresent()) {
       SslContextFactory.Server certificates = new SslContextFactory.Server();
-      certificates.setSslContext(tls.get().sslContext());
+      certificates.setSslContext(tls.get().context());
+      tls.get().onChange(() -> reload(certificates, tls.get().context()));
       protocols.add(new SslConnectionFactory(certificates, "http/1.1"));
     }
     protocols.add(new HttpConnectionFactory(settings));
@@ -158,6 +189,7 @@ public final class HttpServer implements AutoCloseable {
     connector.setPort(self.httpPort());
     connector.setAcceptQueueSize(ACCEPT_QUEUE_LENGTH);
     connector.setIdleTimeout(IDLE_TIMEOUT_MILLIS);
+    jetty.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS, connector));
     return connector;
   }
 }

@@ -1,26 +1,50 @@
 package org.halvern.node.http;
 
+import com.google.common.io.ByteStreams;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.function.IntConsumer;
 import org.halvern.model.Refusal;
 
 /** A request's body that refuses with 413 as soon as it is known to pass a limit. */
 public final class RequestBody extends InputStream {
   private final InputStream source;
   private final long limitBytes;
+  private final IntConsumer onRead;
   private long readBytes;
 
-  private RequestBody(InputStream source, long limitBytes) {
+  private RequestBody(InputStream source, long limitBytes, IntConsumer onRead) {
+    this.onRead = onRead;
     this.source = source;
     this.limitBytes = limitBytes;
   }
 
   public static InputStream open(Context request, long limitBytes) throws IOException {
+    return open(request, limitBytes, _ -> {});
+  }
+
+  /** The same, telling {@code onRead} of the bytes as they arrive. It may refuse. */
+  public static InputStream open(Context request, long limitBytes, IntConsumer onRead)
+      throws IOException {
     if (request.req().getContentLengthLong() > limitBytes) {
       throw tooLarge(limitBytes);
     }
-    return new RequestBody(request.req().getInputStream(), limitBytes);
+    return new RequestBody(request.req().getInputStream(), limitBytes, onRead);
+  }
+
+  /**
+   * Most clients read no answer until they have sent their whole body. Refused half-way, they would
+   * see only a broken connection, and would send the same bad request for ever.
+   */
+  public static void skip(Context request, long limitBytes) {
+    if (request.req().getContentLengthLong() <= limitBytes) {
+      try {
+        ByteStreams.exhaust(ByteStreams.limit(request.req().getInputStream(), limitBytes));
+      } catch (IOException _) {
+        // The client has left.
+      }
+    }
   }
 
   @Override
@@ -42,6 +66,7 @@ public final class RequestBody extends InputStream {
     if (readBytes > limitBytes) {
       throw tooLarge(limitBytes);
     }
+    onRead.accept(bytes);
   }
 
   private static Refusal tooLarge(long limitBytes) {

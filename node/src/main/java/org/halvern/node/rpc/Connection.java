@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import org.halvern.node.config.NodeConfig;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,7 @@ final class Connection implements Transport.Watched {
   private final Map<Integer, Call> calls = new ConcurrentHashMap<>();
   private final AtomicInteger lastCallNumber = new AtomicInteger();
   private final AtomicReference<@Nullable RuntimeException> ending = new AtomicReference<>();
+  private volatile BooleanSupplier revoked = () -> false;
   private volatile boolean established;
   private volatile boolean awaitingFrames = true;
   private volatile @Nullable Thread reader;
@@ -141,7 +143,9 @@ final class Connection implements Transport.Watched {
     callNumberAtLastTick = callNumber;
     // Time between calls neither counts nor resets, or short timeouts would hide a dead peer.
     int silentTicks = idleTicks > 0 || !awaitingFrames ? 0 : link.addSilentTick();
-    if (idleTicks >= IDLE_TICKS || (thread != null && thread.isInterrupted())) {
+    if (idleTicks >= IDLE_TICKS
+        || revoked.getAsBoolean()
+        || (thread != null && thread.isInterrupted())) {
       close();
     } else if (silentTicks > SILENT_TICKS_WHEN_LOST) {
       end(failure(RpcException.Kind.UNREACHABLE, "it has stopped answering"));
@@ -173,7 +177,9 @@ final class Connection implements Transport.Watched {
       link.socket.setTcpNoDelay(true);
       link.socket.connect(
           new InetSocketAddress(node.host().address(), node.rpcPort()), CONNECT_TIMEOUT_MILLIS);
-      link.open(transport.security.secureOutgoing(link.socket, node));
+      Socket secured = transport.security.secureOutgoing(link.socket, node);
+      revoked = transport.security.revocationOf(secured);
+      link.open(secured);
       return true;
     } catch (IOException e) {
       end(failure(RpcException.Kind.UNREACHABLE, e.toString()));

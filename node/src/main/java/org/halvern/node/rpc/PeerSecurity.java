@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.net.Socket;
 import java.security.MessageDigest;
+import java.security.cert.Certificate;
 import java.util.Optional;
-import javax.net.ssl.SSLContext;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSocket;
+import org.halvern.node.auth.LiveTls;
 import org.halvern.node.config.NodeConfig;
 
 /** How nodes prove to each other who they are, once for each connection. */
@@ -31,6 +33,11 @@ public sealed interface PeerSecurity {
 
   /** The name of the calling node; empty if it has proved none. */
   Optional<String> callerName(Socket secured, Claim claim) throws IOException;
+
+  /** Tells, without blocking, whether the peer of a secured connection has since been revoked. */
+  default BooleanSupplier revocationOf(Socket secured) throws IOException {
+    return () -> false;
+  }
 
   /** For loopback only: whoever knows the cluster's secret is believed about its name. */
   record SharedSecret(Claim claim) implements PeerSecurity {
@@ -59,14 +66,14 @@ public sealed interface PeerSecurity {
   /**
    * Both ends show a certificate from the cluster's authority, with the subject {@code CN=NODE}.
    */
-  record MutualTls(SSLContext context) implements PeerSecurity {
+  record MutualTls(LiveTls tls) implements PeerSecurity {
     private static final String COMMON_NAME = "CN=";
 
     @Override
     public Socket secureOutgoing(Socket plain, NodeConfig callee) throws IOException {
       SSLSocket secured =
           (SSLSocket)
-              context
+              tls.context()
                   .getSocketFactory()
                   .createSocket(plain, callee.host().address(), callee.rpcPort(), true);
       // It must be that node's own certificate, not just any on its host.
@@ -78,7 +85,8 @@ public sealed interface PeerSecurity {
 
     @Override
     public Socket secureIncoming(Socket plain) throws IOException {
-      SSLSocket secured = (SSLSocket) context.getSocketFactory().createSocket(plain, null, true);
+      SSLSocket secured =
+          (SSLSocket) tls.context().getSocketFactory().createSocket(plain, null, true);
       secured.setNeedClientAuth(true);
       return handshake(secured);
     }
@@ -91,6 +99,12 @@ public sealed interface PeerSecurity {
     @Override
     public Optional<String> callerName(Socket secured, Claim ignored) throws IOException {
       return peerName((SSLSocket) secured);
+    }
+
+    @Override
+    public BooleanSupplier revocationOf(Socket secured) throws IOException {
+      Certificate shown = ((SSLSocket) secured).getSession().getPeerCertificates()[0];
+      return () -> tls.revokes(shown);
     }
 
     private static SSLSocket handshake(SSLSocket socket) throws IOException {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.halvern.node.config.NodeConfig;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ final class ServedConnection implements Transport.Watched {
   private final Link link;
   private final Map<Integer, IncomingCall> calls = new ConcurrentHashMap<>();
   private volatile @Nullable String callerName;
+  private volatile BooleanSupplier revoked = () -> false;
   private int ageTicks;
 
   ServedConnection(RpcServer server, Transport transport, Socket socket) {
@@ -48,6 +50,7 @@ final class ServedConnection implements Transport.Watched {
     try {
       link.socket.setTcpNoDelay(true);
       Socket secured = transport.security.secureIncoming(link.socket);
+      revoked = transport.security.revocationOf(secured);
       link.open(secured);
       String name = greet(secured);
       callerName = name;
@@ -81,7 +84,7 @@ final class ServedConnection implements Transport.Watched {
   @Override
   public void tick() {
     boolean lingers = !isProved() && ++ageTicks > TICKS_TO_PROVE_ITSELF;
-    if (lingers || link.addSilentTick() > SILENT_TICKS_WHEN_LOST) {
+    if (lingers || revoked.getAsBoolean() || link.addSilentTick() > SILENT_TICKS_WHEN_LOST) {
       close();
     }
   }

@@ -2,7 +2,6 @@ package org.halvern.site.http;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.google.common.collect.ImmutableMap;
-import com.google.common.io.ByteStreams;
 import io.javalin.http.Context;
 import java.io.CharConversionException;
 import java.io.IOException;
@@ -86,22 +85,8 @@ public final class WriteRoutes {
       return WriteRequest.parse(RequestBody.open(request, WriteRequest.MAX_BODY_BYTES), share::add);
     } catch (Refusal | JsonProcessingException | CharConversionException refused) {
       share.close();
-      skipBody(request, 4 * WriteRequest.MAX_BODY_BYTES);
+      RequestBody.skip(request, 4 * WriteRequest.MAX_BODY_BYTES);
       throw refused;
-    }
-  }
-
-  /**
-   * Most clients read no answer until they have sent their whole body. Refused half-way, they would
-   * see only a broken connection, and would send the same bad request for ever.
-   */
-  private static void skipBody(Context request, long limitBytes) {
-    if (request.req().getContentLengthLong() <= limitBytes) {
-      try {
-        ByteStreams.exhaust(ByteStreams.limit(request.req().getInputStream(), limitBytes));
-      } catch (IOException _) {
-        // The client has left.
-      }
     }
   }
 
@@ -118,7 +103,7 @@ public final class WriteRoutes {
       loaded = loads.run(() -> loader.load(events));
     } catch (Refusal refusal) {
       if (refusal.kind() != Refusal.Kind.UNAVAILABLE) {
-        skipBody(request, MAX_LOAD_BYTES);
+        RequestBody.skip(request, MAX_LOAD_BYTES);
       }
       throw refusal;
     }

@@ -1,5 +1,6 @@
 package org.halvern.ledger;
 
+import java.util.Objects;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -111,7 +112,7 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
 
   /** A copy that was current at some moment after this call began. */
   private Copy checked(boolean anyCopyWillDo) {
-    CompletableFuture<Copy> check = nextCheck.get();
+    CompletableFuture<Copy> check = Objects.requireNonNull(nextCheck.get());
     demand.release();
     try {
       return Deadline.after(anyCopyWillDo ? STATUS_PATIENCE : Ledger.TIMEOUT)

@@ -107,3 +107,9 @@ def a_silent_site_never_counts_as_down(story: Story, planted: bool) -> None:
 @plants(Planted, "stops-work")
 def a_site_works_on_after_the_deadline(story: Story, planted: bool) -> None:
     story.history.add(Aftermath("timed out", 0, {"a-1": 1 if planted else 0.02}))
+
+
+@plants(Planted, "writes-resume", faults_known=True)
+def a_slow_follower_stops_writes(story: Story, planted: bool) -> None:
+    story.fault("slow", ["a-1"], 20, leader=not planted)
+    site_a_pauses(story, 8)

@@ -36,9 +36,10 @@ class Outages:
         return 2 * sum(self.sound(node, start, end) for node in nodes) > len(nodes)
 
     def can_commit(self, group: str, start: float, end: float) -> bool:
-        """A leader that is slow or half working may stay the leader, and no time is promised for that."""
-        clear_cut = all(fault.effect == "down" for fault in self.touching(self.groups[group], start, end))
-        return clear_cut and self.has_majority(group, start, end)
+        """A leader that is slow or half connected may stay the leader, and no time is promised for that."""
+        faults = self.touching(self.groups[group], start, end)
+        limping = any(each.hit_leader and each.effect != "down" and each.kind != "full-disk" for each in faults)
+        return not limping and self.has_majority(group, start, end)
 
     def down_throughout(self, group: str, start: float, end: float) -> int:
         faults = [

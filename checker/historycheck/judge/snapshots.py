@@ -2,6 +2,7 @@
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Iterator
+from dataclasses import replace
 from itertools import accumulate, pairwise
 from math import inf
 
@@ -30,7 +31,14 @@ def in_order(history: History, seen: Visibility) -> list[tuple[Snapshot, dict[st
 
 
 def _check_names(history: History, seen: Visibility) -> Iterator[Finding]:
-    sites, changes = set(history.header.sites), [act for act in history.all(Act) if act.name.endswith("-site")]
+    sites = set(history.header.sites)
+    # An added site enters snapshots with its first report, which is no later than its first acknowledgment.
+    in_use = history.time_of("site-in-use") or 0
+    changes = [
+        replace(act, end=max(act.end, in_use)) if act.name == "add-site" else act
+        for act in history.all(Act)
+        if act.name.endswith("-site")
+    ]
     for read, name, versions in _reads(history):
         if isinstance(read, Answer) and not read.asked_snapshot:
             changing = {act.site for act in changes if act.start < read.end and read.start < act.end}

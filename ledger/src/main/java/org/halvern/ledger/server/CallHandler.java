@@ -24,17 +24,17 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
   private final String self;
   private final Replica replica;
   private final LedgerMachine machine;
-  private final Batcher own;
+  private final CommandQueue own;
 
   /** Apart from the leader's, which must not be clogged with relays to its dead predecessor. */
-  private final Batcher relayed;
+  private final CommandQueue relayed;
 
-  CallHandler(String self, Replica replica, LedgerMachine machine, Batcher own) {
+  CallHandler(String self, Replica replica, LedgerMachine machine, CommandQueue own) {
     this.self = self;
     this.replica = replica;
     this.machine = machine;
     this.own = own;
-    this.relayed = new Batcher(replica::propose);
+    this.relayed = new CommandQueue(replica::propose);
   }
 
   @Override
@@ -54,9 +54,10 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
     if (LedgerState.readsImmutable(command)) {
       reply.setResult(read(command));
     } else {
-      CompletableFuture<Batcher.Committed> outcome = (leads ? own : relayed).submit(command);
+      CompletableFuture<CommandQueue.Committed> outcome = (leads ? own : relayed).submit(command);
       try {
-        Batcher.Committed committed = outcome.get(call.timeLeft().toNanos(), TimeUnit.NANOSECONDS);
+        CommandQueue.Committed committed =
+            outcome.get(call.timeLeft().toNanos(), TimeUnit.NANOSECONDS);
         reply.setResult(committed.result()).setSeen(machine.seal(committed.mark()));
       } catch (TimeoutException e) {
         outcome.cancel(false);

@@ -31,11 +31,11 @@ public final class LedgerNode {
   public static AutoCloseable start(NodeContext node, Timing timing) throws IOException {
     LedgerMachine machine = new LedgerMachine(node.dataDir().resolve("ledger"));
     Replica replica = Replicas.create(node, machine, new SiteWitness(node, machine));
-    Batcher batcher = new Batcher(replica::propose);
+    CommandQueue commands = new CommandQueue(replica::propose);
     LedgerClient client = new LedgerClient(node);
     node.rpcServer()
         .handleBlocking(
-            LedgerMethods.CALL, new CallHandler(node.self().name(), replica, machine, batcher));
+            LedgerMethods.CALL, new CallHandler(node.self().name(), replica, machine, commands));
     new AdminRoutes(node, client.admin(), timing.retention()).addTo(node.http());
     new TokenRoutes(node, client.admin()).addTo(node.http());
     AuditRoutes.serve(node, client.audit());
@@ -44,7 +44,7 @@ public final class LedgerNode {
         .register(node.metrics());
     replica.start();
     Timekeeper timekeeper =
-        new Timekeeper(replica, machine, batcher, () -> node.cluster().sites(), timing);
+        new Timekeeper(replica, machine, commands, () -> node.cluster().sites(), timing);
     return () -> {
       timekeeper.close();
       client.close();

@@ -20,7 +20,7 @@ final class Timekeeper implements AutoCloseable {
 
   private final Replica replica;
   private final LedgerMachine machine;
-  private final Batcher batcher;
+  private final CommandQueue commands;
   private final Supplier<List<String>> sites;
   private final LedgerNode.Timing timing;
   private final Thread thread;
@@ -28,12 +28,12 @@ final class Timekeeper implements AutoCloseable {
   Timekeeper(
       Replica replica,
       LedgerMachine machine,
-      Batcher batcher,
+      CommandQueue commands,
       Supplier<List<String>> sites,
       LedgerNode.Timing timing) {
     this.replica = replica;
     this.machine = machine;
-    this.batcher = batcher;
+    this.commands = commands;
     this.sites = sites;
     this.timing = timing;
     thread = Thread.startVirtualThread(this::run);
@@ -85,7 +85,7 @@ final class Timekeeper implements AutoCloseable {
 
   private void commit(Command command) throws InterruptedException {
     try {
-      batcher.submit(command).get();
+      commands.submit(command).get();
     } catch (ExecutionException | Refusal e) {
       LOG.debug("Could not commit {}; the next try makes up for it", command.getKindCase());
     }

@@ -1,6 +1,6 @@
 /**
- * Shares the cores of a node between queries, in slices, so that a heavy query cannot hold up a
- * light one.
+ * Shares what callers compete for: a node's cores, in slices, so that a heavy query cannot hold up
+ * a light one; and round trips, in batches.
  */
 @NullMarked
 package org.halvern.node.work;

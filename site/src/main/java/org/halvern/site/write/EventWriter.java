@@ -15,6 +15,7 @@ import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
 import org.halvern.node.config.Role;
 import org.halvern.node.rpc.RpcMethod;
+import org.halvern.node.work.Batcher;
 import org.halvern.replication.Applied;
 import org.halvern.site.proto.Command;
 import org.halvern.site.proto.Covered;
@@ -42,7 +43,8 @@ public final class EventWriter {
    * #commitTogether}.
    */
   private static final Batcher.Limits BATCHES =
-      new Batcher.Limits(1, 1 << 20, 8 * REQUEST_WEIGHT_BYTES, Duration.ofMillis(60));
+      new Batcher.Limits(
+          1, 1 << 20, 8 * REQUEST_WEIGHT_BYTES, Duration.ofMillis(60), Batcher.UNLIMITED);
 
   /** A larger write is worth an entry of its own, and is too costly to risk logging twice. */
   private static final int MAX_FORWARDED_BYTES = 16 << 10;

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.halvern.ledger.SiteLedger;
 import org.halvern.node.Deadline;
+import org.halvern.node.work.Batcher;
 import org.halvern.site.state.SiteState;
 import org.halvern.storage.PatientTable;
 
@@ -17,7 +18,7 @@ public final class Registrar {
   private static final Duration LIVE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration BULK_TIMEOUT = Duration.ofMinutes(5);
   private static final Batcher.Limits LIMITS =
-      new Batcher.Limits(4, 20_000, 100, Duration.ofMillis(10));
+      new Batcher.Limits(4, 20_000, 100, Duration.ofMillis(10), Batcher.UNLIMITED);
   private static final String LATE = "the ledger did not register the new patients in time";
 
   private final SiteState state;

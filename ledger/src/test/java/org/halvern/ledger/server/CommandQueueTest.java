@@ -23,7 +23,7 @@ import org.halvern.replication.Mark;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-class BatcherTest {
+class CommandQueueTest {
   private static final Command REPORT =
       Command.newBuilder().setFloor(Nothing.getDefaultInstance()).build();
   private static final Command BULK =
@@ -33,7 +33,7 @@ class BatcherTest {
 
   private final BlockingQueue<Batch> proposed = new LinkedBlockingQueue<>();
   private final CompletableFuture<Void> commits = new CompletableFuture<>();
-  private final Batcher batcher = new Batcher((entry, _) -> commit(entry));
+  private final CommandQueue commands = new CommandQueue((entry, _) -> commit(entry));
 
   @AfterEach
   void letEverythingCommit() {
@@ -42,11 +42,11 @@ class BatcherTest {
 
   @Test
   void commandsThatArriveWhileThePipelineIsFullShareOneEntry() throws InterruptedException {
-    for (int i = 0; i < Batcher.URGENT_IN_FLIGHT; i++) {
-      var _ = batcher.submit(REPORT);
+    for (int i = 0; i < CommandQueue.URGENT_IN_FLIGHT; i++) {
+      var _ = commands.submit(REPORT);
       proposed.take();
     }
-    var waiting = Stream.generate(() -> batcher.submit(REPORT)).limit(300).toList();
+    var waiting = Stream.generate(() -> commands.submit(REPORT)).limit(300).toList();
     commits.complete(null);
     assertThat(proposed.take().getCommandsCount()).isEqualTo(300);
     for (int i = 0; i < waiting.size(); i++) {
@@ -57,11 +57,12 @@ class BatcherTest {
   @Test
   void aReportOvertakesQueuedRegistrationsWhoseQueueIsBounded() throws InterruptedException {
     assertRefused(
-        UNAVAILABLE, () -> Stream.generate(() -> batcher.submit(BULK)).limit(100).forEach(_ -> {}));
-    for (int i = 0; i < Batcher.BULK_IN_FLIGHT; i++) {
+        UNAVAILABLE,
+        () -> Stream.generate(() -> commands.submit(BULK)).limit(100).forEach(_ -> {}));
+    for (int i = 0; i < CommandQueue.BULK_IN_FLIGHT; i++) {
       assertThat(proposed.take().getCommandsList()).containsExactly(BULK);
     }
-    var _ = batcher.submit(REPORT);
+    var _ = commands.submit(REPORT);
     assertThat(proposed.take().getCommandsList()).containsExactly(REPORT);
   }
 

@@ -1,4 +1,4 @@
-package org.halvern.site.write;
+package org.halvern.node.work;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,7 +21,8 @@ class BatcherTest {
   @Test
   void concurrentCallersShareBatchesAndGetTheirOwnResults() throws Exception {
     Batcher<Integer, Integer> batcher =
-        new Batcher<>(new Batcher.Limits(1, 50, 50, Duration.ofMillis(20)), this::negate);
+        new Batcher<>(
+            new Batcher.Limits(1, 50, 50, Duration.ofMillis(20), Batcher.UNLIMITED), this::negate);
 
     try (ExecutorService callers = Executors.newVirtualThreadPerTaskExecutor()) {
       List<Future<Integer>> results =
@@ -40,7 +41,7 @@ class BatcherTest {
     Semaphore mayFinish = new Semaphore(0);
     Batcher<Integer, Integer> batcher =
         new Batcher<>(
-            new Batcher.Limits(1, 50, 50, Duration.ZERO),
+            new Batcher.Limits(1, 50, 50, Duration.ZERO, Batcher.UNLIMITED),
             items -> {
               entered.release();
               mayFinish.acquireUninterruptibly();
@@ -62,10 +63,43 @@ class BatcherTest {
   void aFailedBatchFailsItsCallersAndNoOthers() {
     Batcher<Integer, Integer> batcher =
         new Batcher<>(
-            new Batcher.Limits(1, 50, 50, Duration.ZERO), items -> List.of(6 / items.getFirst()));
+            new Batcher.Limits(1, 50, 50, Duration.ZERO, Batcher.UNLIMITED),
+            items -> List.of(6 / items.getFirst()));
 
     assertThatThrownBy(() -> call(batcher, 0)).isInstanceOf(ArithmeticException.class);
     assertThat(call(batcher, 2)).isEqualTo(3);
+  }
+
+  @Test
+  void aLoneCallerNeverWaitsForCompany() {
+    Batcher<Integer, Integer> batcher =
+        new Batcher<>(
+            new Batcher.Limits(2, 50, 50, Duration.ofHours(1), Batcher.UNLIMITED), this::negate);
+    for (int i = 0; i < 1000; i++) {
+      assertThat(call(batcher, i)).isEqualTo(-i);
+    }
+  }
+
+  @Test
+  void overlappingCallersWaitForCompanyUntilItIsWorthwhileOrTheyAreHurried() {
+    Batcher<Integer, Integer> batcher =
+        new Batcher<>(
+            new Batcher.Limits(1, 50, 2, Duration.ofHours(1), Batcher.UNLIMITED), this::negate);
+    // Holding its lock makes both items one batch, which shows that callers overlap.
+    synchronized (batcher) {
+      var _ = batcher.submit(1, 0);
+      batcher.hurry();
+      var _ = batcher.submit(2, 0);
+    }
+    while (batches.isEmpty()) {
+      Thread.onSpinWait();
+    }
+    var _ = batcher.submit(3, 1);
+    assertThat(call(batcher, 4)).isEqualTo(-4);
+    var last = batcher.submit(5, 1);
+    batcher.hurry();
+    assertThat(last.join()).isEqualTo(-5);
+    assertThat(batches).containsExactly(List.of(1, 2), List.of(3, 4), List.of(5));
   }
 
   private List<Integer> negate(List<Integer> items) {

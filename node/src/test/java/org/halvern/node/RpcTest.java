@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -91,6 +92,32 @@ class RpcTest {
   @Test
   void theHandlerKnowsItsCaller() {
     assertThat(call(gateway, GREET).join()).isEqualTo("hello gateway-1");
+  }
+
+  @Test
+  void anotherVersionOfAMethodIsRefusedByName() {
+    var later = RpcMethod.unary("test.v2/Greet", TEXT, TEXT, Role.GATEWAY);
+    assertThatThrownBy(call(gateway, later)::join)
+        .cause()
+        .hasMessage(
+            "a-1: it speaks test.v1/Greet, not test.v2/Greet; run the same release of Halvern on both nodes");
+    assertThatThrownBy(call(gateway, OTHER)::join)
+        .cause()
+        .hasMessage("a-1: it has no method test.v1/Other");
+  }
+
+  @Test
+  void anotherVersionOfTheProtocolIsRefusedByName() throws IOException {
+    byte[] protocol = "halvern-rpc/2".getBytes(UTF_8);
+    ByteBuffer hello = ByteBuffer.allocate(13 + 1 + protocol.length).putInt(1 + protocol.length);
+    hello.position(13).put((byte) protocol.length).put(protocol);
+    try (Socket socket = new Socket(server.self().host().address(), server.self().rpcPort())) {
+      socket.getOutputStream().write(hello.array());
+      InputStream reply = socket.getInputStream();
+      int length = ByteBuffer.wrap(reply.readNBytes(13)).getInt();
+      assertThat(new String(reply.readNBytes(length), UTF_8))
+          .endsWith("it speaks halvern-rpc/1; run the same release of Halvern on both nodes");
+    }
   }
 
   @Test

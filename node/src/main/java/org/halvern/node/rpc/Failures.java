@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import org.halvern.model.Refusal;
 import org.slf4j.Logger;
@@ -17,6 +19,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class Failures {
   private static final Logger LOG = LoggerFactory.getLogger(Failures.class);
+
+  private static final String SAME_RELEASE = "; run the same release of Halvern on both nodes";
+
+  /** Most callers just try another node, so the operator is told here, once for each. */
+  private static final Set<String> NODES_OF_OTHER_RELEASES = ConcurrentHashMap.newKeySet();
 
   private Failures() {}
 
@@ -42,6 +49,10 @@ public final class Failures {
     };
   }
 
+  static String otherRelease(String spoken) {
+    return "it speaks " + spoken + SAME_RELEASE;
+  }
+
   static Message encode(int call, Enum<?> kind, String problem) {
     byte[] text = problem.getBytes(UTF_8);
     ByteBuffer body = ByteBuffer.allocate(1 + kind.name().length() + text.length);
@@ -57,6 +68,9 @@ public final class Failures {
       if (refusal.name().equals(kind)) {
         return new Refusal(refusal, problem);
       }
+    }
+    if (problem.endsWith(SAME_RELEASE) && NODES_OF_OTHER_RELEASES.add(node)) {
+      LOG.warn("{}: {}", node, problem);
     }
     return new RpcException(
         Arrays.stream(RpcException.Kind.values())

@@ -7,7 +7,8 @@ import org.halvern.node.config.Role;
 
 /**
  * One remote method, declared once as a constant that its client and its server share. The name
- * carries the version of the wire format: {@code "ledger.v1/Barrier"}.
+ * carries the version of the wire format: {@code "ledger.v1/Call"}. A change that an older node
+ * would misread takes a new version.
  *
  * @param <Q> the request
  * @param <R> the reply, or each item of a streamed reply

@@ -171,6 +171,19 @@ public final class RpcServer implements AutoCloseable {
     return endpoints.get(method);
   }
 
+  /** Tells a method that is served in another version from one that is not served at all. */
+  String whyUnknown(String method) {
+    return endpoints.keySet().stream()
+        .filter(served -> withoutVersion(served).equals(withoutVersion(method)))
+        .findAny()
+        .map(served -> Failures.otherRelease(served + ", not " + method))
+        .orElse("it has no method " + method);
+  }
+
+  private static String withoutVersion(String method) {
+    return method.replaceFirst("\\.v[0-9]+/", "/");
+  }
+
   private void register(
       RpcMethod<?, ?> method, boolean streaming, BiConsumer<byte[], IncomingCall> handler) {
     if (method.streaming != streaming) {

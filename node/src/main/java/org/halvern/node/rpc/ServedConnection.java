@@ -110,7 +110,7 @@ final class ServedConnection implements Transport.Watched {
     Message hello = link.receive(MAX_HELLO_BYTES);
     ByteBuffer texts = ByteBuffer.wrap(hello.body);
     if (hello.type != Message.Type.HELLO || !Message.getText(texts).equals(Message.PROTOCOL)) {
-      throw refuse(secured, RpcException.Kind.FAILED, "it speaks only " + Message.PROTOCOL);
+      throw refuse(secured, RpcException.Kind.FAILED, Failures.otherRelease(Message.PROTOCOL));
     }
     String recipient = Message.getText(texts);
     var claim = new PeerSecurity.Claim(Message.getText(texts), Message.getText(texts));
@@ -149,7 +149,7 @@ final class ServedConnection implements Transport.Watched {
     if (caller == null) {
       deny(message, RpcException.Kind.DENIED, name + " is not in its configuration");
     } else if (endpoint == null) {
-      deny(message, RpcException.Kind.FAILED, "it has no method " + method);
+      deny(message, RpcException.Kind.FAILED, server.whyUnknown(method));
     } else if (!endpoint.callers().contains(caller.role())) {
       deny(
           message,

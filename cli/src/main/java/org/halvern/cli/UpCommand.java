@@ -86,8 +86,8 @@ final class UpCommand extends HalvernCommand {
     if (!health.serves()) {
       throw new Refusal(
           Refusal.Kind.UNAVAILABLE,
-          "the cluster does not serve after %d s, and is left running:%n  %s"
-              .formatted(seconds, String.join(System.lineSeparator() + "  ", health.problems())));
+          "the cluster does not serve, and is left running:%n  %s"
+              .formatted(String.join(System.lineSeparator() + "  ", health.problems())));
     }
     if (!health.isWhole()) {
       health.problems().forEach(err()::println);

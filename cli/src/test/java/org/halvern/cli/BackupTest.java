@@ -52,17 +52,15 @@ class BackupTest {
     destroySite();
 
     CLUSTER.run("restore", "--site", "a", backup).succeeded();
-    CLUSTER.run("up", "--node", "a-1,a-2,a-3").succeeded();
     Deadline patience = Deadline.after(Duration.ofSeconds(60));
-    while (!CLUSTER.run("status").out().contains("no replica has all")) {
-      assertThat(patience.passed()).as("status never named the loss").isFalse();
-      Thread.sleep(100);
-    }
+    assertThat(CLUSTER.run("up").expect(Exit.FAILED).err()).contains("halvern accept-loss");
+    assertThat(patience.passed()).as("up waited for a site that cannot serve").isFalse();
+    assertThat(CLUSTER.run("status").out()).contains("no replica has all");
     assertThat(query("OLDER").expect(Exit.INCOMPLETE).json().path("missingSites").toString())
         .isEqualTo("[\"a\"]");
 
     CLUSTER.run("accept-loss", "--site", "a").succeeded();
-    CLUSTER.run("status", "--wait", 60).succeeded();
+    CLUSTER.run("up").succeeded();
 
     assertThat(members("OLDER")).containsExactlyInAnyOrder("kept", "other");
     assertThat(query("OLDER").json().at("/snapshot/versions/a").asLong())

@@ -13,6 +13,9 @@ import java.util.Map;
 public record NodeStatus(
     State state, boolean leader, List<String> problems, Map<String, Object> details) {
 
+  /** A detail that is true while no amount of waiting will make the node's group serve. */
+  public static final String AWAITS_ADMIN = "awaitsAdmin";
+
   /** Only a node that is {@code SERVING} passes the readiness check. */
   public enum State {
     STARTING,

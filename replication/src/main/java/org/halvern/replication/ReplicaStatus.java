@@ -45,6 +45,9 @@ public record ReplicaStatus(
     details.put("memberId", memberId);
     leaderNode.ifPresent(node -> details.put("leaderNode", node));
     details.put("appliedPosition", applied.position());
+    if (detail.contains(Survey.DATA_LOST)) {
+      details.put(NodeStatus.AWAITS_ADMIN, true);
+    }
     details.putAll(moreDetails);
     NodeStatus.State nodeState =
         switch (state) {

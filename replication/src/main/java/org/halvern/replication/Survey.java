@@ -20,6 +20,9 @@ import org.halvern.replication.wire.Standing;
  * @param answers from the nodes that answered, this one too
  */
 record Survey(List<Standing> answers, int groupSize) {
+  static final String DATA_LOST =
+      "no replica has all of the group's data; restore a backup with \"halvern restore\", and if it is old, run \"halvern accept-loss\"";
+
   private static final Duration TIMEOUT = Duration.ofMillis(1500);
   private static final Duration POLL = Duration.ofMillis(20);
   private static final Comparator<Standing> BY_LOG =
@@ -100,9 +103,7 @@ record Survey(List<Standing> answers, int groupSize) {
     boolean hopeless =
         answers.stream()
             .allMatch(answer -> answer.getKind() == Standing.Kind.EMPTY || answer.getBelowFloor());
-    return hopeless
-        ? "no replica has all of the group's data; restore a backup with \"halvern restore\", and if it is old, run \"halvern accept-loss\""
-        : "no replica leads yet";
+    return hopeless ? DATA_LOST : "no replica leads yet";
   }
 
   /** Whether the member with the most advanced log may lead, and has enough voters. */

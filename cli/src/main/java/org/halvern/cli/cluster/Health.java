@@ -21,6 +21,14 @@ public record Health(List<NodeReport> reports) {
     return groups().values().stream().allMatch(group -> outage(group).isEmpty());
   }
 
+  /** Whether there are outages, and only an admin can end any of them. */
+  boolean awaitsAdmin() {
+    return !serves()
+        && groups().values().stream()
+            .filter(group -> outage(group).isPresent())
+            .allMatch(group -> group.stream().anyMatch(NodeReport::awaitsAdmin));
+  }
+
   /** Whether every node serves and every group has a leader. */
   public boolean isWhole() {
     return serves() && reports.stream().allMatch(NodeReport::serving);

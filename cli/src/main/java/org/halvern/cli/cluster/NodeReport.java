@@ -37,6 +37,10 @@ public record NodeReport(NodeConfig node, String state, OptionalLong pid, JsonNo
     return said.path("leader").asBoolean();
   }
 
+  boolean awaitsAdmin() {
+    return said.path(NodeStatus.AWAITS_ADMIN).asBoolean();
+  }
+
   /** What the node itself says is wrong. */
   List<String> problems() {
     return said.path("problems").valueStream().map(JsonNode::asText).toList();

@@ -9,22 +9,26 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
 import org.halvern.model.Refusal;
+import org.halvern.node.Deadline;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
 
 /** One attempt to get some nodes of this machine going, within a time limit. */
 public final class Startup {
+  /** How long a replica may go on asking for an admin's act that has just been done. */
+  private static final Duration STALE_STATUS = Duration.ofSeconds(5);
+
   private final Inspector inspector;
   private final NodeProcesses processes;
   private final List<NodeConfig> nodes;
-  private final long deadlineNanos;
+  private final Deadline deadline;
   private final Map<NodeConfig, Process> launched = new HashMap<>();
 
   public Startup(Inspector inspector, List<NodeConfig> nodes, Duration limit) {
     this.inspector = inspector;
     this.processes = new NodeProcesses(inspector.directory(), inspector.config());
     this.nodes = nodes.stream().sorted(Comparator.comparing(n -> n.role() == Role.SITE)).toList();
-    this.deadlineNanos = System.nanoTime() + limit.toNanos();
+    this.deadline = Deadline.after(limit);
   }
 
   /** How many processes this attempt has started. */
@@ -69,9 +73,10 @@ public final class Startup {
 
   /**
    * Waits until the cluster serves, with all the nodes that were started here, or until the limit.
-   * A node that was running but stuck before is not waited for.
+   * A node that was running but stuck before is not waited for, nor is a site that needs an admin.
    */
   public Health awaitServing() throws IOException, InterruptedException {
+    Deadline giveUp = Deadline.after(STALE_STATUS);
     while (true) {
       // A node that was killed a moment ago may have still held its pid file at first.
       for (NodeConfig node : nodes) {
@@ -83,7 +88,10 @@ public final class Startup {
           health.serves()
               && health.reports().stream()
                   .allMatch(report -> report.serving() || !launched.containsKey(report.node()));
-      if (done || !pause(nodes.size())) {
+      if (!health.awaitsAdmin()) {
+        giveUp = Deadline.after(STALE_STATUS);
+      }
+      if (done || (health.awaitsAdmin() && giveUp.passed()) || !pause(nodes.size())) {
         return health;
       }
     }
@@ -114,6 +122,6 @@ public final class Startup {
   /** Whether there is time for another look. */
   private boolean pause(int nodesAsked) throws InterruptedException {
     Thread.sleep(Inspector.pollPeriod(nodesAsked));
-    return System.nanoTime() - deadlineNanos < 0;
+    return !deadline.passed();
   }
 }

@@ -9,7 +9,7 @@ import java.util.function.LongSupplier;
  * Keeps a reserve on the disk, so that a replica refuses work cleanly before a write can fail, and
  * goes on serving reads.
  */
-final class DiskSpace {
+public final class DiskSpace {
   private static final long MAX_RESERVE_BYTES = 32 << 20;
   private static final long MIN_RESERVE_BYTES = 1 << 20;
 
@@ -19,12 +19,12 @@ final class DiskSpace {
   private final LongSupplier usableBytes;
   private final long reserveBytes;
 
-  DiskSpace(long totalBytes, LongSupplier usableBytes) {
+  public DiskSpace(long totalBytes, LongSupplier usableBytes) {
     this.usableBytes = usableBytes;
     this.reserveBytes = Math.clamp(totalBytes / 64, MIN_RESERVE_BYTES, MAX_RESERVE_BYTES);
   }
 
-  static DiskSpace of(Path folder) {
+  public static DiskSpace of(Path folder) {
     File file = folder.toFile();
     return new DiskSpace(file.getTotalSpace(), file::getUsableSpace);
   }

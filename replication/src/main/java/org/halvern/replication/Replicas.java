@@ -17,19 +17,20 @@ public final class Replicas {
    */
   public static Replica create(NodeContext node, ReplicatedState state, Witness witness)
       throws IOException {
+    return create(node, state, witness, DiskSpace.of(node.dataDir()));
+  }
+
+  /** The same, on a disk whose room is measured in the given way. */
+  public static Replica create(
+      NodeContext node, ReplicatedState state, Witness witness, DiskSpace space)
+      throws IOException {
     Path dataDir = node.dataDir();
     if (node.firstBootstrap()) {
       bootstrap(dataDir);
     }
     Replica replica =
         new RatisReplica(
-            Parts.of(
-                dataDir,
-                new RpcPeers(node),
-                state,
-                witness,
-                Tuning.DEFAULT,
-                DiskSpace.of(dataDir)));
+            Parts.of(dataDir, new RpcPeers(node), state, witness, Tuning.DEFAULT, space));
     Map<String, Supplier<Number>> gauges =
         Map.of(
             "leader", () -> replica.isLeader() ? 1 : 0,

@@ -12,6 +12,7 @@ import org.halvern.model.Refusal;
 import org.halvern.model.SiteVersion;
 import org.halvern.node.Deadline;
 import org.halvern.node.NodeContext;
+import org.halvern.replication.DiskSpace;
 import org.halvern.replication.Mark;
 import org.halvern.replication.Replica;
 import org.halvern.replication.ReplicaStatus;
@@ -46,14 +47,14 @@ public final class SiteNode implements AutoCloseable {
   private final SiteQueries queries;
   private final List<Chore> chores;
 
-  SiteNode(NodeContext node, SiteSettings settings) throws IOException {
+  SiteNode(NodeContext node, SiteSettings settings, DiskSpace space) throws IOException {
     ledgerClient = new LedgerClient(node);
     SiteLedger ledger = ledgerClient.site(node.self().requireSite());
     Witness witness = () -> floor(ledger);
     Path scratch = node.dataDir().resolve(SCRATCH_FOLDER);
     Folders.discard(scratch);
     state = new SiteState(scratch, settings.store(), this::reportDamage);
-    replica = Replicas.create(node, state, witness);
+    replica = Replicas.create(node, state, witness, space);
 
     Reporter reporter = new Reporter(replica, state, ledger);
     Siblings siblings = new Siblings(node, replica, state, reporter);
@@ -90,7 +91,7 @@ public final class SiteNode implements AutoCloseable {
 
   /** A {@link org.halvern.node.NodeRole}. */
   public static AutoCloseable start(NodeContext node) throws IOException {
-    return new SiteNode(node, SiteSettings.defaults());
+    return new SiteNode(node, SiteSettings.defaults(), DiskSpace.of(node.dataDir()));
   }
 
   SiteViews views() {

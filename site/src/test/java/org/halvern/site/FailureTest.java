@@ -56,6 +56,23 @@ class FailureTest {
   }
 
   @Test
+  void aFullDiskRefusesWritesAndLoadsButServesReadsUntilThereIsRoom() throws Exception {
+    start(1, TestCluster.SMALL, "a");
+    NodeClient a = cluster.at("a-1");
+    Event kept = event("e1", 1, "p1");
+    a.write(kept).expect(200);
+
+    cluster.freeBytes.set(100 << 20);
+    assertThat(a.write(event("e2", 1, "p1")).expect(503).error()).contains("disk of a-1 is full");
+    assertThat(a.load(Events.many("m", 100)).expect(503).error()).contains("disk of a-1 is full");
+    assertThat(a.export().events()).containsExactly(kept);
+
+    cluster.freeBytes.set(TestCluster.DISK_BYTES);
+    a.persistently(c -> c.write(event("e2", 1, "p1"))).expect(200);
+    assertThat(a.export().events()).hasSize(2);
+  }
+
+  @Test
   void aRepeatIsNotAcknowledgedBeforeTheLedgerCoversIt() throws Exception {
     start(1, TestCluster.SMALL, "a");
     NodeClient a = cluster.at("a-1");

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.halvern.ledger.server.LedgerNode;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
@@ -22,12 +23,14 @@ import org.halvern.node.config.ClusterConfig;
 import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
+import org.halvern.replication.DiskSpace;
 import org.halvern.replication.Replicas;
 import org.halvern.storage.StoreOptions;
 
 /** A real ledger and real sites on loopback ports, all inside the test's process. */
 final class TestCluster implements AutoCloseable {
   static final String LEDGER = "ledger-1";
+  static final long DISK_BYTES = 1L << 40;
 
   /** Files of more than 64 events take the bulk path, and 1,000 events fill a segment. */
   static final SiteSettings SMALL =
@@ -42,6 +45,11 @@ final class TestCluster implements AutoCloseable {
 
   final ClusterDirectory directory;
   final ClusterConfig config;
+
+  /** The room that the sites' replicas see on their disk. */
+  final AtomicLong freeBytes = new AtomicLong(DISK_BYTES);
+
+  private final DiskSpace disk = new DiskSpace(DISK_BYTES, freeBytes::get);
   private final SiteSettings settings;
   private final Map<String, Node> running = new ConcurrentHashMap<>();
   private final Map<String, SiteNode> sites = new ConcurrentHashMap<>();
@@ -70,7 +78,8 @@ final class TestCluster implements AutoCloseable {
       NodeRole role =
           node(name).role() == Role.LEDGER
               ? LedgerNode::start
-              : context -> sites.merge(name, new SiteNode(context, settings), (_, next) -> next);
+              : context ->
+                  sites.merge(name, new SiteNode(context, settings, disk), (_, next) -> next);
       running.put(name, Node.start(directory, name, false, role));
     }
   }

@@ -44,6 +44,7 @@ final class Appender extends LogAppenderBase {
   private final String node;
   private final Semaphore wakeUps = new Semaphore(0);
   private volatile boolean lowOnDisk;
+  private volatile Deadline slowAt = Deadline.after(Pace.SLOW_SPELL);
   private boolean forgot;
   private boolean reachable = true;
 
@@ -66,6 +67,10 @@ final class Appender extends LogAppenderBase {
   /** Whether the follower could take over as leader. */
   boolean isFit() {
     return !lowOnDisk && !getLeaderState().isFollowerBootstrapping(getFollower()) && isAnswering();
+  }
+
+  boolean isQuick() {
+    return !slowAt.passed();
   }
 
   boolean isAnswering() {
@@ -229,12 +234,17 @@ final class Appender extends LogAppenderBase {
   /** Keeps heartbeats going meanwhile, so that a slow disk does not look like a dead follower. */
   private PeerReply await(CompletableFuture<PeerReply> reply) throws IOException {
     Deadline deadline = Deadline.after(APPEND_TIMEOUT);
+    Deadline quick = Deadline.after(Pace.SLOW);
     while (!Waits.done(reply, RaftSettings.HEARTBEAT) && !deadline.passed()) {
       var _ =
           send(List.of(), null, Append.Verdict.FOLLOWING)
               .thenRun(getFollower()::updateLastRpcResponseTime);
     }
-    return Waits.get(reply, Duration.ZERO);
+    PeerReply answer = Waits.get(reply, Duration.ZERO);
+    if (!quick.passed()) {
+      slowAt = Deadline.after(Pace.SLOW_SPELL);
+    }
+    return answer;
   }
 
   /** Takes note of a reply; empty if the follower does not accept this leader. */

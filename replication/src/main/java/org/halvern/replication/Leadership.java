@@ -43,6 +43,7 @@ final class Leadership {
   private final Parts parts;
   private final RaftStateMachine machine;
   private final long run;
+  private final Pace pace;
   private final ClientId client = ClientId.randomId();
   private volatile long verifiedTerm = -1;
   private volatile CompletableFuture<Void> successorCalled = new CompletableFuture<>();
@@ -56,6 +57,7 @@ final class Leadership {
     this.parts = member.parts();
     this.machine = machine;
     this.run = run;
+    this.pace = new Pace(parts.peers());
   }
 
   /** Whether it may take proposals: its commits must be on a majority of the configured nodes. */
@@ -102,6 +104,8 @@ final class Leadership {
                 .anyMatch(appender -> appender.getFollower().getMatchIndex() > flushed);
     if (hung || parts.space().isLow()) {
       successor().ifPresent(successor -> Waits.done(transferTo(successor), ADMIN_TIMEOUT));
+    } else {
+      pace.fasterLeader(member.appenders().values()).ifPresent(this::yieldTo);
     }
   }
 
@@ -263,8 +267,20 @@ final class Leadership {
         .map(Appender::getFollowerId);
   }
 
+  private void yieldTo(RaftPeerId faster) {
+    LOG.info("{} is slow to reach its group, and hands over to {}", member.id(), faster);
+    // The successor must first get the whole log, over the slow link.
+    var _ =
+        Waits.done(
+            transferTo(faster, RaftSettings.ELECTION_TIMEOUT.multipliedBy(3)), ADMIN_TIMEOUT);
+  }
+
   /** Null steps down in favour of nobody. */
   private CompletableFuture<?> transferTo(@Nullable RaftPeerId successor) {
+    return transferTo(successor, RaftSettings.ELECTION_TIMEOUT);
+  }
+
+  private CompletableFuture<?> transferTo(@Nullable RaftPeerId successor, Duration timeout) {
     TransferLeadershipRequest request =
         new TransferLeadershipRequest(
             client,
@@ -272,7 +288,7 @@ final class Leadership {
             RaftFolder.GROUP_ID,
             CallId.getAndIncrement(),
             successor,
-            RaftSettings.ELECTION_TIMEOUT.toMillis());
+            timeout.toMillis());
     try {
       return member.server().transferLeadershipAsync(request);
     } catch (IOException | RuntimeException e) {

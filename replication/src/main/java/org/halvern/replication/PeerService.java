@@ -51,7 +51,7 @@ final class PeerService implements Peers.Handler, AutoCloseable {
   public CompletableFuture<PeerReply> handle(String caller, PeerRequest request) {
     Executor executor =
         switch (request.getKindCase()) {
-          case PROPOSE, CONFIRM, ADMIT, HOLD -> Thread::startVirtualThread;
+          case PROPOSE, CONFIRM, ADMIT, HOLD, TIME_MAJORITY -> Thread::startVirtualThread;
           default -> diskThreads;
         };
     try {
@@ -98,6 +98,9 @@ final class PeerService implements Peers.Handler, AutoCloseable {
       case READ -> reply.setChunk(read(request.getRead()));
       case HOLD -> reply.setHeld(hold(caller, request.getHold()));
       case SCRUB -> housekeeper.requestScrub();
+      case PING -> {}
+      case TIME_MAJORITY ->
+          reply.setMajorityMicros(Pace.timeMajority(parts.peers()).toNanos() / 1000);
       case KIND_NOT_SET -> throw Waits.unavailable("this release does not know that request");
     }
     return reply.build();

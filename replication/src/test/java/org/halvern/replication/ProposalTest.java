@@ -129,12 +129,34 @@ class ProposalTest {
   @Test
   void aGroupWithARoundTripOfASecondStillElectsAndCommits() throws IOException {
     try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
-      group.network.delayEachWay = Duration.ofMillis(500);
+      group.nodes.forEach(node -> group.network.delays.put(node, Duration.ofMillis(500)));
       group.write(2);
       group.kill(group.leader());
 
       group.write(2);
 
+      group.awaitAgreement();
+    }
+  }
+
+  @Test
+  void aSlowLeaderHandsOverButNotIfAllAreSlow() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      String slow = group.leader();
+      String follower = group.followers().getFirst();
+      group.nodes.forEach(node -> group.network.delays.put(node, Duration.ofMillis(100)));
+      TestGroup.never("the leader changes", () -> !group.replica(slow).isLeader());
+
+      group.network.delays.clear();
+      group.network.delays.put(slow, Duration.ofMillis(500));
+
+      await(
+          "it hands over",
+          () -> {
+            group.writeAt(follower, PATIENCE);
+            return !group.replica(slow).isLeader();
+          });
+      assertThat(group.leader()).isNotEqualTo(slow);
       group.awaitAgreement();
     }
   }

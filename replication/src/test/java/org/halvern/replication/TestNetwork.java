@@ -23,7 +23,9 @@ final class TestNetwork {
   volatile Predicate<Packet> lost = _ -> false;
   volatile Predicate<Packet> replyLost = _ -> false;
   volatile Predicate<Packet> repeated = _ -> false;
-  volatile Duration delayEachWay = Duration.ZERO;
+
+  /** Added to all that a node sends. */
+  final Map<String, Duration> delays = new ConcurrentHashMap<>();
 
   TestNetwork(List<String> group) {
     this.group = group;
@@ -69,21 +71,22 @@ final class TestNetwork {
         if (target == null || !own.equals(handlers.get(node))) {
           return CompletableFuture.failedFuture(new IOException("connection refused"));
         }
-        return travel(new Packet(node, to, request))
+        return travel(node, new Packet(node, to, request))
             .thenCompose(packet -> deliver(packet, target))
-            .thenCompose(TestNetwork.this::travel)
+            .thenCompose(reply -> travel(to, reply))
             .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
       }
     };
   }
 
-  private <T> CompletableFuture<T> travel(T message) {
-    return delayEachWay.isZero()
+  private <T> CompletableFuture<T> travel(String sender, T message) {
+    Duration delay = delays.getOrDefault(sender, Duration.ZERO);
+    return delay.isZero()
         ? CompletableFuture.completedFuture(message)
         : CompletableFuture.supplyAsync(
             () -> message,
             CompletableFuture.delayedExecutor(
-                delayEachWay.toNanos(), TimeUnit.NANOSECONDS, Thread::startVirtualThread));
+                delay.toNanos(), TimeUnit.NANOSECONDS, Thread::startVirtualThread));
   }
 
   private CompletableFuture<PeerReply> deliver(Packet packet, Peers.Handler target) {

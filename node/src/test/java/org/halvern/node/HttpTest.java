@@ -119,6 +119,11 @@ class HttpTest {
   }
 
   @Test
+  void headersPastTheirLimitAreRefused() throws Exception {
+    assertThat(get("/v1/status", "x".repeat(9000))).startsWith("431");
+  }
+
+  @Test
   void aFailureInMidBodyCutsTheConnection() {
     assertThatThrownBy(() -> post("/half", "")).isInstanceOf(IOException.class);
   }

@@ -60,6 +60,9 @@ public final class ConfigReader {
       throw new ConfigException(file, YamlFields.line(e.getProblemMark()), e.getProblem());
     } catch (YamlEngineException e) {
       throw new ConfigException(file + ": " + e.getMessage());
+    } catch (StackOverflowError e) {
+      // The library has no limit on depth, and an error would end a running node's refreshing.
+      throw new ConfigException(file + " is nested too deeply");
     }
   }
 

@@ -1,12 +1,19 @@
 package org.halvern.node.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.halvern.testkit.Fuzzer;
 import org.junit.jupiter.api.Test;
 
 class ConfigFuzzTest {
+  @Test
+  void nestingPastAnyStackIsRefused() {
+    assertThatThrownBy(() -> ConfigReader.parse("c.yaml", "[".repeat(100_000)))
+        .hasMessage("c.yaml is nested too deeply");
+  }
+
   @Test
   void aConfigurationIsReadOrRefused() throws Exception {
     String good =

@@ -5,17 +5,18 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.halvern.client.HalvernClient;
+import org.halvern.formats.DataSet;
 import org.halvern.formats.EventFileReader;
 import org.halvern.formats.EventStreamWriter;
+import org.halvern.formats.fhir.FhirImport;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,45 +25,108 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "load",
     description = {
-      "Saves event files at a site, each whole or not at all.",
+      "Saves event files, an OMOP or Synthea folder, or a FHIR bulk export.",
       "An event file is CSV, plain or gzipped, with a header that names patient, code and time,"
-          + " and perhaps id, revision, deleted, value and unit. Files are saved in order, up to"
-          + " the first that fails. Loading a file again changes nothing."
+          + " and perhaps id, revision, deleted, value and unit. Files and folders are saved in"
+          + " order, up to the first that fails; a bad row saves nothing of its file or folder."
+          + " Loading the same again changes nothing."
     })
 final class LoadCommand extends HalvernCommand {
   private static final int ROWS_PER_PROGRESS_STEP = 4096;
 
   @Mixin private final ClusterOptions cluster = new ClusterOptions();
+  @Mixin private final NotationOptions written = new NotationOptions();
 
-  @Option(names = "--site", required = true, paramLabel = "S", description = "The site.")
+  @Option(names = "--site", paramLabel = "S", description = "The site.")
   private String site = "";
 
   @Option(
-      names = "--zone",
-      paramLabel = "Z",
-      description = "The zone of times with no offset, such as America/Chicago (default: UTC).")
-  private ZoneId zone = ZoneOffset.UTC;
+      names = "--deal",
+      description =
+          "In place of --site: deals a data set out over all sites, by care site or organization, or where a row has none by its hash.")
+  private boolean deal;
 
-  @Parameters(arity = "1..*", paramLabel = "FILE", description = "The event files.")
+  @Option(names = "--seed", paramLabel = "N", description = "The seed for --deal (default: 1).")
+  private int seed = 1;
+
+  @Option(
+      names = "--concepts",
+      paramLabel = "FOLDER",
+      description = "Has OMOP's concept table, if the data's own folder lacks some or all of it.")
+  private @Nullable Path conceptFolder;
+
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "FILE",
+      description = "Event files, folders, or the NDJSON files of one FHIR export.")
   private List<Path> files = new ArrayList<>();
+
+  private List<String> ignoredColumns = List.of();
 
   @Override
   public Integer call() throws IOException {
-    files.forEach(InputFiles::requireReadable);
+    checkUsage();
     try (HalvernClient client = cluster.client()) {
+      List<String> sites =
+          deal ? cluster.config().sites().stream().sorted().toList() : List.of(site);
+      var dataSets = new DataSetLoad(client, sites, seed, out(), err());
+      List<Path> fhir = files.stream().filter(LoadCommand::isFhirFile).distinct().toList();
       for (Path file : files) {
-        HalvernClient.Loaded loaded = load(client, file);
-        out()
-            .printf(
-                "%s: %s read, %s saved; site %s is at version %d%n",
-                file,
-                counted(loaded.events(), "row"),
-                counted(loaded.stored(), "new event"),
-                site,
-                loaded.version());
+        if (Files.isDirectory(file)) {
+          dataSets.run(DataSet.inFolder(file, conceptFolder), written.notation());
+        } else if (!isFhirFile(file)) {
+          loadEventFile(client, file);
+        } else if (file.equals(fhir.getFirst())) {
+          dataSets.run(DataSet.ofFhir(fhir), written.notation());
+        }
       }
     }
     return Exit.DONE;
+  }
+
+  private void checkUsage() {
+    if (deal != site.isEmpty()) {
+      throw new Refusal(Refusal.Kind.BAD_INPUT, "give either --site S, or --deal to use all sites");
+    }
+    if (conceptFolder != null && !Files.isDirectory(conceptFolder)) {
+      throw new Refusal(Refusal.Kind.BAD_INPUT, conceptFolder + " is not a folder");
+    }
+    for (Path file : files) {
+      if (!Files.isDirectory(file)) {
+        InputFiles.requireReadable(file);
+        if (deal && !isFhirFile(file)) {
+          throw new Refusal(
+              Refusal.Kind.BAD_INPUT,
+              file
+                  + ": an event file is saved whole at one site; give --site S in place of --deal");
+        }
+      }
+    }
+  }
+
+  private static boolean isFhirFile(Path file) {
+    return FhirImport.recognizes(file) && !Files.isDirectory(file);
+  }
+
+  private void loadEventFile(HalvernClient client, Path file) throws IOException {
+    HalvernClient.Loaded loaded = load(client, file);
+    if (!ignoredColumns.isEmpty()) {
+      err().println(printable(file + ": ignored columns: " + String.join(", ", ignoredColumns)));
+    }
+    out()
+        .printf(
+            "%s: %s read, %s saved; site %s is at version %d%n",
+            file,
+            counted(loaded.events(), "row"),
+            counted(loaded.stored(), "new event"),
+            site,
+            loaded.version());
+    if (loaded.stored() < loaded.events()) {
+      out()
+          .printf(
+              "  %s skipped: the site has that event already, or a higher revision%n",
+              counted(loaded.events() - loaded.stored(), "row"));
+    }
   }
 
   private HalvernClient.Loaded load(HalvernClient client, Path file) throws IOException {
@@ -103,7 +167,7 @@ final class LoadCommand extends HalvernCommand {
   private void send(Path file, String name, OutputStream out, LongConsumer bytesRead)
       throws IOException {
     var in = new CountingInputStream(Files.newInputStream(file));
-    try (var rows = new EventFileReader(in, name, zone)) {
+    try (var rows = new EventFileReader(in, name, written.notation())) {
       var stream = new EventStreamWriter(out);
       long count = 0;
       for (Event event = rows.next(); event != null; event = rows.next()) {
@@ -113,6 +177,7 @@ final class LoadCommand extends HalvernCommand {
         }
       }
       bytesRead.accept(in.getCount());
+      ignoredColumns = rows.ignoredColumns();
       stream.finish();
     }
   }

@@ -3,15 +3,19 @@ package org.halvern.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.ZoneOffset;
 import java.util.zip.GZIPOutputStream;
 import org.halvern.client.HalvernClient;
+import org.halvern.formats.Notation;
 import org.halvern.formats.omop.OmopVocabulary;
 import org.halvern.formats.vocabulary.VocabularyFile;
 import org.halvern.model.Refusal;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -24,9 +28,13 @@ import picocli.CommandLine.Parameters;
 final class VocabularyCommand extends HalvernCommand {
   @Mixin private final ClusterOptions cluster = new ClusterOptions();
 
+  @Option(names = "--encoding", paramLabel = "NAME", description = NotationOptions.ENCODING_HELP)
+  private Charset encoding = Notation.DEFAULT.encoding();
+
   @Parameters(
       paramLabel = "FOLDER",
-      description = "Holds OMOP's concept.csv and concept_ancestor.csv, plain or gzipped.")
+      description =
+          "Holds OMOP's concept.csv and concept_ancestor.csv, plain, gzipped or as Parquet.")
   private Path folder = Path.of("");
 
   @Override
@@ -58,7 +66,9 @@ final class VocabularyCommand extends HalvernCommand {
   private void pack(Path packed) throws IOException {
     try (var progress = Progress.of(err(), "Reading rows", Progress.UNKNOWN);
         OutputStream out = new GZIPOutputStream(Files.newOutputStream(packed), 1 << 16)) {
-      OmopVocabulary.Contents contents = OmopVocabulary.read(folder, progress::add);
+      OmopVocabulary.Contents contents =
+          OmopVocabulary.read(
+              folder, new Notation(ZoneOffset.UTC, null, null, encoding), progress::add);
       contents.vocabulary().writeTo(out);
       if (!contents.hasHierarchy()) {
         err().println("There is no concept_ancestor.csv, so codes get names but UNDER is refused.");

@@ -1,102 +1,98 @@
 package org.halvern.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.NamedCsvRecord;
-import java.io.IOException;
-import java.io.InputStreamReader;
+import com.google.common.base.Splitter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Random;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.zip.GZIPInputStream;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** OHDSI's GiBleed data set, dealt over five sites event by event, gives its known answers. */
+/** OHDSI's GiBleed data set, loaded as OMOP and dealt over five sites, gives its known answers. */
 @EnabledIf(value = "dataIsPresent", disabledReason = "needs GiBleed in ../shared/public-data")
 class GiBleedTest {
   private static final Path DATA = Path.of("../../shared/public-data/gibleed-omop");
-  private static final String CELECOXIB = "\"drug:1118084\"";
+  private static final String DEFINITIONS =
+      """
+      DEFINE celecoxib = "RXNORM:140587";
+      DEFINE diclofenac = "RXNORM:3355";
+      DEFINE bleed = UNDER "SNOMED:74474003";
+      DEFINE observed = celecoxib AND "OBSERVATION:start" ON OR BEFORE IT AND "OBSERVATION:end" ON OR AFTER IT;
+      """;
 
   @RegisterExtension
   static final TestCluster CLUSTER = new TestCluster("--sites", 5, "--replicas", 1, "--ledgers", 1);
 
-  private static String bleed;
+  private static String report;
 
   static boolean dataIsPresent() {
     return Files.isDirectory(DATA);
   }
 
   @BeforeAll
-  static void load() throws IOException {
-    List<String> sites = CLUSTER.config().sites();
-    var random = new Random(1);
-    Map<String, List<String>> rowsBySite = new TreeMap<>();
-    Map<String, Set<String>> sitesByPatient = new HashMap<>();
-    for (List<String> source :
-        List.of(
-            List.of("drug_era", "drug", "drug_era_start_date"),
-            List.of("condition_occurrence", "condition", "condition_start_date"))) {
-      for (NamedCsvRecord row : table(source.get(0))) {
-        String site = sites.get(random.nextInt(sites.size()));
-        String patient = row.getField("person_id");
-        String code = source.get(1) + ":" + row.getField(source.get(1) + "_concept_id");
-        rowsBySite
-            .computeIfAbsent(site, _ -> new ArrayList<>(List.of("patient,code,time")))
-            .add(String.join(",", patient, code, row.getField(source.get(2))));
-        sitesByPatient.computeIfAbsent(patient, _ -> new HashSet<>()).add(site);
-      }
-    }
-    assertThat(sitesByPatient.values().stream().filter(held -> held.size() > 1).count())
-        .isGreaterThan(sitesByPatient.size() * 9L / 10);
-    for (var site : rowsBySite.entrySet()) {
-      Path file = CLUSTER.file(site.getKey() + ".csv", String.join("\n", site.getValue()));
-      CLUSTER.run("load", "--site", site.getKey(), file).succeeded();
-    }
-    bleed =
-        table("concept_ancestor").stream()
-            .filter(row -> row.getField("ancestor_concept_id").equals("192671"))
-            .map(row -> "\"condition:" + row.getField("descendant_concept_id") + "\"")
-            .collect(joining(" OR ", "(", ")"));
+  static void load() {
+    report = CLUSTER.run("load", "--deal", DATA).succeeded().out();
+    CLUSTER.run("vocabulary", DATA).succeeded();
   }
 
-  @Test
-  void anyCelecoxib() {
-    assertCount(CELECOXIB, 1844);
-  }
-
-  @Test
-  void anyBleed() {
-    assertCount(bleed, 479);
-  }
-
-  @Test
-  void celecoxibThenABleedWithin30Days() {
-    assertCount(CELECOXIB + " THEN WITHIN 30 DAYS " + bleed, 113);
-  }
-
-  private static void assertCount(String query, int patients) {
+  /**
+   * The first five are published, in The Book of OHDSI and by CohortGenerator; the rest are from
+   * SQL.
+   */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          1844 | celecoxib
+          479  | bleed
+          1800 | observed
+          569  | observed AND AGE BY YEAR > 40
+          266  | (observed AND AGE BY YEAR > 40) AND "PERSON:sex:male"
+          480  | observed AND AGE > 40
+          113  | celecoxib THEN WITHIN 30 DAYS bleed
+          159  | (celecoxib OR diclofenac) THEN WITHIN 30 DAYS bleed
+          1890 | celecoxib OR (diclofenac THEN WITHIN 30 DAYS bleed)
+          2694 | "*"
+          """)
+  void givesTheKnownCount(int patients, String cohort) {
+    String query = DEFINITIONS + cohort;
     assertThat(CLUSTER.run("query", "--json", query).succeeded().json().path("count").asInt())
         .isEqualTo(patients);
     CLUSTER.run("verify", query).succeeded();
   }
 
-  private static List<NamedCsvRecord> table(String name) throws IOException {
-    var in = new GZIPInputStream(Files.newInputStream(DATA.resolve(name + ".csv.gz")));
-    try (var rows = CsvReader.builder().ofNamedCsvRecord(new InputStreamReader(in, UTF_8))) {
-      return rows.stream().toList();
+  @Test
+  void accountsForEveryRow() {
+    assertThat(report)
+        .containsPattern("drug_exposure.csv.gz +67,707 +67,707 +0 ")
+        .containsPattern("2,649 rows skipped, .*: its person_id is not in the person table")
+        .contains("Not read", "published_cohort_counts.csv");
+  }
+
+  @Test
+  void everySiteKnowsNearlyEveryPatient() {
+    for (String site : CLUSTER.config().sites()) {
+      String events = CLUSTER.run("export", "--site", site).succeeded().out();
+      assertThat(
+              events
+                  .lines()
+                  .map(row -> Splitter.on(',').splitToList(row).get(3))
+                  .collect(Collectors.toSet()))
+          .hasSizeGreaterThan(2_600);
     }
+  }
+
+  @Test
+  void loadingAgainChangesNothing() {
+    String again = CLUSTER.run("load", "--deal", DATA).succeeded().out();
+    assertThat(again.lines().filter(line -> line.startsWith("Site ")))
+        .hasSize(5)
+        .allMatch(line -> line.contains(": 0 new events"));
   }
 }

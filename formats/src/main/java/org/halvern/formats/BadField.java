@@ -8,10 +8,12 @@ public final class BadField extends Refusal {
   private static final int MAX_SHOWN_CHARS = 40;
 
   private final Field field;
+  private final String problem;
 
   public BadField(Field field, String problem) {
     super(Kind.BAD_INPUT, field.label() + " " + problem);
     this.field = field;
+    this.problem = problem;
   }
 
   /** Also shows the start of the offending text, without characters that would steer a terminal. */
@@ -21,6 +23,11 @@ public final class BadField extends Refusal {
 
   public Field field() {
     return field;
+  }
+
+  /** The message without the name of the field, for a file that calls it otherwise. */
+  public String problem() {
+    return problem;
   }
 
   private static String printable(String text) {

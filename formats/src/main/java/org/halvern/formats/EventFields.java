@@ -10,6 +10,8 @@ import java.nio.ByteBuffer;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
 import org.halvern.model.Event;
 import org.halvern.model.Times;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,27 @@ public final class EventFields {
       @Nullable String value,
       @Nullable String unit,
       ZoneId zone) {
+    return parse(
+        id,
+        revision,
+        deleted,
+        patient,
+        code,
+        () -> EventTimes.parse(trim(time), zone),
+        () -> parseValue(trim(value)),
+        unit);
+  }
+
+  /** For a format that spells times and numbers its own way. A retraction asks for neither. */
+  static Event parse(
+      @Nullable String id,
+      @Nullable String revision,
+      @Nullable String deleted,
+      @Nullable String patient,
+      @Nullable String code,
+      LongSupplier time,
+      DoubleSupplier value,
+      @Nullable String unit) {
     long parsedRevision = parseRevision(trim(revision));
     boolean retracts = parseDeleted(trim(deleted));
     if (retracts && !trim(id).isEmpty()) {
@@ -54,8 +77,8 @@ public final class EventFields {
     if (retracts && trim(patient).isEmpty()) {
       throw new BadField(Field.ID, "is missing; a retraction needs the id of its event");
     }
-    long seconds = EventTimes.parse(trim(time), zone);
-    Event event = of(id, parsedRevision, patient, code, seconds, parseValue(trim(value)), unit);
+    Event event =
+        of(id, parsedRevision, patient, code, time.getAsLong(), value.getAsDouble(), unit);
     return retracts ? Event.retraction(event.id(), parsedRevision) : event;
   }
 
@@ -77,11 +100,23 @@ public final class EventFields {
     String trimmedUnit = trim(unit);
     String trimmedId = trim(id);
     if (trimmedId.isEmpty()) {
-      trimmedId = deriveId(trimmedPatient, trimmedCode, time, value, trimmedUnit);
+      trimmedId = deriveId("", trimmedPatient, trimmedCode, time, value, trimmedUnit);
     }
     return check(
         new Event(
             trimmedId, revision, false, trimmedPatient, trimmedCode, time, value, trimmedUnit));
+  }
+
+  /**
+   * Makes an event from a row of another format. Its id is derived from the content and the origin,
+   * because row ids repeat with other content, and equal content comes in different rows.
+   *
+   * @param origin names the table and the row
+   */
+  public static Event imported(
+      String origin, String patient, String code, long time, double value, String unit) {
+    return of(
+        deriveId(origin, patient, code, time, value, unit), 1, patient, code, time, value, unit);
   }
 
   /** Returns the event if it is one that {@link #parse} could have made. */
@@ -119,7 +154,7 @@ public final class EventFields {
       return Double.NaN;
     }
     // Double.parseDouble alone would also take "NaN", "0x1p3" and "5d".
-    if (!NUMBER_CHARS.matchesAllOf(text)) {
+    if (!hasOnlyNumberChars(text)) {
       throw badValue(text);
     }
     try {
@@ -129,23 +164,30 @@ public final class EventFields {
     }
   }
 
+  public static boolean hasOnlyNumberChars(String text) {
+    return NUMBER_CHARS.matchesAllOf(text);
+  }
+
   /** Stored ids depend on these bytes: changing them would duplicate every reloaded event. */
   private static String deriveId(
-      String patient, String code, long time, double value, String unit) {
+      String origin, String patient, String code, long time, double value, String unit) {
+    byte[] suffix = origin.getBytes(UTF_8);
     byte[][] texts = {patient.getBytes(UTF_8), code.getBytes(UTF_8), unit.getBytes(UTF_8)};
-    int textBytes = texts[0].length + texts[1].length + texts[2].length;
+    int textBytes = texts[0].length + texts[1].length + texts[2].length + suffix.length;
     ByteBuffer content = ByteBuffer.allocate(textBytes + 3 * Integer.BYTES + 2 * Long.BYTES);
     for (byte[] text : texts) {
       content.putInt(text.length).put(text);
     }
-    content.putLong(time).putLong(Double.doubleToLongBits(value + 0.0));
+    content.putLong(time).putLong(Double.doubleToLongBits(value + 0.0)).put(suffix);
     byte[] digest = SHA_256.hashBytes(content.array()).asBytes();
     return "h" + Base64.getUrlEncoder().encodeToString(Arrays.copyOf(digest, DERIVED_ID_BYTES));
   }
 
   private static long parseRevision(String text) {
     try {
-      return text.isEmpty() ? 1 : Long.parseLong(text);
+      return text.isEmpty()
+          ? 1
+          : Long.parseLong(text.endsWith(".0") ? text.substring(0, text.length() - 2) : text);
     } catch (NumberFormatException e) {
       throw badRevision(text);
     }
@@ -153,8 +195,8 @@ public final class EventFields {
 
   private static boolean parseDeleted(String text) {
     return switch (Ascii.toLowerCase(text)) {
-      case "", "false", "0" -> false;
-      case "true", "1" -> true;
+      case "", "false", "f", "no", "n", "0" -> false;
+      case "true", "t", "yes", "y", "1" -> true;
       default -> throw new BadField(Field.DELETED, text, "is neither true nor false");
     };
   }
@@ -190,7 +232,7 @@ public final class EventFields {
     return new BadField(Field.REVISION, text, "is not a whole number from 1");
   }
 
-  private static BadField badValue(String text) {
+  public static BadField badValue(String text) {
     return new BadField(Field.VALUE, text, "is not a number; write it like 1.5, or leave it empty");
   }
 }

@@ -1,179 +1,116 @@
 package org.halvern.formats;
 
-import com.google.common.base.Throwables;
-import de.siegmar.fastcsv.reader.CloseableIterator;
-import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.CsvRecord;
-import de.siegmar.fastcsv.reader.CsvRecordHandler;
-import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.Reader;
-import java.io.UncheckedIOException;
-import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.ZoneId;
-import java.util.EnumMap;
-import java.util.Map;
-import java.util.zip.ZipException;
+import java.util.Arrays;
+import java.util.List;
+import org.halvern.formats.table.CellText;
+import org.halvern.formats.table.DelimitedRows;
+import org.halvern.formats.table.WrittenTimes;
 import org.halvern.model.Event;
-import org.halvern.model.Refusal;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads an event file: UTF-8 CSV, plain or gzipped, with a header that names its columns in any
- * order. A bad row is refused with its file, line and column, where columns count fields from 1.
+ * Reads an event file: delimited text, plain or gzipped, with a header that names its columns in
+ * any order. A bad row is refused with its file, line and column, where columns count fields from
+ * 1.
  */
 public final class EventFileReader implements EventSource {
-  private static final int MAX_ROW_CHARS = 1 << 20;
+  private static final List<String> LABELS =
+      Arrays.stream(Field.values()).map(Field::label).toList();
 
   private final InputStream input;
   private final String name;
-  private final ZoneId zone;
-  private final Map<Field, Integer> columnOfField = new EnumMap<>(Field.class);
-  private @Nullable CloseableIterator<CsvRecord> rows;
-  private int columnCount;
-  private long line;
+  private final Notation notation;
+  private final int[] positions = new int[LABELS.size()];
+  private @Nullable DelimitedRows rows;
+
+  /** Whether the header shows that the file pads its cells, so that a space marks nothing. */
+  private boolean padded;
 
   /**
    * @param name what errors call the input
-   * @param zone the zone of a time of day that has no offset
    */
-  public EventFileReader(InputStream input, String name, ZoneId zone) {
+  public EventFileReader(InputStream input, String name, Notation notation) {
     this.input = input;
     this.name = name;
-    this.zone = zone;
-  }
-
-  public static EventFileReader open(Path file, ZoneId zone) throws IOException {
-    return new EventFileReader(Files.newInputStream(file), file.toString(), zone);
+    this.notation = notation;
   }
 
   @Override
   public @Nullable Event next() throws IOException {
-    try {
-      if (rows == null) {
-        rows = openRows();
-        readHeader(rows);
-      }
-      return rows.hasNext() ? toEvent(rows.next()) : null;
-    } catch (IOException | UncheckedIOException | CsvParseException e) {
-      throw unreadable(e);
+    if (rows == null) {
+      rows = DelimitedRows.open(input, name, notation, LABELS, /* bareTabs= */ false);
+      readHeader(rows);
     }
+    return rows.next() ? toEvent(rows) : null;
+  }
+
+  /** The header's other columns, among which a misspelt one may hide. */
+  public List<String> ignoredColumns() {
+    return rows == null
+        ? List.of()
+        : rows.columns().stream().filter(c -> !c.isEmpty() && !LABELS.contains(c)).toList();
   }
 
   @Override
   public void close() throws IOException {
-    try (input) {
-      if (rows != null) {
-        rows.close();
-      }
-    }
+    input.close();
   }
 
-  private CloseableIterator<CsvRecord> openRows() throws IOException {
-    Reader text = TextInput.open(input);
-    return CsvReader.builder()
-        .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
-        .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-        .allowUnclosedQuote(false)
-        .maxBufferSize(MAX_ROW_CHARS)
-        .build(
-            CsvRecordHandler.builder()
-                .maxFieldSize(MAX_ROW_CHARS)
-                .maxRecordSize(MAX_ROW_CHARS)
-                .build(),
-            text)
-        .iterator();
-  }
-
-  private void readHeader(CloseableIterator<CsvRecord> records) {
-    if (!records.hasNext()) {
-      throw refusal(1, 1, "the file is empty; it needs a header like id,patient,code,time");
+  private void readHeader(DelimitedRows header) {
+    if (header.columns().isEmpty()) {
+      throw header.bad(0, "the file is empty; it needs a header like id,patient,code,time");
     }
-    CsvRecord header = records.next();
-    line = header.getStartingLineNumber();
-    columnCount = header.getFieldCount();
-    for (int column = 0; column < columnCount; column++) {
-      for (Field field : Field.values()) {
-        if (header.getField(column).strip().equalsIgnoreCase(field.label())) {
-          if (has(field)) {
-            throw refusal(line, column + 1, "the header names " + field.label() + " twice");
-          }
-          columnOfField.put(field, column);
-        }
-      }
-    }
-    if (has(Field.ID) && has(Field.DELETED)) {
+    Arrays.setAll(positions, field -> header.position(LABELS.get(field)));
+    padded = Arrays.stream(positions).anyMatch(at -> at >= 0 && header.cell(at).startsWith(" "));
+    if (position(Field.ID) >= 0 && position(Field.DELETED) >= 0) {
       return; // A file of retractions needs no more.
     }
-    for (Field field : new Field[] {Field.PATIENT, Field.CODE, Field.TIME}) {
-      if (!has(field)) {
-        throw refusal(
-            line, 1, "the header has no " + field.label() + "; it needs patient, code and time");
+    for (Field field : List.of(Field.PATIENT, Field.CODE, Field.TIME)) {
+      if (position(field) < 0) {
+        throw header.bad(
+            0, "the header has no " + field.label() + "; it needs patient, code and time");
       }
     }
   }
 
-  private Event toEvent(CsvRecord row) {
-    line = row.getStartingLineNumber();
-    int fields = row.getFieldCount();
-    // A short row may be a file cut off mid-number, and a long one has shifted columns.
-    if (fields != columnCount) {
-      throw refusal(
-          line,
-          Math.min(fields, columnCount) + 1,
-          "the row has " + fields + " fields but the header has " + columnCount);
-    }
+  private Event toEvent(DelimitedRows row) {
     try {
       return EventFields.parse(
-          cell(row, Field.ID),
-          cell(row, Field.REVISION),
-          cell(row, Field.DELETED),
-          cell(row, Field.PATIENT),
-          cell(row, Field.CODE),
-          cell(row, Field.TIME),
-          cell(row, Field.VALUE),
-          cell(row, Field.UNIT),
-          zone);
+          text(row, Field.ID),
+          text(row, Field.REVISION),
+          text(row, Field.DELETED),
+          text(row, Field.PATIENT),
+          text(row, Field.CODE),
+          () -> WrittenTimes.parse(text(row, Field.TIME), notation),
+          () -> row.numbers().parse(text(row, Field.VALUE)),
+          text(row, Field.UNIT));
     } catch (BadField e) {
-      int column = columnOfField.getOrDefault(e.field(), 0) + 1;
-      throw refusal(line, column, String.valueOf(e.getMessage()));
+      throw row.bad(Math.max(0, position(e.field())), String.valueOf(e.getMessage()));
     }
   }
 
-  private boolean has(Field field) {
-    return columnOfField.containsKey(field);
-  }
-
-  private String cell(CsvRecord row, Field field) {
-    Integer column = columnOfField.get(field);
-    return column == null ? "" : row.getField(column);
-  }
-
-  /** Refuses a failure that lies in the file, and returns any other for the caller to throw. */
-  private IOException unreadable(Exception failure) {
-    Throwable cause = Throwables.getRootCause(failure);
-    String problem;
-    if (cause instanceof CharacterCodingException) {
-      problem = "the text from here on is not all UTF-8; save the file as UTF-8";
-    } else if (cause instanceof ZipException || cause instanceof EOFException) {
-      problem = "the gzip data is damaged or cut short";
-    } else if (cause instanceof IOException io) {
-      return io;
-    } else {
-      problem = "the row is not valid CSV: " + cause.getMessage();
+  /**
+   * Empty for no value. A space before a text keeps it literal; {@link EventFileWriter} uses it.
+   */
+  private String text(DelimitedRows row, Field field) {
+    String cell = position(field) < 0 ? "" : row.cell(position(field));
+    if (cell.isEmpty()) {
+      return cell;
     }
-    throw refusal(line + 1, 1, problem);
+    if (cell.charAt(0) == ' ' && !padded && field.isText()) {
+      return cell;
+    }
+    String text = CellText.trim(cell);
+    if ((field == Field.ID || field == Field.PATIENT) && CellText.isRoundedId(text)) {
+      throw new BadField(field, text, "was rounded by a spreadsheet; export the column as text");
+    }
+    boolean required = field == Field.PATIENT || field == Field.CODE;
+    return (required ? CellText.isNull(text) : CellText.isNullOrNotAvailable(text)) ? "" : text;
   }
 
-  private Refusal refusal(long badLine, int column, String problem) {
-    return new Refusal(
-        Refusal.Kind.BAD_INPUT,
-        name + ", line " + badLine + ", column " + column + ": " + problem,
-        new Refusal.Place(badLine, column));
+  private int position(Field field) {
+    return positions[field.ordinal()];
   }
 }

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
+import org.halvern.formats.table.CellText;
 import org.halvern.model.Event;
 
 /** Writes an event file that {@link EventFileReader} reads back as the same events. */
@@ -55,9 +56,18 @@ public final class EventFileWriter implements EventSink, Closeable {
     csv.close();
   }
 
-  /** A leading space stops a spreadsheet from running the text, and loading trims it off again. */
+  /**
+   * A leading space stops a spreadsheet from running the text, and {@link EventFileReader} from
+   * taking it for anything but itself. Loading trims it off again.
+   */
   private static String inert(String text) {
-    return !text.isEmpty() && FORMULA_STARTS.indexOf(text.charAt(0)) >= 0 ? " " + text : text;
+    boolean misread =
+        !text.isEmpty()
+            && (FORMULA_STARTS.indexOf(text.charAt(0)) >= 0
+                || CellText.isNullOrNotAvailable(text)
+                || CellText.isRoundedId(text)
+                || CellText.trim(text).length() != text.length());
+    return misread ? " " + text : text;
   }
 
   private static String format(double value) {

@@ -59,6 +59,15 @@ public final class EventTimes {
     }
   }
 
+  /** Like {@link #parse} for the shapes that are quick to read, and null for all other text. */
+  public static @Nullable Long parseIfCommon(String text, ZoneId zone) {
+    try {
+      return parseCommonShape(text, zone);
+    } catch (DateTimeException e) {
+      return null;
+    }
+  }
+
   /** The form {@code 2024-01-10T09:00:00Z}. */
   public static String format(long time) {
     return Instant.ofEpochSecond(time).toString();
@@ -77,7 +86,9 @@ public final class EventTimes {
     if (length == DATE_LENGTH) {
       return date.toEpochDay() * Times.SECONDS_PER_DAY;
     }
-    if (text.charAt(10) != 'T' || text.charAt(13) != ':' || text.charAt(16) != ':') {
+    if ((text.charAt(10) != 'T' && text.charAt(10) != ' ')
+        || text.charAt(13) != ':'
+        || text.charAt(16) != ':') {
       return null;
     }
     LocalTime time = LocalTime.of(digits(text, 11, 13), digits(text, 14, 16), digits(text, 17, 19));

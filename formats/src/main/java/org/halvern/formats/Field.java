@@ -13,6 +13,10 @@ public enum Field {
   VALUE,
   UNIT;
 
+  boolean isText() {
+    return this == ID || this == PATIENT || this == CODE || this == UNIT;
+  }
+
   public String label() {
     return name().toLowerCase(Locale.ROOT);
   }

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,7 +26,7 @@ class EventFileTest {
 
   private static List<Event> read(byte[] bytes) throws IOException {
     List<Event> events = new ArrayList<>();
-    try (var reader = new EventFileReader(new ByteArrayInputStream(bytes), "f", ZoneOffset.UTC)) {
+    try (var reader = new EventFileReader(new ByteArrayInputStream(bytes), "f", Notation.DEFAULT)) {
       reader.transferTo(events::add);
     }
     return events;
@@ -86,7 +85,7 @@ class EventFileTest {
       delimiter = '|',
       textBlock =
           """
-          e,1,p,c,2024-02-30,1   | column 5: time "2024-02-30" is not an ISO 8601
+          e,1,p,c,2024-02-30,1   | column 5: time "2024-02-30" names a day
           e,1,p,c,0000-01-01,1   | column 5: time is outside the years 1 to 9999
           e,1,p,c,2024-02-03,5d  | column 6: value "5d" is not a number
           e,1,p,c,2024-02-03,1e999 | column 6: value is too large

@@ -13,7 +13,6 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -103,7 +102,7 @@ class FileFuzzTest {
         folder.resolve("concept_ancestor.csv"),
         "ancestor_concept_id,descendant_concept_id\n1,2\n1,3\n2,9\n");
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    OmopVocabulary.read(folder, _ -> {}).vocabulary().writeTo(out);
+    OmopVocabulary.read(folder, Notation.DEFAULT, _ -> {}).vocabulary().writeTo(out);
     return out.toByteArray();
   }
 
@@ -120,7 +119,7 @@ class FileFuzzTest {
 
   private static List<Event> read(InputStream input) throws IOException {
     List<Event> events = new ArrayList<>();
-    try (EventFileReader reader = new EventFileReader(input, "file", ZoneId.of("Europe/Paris"))) {
+    try (EventFileReader reader = new EventFileReader(input, "file", Notation.DEFAULT)) {
       for (Event event = reader.next(); event != null; event = reader.next()) {
         events.add(event);
       }

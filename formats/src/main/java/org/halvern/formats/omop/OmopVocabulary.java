@@ -5,6 +5,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.halvern.formats.Notation;
+import org.halvern.formats.table.Row;
+import org.halvern.formats.table.Table;
 import org.halvern.formats.vocabulary.VocabularyBuilder;
 import org.halvern.model.Refusal;
 
@@ -33,9 +36,10 @@ public final class OmopVocabulary {
    *
    * @param rowsRead told of each row, for a progress bar
    */
-  public static Contents read(Path folder, LongConsumer rowsRead) throws IOException {
+  public static Contents read(Path folder, Notation notation, LongConsumer rowsRead)
+      throws IOException {
     OmopVocabulary reader = new OmopVocabulary();
-    OmopTable.find(folder, "concept")
+    Table.find(folder, "concept", notation)
         .orElseThrow(() -> new Refusal(Refusal.Kind.BAD_INPUT, folder + " has no concept.csv"))
         .read(
             List.of("concept_id", "vocabulary_id", "concept_code", "concept_name"),
@@ -43,29 +47,37 @@ public final class OmopVocabulary {
               reader.addConcept(row);
               rowsRead.accept(1);
             });
-    OmopTable ancestors = OmopTable.find(folder, "concept_ancestor").orElse(null);
+    Table ancestors = Table.find(folder, "concept_ancestor", notation).orElse(null);
     if (ancestors != null) {
       ancestors.read(
           List.of("ancestor_concept_id", "descendant_concept_id"),
           row -> {
-            reader.builder.link(reader.number(row.id(0)), reader.number(row.id(1)));
+            reader.builder.link(
+                reader.number(id(row, "ancestor_concept_id")),
+                reader.number(id(row, "descendant_concept_id")));
             rowsRead.accept(1);
           });
     }
     return new Contents(reader.builder, ancestors != null, reader.unlistedConcepts);
   }
 
-  private void addConcept(OmopTable.Row row) {
-    long id = row.id(0);
-    String code =
-        row.text(1).isEmpty() || row.text(2).isEmpty()
-            ? OmopCodes.unlisted(id)
-            : OmopCodes.of(row.text(1), row.text(2));
+  private static long id(Row row, String column) {
+    long id = row.whole(column);
+    if (id == 0 && row.text(column).isEmpty()) {
+      throw row.bad(column, column + " is missing");
+    }
+    return id;
+  }
+
+  private void addConcept(Row row) {
+    long id = id(row, "concept_id");
+    String code = OmopCodes.of(row);
     int known = numbersByConceptId.getOrDefault(id, -1);
     if (known < 0) {
-      numbersByConceptId.put(id, builder.add(code, row.text(3)));
+      numbersByConceptId.put(id, builder.add(code, row.literal("concept_name")));
     } else if (!builder.code(known).equals(code)) {
-      throw row.bad(0, "concept " + id + " is both " + builder.code(known) + " and " + code);
+      throw row.bad(
+          "concept_id", "concept " + id + " is both " + builder.code(known) + " and " + code);
     }
   }
 

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.zip.CRC32C;
+import org.halvern.formats.Notation;
 import org.halvern.formats.vocabulary.VocabularyBuilder;
 import org.halvern.formats.vocabulary.VocabularyFile;
 import org.halvern.formats.vocabulary.VocabularyFile.Concept;
@@ -41,7 +42,7 @@ class OmopVocabularyTest {
     Files.writeString(folder.resolve("CONCEPT.csv"), concepts);
     Files.writeString(folder.resolve("concept_ancestor.csv"), ancestors);
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    OmopVocabulary.read(folder, _ -> {}).vocabulary().writeTo(out);
+    OmopVocabulary.read(folder, Notation.DEFAULT, _ -> {}).vocabulary().writeTo(out);
     return out.toByteArray();
   }
 
@@ -82,7 +83,7 @@ class OmopVocabularyTest {
   void aBadRowIsNamed() {
     assertThatThrownBy(() -> build(CONCEPTS, ANCESTORS + "1,x\n"))
         .hasMessageEndingWith(
-            "concept_ancestor.csv, line 7, column 2: an id must be a whole number");
+            "concept_ancestor.csv, line 7, column 2: descendant_concept_id must be a whole number");
     assertThatThrownBy(() -> build(CONCEPTS + "1,Other,SNOMED,11\n", ANCESTORS))
         .hasMessageEndingWith("line 5, column 1: concept 1 is both SNOMED:10 and SNOMED:11");
     assertThatThrownBy(() -> build(CONCEPTS + "4,Cut\n", ANCESTORS))

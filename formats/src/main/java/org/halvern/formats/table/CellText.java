@@ -1,0 +1,52 @@
+package org.halvern.formats.table;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import java.util.regex.Pattern;
+
+/** What the text of a cell may stand for, besides itself. */
+public final class CellText {
+  /** Unlike {@link String#strip}, this takes no-break spaces and a stray byte order mark too. */
+  private static final CharMatcher PADDING =
+      CharMatcher.whitespace().or(CharMatcher.anyOf("\u200B\uFEFF")).precomputed();
+
+  private static final Pattern ROUNDED_ID = Pattern.compile("-?\\d([.,]\\d+)?E\\+\\d+");
+
+  private CellText() {}
+
+  public static String trim(String cell) {
+    return PADDING.trimFrom(cell);
+  }
+
+  /** Whether trimmed text is empty, or how a database writes that. */
+  public static boolean isNull(String text) {
+    return text.isEmpty() || text.equals("\\N") || Ascii.equalsIgnoreCase(text, "NULL");
+  }
+
+  /** Also takes how R and spreadsheets write it. "NA" is no such word where it could be sodium. */
+  public static boolean isNullOrNotAvailable(String text) {
+    return isNull(text) || text.equals("NA") || text.equals("N/A") || text.equals("#N/A");
+  }
+
+  /** Where a number belongs, more words can only mean that there is none. */
+  public static boolean meansNothing(String text) {
+    return isNull(text)
+        || switch (Ascii.toLowerCase(text)) {
+          case "na", "n/a", "#n/a", "<na>", "nan", "none", ".", "-" -> true;
+          default -> false;
+        };
+  }
+
+  /**
+   * Whether a spreadsheet has made a long id into the like of 1.23457E+11, merging it with others.
+   */
+  public static boolean isRoundedId(String text) {
+    int plus = text.length() - 3;
+    return plus > 0 && text.charAt(plus) == '+' && ROUNDED_ID.matcher(text).matches();
+  }
+
+  /** A header's cell as a column's name: " Person ID" is person_id. */
+  static String columnName(String cell) {
+    return Ascii.toLowerCase(PADDING.trimAndCollapseFrom(cell, '_'));
+  }
+}

@@ -1,0 +1,106 @@
+package org.halvern.formats.table;
+
+import java.util.regex.Pattern;
+import org.halvern.formats.BadField;
+import org.halvern.formats.EventFields;
+import org.halvern.formats.Field;
+import org.halvern.formats.Notation.DecimalMark;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The numbers of one file, which all have the same decimal mark.
+ *
+ * <p>Only a number like 1.234 or 1,234 has two readings. Unless the user has said which, its mark
+ * is a decimal one if the file's earlier numbers or else its separator agree (a point beside commas
+ * or tabs, a comma beside semicolons), and otherwise it is refused.
+ */
+public final class WrittenNumbers {
+  private static final Pattern TWO_READINGS = Pattern.compile("[-+]?[1-9]\\d{0,2}[.,]\\d{3}");
+  private static final Pattern GROUPED_WITH_POINT = grouped(",", "\\.");
+  private static final Pattern GROUPED_WITH_COMMA = grouped("\\.", ",");
+  private static final int MAX_GROUPED_CHARS = 64;
+  private static final String ADVICE = "; say which with --decimal point or --decimal comma";
+
+  private final @Nullable DecimalMark stated;
+  private final DecimalMark usual;
+  private @Nullable DecimalMark known;
+
+  WrittenNumbers(@Nullable DecimalMark stated, DecimalMark usual) {
+    this.stated = stated;
+    this.usual = usual;
+    this.known = stated;
+  }
+
+  /**
+   * Parses trimmed text; a word for no value gives NaN.
+   *
+   * @throws BadField if it is no number, or could be two
+   */
+  public double parse(String text) {
+    if (known == DecimalMark.POINT && isPlain(text)) {
+      return EventFields.parseValue(text);
+    }
+    if (CellText.meansNothing(text)) {
+      return Double.NaN;
+    }
+    String signed = text.replace('\u2212', '-');
+    DecimalMark mark = stated != null ? stated : markOf(signed);
+    double value = read(signed, mark == null ? usual : mark);
+    if (Double.isNaN(value)) {
+      throw EventFields.badValue(text);
+    }
+    if (mark != null) {
+      if (known != null && known != mark) {
+        throw new BadField(
+            Field.VALUE, text, "has another decimal mark than the numbers above it" + ADVICE);
+      }
+      known = mark;
+    }
+    return value;
+  }
+
+  /** Null for a number without point or comma. */
+  private @Nullable DecimalMark markOf(String text) {
+    int point = text.lastIndexOf('.');
+    int comma = text.lastIndexOf(',');
+    if (point < 0 && comma < 0) {
+      return null;
+    }
+    DecimalMark last = point > comma ? DecimalMark.POINT : DecimalMark.COMMA;
+    if (text.indexOf(point > comma ? '.' : ',') != Math.max(point, comma)) {
+      return point > comma ? DecimalMark.COMMA : DecimalMark.POINT; // Repeated, so it groups.
+    }
+    if (last != (known == null ? usual : known) && TWO_READINGS.matcher(text).matches()) {
+      throw new BadField(Field.VALUE, text, "could have decimals or thousands" + ADVICE);
+    }
+    return last;
+  }
+
+  private static double read(String text, DecimalMark mark) {
+    boolean point = mark == DecimalMark.POINT;
+    String plain = point ? text : text.replace(',', '.');
+    if (!isPlain(plain) || (!point && text.indexOf('.') >= 0)) {
+      Pattern grouped = point ? GROUPED_WITH_POINT : GROUPED_WITH_COMMA;
+      if (text.length() > MAX_GROUPED_CHARS || !grouped.matcher(text).matches()) {
+        return Double.NaN;
+      }
+      plain = text.replaceAll(point ? "[^-0-9.]" : "[^-0-9,]", "").replace(',', '.');
+    }
+    try {
+      return Double.parseDouble(plain);
+    } catch (NumberFormatException e) {
+      return Double.NaN;
+    }
+  }
+
+  private static boolean isPlain(String text) {
+    return text.length() > 1
+        ? EventFields.hasOnlyNumberChars(text)
+        : !CellText.meansNothing(text) && EventFields.hasOnlyNumberChars(text);
+  }
+
+  private static Pattern grouped(String groupMark, String decimalMark) {
+    return Pattern.compile(
+        "[-+]?[1-9]\\d{0,2}([" + groupMark + "\\h'\u2019]\\d{3})+(" + decimalMark + "\\d+)?");
+  }
+}

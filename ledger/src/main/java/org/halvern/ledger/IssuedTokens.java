@@ -1,6 +1,5 @@
 package org.halvern.ledger;
 
-import java.util.Objects;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -65,7 +65,7 @@ final class BulkChunk implements AutoCloseable {
     var chunk =
         new BulkManifest.Chunk(
             SegmentWriter.write(rows, 0, folder),
-            PatientTable.write(folder, names.names(), numbers),
+            PatientTable.write(folder, names.names(), 0, numbers),
             new RoaringBitmap());
     rows.clear();
     names = new NameTable();

@@ -13,18 +13,18 @@ import org.halvern.storage.codec.SealedFile;
  *
  * <pre>
  * body = stamp:i64 horizon:i64 waiting:Stamps withdrawn:Stamps count:i32 (part:i64 settledAt:i64)*
- *        patients:FileRef count:i32 (segment:FileRef adoptedAt:i64 Kills)*
+ *        count:i32 patients:FileRef* count:i32 (segment:FileRef adoptedAt:i64 Kills)*
  * </pre>
+ *
+ * Version 1 has one file of patients, and no count before it.
  *
  * @param state a state with no rows in its tails
  */
-record Checkpoint(StoreState state, List<StoreHead.Release> releases, FileRef patients) {
+record Checkpoint(StoreState state, List<StoreHead.Release> releases, List<FileRef> patients) {
   private static final String MANIFEST = "store.manifest";
 
-  /** Links the files into the folder, writes the manifest and syncs. */
-  void writeTo(Path folder, Path patientsFile) {
-    StoreFiles.createFolder(folder);
-    StoreFiles.share(patientsFile, folder.resolve(patients.name()));
+  /** Links the segments into a folder that has the patients, writes the manifest and syncs. */
+  void writeTo(Path folder) {
     for (Layer layer : state.segments()) {
       StoreFiles.share(layer.segment().file, folder.resolve(layer.segment().ref.name()));
     }
@@ -43,7 +43,10 @@ record Checkpoint(StoreState state, List<StoreHead.Release> releases, FileRef pa
       out.writeLong(release.part());
       out.writeLong(release.settledAt());
     }
-    patients.write(out);
+    out.writeInt(patients.size());
+    for (FileRef file : patients) {
+      file.write(out);
+    }
     out.writeInt(state.segments().size());
     for (Layer layer : state.segments()) {
       layer.segment().ref.write(out);
@@ -62,7 +65,7 @@ record Checkpoint(StoreState state, List<StoreHead.Release> releases, FileRef pa
           () -> {
             SealedFile.verify(file, StoreFiles.CHECKPOINT_MANIFEST);
             try (DataInputStream in = SealedFile.stream(file)) {
-              return read(in, folder, workFolder, segments);
+              return read(in, SealedFile.versionOf(file), folder, workFolder, segments);
             }
           });
     } catch (RuntimeException e) {
@@ -72,7 +75,8 @@ record Checkpoint(StoreState state, List<StoreHead.Release> releases, FileRef pa
   }
 
   private static Checkpoint read(
-      DataInputStream in, Path folder, Path workFolder, List<Layer> segments) throws IOException {
+      DataInputStream in, int version, Path folder, Path workFolder, List<Layer> segments)
+      throws IOException {
     long stamp = in.readLong();
     long horizon = in.readLong();
     Stamps waiting = Stamps.read(in);
@@ -81,7 +85,10 @@ record Checkpoint(StoreState state, List<StoreHead.Release> releases, FileRef pa
     for (int left = in.readInt(); left > 0; left--) {
       releases.add(new StoreHead.Release(in.readLong(), in.readLong()));
     }
-    FileRef patients = FileRef.read(in);
+    List<FileRef> patients = new ArrayList<>();
+    for (int left = version == 1 ? 1 : in.readInt(); left > 0; left--) {
+      patients.add(FileRef.read(in));
+    }
     for (int left = in.readInt(); left > 0; left--) {
       FileRef ref = FileRef.read(in);
       long adoptedAt = in.readLong();

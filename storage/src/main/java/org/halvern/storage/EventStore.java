@@ -4,14 +4,13 @@ import java.nio.file.Path;
 import java.util.List;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One site replica's events. The site's replicated log is its write-ahead log: only a {@link
  * #checkpoint} is durable, and the log is replayed from there after a restart.
  *
- * <p>One thread applies, settles, adopts and checkpoints, with stamps that start at 1 and never
- * fall. Any thread may call the rest. A failed disk throws {@link java.io.UncheckedIOException} and
+ * <p>One thread applies, settles, adopts and freezes, with stamps that start at 1 and never fall.
+ * Any thread may call the rest. A failed disk throws {@link java.io.UncheckedIOException} and
  * leaves the contents as they were; a damaged file throws {@link CorruptStoreException}.
  */
 public final class EventStore implements AutoCloseable {
@@ -26,15 +25,13 @@ public final class EventStore implements AutoCloseable {
   private final ReadCache cache;
   private final Maintenance maintenance;
 
-  /** The patient table as last written, which checkpoints share until it grows. */
-  private @Nullable FileRef patientsFile;
-
-  private int patientsInFile;
+  private final PatientFiles patientFiles;
 
   private EventStore(Path folder, StoreOptions options, StoreHead head) {
     this.folder = folder;
     this.options = options;
     this.head = head;
+    patientFiles = new PatientFiles(patients, folder);
     idJoin = new IdJoin(options);
     cache = new ReadCache(options.cacheBytes());
     maintenance = new Maintenance(head, folder, options, idJoin);
@@ -55,11 +52,7 @@ public final class EventStore implements AutoCloseable {
     Checkpoint saved = Checkpoint.open(checkpoint, workFolder);
     var store = new EventStore(workFolder, options, new StoreHead(saved.state(), saved.releases()));
     try {
-      String name = saved.patients().name();
-      store.patients.load(checkpoint, saved.patients());
-      StoreFiles.share(checkpoint.resolve(name), workFolder.resolve(name));
-      store.patientsFile = saved.patients();
-      store.patientsInFile = store.patients.size();
+      store.patientFiles.restore(checkpoint, saved.patients());
       return store;
     } catch (RuntimeException e) {
       store.close();
@@ -145,40 +138,21 @@ public final class EventStore implements AutoCloseable {
     }
   }
 
-  /**
-   * Fills a folder with links to immutable files that hold all that was applied, and syncs it.
-   * Files of the same name, other than the manifest, have the same bytes in every checkpoint.
-   */
+  /** All that was applied so far, for a checkpoint. This touches no disk. The caller closes it. */
+  public FrozenStore freeze() {
+    return new FrozenStore(head, patientFiles, patients.size(), folder, options.segmentRows());
+  }
+
+  /** Freezes the store and writes it to a folder. */
   public void checkpoint(Path target) {
-    flushEverything();
-    FileRef names = currentPatientsFile();
-    StoreHead.Pin pin;
-    List<StoreHead.Release> releases;
-    synchronized (head) {
-      releases = head.releases();
-      pin = head.pin();
-    }
-    try (pin) {
-      if (CompactionPolicy.rowsOf(pin.state.tails()) > 0) {
-        throw new IllegalStateException("a batch was applied during a checkpoint");
-      }
-      new Checkpoint(pin.state, releases, names).writeTo(target, folder.resolve(names.name()));
+    try (FrozenStore frozen = freeze()) {
+      frozen.writeTo(target);
     }
   }
 
-  private FileRef currentPatientsFile() {
-    FileRef previous = patientsFile;
-    int count = patients.size();
-    if (previous != null && patientsInFile == count) {
-      return previous;
-    }
-    FileRef written = patients.writeTo(folder);
-    patientsFile = written;
-    patientsInFile = count;
-    if (previous != null) {
-      StoreFiles.delete(folder.resolve(previous.name()));
-    }
-    return written;
+  /** The disk that only the last checkpoint holds, since compaction has replaced its segments. */
+  public long outdatedCheckpointBytes() {
+    return head.replacedBytes();
   }
 
   /**
@@ -212,15 +186,11 @@ public final class EventStore implements AutoCloseable {
 
   /** Rewrites, before it returns, all that is stored now into disjoint segments. */
   public void compact() {
-    flushEverything();
-    maintenance.compactEverything();
-  }
-
-  private void flushEverything() {
     synchronized (head) {
       head.publish(head.state().withFreshTail());
     }
     maintenance.flush();
+    maintenance.compactEverything();
   }
 
   public StoreStats stats() {

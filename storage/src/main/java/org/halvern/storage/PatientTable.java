@@ -61,24 +61,24 @@ public final class PatientTable {
     return number < entryOfNumberPlusOne.length ? entryOfNumberPlusOne[number] - 1 : ABSENT;
   }
 
-  /** Writes the table as it is now, without holding up its other users. */
-  FileRef writeTo(Path folder) {
+  /** Writes a stretch of the pairs, in order of arrival, without holding up other users. */
+  FileRef writeTo(Path folder, int fromEntry, int toEntry) {
     int[] numbers;
     synchronized (this) {
-      numbers = numberOfEntry.toArray();
+      numbers = Arrays.copyOfRange(numberOfEntry.buffer, fromEntry, toEntry);
     }
-    return write(folder, names.names(), numbers);
+    return write(folder, names.names(), fromEntry, numbers);
   }
 
-  /** Writes the first names of a list, with their numbers. */
-  static FileRef write(Path folder, NameList names, int[] numbers) {
+  /** Writes consecutive names of a list, with their numbers. */
+  static FileRef write(Path folder, NameList names, int firstName, int[] numbers) {
     String name = StoreFiles.newName("patients");
     Path file = folder.resolve(name);
     SealedFile.BodyWriter body =
         out -> {
           out.writeInt(numbers.length);
           for (int entry = 0; entry < numbers.length; entry++) {
-            byte[] utf8 = names.utf8(entry);
+            byte[] utf8 = names.utf8(firstName + entry);
             out.writeInt(numbers[entry]);
             out.writeInt(utf8.length);
             out.write(utf8);

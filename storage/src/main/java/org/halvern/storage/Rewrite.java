@@ -28,7 +28,7 @@ final class Rewrite implements AutoCloseable {
   private final LongConsumer addRowKill = rowKills::add;
   private long newestStamp;
 
-  /** The inputs are all segments, pinned by the caller, or all full tails. */
+  /** The inputs are all segments, pinned by the caller, or all tails that have rows. */
   Rewrite(
       List<Layer> inputs,
       Retention retention,
@@ -149,6 +149,11 @@ final class Rewrite implements AutoCloseable {
       outputs.getLast().siblings = outputs.getFirst().serial;
       rows.clear();
     }
+  }
+
+  /** What has been written, which stays open until this is installed or closed. */
+  List<Layer> outputs() {
+    return outputs.stream().map(segment -> Layer.of(segment, Kills.NONE)).toList();
   }
 
   /**

@@ -2,8 +2,11 @@ package org.halvern.storage;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +21,33 @@ final class StoreHead {
   private final Deque<Release> releases;
   private volatile StoreState state;
   private volatile boolean closed;
+
+  /** The size of each of the store's segments that the last checkpoint has too. */
+  private volatile Map<FileRef, Long> savedBytes;
+
   private volatile @Nullable CorruptStoreException corruption;
 
   StoreHead(StoreState state, List<Release> releases) {
     this.state = state;
     this.releases = new ArrayDeque<>(releases);
+    savedBytes = bytesByFile(state);
+  }
+
+  void noteSaved(StoreState saved) {
+    savedBytes = bytesByFile(saved);
+  }
+
+  /** The size of the last checkpoint's segments that compaction has replaced since. */
+  long replacedBytes() {
+    Map<FileRef, Long> replaced = new HashMap<>(savedBytes);
+    state().segments().forEach(layer -> replaced.remove(layer.segment().ref));
+    return replaced.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  private static Map<FileRef, Long> bytesByFile(StoreState state) {
+    return state.segments().stream()
+        .map(Layer::segment)
+        .collect(Collectors.toMap(segment -> segment.ref, segment -> segment.diskBytes, Math::max));
   }
 
   /** The current state. Its files may be read only under the monitor, or through {@link #pin}. */

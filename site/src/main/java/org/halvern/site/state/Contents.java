@@ -6,23 +6,24 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedSet;
+import java.util.UUID;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.halvern.formats.EventStream;
 import org.halvern.ledger.SiteReport;
 import org.halvern.model.Event;
 import org.halvern.replication.Entry;
 import org.halvern.replication.Mark;
+import org.halvern.replication.ReplicatedState.Capture;
 import org.halvern.site.proto.Command;
 import org.halvern.site.proto.PartWrite;
 import org.halvern.site.proto.SiteCheckpoint;
 import org.halvern.site.proto.Verdict;
 import org.halvern.site.proto.Write;
 import org.halvern.storage.EventStore;
+import org.halvern.storage.FrozenStore;
 import org.halvern.storage.Outcome;
 import org.halvern.storage.PatientTable;
 import org.halvern.storage.StoreOptions;
@@ -46,8 +47,8 @@ public final class Contents {
   private volatile SiteReport progress;
   private volatile boolean replaced;
 
-  /** The size of each file of the newest checkpoint, by name. */
-  private volatile Map<String, Long> savedFileBytes = Map.of();
+  /** The size of the staged loads in the newest checkpoint. */
+  private volatile long savedStagedBytes;
 
   private Contents(Path folder, EventStore store, SiteCheckpoint saved, Mark mark) {
     this.folder = folder;
@@ -74,7 +75,7 @@ public final class Contents {
     try {
       contents.store.expireBefore(saved.getExpiredBefore());
       contents.loads.restore(saved.getStagedLoadsList(), checkpoint);
-      contents.noteSaved(checkpoint);
+      contents.noteSaved(saved, checkpoint);
       return contents;
     } catch (IOException | RuntimeException e) {
       contents.close();
@@ -104,11 +105,7 @@ public final class Contents {
    * has replaced since, and loads that were still staged.
    */
   public long outdatedCheckpointBytes() {
-    Path storeFolder = folder.resolve(STORE_FOLDER);
-    return savedFileBytes.entrySet().stream()
-        .filter(file -> !Files.exists(storeFolder.resolve(file.getKey())))
-        .mapToLong(Map.Entry::getValue)
-        .sum();
+    return store.outdatedCheckpointBytes() + savedStagedBytes;
   }
 
   /** Whether a restore has begun to put other contents in the place of these. */
@@ -150,28 +147,50 @@ public final class Contents {
     return verdicts;
   }
 
-  /** Fills an empty folder with hard links to the state's files, and returns it. */
-  Path saveTo(Path checkpoint) throws IOException {
-    store.checkpoint(checkpoint);
-    SiteCheckpoint saved =
+  /** Freezes the state. It touches the disk only to link the files of loads that are staged. */
+  Capture capture() throws IOException {
+    SiteCheckpoint.Builder saved =
         SiteCheckpoint.newBuilder()
             .setFormat(Commands.FORMAT)
             .putAllUnsettledParts(parts.byStamp())
-            .addAllStagedLoads(loads.saveTo(checkpoint))
             .setExpiredBefore(expiredBefore)
-            .addAllRefusedNonces(refusedNonces)
-            .build();
-    Files.write(checkpoint.resolve(STATE_FILE), saved.toByteArray());
-    noteSaved(checkpoint);
-    return checkpoint;
+            .addAllRefusedNonces(refusedNonces);
+    Path staged = folder.resolve("capture-" + UUID.randomUUID());
+    try {
+      if (loads.size() > 0) {
+        saved.addAllStagedLoads(loads.saveTo(Files.createDirectory(staged)));
+      }
+      return capture(saved.build(), staged, store.freeze());
+    } catch (IOException | RuntimeException e) {
+      Folders.discard(staged);
+      throw e;
+    }
   }
 
-  private void noteSaved(Path checkpoint) throws IOException {
-    savedFileBytes =
-        Folders.list(checkpoint).stream()
-            .collect(
-                Collectors.toMap(
-                    file -> file.getFileName().toString(), file -> file.toFile().length()));
+  private Capture capture(SiteCheckpoint saved, Path staged, FrozenStore frozen) {
+    return new Capture() {
+      @Override
+      public void writeTo(Path checkpoint) throws IOException {
+        frozen.writeTo(checkpoint);
+        if (saved.getStagedLoadsCount() > 0) {
+          for (Path file : Folders.list(staged)) {
+            Files.createLink(checkpoint.resolve(file.getFileName()), file);
+          }
+        }
+        Files.write(checkpoint.resolve(STATE_FILE), saved.toByteArray());
+        noteSaved(saved, checkpoint);
+      }
+
+      @Override
+      public void close() {
+        frozen.close();
+        Folders.discard(staged);
+      }
+    };
+  }
+
+  private void noteSaved(SiteCheckpoint saved, Path checkpoint) throws IOException {
+    savedStagedBytes = StagedLoads.savedBytes(saved.getStagedLoadsList(), checkpoint);
   }
 
   void close() {

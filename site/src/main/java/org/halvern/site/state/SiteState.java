@@ -67,27 +67,7 @@ public final class SiteState implements ReplicatedState, AutoCloseable {
 
   @Override
   public Capture capture(Mark mark) throws IOException {
-    Path frozen = Files.createTempDirectory(scratch, "capture-");
-    try {
-      Contents current = contents();
-      watched(() -> current.saveTo(frozen));
-    } catch (IOException | RuntimeException e) {
-      Folders.discard(frozen);
-      throw e;
-    }
-    return new Capture() {
-      @Override
-      public void writeTo(Path folder) throws IOException {
-        for (Path file : Folders.list(frozen)) {
-          Files.createLink(folder.resolve(file.getFileName()), file);
-        }
-      }
-
-      @Override
-      public void close() {
-        Folders.discard(frozen);
-      }
-    };
+    return watched(() -> contents().capture());
   }
 
   @Override

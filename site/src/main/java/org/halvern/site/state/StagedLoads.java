@@ -121,6 +121,16 @@ public final class StagedLoads {
     return saved;
   }
 
+  static long savedBytes(List<StagedLoad> saved, Path checkpoint) throws IOException {
+    long bytes = 0;
+    for (StagedLoad load : saved) {
+      for (int i = 0; i < load.getFileNamesCount(); i++) {
+        bytes += Files.size(savedFileOf(load, i, checkpoint));
+      }
+    }
+    return bytes;
+  }
+
   void restore(List<StagedLoad> saved, Path checkpoint) throws IOException {
     for (StagedLoad load : saved) {
       List<Path> files = new ArrayList<>();

@@ -29,8 +29,12 @@ public final class SealedFile {
   static final int HEADER_BYTES = 8;
   private static final int CHUNK_BYTES = 1 << 16;
 
-  /** What a file holds, and the version of that format which this release writes and reads. */
-  public record Format(int kind, int version) {}
+  /** What a file holds, the version that this release writes, and the oldest that it reads. */
+  public record Format(int kind, int version, int oldestVersion) {
+    public Format(int kind, int version) {
+      this(kind, version, version);
+    }
+  }
 
   /** The file is missing, or is not what was written. */
   public static final class DamageException extends IOException {
@@ -82,7 +86,7 @@ public final class SealedFile {
       expect("magic number", MAGIC, fields.getInt());
       expect("kind", format.kind(), fields.getShort());
       int version = fields.getShort();
-      if (version != format.version()) {
+      if (version < format.oldestVersion() || version > format.version()) {
         // Not damage: wiping the replica would be the wrong cure for running an old release.
         throw new IOException(
             "%s has format version %d, but this release reads version %d"
@@ -97,6 +101,13 @@ public final class SealedFile {
   public static void expect(String what, int expected, int found) throws DamageException {
     if (expected != found) {
       throw new DamageException("expected %s %08x, found %08x".formatted(what, expected, found));
+    }
+  }
+
+  /** The format version of a verified file. */
+  public static int versionOf(Path file) throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      return littleEndian(in.readNBytes(HEADER_BYTES)).getShort(HEADER_BYTES - Short.BYTES);
     }
   }
 

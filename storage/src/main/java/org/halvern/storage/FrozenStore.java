@@ -1,0 +1,54 @@
+package org.halvern.storage;
+
+import java.nio.file.Path;
+import java.util.List;
+
+/** A store's contents at one instant, which can be written as a checkpoint while writes go on. */
+public final class FrozenStore implements AutoCloseable {
+  private final StoreHead head;
+  private final StoreHead.Pin pin;
+  private final List<StoreHead.Release> releases;
+  private final Retention retention;
+  private final PatientFiles patients;
+  private final int patientCount;
+  private final Path workFolder;
+  private final int segmentRows;
+
+  FrozenStore(
+      StoreHead head, PatientFiles patients, int patientCount, Path workFolder, int segmentRows) {
+    this.head = head;
+    this.patients = patients;
+    this.patientCount = patientCount;
+    this.workFolder = workFolder;
+    this.segmentRows = segmentRows;
+    synchronized (head) {
+      releases = head.releases();
+      retention = head.retention();
+      pin = head.pin();
+    }
+  }
+
+  /**
+   * Fills a folder with links to immutable files, and syncs it. Files of the same name, other than
+   * the manifest, have the same bytes in every checkpoint. The tails become a segment of the
+   * checkpoint's own, so a checkpoint causes no flush and no compaction in the store.
+   */
+  public void writeTo(Path target) {
+    StoreState state = pin.state;
+    StoreFiles.createFolder(target);
+    List<FileRef> names = patients.saveTo(target, patientCount);
+    List<Layer> tails = state.tails().stream().filter(tail -> tail.rows() > 0).toList();
+    try (var rewrite = new Rewrite(tails, retention, workFolder, segmentRows, () -> false)) {
+      rewrite.copyTails();
+      StoreState flushed = state.plusSegments(rewrite.outputs());
+      new Checkpoint(flushed.withLayers(flushed.segments(), List.of()), releases, names)
+          .writeTo(target);
+    }
+    head.noteSaved(state);
+  }
+
+  @Override
+  public void close() {
+    pin.close();
+  }
+}

@@ -1,0 +1,42 @@
+# Bugs that the history checker found
+
+The checker ([docs/promises.md](../docs/promises.md)) first ran after the modules' own fault tests had, so this is what those had left. The bugs that they
+found in Ratis and in catch-up are in [ratis-over-our-own-transport.md](ratis-over-our-own-transport.md).
+
+A seed fixes the schedule but not the timing. "Replay" gives the command, and says so where it does not hit the bug every time.
+
+## In the system
+
+| Symptom | Found by | Replay | Outcome |
+| --- | --- | --- | --- |
+| A query that had timed out kept a core busy on every replica that it was hedged to, and each further one took another core. One patient with 40,000 instants under `ALL WITHIN` was enough. | Looking for a query heavy enough to test the promise with; then `stops-work`, on b8882f7 | Any seed, such as `checker/check run --seed 20 --tls --faults 30` | Fixed: the sweep within one patient can be cancelled, and is no longer quadratic. |
+| While a restored site awaited `accept-loss`, every query waited its whole 9 s. With the same site dead it took 0.2 s. | `incomplete-soon` | `checker/check run --seed 100 --faults 3 --acts` | Fixed: a site whose replicas run but do not serve counts as down. |
+| Three queries on a snapshot that was being expired waited to their deadline, and were told to narrow the query. | `stays-available`, on 91c1a54 | `checker/check run --seed 7 --faults 40 --acts`; needs a query in flight at the expiry | Fixed: the 410 is passed on. |
+| With two sites missing, and one of them just coming back unable to serve, 1 query in about 100 was refused at its deadline and not answered incomplete. | `stays-available`, on ef41485 | `checker/check run --seed 23 --faults 40 --acts`; a race | Open. |
+| A JVM warning went to standard output, and broke `status --json`. | The checker's own start, with two process namespaces sharing `/tmp` | | Reported; the checker's commands run without the JVM's performance file. |
+
+## In the checker
+
+When a run failed we first asked whether the promise says what the judge demanded. Each change below was read by someone other than its author, where the last column says so.
+
+| False alarm or gap | Change | Review |
+| --- | --- | --- |
+| A split of the network in halves counted one random half as cut off, and forbade acknowledgments there even if it held both majorities (seed 7). | The side without the ledger's majority is cut off, and the other must carry on. | As strict or stricter. |
+| A site counted as "known to be down" once any answer had named it, even one that had only met its own 4 s deadline (seed 8, 2.1 s). | It is known once a gateway gives up early or has waited the documented 5 s. The 2 s limit stayed. | As strict or stricter. |
+| The slow answers during a restore, above, looked like a false alarm: the site's replicas were running, so we excused them. | **That was wrong, and hid a real bug.** The excuse was taken out. | The review caught it. |
+| Any partial fault in a group excused the 5 s write recovery. | Only a slow or half-connected leader does. Nine earlier histories passed the stricter rule. | The review asked for it. |
+| An added site had to be in every snapshot once `add-site` returned (seed 22). The command says that it enters once it runs. | It must be from its first acknowledgment on. | |
+| Around an accepted loss, other sites' exports were left out of the earlier half of the history, so one snapshot could not be rebuilt. | They are split by time. Snapshots on both sides must also form one chain. | Sound; the chain was its addition. |
+
+## Not explained
+
+In seed 7 on 91c1a54, one site with no fault of its own slowed to 5 to 10 s a write for about 20 s, while the other sites took 0.3 s. That broke four timing rules.
+The machine was shared, with 5 to 10 runnable threads for each core, and the logs show nothing. We suspect that those JVMs were starved, but did not show it.
+
+## How snapshots are rebuilt, and why
+
+The obvious way is to trust each acknowledgment's version. It fails twice: a retry's version can be higher than the one in which the write appeared, and a write with no answer has none.
+Exporting every version costs too much, and adding the markers to each query would change its plan. So markers are asked for by a second query on the same snapshot.
+
+Giving each marker a new patient would have been simpler. But a new patient is registered with the ledger before the write is logged, so no write would ever have been
+logged while the ledger was away, which is one of the states most worth testing. Markers therefore reuse 2,000 patients.

@@ -110,6 +110,7 @@ public final class EventFileReader implements EventSource {
     return (required ? CellText.isNull(text) : CellText.isNullOrNotAvailable(text)) ? "" : text;
   }
 
+  @SuppressWarnings("EnumOrdinal") // Read for every cell, and never stored.
   private int position(Field field) {
     return positions[field.ordinal()];
   }

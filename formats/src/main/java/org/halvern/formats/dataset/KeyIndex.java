@@ -67,6 +67,7 @@ public final class KeyIndex implements AutoCloseable {
     }
   }
 
+  @SuppressWarnings("MustBeClosedChecker") // The arena is closed by the next growth, or by close.
   private void grow() throws IOException {
     MemorySegment old = slots;
     long bytes = Math.max(FIRST_SLOTS, capacity() * 2) * SLOT_BYTES;

@@ -7,8 +7,6 @@ import java.nio.ByteOrder;
 public final class Bits {
   public static final ValueLayout.OfLong LONG =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-  public static final ValueLayout.OfInt INT =
-      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
   /** The widest field that one unaligned load covers wherever in a byte it starts. */
   static final int WIDEST_UNALIGNED_FIELD = 57;

@@ -35,6 +35,7 @@ import picocli.CommandLine.Command;
       StatusCommand.class,
       LoadCommand.class,
       QueryCommand.class,
+      CohortCommand.class,
       ExportCommand.class,
       VerifyCommand.class,
       VocabularyCommand.class,

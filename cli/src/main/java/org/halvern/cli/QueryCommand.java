@@ -3,12 +3,10 @@ package org.halvern.cli;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.time.Duration;
 import org.halvern.client.Answer;
 import org.halvern.client.HalvernClient;
 import org.halvern.client.QueryRequest;
 import org.halvern.model.Refusal;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,6 +21,7 @@ import picocli.CommandLine.Option;
 final class QueryCommand extends HalvernCommand {
   @Mixin private final ClusterOptions cluster = new ClusterOptions();
   @Mixin private final QueryText queryText = new QueryText();
+  @Mixin private final QueryOptions options = new QueryOptions();
 
   @Option(names = "--json", description = "Prints the HTTP body, for an error too.")
   private boolean json;
@@ -35,18 +34,6 @@ final class QueryCommand extends HalvernCommand {
 
   @Option(names = "--index", description = "Lists the patients, each with an index date.")
   private boolean index;
-
-  @Option(
-      names = "--snapshot",
-      paramLabel = "ID",
-      description = "Asks on this earlier snapshot, not on the newest.")
-  private @Nullable String snapshot;
-
-  @Option(
-      names = "--timeout-ms",
-      paramLabel = "N",
-      description = "How long to wait for slow sites (default: ${DEFAULT-VALUE}).")
-  private int timeoutMillis = 9000;
 
   @Override
   public Integer call() throws IOException {
@@ -69,11 +56,7 @@ final class QueryCommand extends HalvernCommand {
   }
 
   private QueryRequest request(String text) {
-    if (timeoutMillis <= 0) {
-      throw new Refusal(Refusal.Kind.BAD_INPUT, "--timeout-ms must be at least 1");
-    }
-    QueryRequest request =
-        QueryRequest.of(text).atSnapshot(snapshot).withTimeout(Duration.ofMillis(timeoutMillis));
+    QueryRequest request = options.request(text);
     request = members || index ? request.withMembers() : request;
     request = attrition ? request.with("attrition", true) : request;
     return index ? request.with("index", true) : request;

@@ -55,6 +55,8 @@ class RolesTest {
       GET /metrics                             status
       GET /v1/sites                            status
       POST /v1/queries                         counts members
+      POST /v1/cohorts                         members
+      POST /v1/readings                        counts members
       GET /v1/codes                            counts members
       GET /v1/vocabularies/{version}           counts members
       POST /v1/vocabularies

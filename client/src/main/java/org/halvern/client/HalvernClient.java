@@ -12,10 +12,13 @@ import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -128,11 +131,40 @@ public final class HalvernClient implements AutoCloseable {
   public Answer query(QueryRequest query) {
     Duration timeout = query.timeout();
     HttpRequest.Builder request = json("POST", query.body()).timeout(timeout.plus(QUERY_GRACE));
-    Predicate<Reply> incomplete = r -> r.body().path("status").asText().equals("incomplete");
-    Reply reply = exchange(gateways, "/v1/queries", request, timeout, incomplete);
-    return incomplete.test(reply)
+    Reply reply = exchange(gateways, "/v1/queries", request, timeout, Reply::isIncomplete);
+    return reply.isIncomplete()
         ? new Answer.Incomplete(reply.body())
         : new Answer.Complete(reply.body());
+  }
+
+  /**
+   * Writes a query's cohort into {@code zip}, as {@code POST /v1/cohorts} gives it.
+   *
+   * @return the answer if it is incomplete, in which case there is no cohort to write
+   */
+  public Optional<Answer.Incomplete> exportCohort(QueryRequest query, Path zip) {
+    Duration timeout = query.timeout();
+    HttpRequest.Builder request = json("POST", query.body()).timeout(timeout.plus(QUERY_GRACE));
+    return gateways.call(
+        timeout,
+        node -> {
+          HttpRequest addressed = request.uri(node.resolve("/v1/cohorts")).build();
+          HttpResponse<InputStream> response =
+              gateways.send(addressed, HttpResponse.BodyHandlers.ofInputStream(), SILENCE, timeout);
+          try (InputStream body = response.body()) {
+            if (response.statusCode() == 200) {
+              try (OutputStream file = Files.newOutputStream(zip)) {
+                body.transferTo(file);
+              }
+              return Optional.empty();
+            }
+            Reply reply = Reply.parse(response.statusCode(), body.readAllBytes());
+            if (!reply.isIncomplete()) {
+              throw reply.refusal();
+            }
+            return Optional.of(new Answer.Incomplete(reply.body()));
+          }
+        });
   }
 
   /** Saves all of the events or none. Returns the site version from which snapshots hold them. */

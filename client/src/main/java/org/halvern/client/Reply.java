@@ -34,6 +34,10 @@ public record Reply(int status, JsonNode body) {
     return body;
   }
 
+  boolean isIncomplete() {
+    return body.path("status").asText().equals("incomplete");
+  }
+
   /** This reply's error. Only a 4xx is final; the rest are {@code UNAVAILABLE}. */
   Refusal refusal() {
     boolean isFinal = status / 100 == 4 && status != 408 && status != 429;

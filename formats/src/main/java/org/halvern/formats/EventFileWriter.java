@@ -17,7 +17,6 @@ import org.halvern.model.Event;
 /** Writes an event file that {@link EventFileReader} reads back as the same events. */
 public final class EventFileWriter implements EventSink, Closeable {
   private static final int BUFFER_CHARS = 1 << 16;
-  private static final String FORMULA_STARTS = "=+-@";
 
   private final CsvWriter csv;
 
@@ -63,7 +62,7 @@ public final class EventFileWriter implements EventSink, Closeable {
   private static String inert(String text) {
     boolean misread =
         !text.isEmpty()
-            && (FORMULA_STARTS.indexOf(text.charAt(0)) >= 0
+            && (CellText.startsFormula(text)
                 || CellText.isNullOrNotAvailable(text)
                 || CellText.isRoundedId(text)
                 || CellText.trim(text).length() != text.length());

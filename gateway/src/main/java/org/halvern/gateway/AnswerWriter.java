@@ -21,7 +21,8 @@ record AnswerWriter(
     json.writeEndObject();
   }
 
-  private void complete() throws IOException {
+  /** The fields of a complete answer, without its lists of patients. */
+  void summary() throws IOException {
     json.writeStringField("status", "complete");
     count("count", disclosure.count(verdicts().memberCount()));
     strings("unmatchedCodes", answer.unmatchedCodes());
@@ -29,6 +30,10 @@ record AnswerWriter(
       attrition();
     }
     context();
+  }
+
+  private void complete() throws IOException {
+    summary();
     if (request.members()) {
       members("members");
     }

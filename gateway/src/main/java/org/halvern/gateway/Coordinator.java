@@ -93,7 +93,7 @@ record Coordinator(
   }
 
   /** Under the scheduler, which bounds how many megabyte texts are being parsed at once. */
-  private ParsedQuery parse(String text) {
+  ParsedQuery parse(String text) {
     AtomicReference<ParsedQuery> parsed = new AtomicReference<>();
     // Counting its length as time spent lets short texts pass a queue of long ones.
     runs.resources()

@@ -21,11 +21,15 @@ record QueryRequest(
   private static final List<String> FIELDS =
       List.of("query", "members", "attrition", "index", "snapshot", "timeoutMs");
 
-  /** An unknown field is refused: a misspelt "snapshot" would otherwise change the cohort. */
   static QueryRequest from(JsonNode body) {
+    return from(body, FIELDS);
+  }
+
+  /** An unknown field is refused: a misspelt "snapshot" would otherwise change the cohort. */
+  static QueryRequest from(JsonNode body, List<String> fields) {
     for (var field : body.properties()) {
-      if (!FIELDS.contains(field.getKey())) {
-        throw bad(field.getKey(), "is no field of a query; use " + String.join(", ", FIELDS));
+      if (!fields.contains(field.getKey())) {
+        throw bad(field.getKey(), "is no field of a query; use " + String.join(", ", fields));
       }
     }
     return new QueryRequest(
@@ -56,7 +60,7 @@ record QueryRequest(
     return Optional.ofNullable(body.get(name)).filter(value -> !value.isNull());
   }
 
-  private static Optional<String> text(JsonNode body, String name) {
+  static Optional<String> text(JsonNode body, String name) {
     Optional<JsonNode> value = field(body, name);
     if (value.isPresent() && !value.get().isTextual()) {
       throw bad(name, "must be text");
@@ -84,7 +88,7 @@ record QueryRequest(
     return Duration.ofMillis((long) millis);
   }
 
-  private static Refusal bad(String field, String problem) {
+  static Refusal bad(String field, String problem) {
     return new Refusal(Refusal.Kind.BAD_INPUT, "\"" + field + "\" " + problem);
   }
 }

@@ -2,10 +2,12 @@ package org.halvern.gateway;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.javalin.http.Context;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.CharConversionException;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import org.halvern.gateway.admission.MemoryBudget;
@@ -18,7 +20,7 @@ import org.halvern.node.http.HttpServer;
 import org.halvern.node.http.Json;
 import org.halvern.node.http.RequestBody;
 
-/** {@code POST /v1/queries}. */
+/** The routes that take a query: to answer it, to export its cohort, or only to read it. */
 record QueryRoute(Coordinator coordinator, MemoryBudget memory, MeterRegistry metrics) {
   /** A query of 1 MiB fits even if JSON escapes every character of it. */
   static final long MAX_BODY_BYTES = 8 << 20;
@@ -27,14 +29,32 @@ record QueryRoute(Coordinator coordinator, MemoryBudget memory, MeterRegistry me
   private static final int HEAP_PER_BODY_BYTE = 8;
 
   void addTo(HttpServer http) {
-    http.post("/v1/queries", Permission.COUNT, this::handle);
+    http.post(
+        "/v1/queries",
+        Permission.COUNT,
+        (request, who) -> handle(request, who, /* exporting= */ false));
+    http.post(
+        "/v1/cohorts",
+        Permission.MEMBERS,
+        (request, who) -> handle(request, who, /* exporting= */ true));
+    http.post("/v1/readings", Permission.COUNT, this::explain);
   }
 
-  private void handle(Context http, Principal principal) throws IOException, InterruptedException {
+  private void explain(Context http, Principal principal) throws IOException {
+    try (MemoryBudget.Account account = memory.openFor(principal.name())) {
+      String text = QueryRequest.from(read(http, account), List.of("query")).text();
+      http.contentType(Json.CONTENT_TYPE).result(ReadingWriter.json(coordinator.parse(text)));
+    }
+  }
+
+  private void handle(Context http, Principal principal, boolean exporting)
+      throws IOException, InterruptedException {
     long start = System.nanoTime();
     String outcome = "refused";
     try (MemoryBudget.Account account = memory.openFor(principal.name())) {
-      QueryRequest request = read(http, account);
+      JsonNode body = read(http, account);
+      CohortExport export = exporting ? CohortExport.from(body) : null;
+      QueryRequest request = export == null ? QueryRequest.from(body) : export.query();
       if (request.members() || request.index()) {
         principal.require(Permission.MEMBERS);
       }
@@ -42,7 +62,11 @@ record QueryRoute(Coordinator coordinator, MemoryBudget memory, MeterRegistry me
           coordinator.answer(request, principal.name(), start, () -> ClientWatch.hasLeft(http));
       // A slow reader keeps the cohort in memory, though it no longer has a place in a lane.
       account.charge(answer.findings().verdicts().memberCount() * (request.index() ? 10 : 2));
-      send(http, request, answer, Disclosure.to(principal));
+      if (export != null && answer.isComplete()) {
+        export.send(http, answer, principal.name());
+      } else {
+        send(http, request, answer, Disclosure.to(principal));
+      }
       outcome = answer.isComplete() ? "complete" : "incomplete";
     } finally {
       metrics
@@ -51,11 +75,11 @@ record QueryRoute(Coordinator coordinator, MemoryBudget memory, MeterRegistry me
     }
   }
 
-  private static QueryRequest read(Context http, MemoryBudget.Account account) throws IOException {
+  private static JsonNode read(Context http, MemoryBudget.Account account) throws IOException {
     // As it arrives: a length that is only stated costs nothing, and must not reserve anything.
     IntConsumer charge = bytes -> account.charge((long) HEAP_PER_BODY_BYTE * bytes);
     try {
-      return QueryRequest.from(Json.readObject(RequestBody.open(http, MAX_BODY_BYTES, charge)));
+      return Json.readObject(RequestBody.open(http, MAX_BODY_BYTES, charge));
     } catch (Refusal | JsonProcessingException | CharConversionException refused) {
       account.close();
       RequestBody.skip(http, 4 * MAX_BODY_BYTES);

@@ -69,6 +69,11 @@ public final class ParsedQuery {
     return Reading.of(analysis);
   }
 
+  /** The query's shape, for a picture of it. */
+  public Outline outline() {
+    return new Outliner(analysis.origins(), new TimeWords(analysis.byDay())).of(analysis.cohort());
+  }
+
   /** The rows of the attrition table. The last is the query itself; all share its selectors. */
   public List<Stage> stages() {
     return stages;

@@ -121,8 +121,6 @@ final class SelectorWords {
   }
 
   static String compared(Comparison comparison, double threshold) {
-    BigDecimal decimal = BigDecimal.valueOf(threshold).stripTrailingZeros();
-    String number = Math.abs(decimal.scale()) <= 12 ? decimal.toPlainString() : decimal.toString();
     return switch (comparison) {
           case LESS -> "strictly below ";
           case LESS_OR_EQUAL -> "at most ";
@@ -130,7 +128,12 @@ final class SelectorWords {
           case GREATER_OR_EQUAL -> "at least ";
           case GREATER -> "strictly above ";
         }
-        + number;
+        + number(threshold);
+  }
+
+  static String number(double value) {
+    BigDecimal decimal = BigDecimal.valueOf(value).stripTrailingZeros();
+    return Math.abs(decimal.scale()) <= 12 ? decimal.toPlainString() : decimal.toString();
   }
 
   private static String quoted(String text) {

@@ -48,12 +48,36 @@ final class TimeWords {
             .formatted(duration(nearest), duration(farthest), side);
   }
 
+  /** A label for the same offsets, which calls positive ones {@code later}. */
+  String brief(Range offsets, String later) {
+    long min = offsets.min();
+    long max = offsets.max();
+    if (min > max) {
+      return "in no time";
+    } else if (min == 0 && max == 0) {
+      return "same " + tick;
+    } else if (min < 0 && max > 0) {
+      return duration(-min) + " before to " + duration(max) + " after";
+    }
+    return max > 0 ? briefSide(min, max, later) : briefSide(-max, -min, "before");
+  }
+
+  private String briefSide(long nearest, long farthest, String side) {
+    if (farthest != Times.FOREVER) {
+      String from = nearest == 1 ? "up" : nearest == 0 ? "0" : duration(nearest);
+      return from + " to " + duration(farthest) + " " + side;
+    } else if (nearest > 1) {
+      return "over " + duration(nearest - 1) + " " + side;
+    }
+    return (nearest == 0 ? "same " + tick + " or " : "any time ") + side;
+  }
+
   String span(long maxSeconds) {
     return "with at most %s from the first step to the last (exactly %s counts)"
         .formatted(duration(maxSeconds), duration(maxSeconds));
   }
 
-  private static String duration(long seconds) {
+  static String duration(long seconds) {
     if (seconds % Times.SECONDS_PER_DAY == 0) {
       return amount(seconds / Times.SECONDS_PER_DAY, "day");
     }

@@ -1,0 +1,29 @@
+package org.halvern.cli;
+
+import java.time.Duration;
+import org.halvern.client.QueryRequest;
+import org.halvern.model.Refusal;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options {@code --snapshot} and {@code --timeout-ms}. */
+final class QueryOptions {
+  @Option(
+      names = "--snapshot",
+      paramLabel = "ID",
+      description = "Asks on this earlier snapshot, not on the newest.")
+  private @Nullable String snapshot;
+
+  @Option(
+      names = "--timeout-ms",
+      paramLabel = "N",
+      description = "How long to wait for slow sites (default: ${DEFAULT-VALUE}).")
+  private int timeoutMillis = 9000;
+
+  QueryRequest request(String text) {
+    if (timeoutMillis <= 0) {
+      throw new Refusal(Refusal.Kind.BAD_INPUT, "--timeout-ms must be at least 1");
+    }
+    return QueryRequest.of(text).atSnapshot(snapshot).withTimeout(Duration.ofMillis(timeoutMillis));
+  }
+}

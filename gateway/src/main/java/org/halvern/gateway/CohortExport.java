@@ -1,0 +1,97 @@
+package org.halvern.gateway;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.hash.Hashing;
+import com.google.common.hash.HashingOutputStream;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.zip.Deflater;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.halvern.formats.CohortTable;
+import org.halvern.gateway.privacy.Disclosure;
+import org.halvern.node.http.Json;
+import org.halvern.node.http.Parameters;
+
+/**
+ * {@code POST /v1/cohorts}: a complete answer as one zip file, so that the table travels with the
+ * record of how it was made, and a download that was cut off does not open.
+ */
+record CohortExport(QueryRequest query, CohortTable table) {
+  private static final int RECORD_VERSION = 1;
+  private static final List<String> FIELDS =
+      List.of("query", "format", "cohortId", "snapshot", "timeoutMs");
+
+  static CohortExport from(JsonNode body) {
+    QueryRequest asked = QueryRequest.from(body, FIELDS);
+    return new CohortExport(
+        new QueryRequest(asked.text(), false, true, true, asked.snapshot(), asked.timeout()),
+        table(body));
+  }
+
+  private static CohortTable table(JsonNode body) {
+    JsonNode id = body.hasNonNull("cohortId") ? body.get("cohortId") : null;
+    return switch (QueryRequest.text(body, "format").orElse("csv")) {
+      case "csv" -> {
+        if (id != null) {
+          throw QueryRequest.bad("cohortId", "belongs to the format omop");
+        }
+        yield new CohortTable.Plain();
+      }
+      case "omop" ->
+          new CohortTable.Omop(
+              id == null
+                  ? 1
+                  : (int) Parameters.number("cohortId", id.toString(), Integer.MAX_VALUE));
+      default -> throw QueryRequest.bad("format", "must be csv or omop");
+    };
+  }
+
+  void send(Context http, Answer answer, String exporter) throws IOException {
+    if (!answer.isComplete()) {
+      throw new IllegalArgumentException("An incomplete answer is no cohort");
+    }
+    var verdicts = answer.findings().verdicts();
+    // Before the first byte, while a refusal can still be sent.
+    if (table instanceof CohortTable.Omop) {
+      verdicts.forEachMember((patient, _) -> table.check(answer.directory().name(patient)));
+    }
+    http.contentType("application/zip")
+        .header("Content-Disposition", "attachment; filename=\"cohort.zip\"");
+    // Closed only on success: closing writes the index, which would make a part look whole.
+    ZipOutputStream zip = new ZipOutputStream(http.res().getOutputStream());
+    zip.setLevel(Deflater.BEST_SPEED);
+    zip.putNextEntry(new ZipEntry(CohortTable.TABLE_ENTRY));
+    HashingOutputStream hashed = new HashingOutputStream(Hashing.sha256(), zip);
+    CohortTable.Writer rows = new CohortTable.Writer(table, hashed);
+    verdicts.forEachMember((patient, time) -> rows.write(answer.directory().name(patient), time));
+    rows.flush();
+    zip.putNextEntry(new ZipEntry(CohortTable.RECORD_ENTRY));
+    writeRecord(zip, answer, exporter, hashed.hash().toString());
+    zip.close();
+  }
+
+  private void writeRecord(OutputStream out, Answer answer, String exporter, String tableSha256)
+      throws IOException {
+    JsonGenerator json = Json.FACTORY.createGenerator(out).useDefaultPrettyPrinter();
+    json.writeStartObject();
+    json.writeNumberField("recordVersion", RECORD_VERSION);
+    json.writeStringField("query", query.text());
+    json.writeStringField("format", table.format());
+    if (table instanceof CohortTable.Omop(int cohortId)) {
+      json.writeNumberField("cohortId", cohortId);
+    }
+    json.writeStringField("tableSha256", tableSha256);
+    json.writeStringField("exportedBy", exporter);
+    json.writeStringField("exportedAt", Instant.now().truncatedTo(ChronoUnit.SECONDS).toString());
+    new AnswerWriter(query, answer, Disclosure.EXACT, json).summary();
+    json.writeEndObject();
+    json.writeRaw('\n');
+    json.flush();
+  }
+}

@@ -1,0 +1,29 @@
+package org.halvern.gateway;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.cfg.EnumFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import org.halvern.language.Outline;
+import org.halvern.language.ParsedQuery;
+
+/** The body that {@code POST /v1/readings} gives: what a query means, without running it. */
+final class ReadingWriter {
+  private static final ObjectMapper MAPPER =
+      JsonMapper.builder()
+          .addMixIn(Outline.class, Tagged.class)
+          .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
+          .build();
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
+  private interface Tagged {}
+
+  record Body(String reading, Outline outline) {}
+
+  private ReadingWriter() {}
+
+  static byte[] json(ParsedQuery query) throws IOException {
+    return MAPPER.writeValueAsBytes(new Body(query.reading(), query.outline()));
+  }
+}

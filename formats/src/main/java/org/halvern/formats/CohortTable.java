@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
+import org.halvern.formats.table.CellText;
 import org.halvern.model.Refusal;
 
 /** A layout of a cohort as CSV, with one row for each member. */
@@ -43,7 +44,9 @@ public sealed interface CohortTable {
 
     @Override
     public List<String> row(String patient, long indexTime) {
-      return List.of(Cells.inert(patient), date(indexTime), EventTimes.format(indexTime));
+      // A leading space stops the formula. Pseudonyms are trimmed, so no other has that name.
+      String inert = CellText.startsFormula(patient) ? " " + patient : patient;
+      return List.of(inert, date(indexTime), EventTimes.format(indexTime));
     }
   }
 

@@ -49,4 +49,9 @@ public final class CellText {
   static String columnName(String cell) {
     return Ascii.toLowerCase(PADDING.trimAndCollapseFrom(cell, '_'));
   }
+
+  /** Whether a spreadsheet might run it. A negative integer, such as a MIMIC id, is a number. */
+  public static boolean startsFormula(String text) {
+    return !text.isEmpty() && "=+-@".indexOf(text.charAt(0)) >= 0 && !text.matches("-[0-9]+");
+  }
 }

@@ -8,6 +8,7 @@ import org.halvern.match.merge.Refinement;
 import org.halvern.match.merge.ShareMerge;
 import org.halvern.match.merge.Sites;
 import org.halvern.match.merge.Verdicts;
+import org.halvern.match.merge.Whereabouts;
 import org.halvern.match.plan.Plan;
 import org.halvern.match.site.SiteMatcher;
 import org.halvern.match.site.SiteWork;
@@ -17,6 +18,8 @@ import org.halvern.match.wire.Result;
 /** The product's rounds, with a chosen K for each. */
 final class Bounded implements Sites {
   private static final Map<String, SiteMatcher> MATCHERS = new ConcurrentHashMap<>();
+
+  private static final Whereabouts WHEREABOUTS = new Whereabouts(Runnable::run);
 
   private record Slice(SiteWork work, int number, Result[] results) {}
 
@@ -31,7 +34,7 @@ final class Bounded implements Sites {
 
   Cost run(Plan plan, Refinement refinement) {
     long start = Cost.threadNanos();
-    Network network = new Network(sites.snapshot(), sites, this, (count, slice) -> Cost.run(count, cost.mergeNanos, slice));
+    Network network = new Network(sites.snapshot(), sites, WHEREABOUTS, this, (count, slice) -> Cost.run(count, cost.mergeNanos, slice));
     Presence presence = Presence.gather(plan, Set.of(), network, Set.of());
     Verdicts verdicts = new Verdicts(presence, List.of(ShareMerge.run(plan, presence.shares(1, refinement).getFirst(), network)));
     cost.mergeNanos.add(Cost.threadNanos() - start);
@@ -39,7 +42,7 @@ final class Bounded implements Sites {
     cost.bytes = verdicts.summaryBytes();
     cost.instants = verdicts.instantsRevealed();
     cost.rounds = verdicts.rounds();
-    cost.candidates = presence.candidateCount();
+    
     return cost;
   }
 

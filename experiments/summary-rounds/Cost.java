@@ -11,7 +11,7 @@ final class Cost {
   long members;
   long bytes;
   long instants;
-  long candidates;
+  
   int rounds;
 
   static long threadNanos() {

@@ -86,7 +86,7 @@ record AnswerWriter(
   private void work() throws IOException {
     json.writeNumberField("rounds", verdicts().rounds());
     json.writeNumberField("summaryBytes", verdicts().summaryBytes());
-    json.writeNumberField("candidates", answer.findings().candidates());
+
     json.writeNumberField("instantsRevealed", verdicts().instantsRevealed());
     json.writeNumberField("shares", answer.findings().shares());
   }

@@ -23,6 +23,7 @@ import org.halvern.language.ParsedQuery;
 import org.halvern.ledger.Directories;
 import org.halvern.ledger.LedgerClient;
 import org.halvern.ledger.Snapshots;
+import org.halvern.match.merge.Whereabouts;
 import org.halvern.node.NodeContext;
 import org.halvern.node.NodeStatus;
 import org.halvern.node.auth.Permission;
@@ -74,7 +75,12 @@ public final class GatewayNode implements AutoCloseable {
     metrics.gauge("halvern.gateway.query.memory.bytes", memory, MemoryBudget::usedBytes);
     siteCaller = new SiteCaller(node.rpcClient(), health, metrics);
     lanes = new Lanes(settings, memory, metrics);
-    Resources resources = new Resources(siteCaller, scheduler, memory);
+    Resources resources =
+        new Resources(
+            siteCaller,
+            scheduler,
+            memory,
+            new Whereabouts(Thread.ofPlatform().name("whereabouts").daemon()::start));
     Peers peers = new Peers(node);
     Coordinator coordinator =
         new Coordinator(

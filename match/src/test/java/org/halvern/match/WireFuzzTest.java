@@ -95,7 +95,9 @@ class WireFuzzTest {
             return 1;
           }
         };
-    Network network = new Network(honest.snapshot(), honest.directory(), sites, honest.workers());
+    Network network =
+        new Network(
+            honest.snapshot(), honest.directory(), honest.whereabouts(), sites, honest.workers());
     Presence.gather(plan, Set.of(), network, Set.of())
         .shares(1, EVERY_ROUND)
         .forEach(share -> ShareMerge.run(share, network));

@@ -23,6 +23,8 @@ import org.halvern.match.wire.Task;
 import org.halvern.model.query.Selector;
 import org.halvern.node.summaries.SiteCalls;
 import org.halvern.node.work.Scheduler;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs the match module's rounds on this gateway's connections, cores and memory. */
 final class LocalMerge implements Sites, AutoCloseable {
@@ -35,11 +37,15 @@ final class LocalMerge implements Sites, AutoCloseable {
   /** Bitmaps over the whole network that a merge needs besides one for each selector. */
   private static final int WORKING_BITMAPS = 4;
 
+  private static final Logger LOG = LoggerFactory.getLogger(LocalMerge.class);
+
+  private final Setting setting;
   private final MemoryBudget.Account memory;
   private final Conversation conversation;
   private final Network network;
 
   LocalMerge(Resources resources, Setting setting, BooleanSupplier cancelled) {
+    this.setting = setting;
     memory = resources.memory().open();
     conversation =
         new Conversation(
@@ -52,7 +58,9 @@ final class LocalMerge implements Sites, AutoCloseable {
                 cancelled,
                 bytes -> memory.charge(HEAP_PER_REPLY_BYTE * bytes)));
     Scheduler.Job job = resources.scheduler().job(setting.ageNanos(), 0, cancelled);
-    network = new Network(setting.snapshot(), setting.directory(), this, job::run);
+    network =
+        new Network(
+            setting.snapshot(), setting.directory(), resources.whereabouts(), this, job::run);
   }
 
   Presence gather(Plan plan, Set<Selector.Named> unitsOf, Set<String> missingSites) {
@@ -82,7 +90,19 @@ final class LocalMerge implements Sites, AutoCloseable {
       requests.add(
           new SiteRequest(ask.site(), ask.lane(), patients(ask), ask.request().toByteString()));
     }
-    return conversation.ask(requests).stream().map(LocalMerge::parse).toList();
+    long asked = System.nanoTime();
+    List<ByteString> replies = conversation.ask(requests);
+    if (LOG.isDebugEnabled()) {
+      LOG.debug(
+          "Query {}: a round from {} to {} ms sent {} kB and got {} kB; {}",
+          Long.toHexString(setting.startNanos() & 0xffffff),
+          (asked - setting.startNanos()) / 1_000_000,
+          setting.ageNanos() / 1_000_000,
+          requests.stream().mapToLong(request -> request.body().size()).sum() / 1000,
+          replies.stream().mapToLong(ByteString::size).sum() / 1000,
+          conversation.lastRound());
+    }
+    return replies.stream().map(LocalMerge::parse).toList();
   }
 
   @Override

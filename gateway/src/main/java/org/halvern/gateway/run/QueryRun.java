@@ -77,11 +77,8 @@ public final class QueryRun implements Run<Findings> {
       Presence presence = local.gather(question.plan(), question.comparedCodes(), missingSites);
       question.query().checkUnits(presence.catalog().units());
       List<ShareReply> replies = mergeShares(presence);
-      return new Findings(
-          new Verdicts(presence, replies),
-          presence.catalog(),
-          presence.candidateCount(),
-          replies.size());
+      return new Findings(new Verdicts(presence, replies), presence.catalog(), replies.size());
+
     } finally {
       cancel(); // If one share has failed, the others are of no use.
     }

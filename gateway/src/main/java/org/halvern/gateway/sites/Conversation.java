@@ -49,6 +49,7 @@ public final class Conversation {
   private final Map<Lane, History> histories = new HashMap<>();
   private final Set<String> splitSites = new HashSet<>();
   private volatile @Nullable Round current;
+  private @Nullable Round last;
 
   public Conversation(SiteCaller caller, RpcMethod<SummaryCall, SummaryReply> method, Terms terms) {
     this.method = method;
@@ -76,11 +77,17 @@ public final class Conversation {
     requests.stream().filter(each -> each.lane() > 0).forEach(each -> splitSites.add(each.site()));
     Round round = new Round(this, requests);
     current = round;
+    last = round;
     try {
       return round.run();
     } finally {
       current = null;
     }
+  }
+
+  /** Where the last round's time went, for the log. */
+  public String lastRound() {
+    return last == null ? "" : last.describe();
   }
 
   /** The sites that owe a reply in the current round, and for how many nanoseconds they have. */

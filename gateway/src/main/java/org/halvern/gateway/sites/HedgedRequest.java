@@ -55,6 +55,8 @@ final class HedgedRequest {
   private long pauseEnd;
   private volatile @Nullable ByteString reply;
   private long tookNanos;
+  private long spentMicros;
+  private int attempts;
 
   HedgedRequest(Conversation conversation, SiteRequest request, Listener listener) {
     this.conversation = conversation;
@@ -86,6 +88,17 @@ final class HedgedRequest {
 
   long tookNanos() {
     return tookNanos;
+  }
+
+  String describe() {
+    return "%s/%d (%d ms, %d on its cores, %d kB, %d attempts)"
+        .formatted(
+            site(),
+            request.lane(),
+            tookNanos / 1_000_000,
+            spentMicros / 1000,
+            reply().size() / 1000,
+            attempts);
   }
 
   void start() {
@@ -162,6 +175,7 @@ final class HedgedRequest {
             now,
             caller.rpc.callDirect(replica.node(), conversation.method, envelope, timeLeft));
     running.add(call);
+    attempts++;
     caller.count(reason);
     replica.addCallsInFlight(1);
     var _ =
@@ -206,6 +220,7 @@ final class HedgedRequest {
       }
       cancelCalls();
       tookNanos = ended - sent;
+      spentMicros = answer.getSpentMicros();
       conversation.served(request, replica, answer.getSpentMicros(), answer.getReply().size());
       reply = answer.getReply();
       return true;

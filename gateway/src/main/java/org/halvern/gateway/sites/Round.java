@@ -70,6 +70,14 @@ final class Round {
     return waits;
   }
 
+  String describe() {
+    List<HedgedRequest> byTime =
+        requests.stream().sorted(Comparator.comparingLong(HedgedRequest::tookNanos)).toList();
+    return "of %d calls the middle one was %s, and the slowest %s"
+        .formatted(
+            byTime.size(), byTime.get(byTime.size() / 2).describe(), byTime.getLast().describe());
+  }
+
   private void drive() {
     int unanswered = requests.size();
     long nextTick = start + SHORTEST_TICK_NANOS;

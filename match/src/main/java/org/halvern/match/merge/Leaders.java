@@ -28,6 +28,11 @@ final class Leaders {
     this.events[selector] += events;
   }
 
+  /** Counts a patient once for each site. */
+  long holders(int selector) {
+    return holders[selector];
+  }
+
   List<Integer> choose() {
     List<Integer> sparse =
         plan.positives().stream().filter(selector -> !isDense(selector)).toList();

@@ -10,7 +10,8 @@ import org.halvern.model.Snapshot;
  *
  * @param directory at the snapshot's epoch or a later one
  */
-public record Network(Snapshot snapshot, Directory directory, Sites sites, Workers workers) {
+public record Network(
+    Snapshot snapshot, Directory directory, Whereabouts whereabouts, Sites sites, Workers workers) {
   List<String> siteNames() {
     return snapshot.sites().keySet().asList();
   }

@@ -2,7 +2,7 @@ package org.halvern.match.merge;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +13,6 @@ import org.halvern.match.wire.Bitmaps;
 import org.halvern.match.wire.PresenceTask;
 import org.halvern.match.wire.Result;
 import org.halvern.match.wire.ShareRequest;
-import org.halvern.match.wire.SitePresence;
 import org.halvern.match.wire.Task;
 import org.halvern.model.query.Selector;
 import org.roaringbitmap.BatchIterator;
@@ -29,6 +28,14 @@ public final class Presence {
 
   /** With fewer patients left, summarizing them is quicker than one more round. */
   private static final int SECOND_ROUND_FROM_PATIENTS = 5_000;
+
+  /** Translating a selector's holders is split into parts, each with a bitmap of the network. */
+  private static final int PART_HOLDERS = 500_000;
+
+  /** Translating this many holders costs about as much as leaving one more patient to a share. */
+  private static final int HOLDERS_WORTH_A_PATIENT = 4;
+
+  private static final int MOST_PARTS = 8;
 
   private record Holding(String site, int selector) {}
 
@@ -67,8 +74,6 @@ public final class Presence {
     scatter = new Scatter(plan, network);
     leaders = new Leaders(plan);
     networkPatients = network.directory().patientCount();
-    Feasibility feasibility =
-        new Feasibility(anywhere, RoaringBitmap.bitmapOfRange(0, networkPatients));
 
     List<Selector.Named> codes = plan.codes();
     List<Scatter.Job> jobs = Catalog.jobs(reachable, codes, unitsOf);
@@ -76,38 +81,46 @@ public final class Presence {
     List<Result> results = scatter.round(jobs, true);
     catalog = Catalog.of(codes, results.subList(0, reachable.size()));
     take(jobs, results, plan.tracked());
-    RoaringBitmap left = feasibility.of(plan.stages().getFirst());
+    RoaringBitmap left = narrowByTracked();
 
     List<Integer> rest = plan.positives().stream().skip(plan.tracked().size()).toList();
     if (!rest.isEmpty() && left.getCardinality() >= secondRoundFromPatients) {
       askAmong(left, rest);
-      left = RoaringBitmap.and(left, feasibility.of(plan.stages().getFirst()));
+      translate(rest);
+      left = RoaringBitmap.and(left, feasible());
     }
     feasible = left;
   }
 
+  /** Takes the rarest selectors first, while that pays. The shares rule out by the others. */
+  private RoaringBitmap narrowByTracked() {
+    RoaringBitmap left = feasible();
+    for (int selector :
+        plan.positives().stream()
+            .limit(plan.tracked().size())
+            .sorted(Comparator.comparingLong(leaders::holders))
+            .toList()) {
+      if (leaders.holders(selector) > HOLDERS_WORTH_A_PATIENT * left.getLongCardinality()) {
+        break;
+      }
+      translate(List.of(selector));
+      left = feasible();
+    }
+    return left;
+  }
+
+  private RoaringBitmap feasible() {
+    return new Feasibility(anywhere, RoaringBitmap.bitmapOfRange(0, networkPatients))
+        .of(plan.stages().getFirst());
+  }
+
   private void askAmong(RoaringBitmap patients, List<Integer> selectors) {
-    long[] wanted = Bitmaps.toWords(patients, networkPatients);
-    ByteString[] among = new ByteString[reachable.size()];
-    network
-        .workers()
-        .run(
-            among.length,
-            site -> {
-              int[] numbers = network.directory().networkNumbers(reachable.get(site));
-              int count = network.patientCount(reachable.get(site));
-              long[] locals = Bitmaps.wordsFor(count);
-              for (int local = 0; local < count; local++) {
-                if (Bitmaps.get(wanted, numbers[local])) {
-                  Bitmaps.set(locals, local);
-                }
-              }
-              among[site] = Bitmaps.write(locals);
-            });
+    Dealer dealer = new Dealer(network, patients, 1);
     List<Scatter.Job> jobs = new ArrayList<>();
-    for (int site = 0; site < among.length; site++) {
-      if (!among[site].isEmpty()) {
-        addJobs(jobs, reachable.get(site), selectors, among[site]);
+    for (String site : reachable) {
+      ByteString among = Bitmaps.write(dealer.locals(0, site));
+      if (!among.isEmpty()) {
+        addJobs(jobs, site, selectors, among);
       }
     }
     take(jobs, scatter.round(jobs, false), selectors);
@@ -144,23 +157,38 @@ public final class Presence {
         leaders.count(selectors.get(i), holders.getCardinality(), results.get(job).getEvents(i));
       }
     }
-    List<Integer> positives =
-        selectors.stream().filter(selector -> plan.usage(selector).positive()).toList();
+  }
+
+  /** Finds who has the selectors at any site. */
+  private void translate(List<Integer> selectors) {
+    int parts =
+        Math.clamp(
+            leaders.holders(selectors.getFirst()) / PART_HOLDERS,
+            1,
+            Math.max(1, MOST_PARTS / selectors.size()));
     network
         .workers()
         .run(
-            positives.size(),
-            i -> anywhere.put(positives.get(i), holdersAnywhere(positives.get(i))));
+            selectors.size() * parts,
+            slice -> {
+              int selector = selectors.get(slice / parts);
+              anywhere.merge(
+                  selector,
+                  holdersAmongSites(selector, slice % parts, parts),
+                  (left, right) -> RoaringBitmap.or(left, right));
+            });
   }
 
   private RoaringBitmap holders(String site, int selector) {
     return bySite.computeIfAbsent(new Holding(site, selector), _ -> new RoaringBitmap());
   }
 
-  private RoaringBitmap holdersAnywhere(int selector) {
+  /** The network numbers of the holders at every {@code stride}-th site. */
+  private RoaringBitmap holdersAmongSites(int selector, int firstSite, int stride) {
     long[] words = Bitmaps.wordsFor(networkPatients);
     int[] batch = new int[1024];
-    for (String site : network.siteNames()) {
+    for (int next = firstSite; next < network.siteNames().size(); next += stride) {
+      String site = network.siteNames().get(next);
       RoaringBitmap locals =
           missing.contains(site)
               ? RoaringBitmap.bitmapOfRange(0, network.patientCount(site))
@@ -187,11 +215,6 @@ public final class Presence {
     return feasible.getCardinality();
   }
 
-  /** Patients with a tracked selector: a lower bound on the query's candidates. */
-  public int candidateCount() {
-    return RoaringBitmap.or(anywhere.values().iterator()).getCardinality();
-  }
-
   /** Deals the patients who could match into shares, which any nodes may merge, and merge again. */
   public List<ShareRequest> shares(int count, Refinement refinement) {
     ShareRequest.Builder common =
@@ -200,22 +223,16 @@ public final class Presence {
             .addAllMaxRuns(refinement.maxRuns())
             .addAllMissingSites(missing)
             .addAllLeading(leaders.choose());
-    for (String site : reachable) {
-      SitePresence.Builder presence = common.addSitesBuilder().setSite(site);
-      plan.tracked()
-          .forEach(selector -> presence.addHolders(Bitmaps.write(holders(site, selector))));
-    }
-    long[] words = Bitmaps.toWords(feasible, networkPatients);
-    List<ShareRequest> shares = new ArrayList<>();
-    long[] dealt = new long[words.length];
-    for (int share = 0; share < count; share++) {
-      Arrays.fill(dealt, 0);
-      for (int word = share; word < words.length; word += count) {
-        dealt[word] = words[word];
-      }
-      shares.add(common.setFeasible(Bitmaps.write(dealt)).build());
-    }
-    return shares;
+    return new Dealer(network, feasible, count).requests(common.build(), this::holdings);
+  }
+
+  private Dealer.Holdings holdings(String site) {
+    List<RoaringBitmap> holders =
+        plan.tracked().stream()
+            .map(selector -> bySite.getOrDefault(new Holding(site, selector), new RoaringBitmap()))
+            .toList();
+    return new Dealer.Holdings(
+        holders, missing.contains(site) || plan.hasUntracked() ? Plan.UNTRACKED : 0);
   }
 
   Plan plan() {

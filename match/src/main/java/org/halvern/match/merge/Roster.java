@@ -1,74 +1,68 @@
 package org.halvern.match.merge;
 
-import com.carrotsearch.hppc.ByteArrayList;
-import com.carrotsearch.hppc.IntArrayList;
-import java.util.List;
+import static com.google.common.base.Preconditions.checkArgument;
+
 import java.util.function.IntPredicate;
+import org.halvern.match.wire.ByteSource;
+import org.halvern.match.wire.SitePresence;
 
 /** One site's patients in a share, in the order of their local numbers. */
 final class Roster {
   final String site;
-  private final IntArrayList locals = new IntArrayList();
-  private final IntArrayList slots = new IntArrayList();
-  private final ByteArrayList held = new ByteArrayList();
+  private final int[] locals;
+  private final int[] slots;
+  private final byte[] held;
+  private int size;
 
-  /**
-   * Lists the site's patients who have a slot and may hold a selector there.
-   *
-   * @param holders by local number, for each tracked selector
-   * @param alwaysHeld tracking bits that count as held for every patient
-   */
-  Roster(String site, Network network, Slots share, List<long[]> holders, int alwaysHeld) {
-    this.site = site;
+  Roster(SitePresence presence, Network network, Slots share) {
+    site = presence.getSite();
+    size = presence.getRowCount();
+    checkArgument(size >= 0 && size <= presence.getRows().size(), "a damaged roster");
+    locals = new int[size];
+    slots = new int[size];
+    held = new byte[size];
+    ByteSource rows = new ByteSource(presence.getRows().toByteArray());
+    for (int row = 0, local = 0; row < size; row++) {
+      local += rows.readInt();
+      locals[row] = local;
+      held[row] = (byte) rows.readByte();
+    }
+    // Each lookup misses the cache. In loops of their own, the misses overlap.
     int[] numbers = network.directory().networkNumbers(site);
-    int count = network.patientCount(site);
-    long[][] tracked = holders.toArray(long[][]::new);
-    for (int first = 0; first < count; first += Long.SIZE) {
-      int word = first / Long.SIZE;
-      long wanted = share.whichOf(numbers, first, Math.min(Long.SIZE, count - first));
-      for (; wanted != 0; wanted &= wanted - 1) {
-        int bit = Long.numberOfTrailingZeros(wanted);
-        int bits = alwaysHeld;
-        for (int selector = 0; selector < tracked.length; selector++) {
-          bits |= (int) ((tracked[selector][word] >>> bit) & 1) << selector;
-        }
-        if (bits != 0) {
-          locals.add(first + bit);
-          slots.add(share.slotOf(numbers[first + bit]));
-          held.add((byte) bits);
-        }
-      }
+    for (int row = 0; row < size; row++) {
+      slots[row] = numbers[locals[row]];
+    }
+    for (int row = 0; row < size; row++) {
+      slots[row] = share.slotOf(slots[row]);
     }
   }
 
   int size() {
-    return locals.size();
+    return size;
   }
 
   int local(int row) {
-    return locals.buffer[row];
+    return locals[row];
   }
 
   int slot(int row) {
-    return slots.buffer[row];
+    return slots[row];
   }
 
   /** The tracking bits of the selectors that the site may hold of the patient. */
   int held(int row) {
-    return held.buffer[row] & 0xff;
+    return held[row] & 0xff;
   }
 
   void retainSlots(IntPredicate keep) {
     int kept = 0;
-    for (int row = 0; row < size(); row++) {
-      if (keep.test(slot(row))) {
-        locals.buffer[kept] = locals.buffer[row];
-        slots.buffer[kept] = slots.buffer[row];
-        held.buffer[kept++] = held.buffer[row];
+    for (int row = 0; row < size; row++) {
+      if (keep.test(slots[row])) {
+        locals[kept] = locals[row];
+        slots[kept] = slots[row];
+        held[kept++] = held[row];
       }
     }
-    locals.elementsCount = kept;
-    slots.elementsCount = kept;
-    held.elementsCount = kept;
+    size = kept;
   }
 }

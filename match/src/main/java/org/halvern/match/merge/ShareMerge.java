@@ -8,13 +8,11 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.stream.IntStream;
 import org.halvern.match.plan.Plan;
 import org.halvern.match.wire.Bitmaps;
 import org.halvern.match.wire.Result;
 import org.halvern.match.wire.ShareReply;
 import org.halvern.match.wire.ShareRequest;
-import org.halvern.match.wire.SitePresence;
 import org.halvern.match.wire.SummaryTask;
 import org.halvern.model.Cancellation;
 
@@ -63,9 +61,13 @@ public final class ShareMerge {
 
   private ShareReply run() {
     List<Integer> maxRuns = new Refinement(request.getMaxRunsList()).maxRuns();
-    network.workers().run(rosters.length, site -> rosters[site] = roster(request.getSites(site)));
+    network
+        .workers()
+        .run(
+            rosters.length,
+            site -> rosters[site] = new Roster(request.getSites(site), network, slots));
     open(maxRuns.getFirst());
-    int[] open = IntStream.range(0, slots.count()).filter(slots::isOpen).toArray();
+    int[] open = slots.open();
     for (int round = 1; open.length > 0; round++) {
       int nextRuns = maxRuns.get(Math.min(round, maxRuns.size() - 1));
       Stitcher.Doubts doubts =
@@ -84,34 +86,37 @@ public final class ShareMerge {
         .build();
   }
 
-  private Roster roster(SitePresence presence) {
-    int patients = network.patientCount(presence.getSite());
-    List<long[]> holders =
-        presence.getHoldersList().stream()
-            .map(bytes -> Bitmaps.toWords(Bitmaps.read(bytes), patients))
-            .toList();
-    return new Roster(
-        presence.getSite(), network, slots, holders, plan.hasUntracked() ? Plan.UNTRACKED : 0);
-  }
-
-  /** Asks every site that may hold a positive selector, telling it what the others may hold. */
-  private void open(int maxRuns) {
-
+  /** Rules out who lacks what a match needs. Returns the bits that several sites may hold. */
+  private byte[] compareSites() {
     byte[] heldTwice = new byte[slots.count()];
     for (Roster roster : rosters) {
+      boolean missing = request.getMissingSitesList().contains(roster.site);
       for (int row = 0; row < roster.size(); row++) {
         int slot = roster.slot(row);
-        heldTwice[slot] |= (byte) (heldOnce[slot] & roster.held(row));
-        heldOnce[slot] |= (byte) roster.held(row);
+        if (missing) {
+          knownToMissingSite.set(slot);
+          heldTwice[slot] = -1;
+        } else {
+          heldTwice[slot] |= (byte) (heldOnce[slot] & roster.held(row));
+          heldOnce[slot] |= (byte) roster.held(row);
+        }
+      }
+      if (missing) {
+        roster.retainSlots(_ -> false);
       }
     }
-    for (String site : request.getMissingSitesList()) {
-      Roster roster = new Roster(site, network, slots, List.of(), Plan.UNTRACKED);
-      for (int row = 0; row < roster.size(); row++) {
-        knownToMissingSite.set(roster.slot(row));
-        heldTwice[roster.slot(row)] = -1;
+    boolean[] feasible = Feasibility.byHeld(plan);
+    for (int slot = 0; slot < slots.count(); slot++) {
+      if (!feasible[heldOnce[slot] & 0xff] && !knownToMissingSite.get(slot)) {
+        slots.decide(slot, 0, 0);
       }
     }
+    return heldTwice;
+  }
+
+  /** Asks every site that may hold a leading selector, telling it what the others may hold. */
+  private void open(int maxRuns) {
+    byte[] heldTwice = compareSites();
     int leading =
         request.getLeadingList().stream()
             .mapToInt(plan::trackingBit)
@@ -125,7 +130,7 @@ public final class ShareMerge {
             (roster, questions) -> {
               for (int row = 0; row < roster.size(); row++) {
                 int slot = roster.slot(row);
-                if ((roster.held(row) & leading) != 0) {
+                if ((roster.held(row) & leading) != 0 && slots.isOpen(slot)) {
                   questions
                       .add(roster.local(row), slot)
                       .writeByte(heldTwice[slot] | (heldOnce[slot] & ~roster.held(row)));

@@ -1,5 +1,6 @@
 package org.halvern.match.merge;
 
+import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
 import org.halvern.match.plan.Plan;
 import org.halvern.match.wire.Bitmaps;
@@ -40,19 +41,19 @@ final class Slots {
     return depths.length;
   }
 
-  /** Bit i says whether the patient {@code numbers[first + i]} has a slot. */
-  long whichOf(int[] numbers, int first, int count) {
-    long found = 0;
-    for (int i = 0; i < count; i++) {
-      int number = numbers[first + i];
-      found |= ((words[number >>> 6] >>> number) & 1) << i;
-    }
-    return found;
-  }
-
   int slotOf(int networkNumber) {
     int word = networkNumber >>> 6;
     return slotsBefore[word] + Long.bitCount(words[word] & ((1L << networkNumber) - 1));
+  }
+
+  int[] open() {
+    IntArrayList open = new IntArrayList();
+    for (int slot = 0; slot < depths.length; slot++) {
+      if (isOpen(slot)) {
+        open.add(slot);
+      }
+    }
+    return open.toArray();
   }
 
   boolean isOpen(int slot) {

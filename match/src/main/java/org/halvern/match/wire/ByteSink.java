@@ -34,12 +34,15 @@ public final class ByteSink {
 
   public ByteSink writeUnsigned(long value) {
     reserve(MAX_VARINT_BYTES);
+    byte[] target = bytes;
+    int next = size;
     long rest = value;
     while ((rest & ~0x7fL) != 0) {
-      bytes[size++] = (byte) (rest | 0x80);
+      target[next++] = (byte) (rest | 0x80);
       rest >>>= 7;
     }
-    bytes[size++] = (byte) rest;
+    target[next] = (byte) rest;
+    size = next + 1;
     return this;
   }
 

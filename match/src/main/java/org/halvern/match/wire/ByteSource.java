@@ -3,9 +3,16 @@ package org.halvern.match.wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.CodedInputStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /** Reads what a {@link ByteSink} wrote. Reading past the end throws. */
 public final class ByteSource {
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long CONTINUATION_BITS = 0x8080808080808080L;
+
   private byte[] bytes;
   private int position;
 
@@ -35,7 +42,16 @@ public final class ByteSource {
     return readByte() != 0;
   }
 
+  /** Lengths vary at random, so a word is decoded at once: a loop's exit would be mispredicted. */
   public long readUnsigned() {
+    if (position + Long.BYTES <= bytes.length) {
+      long word = (long) WORDS.get(bytes, position);
+      long stops = ~word & CONTINUATION_BITS;
+      if (stops != 0) {
+        position += (Long.numberOfTrailingZeros(stops) >>> 3) + 1;
+        return Long.compress(word & (stops ^ (stops - 1)), ~CONTINUATION_BITS);
+      }
+    }
     long value = 0;
     for (int shift = 0; ; shift += 7) {
       byte next = bytes[position++];

@@ -39,7 +39,7 @@ class RandomQueriesTest {
     static Trial of(int seed) {
       String text = new QueryGenerator(seed).next();
       List<SiteEvent> events =
-          new TimelineGenerator(seed).patients(seed % 50 == 0 ? 150 : 30, SITES);
+          new TimelineGenerator(seed).patients(seed % 25 == 0 ? 200 : 30, SITES);
       return new Trial(seed, text, TinyDomain.parse(text), events, new MemoryNetwork(events));
     }
 

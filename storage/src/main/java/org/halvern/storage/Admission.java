@@ -5,14 +5,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
-import org.halvern.storage.codec.KeyIndex;
 
 /**
  * The rules of revisions. Judges one batch's events against a state, and collects the kills that
  * storing them causes. A verdict reads only an id's highest stored revision and the waiting parts
  * above it. Compaction drops neither, so all replicas agree.
  */
-final class Admission {
+final class Admission implements AutoCloseable {
   enum Verdict {
     /** A repeat of the stored revision, or a lower one. */
     STALE,
@@ -25,15 +24,13 @@ final class Admission {
   private final StoreState state;
   private final Map<RowSource, Kills.Batch> kills = new HashMap<>();
   private final List<Found> history = new ArrayList<>();
-  private final KeyIndex[] indexes;
+  private final IdLookup lookup;
   private long storedRevision;
 
-  @SuppressWarnings("UnusedVariable") // Without a use, the compiler would drop the loads.
-  private long touched;
-
+  /** Closing it ends the judging. The kills stay. */
   Admission(StoreState state) {
     this.state = state;
-    indexes = state.segments().stream().map(l -> l.segment().idIndex).toArray(KeyIndex[]::new);
+    lookup = new IdLookup(state.segmentFiles());
   }
 
   Verdict judge(EventId id, long revision, Content content) {
@@ -76,17 +73,15 @@ final class Admission {
   private void findHistory(EventId id) {
     history.clear();
     storedRevision = 0;
-    for (KeyIndex index : indexes) {
-      touched += index.touch(id.key);
-    }
-    for (Layer layer : state.layers()) {
-      layer.source().find(id, row -> note(layer, row));
+    lookup.forEachWith(
+        id.key, segment -> segment.find(id, row -> note(segment, segment.rows, row)));
+    for (Layer tail : state.tails()) {
+      tail.source().find(id, row -> note(tail.source(), tail.rows(), row));
     }
   }
 
-  private void note(Layer layer, int row) {
-    RowSource source = layer.source();
-    if (row >= layer.rows() || state.withdrawn().contains(source.born(row))) {
+  private void note(RowSource source, int rows, int row) {
+    if (row >= rows || state.withdrawn().contains(source.born(row))) {
       return;
     }
     long born = source.born(row);
@@ -95,5 +90,10 @@ final class Admission {
     if (!found.waiting) {
       storedRevision = Math.max(storedRevision, found.revision);
     }
+  }
+
+  @Override
+  public void close() {
+    lookup.close();
   }
 }

@@ -25,7 +25,7 @@ public final class BulkWriter implements AutoCloseable {
   private final Path folder;
   private final PatientNumbers numbers;
   private final BulkChunk open;
-  private final IdJoin earlierChunks;
+  private final IdGroups earlierChunks;
   private final Map<Segment, BulkManifest.Chunk> written = new LinkedHashMap<>();
 
   public BulkWriter(Path folder, PatientNumbers numbers, StoreOptions options) {
@@ -33,7 +33,7 @@ public final class BulkWriter implements AutoCloseable {
     this.folder = folder;
     this.numbers = numbers;
     open = new BulkChunk(options.segmentRows());
-    earlierChunks = new IdJoin(options);
+    earlierChunks = new IdGroups(options);
   }
 
   /** Throws a {@link Refusal} if the stream so far turns out to contradict itself. */
@@ -58,8 +58,11 @@ public final class BulkWriter implements AutoCloseable {
     Segment segment = Segment.mapFresh(folder, chunk.segment(), false);
     written.put(segment, chunk);
     settleWithin(segment);
-    earlierChunks.join(
-        segment, earlier, (row, other, itsRow) -> settle(segment, row, other, itsRow));
+    IdJoin.join(
+        segment,
+        earlier,
+        earlierChunks,
+        (row, other, itsRow) -> settle(segment, row, other, itsRow));
   }
 
   /** Rows with one id have one key, and so are neighbours in the index. */

@@ -21,7 +21,8 @@ public final class EventStore implements AutoCloseable {
   private final StoreOptions options;
   private final StoreHead head;
   private final PatientTable patients = new PatientTable();
-  private final IdJoin idJoin;
+  private final IdGroups idGroups;
+  private final PendingSegments pendingSegments = new PendingSegments();
   private final ReadCache cache;
   private final Maintenance maintenance;
 
@@ -32,9 +33,9 @@ public final class EventStore implements AutoCloseable {
     this.options = options;
     this.head = head;
     patientFiles = new PatientFiles(patients, folder);
-    idJoin = new IdJoin(options);
+    idGroups = new IdGroups(options);
     cache = new ReadCache(options.cacheBytes());
-    maintenance = new Maintenance(head, folder, options, idJoin);
+    maintenance = new Maintenance(head, folder, options, idGroups);
   }
 
   /** An empty store. Whatever is in the working folder is deleted. */
@@ -122,9 +123,7 @@ public final class EventStore implements AutoCloseable {
   /** Does the slow part of adopting what a {@link BulkWriter} wrote. Writes go on meanwhile. */
   public PreparedBulk prepare(Path bulkFolder) {
     maintenance.noteBulkLoad();
-    try (StoreHead.Pin pin = head.pin()) {
-      return new PreparedBulk(bulkFolder, folder, pin.state, idJoin);
-    }
+    return new PreparedBulk(bulkFolder, folder, head, idGroups, pendingSegments);
   }
 
   /**
@@ -218,8 +217,8 @@ public final class EventStore implements AutoCloseable {
   /** Stops background work. Views that are still open stay readable until they are closed. */
   @Override
   public void close() {
+    idGroups.close();
     maintenance.close();
-    idJoin.close();
     head.close();
   }
 }

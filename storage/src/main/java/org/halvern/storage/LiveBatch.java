@@ -23,7 +23,10 @@ final class LiveBatch {
   LiveBatch(StoreState state, PatientTable patients, List<Event> events) {
     this.state = state;
     admission = new Admission(state);
-    Event conflicting = admit(events, patients);
+    Event conflicting;
+    try (admission) {
+      conflicting = admit(events, patients);
+    }
     outcome =
         conflicting == null
             ? new Outcome.Applied(admitted.size())

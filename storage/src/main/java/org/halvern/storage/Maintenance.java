@@ -22,7 +22,7 @@ final class Maintenance implements Compactor.Disk, AutoCloseable {
   private static final Duration TICK = Duration.ofSeconds(1);
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(30);
   private static final Duration BETWEEN_SWEEPS = Duration.ofSeconds(30);
-  private static final Duration KEEP_ID_FILTERS = Duration.ofMinutes(2);
+  private static final Duration KEEP_ROOM_FOR_LOADS = Duration.ofMinutes(2);
   private static final Duration WAIT_FOR_ROOM = Duration.ofSeconds(20);
 
   /** The spare half is for the log, and for other nodes that share the disk. */
@@ -33,26 +33,27 @@ final class Maintenance implements Compactor.Disk, AutoCloseable {
   private final StoreHead head;
   private final Path folder;
   private final int segmentRows;
-  private final IdJoin idJoin;
+  private final IdGroups idGroups;
   private final CompactionPolicy policy;
   private final Object flushing = new Object();
   private final Object compacting = new Object();
   private final ScheduledThreadPoolExecutor threads =
-      new ScheduledThreadPoolExecutor(2, Thread.ofPlatform().name("store-", 1).daemon().factory());
+      new ScheduledThreadPoolExecutor(3, Thread.ofPlatform().name("store-", 1).daemon().factory());
   private volatile boolean closing;
   private volatile long lastBulkNanos = System.nanoTime();
   private long lastSweepNanos = System.nanoTime();
   private long sweptHorizon;
 
-  Maintenance(StoreHead head, Path folder, StoreOptions options, IdJoin idJoin) {
+  Maintenance(StoreHead head, Path folder, StoreOptions options, IdGroups idGroups) {
     this.head = head;
     this.folder = folder;
-    this.idJoin = idJoin;
+    this.idGroups = idGroups;
     segmentRows = options.segmentRows();
     policy = new CompactionPolicy(segmentRows);
     compactor = new Compactor(head, folder, segmentRows, this, () -> closing);
     threads.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     if (options.background()) {
+      repeat(this::groupIds, Duration.ZERO);
       repeat(this::flush, TICK);
       repeat(this::compactAsNeeded, TICK);
     }
@@ -82,6 +83,13 @@ final class Maintenance implements Compactor.Disk, AutoCloseable {
     }
   }
 
+  void groupIds() {
+    try (StoreHead.Pin pin = head.pin()) {
+      boolean growing = since(lastBulkNanos).compareTo(KEEP_ROOM_FOR_LOADS) < 0;
+      idGroups.tend(pin.state.segmentFiles(), growing);
+    }
+  }
+
   void compactEverything() {
     rewriteAll(segments -> policy.everything(segments, head.retention()));
   }
@@ -96,9 +104,6 @@ final class Maintenance implements Compactor.Disk, AutoCloseable {
   private void compactAsNeeded() {
     while (compactOnce(since(lastBulkNanos))) {
       LOG.debug("compacted to {} segments", head.state().segments().size());
-    }
-    if (since(lastBulkNanos).compareTo(KEEP_ID_FILTERS) > 0) {
-      idJoin.close();
     }
     Retention retention = head.retention();
     if (retention.horizon() > sweptHorizon && since(lastSweepNanos).compareTo(BETWEEN_SWEEPS) > 0) {

@@ -15,25 +15,37 @@ import org.roaringbitmap.RoaringBitmap;
 public final class PreparedBulk implements AutoCloseable {
   private final Path folder;
   private final List<PreparedChunk> chunks = new ArrayList<>();
+  private final PendingSegments pending;
   private final long comparedAt;
   private final Set<RowSource> comparedWith;
   private final Optional<Outcome.Conflict> conflict;
   private boolean spent;
 
-  PreparedBulk(Path folder, Path workFolder, StoreState state, IdJoin join) {
+  PreparedBulk(
+      Path folder, Path workFolder, StoreHead head, IdGroups groups, PendingSegments pending) {
     this.folder = folder;
-    comparedAt = state.stamp();
-    comparedWith = sourcesOf(state);
+    this.pending = pending;
+    List<Segment> earlier = List.of();
     try {
       for (BulkManifest.Chunk files : BulkManifest.read(folder)) {
         files.patients().verify(folder.resolve(files.patients().name()), StoreFiles.PATIENTS);
         chunks.add(new PreparedChunk(Segment.borrow(folder, files.segment(), workFolder), files));
-        chunks.getLast().compareWith(state, join);
       }
-      conflict = judge(new Admission(state), comparedAt);
+      // In this order, every other load is either pending or already in the state.
+      earlier = pending.add(chunks.stream().map(chunk -> chunk.segment).toList());
+      try (StoreHead.Pin pin = head.pin()) {
+        comparedAt = pin.state.stamp();
+        comparedWith = sourcesOf(pin.state);
+        for (PreparedChunk chunk : chunks) {
+          chunk.compareWith(pin.state, earlier, groups);
+        }
+        conflict = judge(new Admission(pin.state), comparedAt);
+      }
     } catch (RuntimeException e) {
       close();
       throw e;
+    } finally {
+      earlier.forEach(Segment::release);
     }
   }
 
@@ -80,13 +92,15 @@ public final class PreparedBulk implements AutoCloseable {
   }
 
   private Optional<Outcome.Conflict> judge(Admission admission, long stamp) {
-    for (PreparedChunk chunk : chunks) {
-      Optional<Outcome.Conflict> found = chunk.judge(admission, stamp);
-      if (found.isPresent()) {
-        return found;
+    try (admission) {
+      for (PreparedChunk chunk : chunks) {
+        Optional<Outcome.Conflict> found = chunk.judge(admission, stamp);
+        if (found.isPresent()) {
+          return found;
+        }
       }
+      return Optional.empty();
     }
-    return Optional.empty();
   }
 
   private Layer supersede(Layer layer, long stamp) {
@@ -102,6 +116,7 @@ public final class PreparedBulk implements AutoCloseable {
   @Override
   public synchronized void close() {
     spent = true;
+    chunks.forEach(chunk -> pending.remove(chunk.segment));
     chunks.forEach(chunk -> chunk.segment.release());
     chunks.clear();
   }

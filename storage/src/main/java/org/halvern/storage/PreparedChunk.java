@@ -1,10 +1,12 @@
 package org.halvern.storage;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -28,9 +30,26 @@ final class PreparedChunk {
     this.files = files;
   }
 
-  void compareWith(StoreState state, IdJoin join) {
-    List<Segment> stored = state.segments().stream().map(Layer::segment).toList();
-    join.join(segment, stored, (row, other, itsRow) -> compare(row, other, itsRow, state));
+  /** Also notes which of the other loads' segments it has no id in common with. */
+  void compareWith(StoreState state, List<Segment> pending, IdGroups groups) {
+    Set<Segment> stored = Set.copyOf(state.segmentFiles());
+    Set<Segment> strangers = new HashSet<>(pending);
+    List<Segment> all =
+        Stream.concat(state.segmentFiles().stream(), pending.stream()).distinct().toList();
+    IdJoin.join(
+        segment,
+        all,
+        groups,
+        (row, other, itsRow) -> {
+          strangers.remove(other);
+          if (stored.contains(other)) {
+            compare(row, other, itsRow, state);
+          }
+        });
+    for (Segment stranger : strangers) {
+      stranger.strangers.add(segment.serial);
+      segment.strangers.add(stranger.serial);
+    }
     suspectTails(state);
   }
 
@@ -58,7 +77,9 @@ final class PreparedChunk {
   void catchUp(StoreState state, List<Segment> changed, Set<RowSource> present) {
     suspectTails(state);
     for (Segment other : changed) {
-      IdJoin.joinDirectly(segment, other, (row, _, itsRow) -> suspects.add(row));
+      if (!segment.strangers.contains(other.serial)) {
+        IdJoin.joinDirectly(segment, other, (row, _, itsRow) -> suspects.add(row));
+      }
     }
     superseded.forEach(
         (stored, rows) -> {

@@ -168,7 +168,7 @@ final class Rewrite implements AutoCloseable {
       StoreState state = head.state();
       Map<RowSource, Kills> copiedKills = new HashMap<>();
       inputs.forEach(layer -> copiedKills.put(layer.source(), layer.kills()));
-      var carried = new Admission(state);
+      var carried = new Admission(state.withLayers(List.of(), List.of())); // It judges nothing.
       for (Layer layer : state.layers()) {
         Kills copied = copiedKills.get(layer.source());
         if (copied != null) {

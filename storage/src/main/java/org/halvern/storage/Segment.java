@@ -7,6 +7,8 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import org.halvern.storage.codec.IdColumn;
@@ -15,6 +17,7 @@ import org.halvern.storage.codec.PackedColumn;
 import org.halvern.storage.codec.SealedFile;
 import org.halvern.storage.codec.Sections;
 import org.halvern.storage.codec.ValueColumn;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable, memory-mapped file of rows, sorted by series and then by moment. It is unmapped
@@ -53,6 +56,12 @@ final class Segment extends RowSource {
 
   /** Shared by the outputs of one merge, which merging again would not improve. */
   long siblings = serial;
+
+  /** Set once a group knows all of this segment's ids. */
+  volatile IdGroup.@Nullable Place place;
+
+  /** The serials of segments, loaded at the same time, that share no id with this one. */
+  final Set<Long> strangers = ConcurrentHashMap.newKeySet();
 
   private Segment(FileRef ref, Path file, boolean ownsFile, Arena arena, MemorySegment body) {
     this.ref = ref;
@@ -129,6 +138,11 @@ final class Segment extends RowSource {
     return adoptedAt + stampRange[1];
   }
 
+  boolean isGrouped() {
+    IdGroup.Place current = place;
+    return current != null && !current.group().isRetired();
+  }
+
   /** Adds a user, unless the last one has already gone. */
   boolean tryRetain() {
     return users.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
@@ -136,6 +150,10 @@ final class Segment extends RowSource {
 
   void release() {
     if (users.decrementAndGet() == 0) {
+      IdGroup.Place last = place;
+      if (last != null) {
+        last.group().noteGone(rows);
+      }
       arena.close();
       if (ownsFile) {
         StoreFiles.delete(file);

@@ -30,6 +30,10 @@ record StoreState(
     return Iterables.concat(segments, tails);
   }
 
+  List<Segment> segmentFiles() {
+    return segments.stream().map(Layer::segment).toList();
+  }
+
   List<Layer> fullTails() {
     return tails.subList(0, tails.size() - 1);
   }

@@ -83,6 +83,7 @@ final class StoreModelTest {
       case 10, 11 -> startRewrite();
       case 12 -> finishRewrite();
       case 13, 14 -> maintain();
+      case 15 -> store.maintenance().groupIds();
       default -> write(false);
     }
   }

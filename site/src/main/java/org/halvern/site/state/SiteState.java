@@ -67,7 +67,22 @@ public final class SiteState implements ReplicatedState, AutoCloseable {
 
   @Override
   public Capture capture(Mark mark) throws IOException {
-    return watched(() -> contents().capture());
+    Capture capture = watched(() -> contents().capture());
+    return new Capture() {
+      @Override
+      public void writeTo(Path folder) throws IOException {
+        watched(
+            () -> {
+              capture.writeTo(folder);
+              return folder;
+            });
+      }
+
+      @Override
+      public void close() {
+        capture.close();
+      }
+    };
   }
 
   @Override

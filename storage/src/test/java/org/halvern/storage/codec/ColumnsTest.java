@@ -181,17 +181,16 @@ final class ColumnsTest {
           .isEqualTo(
               IntStream.range(0, keys.length).filter(i -> keys[i] == keys[row]).boxed().toList());
     }
-    try (var filter = new KeyFilter(keys.length)) {
-      filter.addAll(index);
+    try (var filter = new KeyLocator(keys.length)) {
+      filter.addAll(List.of(index));
       assertThat(passing(filter, Arrays.stream(keys))).isEqualTo(keys.length);
       assertThat(passing(filter, random.longs(100_000, 0, 1L << KeyIndex.KEY_BITS)))
           .isLessThan(1_500);
     }
   }
 
-  private static int passing(KeyFilter filter, LongStream keys) {
-    long[] entries = keys.map(key -> KeyIndex.entry(key, 0)).toArray();
-    return filter.sift(entries, entries.length, new long[entries.length]);
+  private static long passing(KeyLocator locator, LongStream keys) {
+    return keys.filter(key -> locator.membersWith(key) == 1L << 1).count();
   }
 
   private KeyIndex indexOf(long[] keys) throws IOException {

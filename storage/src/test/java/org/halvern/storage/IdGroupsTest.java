@@ -1,0 +1,81 @@
+package org.halvern.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.halvern.storage.Fixtures.event;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.halvern.model.Event;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class IdGroupsTest {
+  private static final StoreOptions OPTIONS = new StoreOptions(50, 200, 1 << 20, false);
+  private static final int EVENTS = 30_000;
+
+  @TempDir private Path folder;
+  private EventStore store;
+
+  @BeforeEach
+  void loadMoreSegmentsThanTwoGroupsHold() {
+    store = EventStore.create(folder.resolve("work"), OPTIONS);
+    Fixtures.load(store, 1, bulk("all", events(0, EVENTS, 1)));
+    store.maintenance().groupIds();
+  }
+
+  @AfterEach
+  void close() {
+    store.close();
+  }
+
+  @Test
+  void anIdIsLookedUpInFewSegmentsAndAlwaysFound() {
+    List<Segment> segments = store.head().state().segmentFiles();
+    assertThat(segments).hasSize(150);
+    List<Segment> asked = new ArrayList<>();
+    try (var lookup = new IdLookup(segments)) {
+      for (int i = 0; i < 1000; i++) {
+        lookup.forEachWith(new EventId("new" + i).key, asked::add);
+      }
+    }
+    assertThat(asked).hasSizeLessThan(100);
+    assertThat(store.check(events(0, EVENTS, 1))).isEqualTo(new Outcome.Applied(0));
+  }
+
+  @Test
+  void aLookupOutlivesTheGroupsThatCompactionEmptied() {
+    try (StoreHead.Pin pin = store.head().pin();
+        var lookup = new IdLookup(pin.state.segmentFiles())) {
+      pin.state.segmentFiles().forEach(segment -> segment.place.group().noteGone(segment.rows));
+      store.maintenance().groupIds();
+      List<Segment> asked = new ArrayList<>();
+      lookup.forEachWith(new EventId("e0").key, asked::add);
+      assertThat(asked).contains(pin.state.segmentFiles().getFirst());
+    }
+    assertThat(store.head().state().segmentFiles()).allMatch(Segment::isGrouped);
+    assertThat(store.check(events(0, EVENTS, 1))).isEqualTo(new Outcome.Applied(0));
+  }
+
+  @Test
+  void loadsPreparedTogetherStillSeeEachOther() {
+    try (PreparedBulk first = store.prepare(bulk("first", events(EVENTS, EVENTS + 600, 1)));
+        PreparedBulk second =
+            store.prepare(bulk("second", events(EVENTS + 500, EVENTS + 900, 1)))) {
+      assertThat(store.adopt(2, second)).isEqualTo(new Outcome.Applied(400));
+      assertThat(store.adopt(3, first)).isEqualTo(new Outcome.Applied(500));
+    }
+    assertThat(store.head().state().segmentFiles().getLast().strangers).hasSize(1);
+  }
+
+  private Path bulk(String name, List<Event> events) {
+    return Fixtures.bulk(folder.resolve(name), events, OPTIONS);
+  }
+
+  private static List<Event> events(int from, int to, int revision) {
+    return IntStream.range(from, to).mapToObj(i -> event("e" + i, revision, i, "A", i)).toList();
+  }
+}

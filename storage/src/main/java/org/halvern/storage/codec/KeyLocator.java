@@ -22,7 +22,7 @@ public final class KeyLocator implements AutoCloseable {
   private static final double KEYS_PER_WORD = 3.2;
   private static final long EACH_ENTRY = 0x0001_0001_0001_0001L;
   private static final long TOP_BITS = EACH_ENTRY << (ENTRY_BITS - 1);
-  private static final long TAG_BITS = 0xFFC0 * EACH_ENTRY;
+  private static final long TAG_BITS = 0xFFC0_FFC0_FFC0_FFC0L;
 
   private final OffHeap words;
   private final int wordCount;

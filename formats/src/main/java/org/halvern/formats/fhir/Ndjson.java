@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.halvern.formats.BadField;
 import org.halvern.formats.TextInput;
 import org.halvern.model.Refusal;
@@ -24,6 +25,7 @@ final class Ndjson {
   private static final Set<String> UNUSED =
       Set.of("text", "meta", "content", "presentedForm", "photo");
 
+  private static final Pattern TYPE_NAME = Pattern.compile("([A-Z][a-z]{1,20}){1,6}");
   private static final ObjectMapper JSON = new ObjectMapper();
 
   interface ResourceSink {
@@ -59,8 +61,12 @@ final class Ndjson {
         } catch (IOException e) {
           throw bad(file, line, TextInput.problem(e, encoding, "JSON"));
         }
-        if (resource == null || !resource.path("resourceType").isTextual()) {
-          throw bad(file, line, "this is no FHIR resource; a bulk export has one on each line");
+        if (resource == null
+            || !TYPE_NAME.matcher(resource.path("resourceType").asText()).matches()) {
+          throw bad(
+              file,
+              line,
+              "expected a FHIR resource on each line, with a resourceType such as Patient");
         }
         try {
           sink.accept(resource, line);

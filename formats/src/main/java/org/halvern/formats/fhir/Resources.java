@@ -66,7 +66,7 @@ final class Resources {
     String type = text(resource.path("resourceType"));
     String id = text(resource.path("id"));
     if (!holdsEvents(type)) {
-      return Entry.skipped("resources of its type do not become events");
+      return Entry.skipped("no events are taken from the type " + type);
     }
     if (type.equals("Patient")) {
       return patient(resource, new Entry(type, id, id));

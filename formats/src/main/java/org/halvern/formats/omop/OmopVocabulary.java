@@ -3,6 +3,7 @@ package org.halvern.formats.omop;
 import com.carrotsearch.hppc.LongIntHashMap;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.text.Normalizer;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.halvern.formats.Notation;
@@ -74,11 +75,16 @@ public final class OmopVocabulary {
     String code = OmopCodes.of(row);
     int known = numbersByConceptId.getOrDefault(id, -1);
     if (known < 0) {
-      numbersByConceptId.put(id, builder.add(code, row.literal("concept_name")));
+      numbersByConceptId.put(id, builder.add(code, searchable(row.literal("concept_name"))));
     } else if (!builder.code(known).equals(code)) {
       throw row.bad(
           "concept_id", "concept " + id + " is both " + builder.code(known) + " and " + code);
     }
+  }
+
+  /** As someone would type it: with composed accents and ordinary spaces. */
+  private static String searchable(String name) {
+    return Normalizer.normalize(name, Normalizer.Form.NFC).replace('\u00A0', ' ');
   }
 
   private int number(long conceptId) {

@@ -111,7 +111,8 @@ public final class SyntheaImport {
     } else if (SNOMED_CODE.matcher(code).matches()) {
       system = "SNOMED";
     }
-    boolean text = Ascii.equalsIgnoreCase(row.text("type"), "text");
+    boolean text =
+        !row.text("type").isEmpty() && !Ascii.equalsIgnoreCase(row.text("type"), "numeric");
     if (text) {
       entry.note(Entry.TEXT_VALUE);
     }

@@ -12,10 +12,18 @@ public final class CellText {
 
   private static final Pattern ROUNDED_ID = Pattern.compile("-?\\d([.,]\\d+)?E\\+\\d+");
 
+  private static final int LONGEST_WORD = "NULL".length();
+
   private CellText() {}
 
   public static String trim(String cell) {
-    return PADDING.trimFrom(cell);
+    boolean bare =
+        cell.isEmpty() || (isGraphic(cell.charAt(0)) && isGraphic(cell.charAt(cell.length() - 1)));
+    return bare ? cell : PADDING.trimFrom(cell);
+  }
+
+  private static boolean isGraphic(char c) {
+    return c > ' ' && c <= '~';
   }
 
   /** Whether trimmed text is empty, or how a database writes that. */
@@ -25,11 +33,15 @@ public final class CellText {
 
   /** Also takes how R and spreadsheets write it. "NA" is no such word where it could be sodium. */
   public static boolean isNullOrNotAvailable(String text) {
-    return isNull(text) || text.equals("NA") || text.equals("N/A") || text.equals("#N/A");
+    return text.length() <= LONGEST_WORD
+        && (isNull(text) || text.equals("NA") || text.equals("N/A") || text.equals("#N/A"));
   }
 
   /** Where a number belongs, more words can only mean that there is none. */
   public static boolean meansNothing(String text) {
+    if (text.length() > LONGEST_WORD) {
+      return false;
+    }
     return isNull(text)
         || switch (Ascii.toLowerCase(text)) {
           case "na", "n/a", "#n/a", "<na>", "nan", "none", ".", "-" -> true;

@@ -36,6 +36,7 @@ public final class DelimitedRows extends Row {
   private List<String> columns = List.of();
   private WrittenNumbers numbers;
   private @Nullable CsvRecord record;
+  private String lastHeaderCell = "";
   private int linesAbove;
   private long line;
 
@@ -136,7 +137,7 @@ public final class DelimitedRows extends Row {
     return CsvReader.builder()
         .fieldSeparator(layout.separator())
         .quoteCharacter(bare ? '\0' : '"')
-        .trimWhitespacesAroundQuotes(layout.hasQuotes() && layout.separator() != '\t')
+        .trimWhitespacesAroundQuotes(layout.isPadded() && layout.separator() != '\t')
         .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
         .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
         .allowUnclosedQuote(false)
@@ -157,6 +158,7 @@ public final class DelimitedRows extends Row {
     }
     if (records.hasNext()) {
       record = records.next();
+      lastHeaderCell = record.getField(record.getFieldCount() - 1);
       columns = record.getFields().stream().map(CellText::columnName).toList();
     }
     line = linesAbove + 1L;
@@ -180,9 +182,8 @@ public final class DelimitedRows extends Row {
 
   private boolean repeatsHeader(CsvRecord cells) {
     // One cheap comparison rules out nearly every row.
-    int last = columns.size() - 1;
     return cells.getFieldCount() == columns.size()
-        && cells.getField(last).equalsIgnoreCase(columns.get(last))
+        && cells.getField(columns.size() - 1).equals(lastHeaderCell)
         && cells.getFields().stream().map(CellText::columnName).toList().equals(columns);
   }
 

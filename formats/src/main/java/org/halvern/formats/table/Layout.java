@@ -13,7 +13,7 @@ import java.util.List;
  *
  * @param linesAbove the title and blank lines above the header
  */
-record Layout(List<String> linesAbove, char separator, boolean hasQuotes) {
+record Layout(List<String> linesAbove, char separator, String header) {
   private static final int HEAD_CHARS = 1 << 16;
   private static final int MAX_LINES_ABOVE = 30;
   private static final char[] SEPARATORS = {',', ';', '\t', '|'};
@@ -21,7 +21,7 @@ record Layout(List<String> linesAbove, char separator, boolean hasQuotes) {
   /** Leaves the reader at the start of the header. */
   static Layout find(BufferedReader text, Collection<String> expected) throws IOException {
     List<String> lines = peek(text).lines().limit(MAX_LINES_ABOVE + 1).toList();
-    Layout best = new Layout(List.of(), ',', false);
+    Layout best = new Layout(List.of(), ',', "");
     long mostNames = 0;
     for (int line = 0; line < lines.size(); line++) {
       for (char separator : SEPARATORS) {
@@ -33,7 +33,7 @@ record Layout(List<String> linesAbove, char separator, boolean hasQuotes) {
                 .count();
         if (names > mostNames) {
           mostNames = names;
-          best = new Layout(lines.subList(0, line), separator, lines.get(line).contains("\""));
+          best = new Layout(lines.subList(0, line), separator, lines.get(line));
         }
       }
     }
@@ -41,6 +41,15 @@ record Layout(List<String> linesAbove, char separator, boolean hasQuotes) {
       text.readLine();
     }
     return best;
+  }
+
+  boolean hasQuotes() {
+    return header.contains("\"");
+  }
+
+  /** Whether spaces stand beside the separators, and so perhaps outside a cell's quotes. */
+  boolean isPadded() {
+    return header.contains(separator + " ") || header.contains(" " + separator);
   }
 
   /** The number of a line above the header that looks like a row and no title, or 0. */

@@ -15,12 +15,21 @@ import java.time.LocalDateTime;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.halvern.formats.Notation;
 import org.halvern.formats.Notation.DecimalMark;
 import org.halvern.model.Refusal;
 
 /** The rows of a Parquet file. Cells are spelled as text, so that one set of rules reads them. */
 final class ParquetRows extends Row {
+  /** The library remarks on its codecs at level INFO. A logger keeps its level only while held. */
+  private static final Logger LIBRARY_LOG = Logger.getLogger("dev.hardwood");
+
+  static {
+    LIBRARY_LOG.setLevel(Level.WARNING);
+  }
+
   private final Path file;
   private final RowReader rows;
   private final Map<String, Integer> positions = new HashMap<>();

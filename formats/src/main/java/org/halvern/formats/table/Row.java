@@ -108,9 +108,7 @@ public abstract class Row {
   private @Nullable Long time(String column, Notation written) {
     String text = literal(column);
     try {
-      return text.length() < 5 && CellText.meansNothing(text)
-          ? null
-          : WrittenTimes.parse(text, written);
+      return CellText.meansNothing(text) ? null : WrittenTimes.parse(text, written);
     } catch (BadField e) {
       throw bad(column, column + " " + e.problem());
     }

@@ -18,6 +18,7 @@ public final class WrittenNumbers {
   private static final Pattern TWO_READINGS = Pattern.compile("[-+]?[1-9]\\d{0,2}[.,]\\d{3}");
   private static final Pattern GROUPED_WITH_POINT = grouped(",", "\\.");
   private static final Pattern GROUPED_WITH_COMMA = grouped("\\.", ",");
+  private static final int MAX_EXACT_DIGITS = 15;
   private static final int MAX_GROUPED_CHARS = 64;
   private static final String ADVICE = "; say which with --decimal point or --decimal comma";
 
@@ -37,8 +38,9 @@ public final class WrittenNumbers {
    * @throws BadField if it is no number, or could be two
    */
   public double parse(String text) {
-    if (known == DecimalMark.POINT && isPlain(text)) {
-      return EventFields.parseValue(text);
+    double quick = known == DecimalMark.POINT ? shortDecimal(text) : Double.NaN;
+    if (!Double.isNaN(quick)) {
+      return quick;
     }
     if (CellText.meansNothing(text)) {
       return Double.NaN;
@@ -57,6 +59,30 @@ public final class WrittenNumbers {
       known = mark;
     }
     return value;
+  }
+
+  /**
+   * The usual value, such as 180.5, or NaN for any other text. Its digits and its power of ten are
+   * both exact as doubles, so their quotient is rounded just as the library would round it.
+   */
+  private static double shortDecimal(String text) {
+    if (text.length() > MAX_EXACT_DIGITS) {
+      return Double.NaN;
+    }
+    long digits = -1;
+    long scale = 0;
+    for (int i = 0; i < text.length(); i++) {
+      char c = text.charAt(i);
+      if (c >= '0' && c <= '9') {
+        digits = Math.max(0, digits) * 10 + (c - '0');
+        scale *= 10;
+      } else if (c == '.' && scale == 0) {
+        scale = 1;
+      } else {
+        return Double.NaN;
+      }
+    }
+    return digits < 0 ? Double.NaN : (double) digits / (double) Math.max(1, scale);
   }
 
   /** Null for a number without point or comma. */
@@ -79,7 +105,7 @@ public final class WrittenNumbers {
   private static double read(String text, DecimalMark mark) {
     boolean point = mark == DecimalMark.POINT;
     String plain = point ? text : text.replace(',', '.');
-    if (!isPlain(plain) || (!point && text.indexOf('.') >= 0)) {
+    if (!EventFields.hasOnlyNumberChars(plain) || (!point && text.indexOf('.') >= 0)) {
       Pattern grouped = point ? GROUPED_WITH_POINT : GROUPED_WITH_COMMA;
       if (text.length() > MAX_GROUPED_CHARS || !grouped.matcher(text).matches()) {
         return Double.NaN;
@@ -91,12 +117,6 @@ public final class WrittenNumbers {
     } catch (NumberFormatException e) {
       return Double.NaN;
     }
-  }
-
-  private static boolean isPlain(String text) {
-    return text.length() > 1
-        ? EventFields.hasOnlyNumberChars(text)
-        : !CellText.meansNothing(text) && EventFields.hasOnlyNumberChars(text);
   }
 
   private static Pattern grouped(String groupMark, String decimalMark) {

@@ -1,5 +1,6 @@
 package org.halvern.node.config;
 
+import com.google.common.base.Ascii;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -86,7 +87,7 @@ public final class ConfigReader {
 
   private boolean tls(YamlFields top) {
     boolean onlyLoopback = hosts.values().stream().allMatch(HostConfig::isLoopback);
-    String text = top.optionalText("tls").orElse(String.valueOf(!onlyLoopback));
+    String text = Ascii.toLowerCase(top.optionalText("tls").orElse(String.valueOf(!onlyLoopback)));
     if (!text.equals("true") && !text.equals("false")) {
       throw top.error("tls", "\"tls\" must be true or false");
     }

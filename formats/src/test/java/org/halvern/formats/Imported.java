@@ -1,0 +1,50 @@
+package org.halvern.formats;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.halvern.formats.dataset.Intake;
+import org.halvern.model.Event;
+
+/** What a folder became when it was dealt over many sites. */
+record Imported(Map<Event, Integer> siteOfEvent, Intake intake) {
+  static final int SITES = 60;
+
+  static Imported from(Path folder) throws IOException {
+    return from(folder, Notation.DEFAULT);
+  }
+
+  static Imported from(Path folder, Notation notation) throws IOException {
+    Map<Event, Integer> events = new LinkedHashMap<>();
+    List<EventSink> sites =
+        IntStream.range(0, SITES)
+            .<EventSink>mapToObj(site -> event -> events.put(event, site))
+            .toList();
+    var intake = new Intake(sites, 1, () -> {});
+    DataSet.inFolder(folder, null).read(notation, intake);
+    return new Imported(events, intake);
+  }
+
+  /** Each event as "code time [value unit]". */
+  List<String> lines() {
+    List<String> lines = new ArrayList<>();
+    for (Event event : siteOfEvent.keySet()) {
+      String value = event.hasValue() ? " " + event.value() + " " + event.unit() : "";
+      lines.add(event.code() + " " + EventTimes.format(event.time()) + value);
+    }
+    return lines;
+  }
+
+  Map<String, Long> skippedByReason() {
+    Map<String, Long> skipped = new HashMap<>();
+    for (var tally : intake.tallies().values()) {
+      tally.skipped().forEach((reason, rows) -> skipped.merge(reason, rows.count(), Long::sum));
+    }
+    return skipped;
+  }
+}

@@ -2,16 +2,18 @@ package org.halvern.peer;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.halvern.synthetic.QueryClass;
 import org.halvern.synthetic.Shape;
 import org.halvern.synthetic.Workload;
 
 /** Finds DuckDB's fastest strategy for a shape, on queries that are not timed. It also warms it. */
 record Tuner(Pool pool, Workload workload, int timeoutSeconds) {
-  private static final int QUERIES_PER_SHAPE = 3;
+  private static final int QUERIES_PER_EVERYDAY_SHAPE = 3;
 
   Strategy best(Shape shape) {
-    List<Workload.Item> queries =
-        Stream.generate(() -> workload.next(shape)).limit(QUERIES_PER_SHAPE).toList();
+    // The others take seconds each, and their strategies differ severalfold.
+    int count = shape.queryClass() == QueryClass.EVERYDAY ? QUERIES_PER_EVERYDAY_SHAPE : 1;
+    List<Workload.Item> queries = Stream.generate(() -> workload.next(shape)).limit(count).toList();
     Strategy best = Strategy.ASOF_NARROWED;
     double bestMillis = Double.POSITIVE_INFINITY;
     for (Strategy strategy : Strategy.values()) {

@@ -2,6 +2,8 @@ package org.halvern.cli.cluster;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.halvern.node.config.NodeConfig;
@@ -14,6 +16,17 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
 
   /** Enough for the largest site to keep pace, where hundreds of nodes share the cores. */
   private static final int FEWEST_CORES = 4;
+
+  /**
+   * Every node compiles the same code for itself. Less inlining more than halves that work, which
+   * matters more than the last few percent of speed where no core is spare.
+   */
+  private static final List<String> CHEAPER_COMPILATION =
+      List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000", "-XX:MaxInlineLevel=9");
+
+  /** Other systems' JVMs refuse the option. Small heaps go without, since it rounds memory up. */
+  private static final boolean HAS_HUGE_PAGES =
+      Files.isDirectory(Path.of("/sys/kernel/mm/transparent_hugepage"));
 
   static JvmOptions onThisMachine(List<NodeConfig> nodes) {
     var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
@@ -32,6 +45,12 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
       options.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=50"));
     } else {
       options.add("-XX:+UseSerialGC");
+    }
+    if (heapMiB >= CONCURRENT_GC_FROM_MIB && HAS_HUGE_PAGES) {
+      options.add("-XX:+UseTransparentHugePages");
+    }
+    if (2 * nodesOnMachine.size() > machineCores) {
+      options.addAll(CHEAPER_COMPILATION);
     }
     options.addAll(
         List.of(

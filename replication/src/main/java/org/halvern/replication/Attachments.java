@@ -14,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
@@ -54,6 +56,7 @@ final class Attachments implements AutoCloseable {
   private final Map<String, Held> held = new HashMap<>();
   private final Map<String, CompletableFuture<Void>> copies = new HashMap<>();
   private final ThreadPoolExecutor copyThreads;
+  private final ReadWriteLock open = new ReentrantReadWriteLock();
 
   Attachments(Path folder, Peers peers, FileCopier copier) {
     this.folder = folder;
@@ -82,6 +85,18 @@ final class Attachments implements AutoCloseable {
 
   /** Adds a file under a new name, pinned once. */
   FileInfo add(Filler filler) throws IOException {
+    open.readLock().lock();
+    try {
+      if (copyThreads.isShutdown()) {
+        throw new IOException("the replica has stopped");
+      }
+      return create(filler);
+    } finally {
+      open.readLock().unlock();
+    }
+  }
+
+  private FileInfo create(Filler filler) throws IOException {
     String name = UUID.randomUUID().toString();
     Path partial = Disk.createFolder(folder).resolve(name + PARTIAL_SUFFIX);
     try {
@@ -190,9 +205,18 @@ final class Attachments implements AutoCloseable {
     }
   }
 
+  /** Nothing writes to the folder once this returns. */
   @Override
   public void close() {
-    copyThreads.shutdownNow();
+    open.writeLock().lock();
+    try {
+      synchronized (this) {
+        copyThreads.shutdownNow();
+      }
+    } finally {
+      open.writeLock().unlock();
+    }
+    copyThreads.close();
   }
 
   private static void named(Held file, long index) {
@@ -201,6 +225,9 @@ final class Attachments implements AutoCloseable {
   }
 
   private CompletableFuture<Void> startCopy(FileInfo info, String source) {
+    if (copyThreads.isShutdown()) {
+      return CompletableFuture.failedFuture(Waits.unavailable("the replica has stopped"));
+    }
     CompletableFuture<Void> copy =
         CompletableFuture.runAsync(() -> copy(info, source), copyThreads);
     copies.put(info.getName(), copy);

@@ -26,6 +26,7 @@
     <module>bench</module>
     <module>cli</module>
     <module>peer</module>
+    <module>experiments</module>
   </modules>
 
   <properties>
@@ -35,6 +36,7 @@
     <protobuf.version>4.36.2</protobuf.version>
     <ratis.version>3.3.0</ratis.version>
     <errorprone.flags>-Xplugin:ErrorProne -Xep:MissingSummary:OFF -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/generated-sources/.*</errorprone.flags>
+    <errorprone.exceptions></errorprone.exceptions>
   </properties>
 
   <dependencyManagement>
@@ -330,7 +332,7 @@
                   <compilerArgs>
                     <arg>-XDcompilePolicy=simple</arg>
                     <arg>--should-stop=ifError=FLOW</arg>
-                    <arg>${errorprone.flags} -Xep:NullAway:OFF</arg>
+                    <arg>${errorprone.flags} ${errorprone.exceptions} -Xep:NullAway:OFF</arg>
                   </compilerArgs>
                 </configuration>
               </execution>

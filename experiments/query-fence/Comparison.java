@@ -55,7 +55,7 @@ final class Comparison {
       Path folder = Files.createTempDirectory("query-fence");
       try (LedgerCluster cluster = new LedgerCluster(folder, sites)) {
         System.out.printf("%s, %d sites%n", run, sites.size());
-        measure(cluster, sites, run.split(":")[0], run.split(":")[1], length);
+        measure(cluster, sites, run.split(":", -1)[0], run.split(":", -1)[1], length);
       } finally {
         MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
       }
@@ -127,7 +127,7 @@ final class Comparison {
                   QUERIES_PER_SECOND,
                   running,
                   due -> work.execute(() -> time(query, due, cutMicros, failedCuts))));
-      work.submit(
+      var _ = work.submit(
           () -> {
             while (running.get()) {
               String site = sites.get(chain.size() % 2);

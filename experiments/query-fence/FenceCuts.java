@@ -96,7 +96,7 @@ final class FenceCuts implements CutMethod {
     synchronized long raise(long id) {
       CompletableFuture<Void> fence = new CompletableFuture<>();
       fences.put(id, fence);
-      fence
+      var _ = fence
           .completeOnTimeout(null, LEASE.toMillis(), TimeUnit.MILLISECONDS)
           .thenRun(() -> fences.remove(id));
       return position;

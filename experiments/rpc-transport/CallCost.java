@@ -89,7 +89,7 @@ final class CallCost {
     for (Server server : servers.stream().filter(each -> each.kind.equals(kind)).toList()) {
       for (var thread : Path.of("/proc/" + server.process.pid() + "/task").toFile().listFiles()) {
         try {
-          nanos += Long.parseLong(Files.readString(thread.toPath().resolve("schedstat")).split(" ")[0]);
+          nanos += Long.parseLong(Files.readString(thread.toPath().resolve("schedstat")).split(" ", -1)[0]);
         } catch (IOException ended) {
           // Only idle threads end during a run.
         }

@@ -45,6 +45,7 @@ import org.halvern.node.rpc.RpcServer;
 import org.halvern.node.rpc.Transport;
 
 /** Ways to answer a request of 600 bytes with 200, from a thread other than the one that read it. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed Netty write shows as a missing reply.
 final class Transports {
   static final List<String> KINDS = List.of("grpc", "netty", "halvern", "halvern-pool", "socket");
 

@@ -89,7 +89,7 @@ final class Rows {
       valueColumn.writeTo(out);
       out.seal();
     }
-    var sections = new Sections(SealedFile.map(file, Arena.ofShared()));
+    var sections = new Sections(SealedFile.map(file, Arena.global()));
     return new Columns(
         new PackedColumn(sections.next()),
         new PackedColumn(sections.next()),

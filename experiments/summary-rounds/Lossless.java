@@ -21,6 +21,7 @@ final class Lossless {
 
   private record Range(String site, Timelines timelines, int from, int to) {}
 
+  @SuppressWarnings("ArrayRecordComponent") // never compared
   private record Summary(byte[] bytes, int from, int to, Summary next) {}
 
   private final LocalSites sites;
@@ -115,6 +116,7 @@ final class Lossless {
     return members;
   }
 
+  @SuppressWarnings("ArrayRecordComponent") // never compared
   private record Exact(Runs[] selectors) implements Bounds {
     @Override
     public Runs sure(int selector) {

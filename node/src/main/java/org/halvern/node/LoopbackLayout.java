@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.PrimitiveIterator;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.halvern.node.config.ClusterConfig;
 import org.halvern.node.config.ClusterDirectory;
@@ -22,6 +23,10 @@ public final class LoopbackLayout {
   // port of a node while it is down.
   private static final int FIRST_PORT = 10_000;
   private static final int PORT_COUNT = 22_000;
+
+  /** Shared, since a port that one layout was just given looks free until its node starts. */
+  private static final AtomicInteger NEXT_OFFSET =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(PORT_COUNT));
 
   private LoopbackLayout() {}
 
@@ -45,10 +50,10 @@ public final class LoopbackLayout {
    * @param firstPort where to start looking; null for a random place
    */
   public static Layout of(@Nullable Integer firstPort, Set<Integer> reserved) {
-    int offset = ThreadLocalRandom.current().nextInt(PORT_COUNT);
     IntStream all =
         firstPort == null
-            ? IntStream.range(0, PORT_COUNT).map(i -> FIRST_PORT + (offset + i) % PORT_COUNT)
+            ? IntStream.range(0, PORT_COUNT)
+                .map(_ -> FIRST_PORT + NEXT_OFFSET.getAndIncrement() % PORT_COUNT)
             : IntStream.rangeClosed(firstPort, 65_535);
     PrimitiveIterator.OfInt ports = all.filter(port -> !reserved.contains(port)).iterator();
     return new Layout(_ -> List.of(HostConfig.loopback()), _ -> nextFree(ports), Path.of("data"));

@@ -21,6 +21,7 @@ final class Bounded implements Sites {
 
   private static final Whereabouts WHEREABOUTS = new Whereabouts(Runnable::run);
 
+  @SuppressWarnings("ArrayRecordComponent") // never compared
   private record Slice(SiteWork work, int number, Result[] results) {}
 
   private final LocalSites sites;

@@ -31,8 +31,8 @@ class Network:
             rule
             for senders, receivers in links
             for rule in (
-                f"ct mark {self._set(senders)} tcp dport {self._set(receivers)} drop",
-                f"tcp sport {self._set(senders)} ct mark {self._set(receivers)} drop",
+                f"ct direction original {self._calls(senders, receivers)} drop",
+                f"ct direction reply {self._calls(receivers, senders)} drop",
             )
         ]
         with self._rules("filter", 0, rules):
@@ -41,7 +41,7 @@ class Network:
     @contextmanager
     def blocking_calls(self, callers: list[str], callees: list[str]) -> Iterator[None]:
         """Like a firewall rule: calls in the other direction still work, with their replies."""
-        with self._rules("filter", 0, [f"ct mark {self._set(callers)} tcp dport {self._set(callees)} drop"]):
+        with self._rules("filter", 0, [f"ct direction original {self._calls(callers, callees)} drop"]):
             yield
 
     @contextmanager
@@ -82,6 +82,10 @@ class Network:
             yield
         finally:
             tool("nft", "delete", "table", "ip", name)
+
+    def _calls(self, callers: list[str], callees: list[str]) -> str:
+        """Matches by the port that was dialled, so that a partition also holds for calls that a proxy has taken."""
+        return f"meta l4proto tcp ct mark {self._set(callers)} ct original proto-dst {self._set(callees)}"
 
     def _set(self, nodes: list[str]) -> str:
         """A node's port is also its group id, and the mark of the connections that it opens."""

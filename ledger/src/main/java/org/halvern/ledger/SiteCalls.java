@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.Numbers;
@@ -32,6 +34,9 @@ final class SiteCalls implements SiteLedger {
   /** The ledger's last word, a guess at the base of the next report. */
   private volatile Standing known = Standing.getDefaultInstance();
 
+  /** The points of the reports in flight, at any of which the ledger may be by now. */
+  private final Queue<Point> inFlight = new ConcurrentLinkedQueue<>();
+
   SiteCalls(Ledger ledger, String site) {
     this.ledger = ledger;
     this.site = site;
@@ -44,7 +49,16 @@ final class SiteCalls implements SiteLedger {
 
   @Override
   public CompletableFuture<Coverage> report(SiteReport report, Lineage lineage) {
-    return Ledger.inBackground(() -> cover(report, lineage));
+    Point point = Messages.point(report);
+    inFlight.add(point);
+    return Ledger.inBackground(
+        () -> {
+          try {
+            return cover(report, lineage);
+          } finally {
+            inFlight.remove(point);
+          }
+        });
   }
 
   @Override
@@ -84,6 +98,10 @@ final class SiteCalls implements SiteLedger {
   private Coverage cover(SiteReport report, Lineage lineage) {
     Report.Builder message =
         Report.newBuilder().setPoint(Messages.point(report)).addAllParts(Messages.parts(report));
+    // Read before the last word, which a report updates before it leaves this list.
+    inFlight.stream()
+        .filter(other -> other.getPosition() < report.position() && holds(lineage, other))
+        .forEach(message::addOtherBases);
     Standing standing = known;
     if (!holds(lineage, standing)) {
       standing = Standing.getDefaultInstance();
@@ -102,14 +120,27 @@ final class SiteCalls implements SiteLedger {
   }
 
   private static boolean holds(Lineage lineage, Standing standing) {
-    Point point = standing.getVersion().getPoint();
+    return holds(lineage, standing.getVersion().getPoint());
+  }
+
+  private static boolean holds(Lineage lineage, Point point) {
     return point.getPosition() == 0 || lineage.holds(point.getPosition(), point.getHash());
   }
 
   private Standing learn(Command.Builder command) {
+    Standing before = known;
     Standing standing = ledger.call(command).getStanding();
-    known = standing;
+    synchronized (this) {
+      // Answers may overtake each other.
+      if (known.equals(before) || versionOf(standing) > versionOf(known)) {
+        known = standing;
+      }
+    }
     return standing;
+  }
+
+  private static long versionOf(Standing standing) {
+    return standing.getVersion().getVersion();
   }
 
   private Command.Builder command() {

@@ -26,7 +26,7 @@ public interface SiteLedger {
    * changes nothing, and is the way to poll for outcomes and the oldest readable position.
    *
    * <p>Fails with {@link LineageRefusal} if the ledger holds a position that the caller does not,
-   * and with {@code FORBIDDEN} once the site is retired. Keep one report in flight.
+   * and with {@code FORBIDDEN} once the site is retired. A few reports may be in flight at once.
    */
   CompletableFuture<Coverage> report(SiteReport report, Lineage lineage);
 

@@ -9,9 +9,13 @@ import static org.halvern.model.Refusal.Kind.UNAVAILABLE;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Holdings;
 import org.halvern.ledger.wire.ReadAudit;
+import org.halvern.ledger.wire.Result;
 import org.halvern.model.Refusal;
 import org.halvern.model.SiteVersion;
 import org.halvern.model.Snapshot;
@@ -36,6 +40,36 @@ class ReportsTest extends ThreeSites {
     assertThat(a.ledger.report(early, a).join().version()).isEqualTo(latest);
     ledger.deliverAllAgain();
     assertThat(ledger.newest()).isEqualTo(before);
+  }
+
+  @Test
+  void overlappingReportsTakeOneCallEachInEitherOrder() throws InterruptedException {
+    for (boolean swapped : new boolean[] {false, true}) {
+      BlockingQueue<Runnable> held = new LinkedBlockingQueue<>();
+      SiteLedger distant =
+          new SiteCalls(
+              (command, timeout) -> {
+                CompletableFuture<Result> result = new CompletableFuture<>();
+                held.add(() -> result.complete(ledger.send(command, timeout)));
+                return result.join();
+              },
+              "a");
+      CompletableFuture<SiteVersion> floor = distant.floor();
+      held.take().run();
+      floor.join();
+
+      a.append();
+      CompletableFuture<Coverage> first = distant.report(a.now(), a);
+      Runnable firstCall = held.take();
+      long position = a.append();
+      CompletableFuture<Coverage> second = distant.report(a.now(), a);
+      List<Runnable> calls = List.of(firstCall, held.take());
+      (swapped ? calls.reversed() : calls).forEach(Runnable::run);
+
+      assertThat(first).succeedsWithin(Ledger.TIMEOUT);
+      assertThat(second).succeedsWithin(Ledger.TIMEOUT);
+      assertThat(newest(a).position()).isEqualTo(position);
+    }
   }
 
   @Test

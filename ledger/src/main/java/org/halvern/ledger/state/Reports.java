@@ -31,8 +31,8 @@ final class Reports {
     check(site, report.getPoint(), report.getPartsList());
     site.joining = false;
     if (report.getBaseLosses() != site.losses
-        || report.getBase().getPosition() != site.point.getPosition()
-        || report.getBase().getHash() != site.point.getHash()
+        || !(isAt(site, report.getBase())
+            || report.getOtherBasesList().stream().anyMatch(base -> isAt(site, base)))
         || report.getPoint().getPosition() <= site.point.getPosition()) {
       return;
     }
@@ -44,6 +44,11 @@ final class Reports {
     }
     site.parts.keySet().retainAll(unsettled);
     moveTo(site, report.getPoint(), report.getPartsList());
+  }
+
+  private static boolean isAt(Site site, Point point) {
+    return point.getPosition() == site.point.getPosition()
+        && point.getHash() == site.point.getHash();
   }
 
   /** Gives a site that was restored from an older backup a new version, with what it has left. */

@@ -39,7 +39,7 @@ public final class EventWriter {
 
   /**
    * An entry and its report cost several syncs and a dozen messages whatever their size, so small
-   * writes wait briefly for company. Around a distant ledger that adds nothing: see {@link
+   * writes wait briefly for company. Around a distant ledger they would wait anyway: see {@link
    * #commitTogether}.
    */
   private static final Batcher.Limits BATCHES =
@@ -60,6 +60,9 @@ public final class EventWriter {
   private final Registrar registrar;
   private final SiteLedger ledger;
   private final Batcher<Write, Logged> batcher = new Batcher<>(BATCHES, this::commitTogether);
+
+  /** Writes that have spent a round trip on registering patients do not queue behind the rest. */
+  private final Batcher<Write, Logged> delayed = new Batcher<>(BATCHES, this::commitTogether);
 
   public EventWriter(SiteLog log, Registrar registrar, SiteLedger ledger) {
     this.log = log;
@@ -146,13 +149,11 @@ public final class EventWriter {
   }
 
   private Logged logHere(Write write, Deadline deadline) {
-    return batcher.call(write, REQUEST_WEIGHT_BYTES + write.getSerializedSize(), deadline, LATE);
+    Batcher<Write, Logged> lane = write.getNewPatientsCount() > 0 ? delayed : batcher;
+    return lane.call(write, REQUEST_WEIGHT_BYTES + write.getSerializedSize(), deadline, LATE);
   }
 
-  /**
-   * Commits one entry and has it covered. An entry committed sooner could only wait for the report
-   * in flight to return, so one entry for each report costs no time.
-   */
+  /** Commits one entry and has it covered, so that a lane makes one entry for each round trip. */
   private List<Logged> commitTogether(List<Write> writes) {
     Command.Builder command =
         Command.newBuilder().setWrites(Writes.newBuilder().addAllWrites(writes));

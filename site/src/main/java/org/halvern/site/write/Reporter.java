@@ -1,6 +1,8 @@
 package org.halvern.site.write;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -8,6 +10,7 @@ import org.halvern.ledger.Coverage;
 import org.halvern.ledger.LineageRefusal;
 import org.halvern.ledger.PartOutcome;
 import org.halvern.ledger.SiteLedger;
+import org.halvern.ledger.SiteReport;
 import org.halvern.model.Refusal;
 import org.halvern.model.SiteVersion;
 import org.halvern.node.Deadline;
@@ -20,23 +23,30 @@ import org.halvern.site.state.SiteState;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reports what this replica has applied to the ledger. One report is in flight at a time, and it
- * serves everyone who waits for a position at or below its own. Any replica may report, because
+ * Reports what this replica has applied to the ledger. A report in flight serves everyone who waits
+ * for a position at or below its own, and a few may be in flight. Any replica may report, because
  * whatever it has applied is committed.
  */
 public final class Reporter {
+  /** One for each of the writer's two lanes, and one for parts and loads. */
+  private static final int MAX_IN_FLIGHT = 3;
+
   private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
   private static final Duration LAG_ALLOWANCE = Duration.ofSeconds(2);
   private static final String LATE =
       "the ledger did not confirm the write in time; it may have lost its majority."
           + " Send the same request again";
 
+  private record Sent(long position, CompletableFuture<Coverage> answer) {}
+
   private final Replica replica;
   private final SiteState state;
   private final SiteLedger ledger;
   private volatile @Nullable Coverage latest;
   private volatile @Nullable Throwable lastFailure;
-  private @Nullable CompletableFuture<Coverage> inFlight;
+  private final List<Sent> inFlight = new ArrayList<>();
+  private long sentReports;
+  private long latestNumber;
 
   public Reporter(Replica replica, SiteState state, SiteLedger ledger) {
     this.replica = replica;
@@ -49,13 +59,14 @@ public final class Reporter {
     replica.await(mark, deadline.left());
     while (true) {
       Coverage known = latest;
-      if (known != null
-          && known.version().position() >= mark.position()
-          && replica.holds(markOf(known.version()))) {
+      if (known != null && covers(known, mark)) {
         return known;
       }
       try {
-        report(deadline);
+        Coverage answer = report(mark.position(), deadline);
+        if (covers(answer, mark)) {
+          return answer;
+        }
       } catch (Refusal refusal) {
         if (refusal instanceof LineageRefusal
             || refusal.kind() != Refusal.Kind.UNAVAILABLE
@@ -67,10 +78,19 @@ public final class Reporter {
     }
   }
 
-  /** Makes a report, or joins the one in flight. */
+  private boolean covers(Coverage coverage, Mark mark) {
+    return coverage.version().position() >= mark.position()
+        && replica.holds(markOf(coverage.version()));
+  }
+
+  /** Makes a report, or joins one in flight. */
   Coverage report(Deadline deadline) {
+    return report(0, deadline);
+  }
+
+  private Coverage report(long position, Deadline deadline) {
     try {
-      return deadline.await(reportInFlight(), LATE);
+      return deadline.await(reportInFlight(position), LATE);
     } catch (LineageRefusal refusal) {
       try {
         replica.await(markOf(refusal.floor()), LAG_ALLOWANCE);
@@ -116,19 +136,34 @@ public final class Reporter {
     };
   }
 
-  private synchronized CompletableFuture<Coverage> reportInFlight() {
-    if (inFlight == null || inFlight.isDone()) {
-      inFlight =
-          ledger
-              .report(state.contents().progress(), this::holds)
-              .thenApply(
-                  coverage -> {
-                    latest = coverage;
-                    return coverage;
-                  })
-              .whenComplete((_, failure) -> lastFailure = failure);
+  /** A report that reaches the position or, if too many are in flight, the oldest of those. */
+  private synchronized CompletableFuture<Coverage> reportInFlight(long position) {
+    inFlight.removeIf(sent -> sent.answer.isDone());
+    for (Sent sent : inFlight) {
+      if (sent.position >= position) {
+        return sent.answer;
+      }
     }
-    return inFlight;
+    if (inFlight.size() >= MAX_IN_FLIGHT) {
+      return inFlight.getFirst().answer;
+    }
+    SiteReport progress = state.contents().progress();
+    long number = ++sentReports;
+    CompletableFuture<Coverage> answer =
+        ledger
+            .report(progress, this::holds)
+            .thenApply(coverage -> noteAnswer(number, coverage))
+            .whenComplete((_, failure) -> lastFailure = failure);
+    inFlight.add(new Sent(progress.position(), answer));
+    return answer;
+  }
+
+  private synchronized Coverage noteAnswer(long reportNumber, Coverage coverage) {
+    if (reportNumber > latestNumber) {
+      latestNumber = reportNumber;
+      latest = coverage;
+    }
+    return coverage;
   }
 
   private static Mark markOf(SiteVersion version) {

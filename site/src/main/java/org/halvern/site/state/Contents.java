@@ -32,6 +32,9 @@ import org.halvern.storage.StoreOptions;
  * A checkpoint and the entries applied since. One thread applies; the public methods are for any.
  */
 public final class Contents {
+  /** The verdict on a further copy of a refused write. */
+  public static final String LOGGED_TWICE = "the request was logged twice";
+
   private static final String STATE_FILE = "site.state";
   private static final String STORE_FOLDER = "store";
 
@@ -202,7 +205,7 @@ public final class Contents {
 
   private Verdict apply(Write write, Function<List<Event>, Verdict> save) throws IOException {
     if (refusedNonces.contains(write.getNonce())) {
-      return tryAgain("the request was logged twice");
+      return tryAgain(LOGGED_TWICE);
     }
     PatientTable patients = store.patients();
     for (int i = 0; i < write.getNewPatientsCount(); i++) {

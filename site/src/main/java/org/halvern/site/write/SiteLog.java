@@ -12,6 +12,7 @@ import org.halvern.site.proto.Logged;
 import org.halvern.site.proto.Settlements;
 import org.halvern.site.proto.Verdict;
 import org.halvern.site.state.Commands;
+import org.halvern.site.state.Contents;
 
 /** The steps that writes, parts and loads share, between proposing and answering. */
 public record SiteLog(Replica replica, Siblings siblings) {
@@ -43,11 +44,11 @@ public record SiteLog(Replica replica, Siblings siblings) {
    * reservation, so a conflict stands only if it recurs after the ledger's decisions are logged.
    */
   Logged accepted(Supplier<Logged> attempt) {
-    Logged logged = attempt.get();
+    Logged logged = untilJudged(attempt);
     if (logged.getVerdict().hasConflict() && logged.getVerdict().getPartsWaiting()) {
       Deadline deadline = Deadline.after(EventWriter.TIMEOUT);
       settle(coverWithParts(logged, deadline), deadline);
-      logged = attempt.get();
+      logged = untilJudged(attempt);
     }
     Verdict verdict = logged.getVerdict();
     if (verdict.hasConflict()) {
@@ -55,6 +56,19 @@ public record SiteLog(Replica replica, Siblings siblings) {
     }
     if (verdict.hasTryAgain()) {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, verdict.getTryAgain());
+    }
+    return logged;
+  }
+
+  /**
+   * An attempt that was passed to a slow leader and then proposed here too is logged twice. If the
+   * first copy was refused, the second learns nothing, so the request is judged again.
+   */
+  private static Logged untilJudged(Supplier<Logged> attempt) {
+    Deadline deadline = Deadline.after(EventWriter.TIMEOUT);
+    Logged logged = attempt.get();
+    while (logged.getVerdict().getTryAgain().equals(Contents.LOGGED_TWICE) && !deadline.passed()) {
+      logged = attempt.get();
     }
     return logged;
   }

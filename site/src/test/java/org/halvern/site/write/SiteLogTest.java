@@ -1,0 +1,26 @@
+package org.halvern.site.write;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.stream.Stream;
+import org.halvern.model.Refusal;
+import org.halvern.site.proto.Logged;
+import org.halvern.site.proto.Verdict;
+import org.halvern.site.state.Contents;
+import org.junit.jupiter.api.Test;
+
+class SiteLogTest {
+  @Test
+  void aConflictIsReportedAsOneEvenIfASlowLeaderLoggedTheRequestFirst() {
+    var attempts =
+        Stream.of(
+                Verdict.newBuilder().setTryAgain(Contents.LOGGED_TWICE),
+                Verdict.newBuilder().setConflict("other content"))
+            .map(verdict -> Logged.newBuilder().setVerdict(verdict).build())
+            .iterator();
+
+    assertThatThrownBy(() -> new SiteLog(null, null).accepted(attempts::next))
+        .hasMessage("other content")
+        .hasFieldOrPropertyWithValue("kind", Refusal.Kind.CONFLICT);
+  }
+}

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -53,15 +54,24 @@ public final class TestCluster implements BeforeAllCallback, AfterAllCallback {
 
   @Override
   public void beforeAll(ExtensionContext context) throws IOException {
-    directory = new ClusterDirectory(freshFolder(context.getRequiredTestClass()));
+    useFreshFolder(context.getRequiredTestClass());
     run("up", upOptions).succeeded();
-    client = HalvernClient.forCluster(directory, config(), directory.readAdminToken());
+  }
+
+  /** For a test that fills the folder and runs {@code up} itself, and then calls {@link #stop}. */
+  public void useFreshFolder(Class<?> test) throws IOException {
+    directory = new ClusterDirectory(freshFolder(test));
   }
 
   @Override
   public void afterAll(ExtensionContext context) throws InterruptedException {
+    stop();
+  }
+
+  public synchronized void stop() throws InterruptedException {
     if (client != null) {
       client.close();
+      client = null;
     }
     if (Files.exists(directory.configFile())) {
       kill(config().nodes());
@@ -77,7 +87,14 @@ public final class TestCluster implements BeforeAllCallback, AfterAllCallback {
   }
 
   /** With the admin's token. */
-  public HalvernClient client() {
+  public synchronized HalvernClient client() {
+    if (client == null) {
+      try {
+        client = HalvernClient.forCluster(directory, config(), directory.readAdminToken());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
     return client;
   }
 

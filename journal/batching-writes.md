@@ -49,6 +49,16 @@ Writes above 16 KiB are proposed where they arrive. A follower that hears nothin
 second proposes the write itself, which for large writes would double the work of a site that is slow
 because it is overloaded.
 
+## A second lane
+
+At full size, with 40 ms to the ledger and to the client, acknowledgments took 147 ms at the median and 500 to 550 ms at p99. Two causes were stalls of the apply thread
+([checkpoints](bulk-loads.md), [id lookups](id-index.md)). A third follows from the workload: about 4% of its writes bring a patient to a new site, so they decide the p99. Such a write
+spent one round trip registering, up to another waiting for the report in flight, and a third on its own report.
+
+Reports could not overlap, because each is a compare-and-set from the last one's answer. A report now also offers the points of those in flight as bases, which are in the same log, so
+either order of arrival takes one call each. Writes that registered a patient have a batcher of their own. Overlapping all batches was rejected on paper: it would bring back nearly an entry for
+each request, to speed up writes that are already within the target. The lane's gain was not measured apart from the other two changes.
+
 ## Two traps
 
 **A refused write could come back.** A proposal may be committed twice. If one copy meets a conflict and

@@ -43,3 +43,8 @@ first rule asked for a checkpoint whenever the number of segments fell. Reading 
 that this feeds itself under live writes: a checkpoint flushes the tail, which causes a merge, which
 lowers the count. The rule now adds up the checkpoint's files that the store no longer uses, and asks when
 they pass 2% of the store.
+
+That rule was wrong too, and only a profile at full size showed it: checkpoints were 8% of the largest site's CPU, and appeared on small sites as well. It compared file names, but
+the store links a loaded segment under a new name. So every loaded segment counted as replaced, and every loaded site took a checkpoint each five seconds. Each of
+them held up the apply thread to flush the tail and rewrite the whole patient table. The store now compares segments by the names in its manifest, and a checkpoint only pins the
+state while writes wait. `CheckpointTest` holds both.

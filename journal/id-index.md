@@ -7,7 +7,7 @@ With 20 bytes an event in all, and about 5 for timelines, that leaves 6 for an i
 measure 14.1 bytes an event. A separate site-wide store of ids was rejected on paper: it needs a pointer to the event that survives compaction, and export needs the
 way back.
 
-**Checking a bulk load.** Groups of 16 segments get a Bloom filter of 12 bits a key, built on demand from the sorted index and never written to disk. One site-wide
+**Checking a bulk load, first version.** Groups of 16 segments got a Bloom filter of 12 bits a key, built on demand from the sorted index and never written to disk. One site-wide
 filter was rejected on paper: each false positive costs a lookup in every segment either way, and it would have to be rebuilt as it grew.
 
 Measured with `experiments/storage-layouts/run Loads`, in thread CPU time, on a 32-core AMD EPYC at load averages of 60 to 150, which inflates everything:
@@ -26,3 +26,33 @@ more memory, and was not kept. A filter that also named the segment would be the
 
 **Loading a file again** pairs every row with a stored one. Checked in the order in which the hashes come, that cost 4,500 ns a row, five times the build, all of it random
 reads. Sorting the pairs by row first made it 1,100 to 1,200.
+
+## Locators replace the filters
+
+**Problem.** At full size the above did not hold up. On the largest site (943 million events, about 236 segments, 500 live events a second), 36% of all CPU samples were the apply
+thread looking each id up in every segment, and queries wait for that thread. With eight loads at once, one was "copied after 1176 ms, prepared after 28979 ms and decided after 36100 ms".
+Our estimate of 2.4 ns a segment had been for one load alone. The filters were behind one lock, so checks took turns; and each adoption compared its load with the seven adopted
+since its preparation, on the apply thread.
+
+**Options**, compared on paper:
+
+| | Memory a row | Lookups for a new id, at 236 segments | For a stored id |
+| --- | --- | --- | --- |
+| Look up ahead of the apply thread | none | 236, on another thread | 236 |
+| Keep the Bloom filters for live writes | 1.5 bytes | 2.4 | 18 |
+| A table whose entries name the segment | 2.5 bytes | 0.05 | 1 |
+
+The first saves no CPU, and needs every id index in memory, 5 bytes a row. The third was built: 16-bit entries, ten bits of the key and six for the segment. It is not on disk, so
+no format changed, and no outcome depends on it. Loads under way are put in it too, and record which of each other's segments share no id.
+
+`experiments/storage-layouts/run Writes 240 500000`, one run each on a 32-core machine at a load average of about 45:
+
+| | Filters (7971e9a) | Locators (6f3076b) |
+| --- | --- | --- |
+| Preparing eight loads at once, up to 24 segments | 346 ms | 263 ms |
+| up to 120 | 1,681 ms | 446 ms |
+| up to 216 | 2,972 ms | 425 ms |
+| Adopting the eight, while writes wait | 1,097 to 1,667 ms | 9 to 47 ms |
+| A live write, CPU an event | 147 to 358 µs | 8 to 10 µs |
+
+The locators for those 120 million rows were in use about 2 s after opening. The segments here are an eighth of full size.

@@ -4,7 +4,9 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -44,6 +46,9 @@ final class Maintenance implements Compactor.Disk, AutoCloseable {
   private long lastSweepNanos = System.nanoTime();
   private long sweptHorizon;
 
+  /** The serials of the segments that this round of the patrol has yet to visit. */
+  private final Set<Long> unvisited = new HashSet<>();
+
   Maintenance(StoreHead head, Path folder, StoreOptions options, IdGroups idGroups) {
     this.head = head;
     this.folder = folder;
@@ -55,6 +60,7 @@ final class Maintenance implements Compactor.Disk, AutoCloseable {
     if (options.background()) {
       repeat(this::groupIds, Duration.ZERO);
       repeat(this::flush, TICK);
+      repeat(this::patrol, TICK);
       repeat(this::compactAsNeeded, TICK);
     }
   }
@@ -78,6 +84,23 @@ final class Maintenance implements Compactor.Disk, AutoCloseable {
           rewrite.copyTails();
           rewrite.install(head);
           flushes.addAndGet(tails.size());
+        }
+      }
+    }
+  }
+
+  /** Checks what queries read of the next segment, so that damage there is found in minutes. */
+  void patrol() {
+    try (StoreHead.Pin pin = head.pin()) {
+      List<Segment> segments = pin.state.segmentFiles();
+      if (segments.stream().noneMatch(segment -> unvisited.contains(segment.serial))) {
+        unvisited.clear();
+        segments.forEach(segment -> unvisited.add(segment.serial));
+      }
+      for (Segment segment : segments) {
+        if (unvisited.remove(segment.serial)) {
+          head.verifyQueryPart(segment);
+          return;
         }
       }
     }

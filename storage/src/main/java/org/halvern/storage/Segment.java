@@ -2,6 +2,7 @@ package org.halvern.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
@@ -49,6 +50,10 @@ final class Segment extends RowSource {
   private final long[] stampRange;
   private final Arena arena;
   private final boolean ownsFile;
+
+  /** Of the part that queries read, as it was when a store mapped the file. */
+  private final int queryChecksum;
+
   private final AtomicInteger users = new AtomicInteger(1);
 
   /** Added to every birth. A bulk load's rows are all born at 0 until it is adopted. */
@@ -83,6 +88,7 @@ final class Segment extends RowSource {
     values = new ValueColumn(sections);
     rollups = Rollup.readAll(sections);
     rows = postings.size();
+    queryChecksum = ownsFile ? StoreFiles.on(file, this::checksumOfQueryPart) : 0;
     if (ownsFile) {
       // Otherwise the first queries would each take thousands of page faults.
       body.asSlice(diskBytes - queryBytes).load();
@@ -117,6 +123,20 @@ final class Segment extends RowSource {
 
   void verify() {
     ref.verify(file, StoreFiles.SEGMENT);
+  }
+
+  /** Cheaper than {@link #verify}: it reads a quarter of the file, which is in memory anyway. */
+  void verifyQueryPart() {
+    StoreFiles.on(
+        file,
+        () -> {
+          SealedFile.expect("timelines with checksum", queryChecksum, checksumOfQueryPart());
+          return file;
+        });
+  }
+
+  private int checksumOfQueryPart() throws IOException {
+    return SealedFile.checksumFrom(file, diskBytes - queryBytes);
   }
 
   /** Must be called before the segment becomes part of the store. */

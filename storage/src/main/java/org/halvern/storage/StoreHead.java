@@ -85,8 +85,16 @@ final class StoreHead {
 
   /** Verifies a segment. Once one has failed, the store refuses everything. */
   void verify(Segment segment) {
+    check(segment::verify);
+  }
+
+  void verifyQueryPart(Segment segment) {
+    check(segment::verifyQueryPart);
+  }
+
+  private void check(Runnable verification) {
     try {
-      segment.verify();
+      verification.run();
     } catch (CorruptStoreException e) {
       corruption = e;
       throw e;

@@ -70,6 +70,22 @@ final class CorruptionTest {
   }
 
   @Test
+  void oneRoundOfThePatrolFindsDamageToWhatQueriesRead() throws IOException {
+    try (EventStore store = open(checkpointOfTwoSegments())) {
+      for (int step = 0; step < 4; step++) {
+        store.maintenance().patrol();
+      }
+      Segment last = store.head().state().segmentFiles().getLast();
+      byte[] bytes = Files.readAllBytes(last.file);
+      bytes[(int) (bytes.length - last.queryBytes)] ^= 1;
+      Files.write(last.file, bytes, StandardOpenOption.WRITE);
+      store.maintenance().patrol();
+      assertThatThrownBy(store.maintenance()::patrol).isInstanceOf(CorruptStoreException.class);
+      assertThatThrownBy(() -> store.view(2, List.of())).isInstanceOf(CorruptStoreException.class);
+    }
+  }
+
+  @Test
   void aNewerFormatIsNotMistakenForDamage() throws IOException {
     Path checkpoint = Files.createDirectory(folder.resolve("checkpoint"));
     var newer = new SealedFile.Format(StoreFiles.CHECKPOINT_MANIFEST.kind(), 99);

@@ -11,6 +11,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -71,11 +72,7 @@ public final class SealedFile {
       var crc = new CRC32C();
       byte[] header = in.readNBytes(HEADER_BYTES);
       crc.update(header);
-      byte[] chunk = new byte[CHUNK_BYTES];
-      long left = Files.size(file) - HEADER_BYTES - Integer.BYTES;
-      for (; left > 0; left -= CHUNK_BYTES) {
-        crc.update(chunk, 0, in.readNBytes(chunk, 0, (int) Math.min(left, CHUNK_BYTES)));
-      }
+      digest(in, Files.size(file) - HEADER_BYTES - Integer.BYTES, crc);
       byte[] trailer = in.readNBytes(Integer.BYTES);
       if (header.length < HEADER_BYTES || trailer.length < Integer.BYTES) {
         throw new DamageException("the file is cut short");
@@ -95,6 +92,25 @@ public final class SealedFile {
       return found;
     } catch (NoSuchFileException e) {
       throw new DamageException("the file is missing");
+    }
+  }
+
+  /** The CRC-32C of a file from an offset in its body to its end. */
+  public static int checksumFrom(Path file, long bodyOffset) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      var crc = new CRC32C();
+      channel.position(HEADER_BYTES + bodyOffset);
+      digest(Channels.newInputStream(channel), channel.size() - channel.position(), crc);
+      return (int) crc.getValue();
+    } catch (NoSuchFileException e) {
+      throw new DamageException("the file is missing");
+    }
+  }
+
+  private static void digest(InputStream in, long bytes, CRC32C crc) throws IOException {
+    byte[] chunk = new byte[CHUNK_BYTES];
+    for (long left = bytes; left > 0; left -= CHUNK_BYTES) {
+      crc.update(chunk, 0, in.readNBytes(chunk, 0, (int) Math.min(left, CHUNK_BYTES)));
     }
   }
 

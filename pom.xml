@@ -20,6 +20,7 @@
     <module>replication</module>
     <module>ledger</module>
     <module>site</module>
+    <module>workbench</module>
     <module>gateway</module>
     <module>client</module>
     <module>synthetic</module>
@@ -94,6 +95,11 @@
       <dependency>
         <groupId>org.halvern</groupId>
         <artifactId>halvern-site</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.halvern</groupId>
+        <artifactId>halvern-workbench</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -27,6 +27,10 @@
     </dependency>
     <dependency>
       <groupId>org.halvern</groupId>
+      <artifactId>halvern-workbench</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.halvern</groupId>
       <artifactId>halvern-testkit</artifactId>
       <scope>test</scope>
     </dependency>

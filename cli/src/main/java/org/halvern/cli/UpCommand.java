@@ -94,7 +94,7 @@ final class UpCommand extends HalvernCommand {
     }
     out()
         .printf(
-            "Serving %s on %s (%d just started). Queries: %s%n",
+            "Serving %s on %s (%d just started). Workbench and queries: %s%n",
             counted(config.sites().size(), "site"),
             counted(nodes.size(), "node"),
             startup.launchedCount(),

@@ -35,7 +35,9 @@ class ArchitectureTest {
           Map.entry("replication", Set.of("node")),
           Map.entry("ledger", Set.of("node", "replication")),
           Map.entry("site", Set.of("node", "replication", "ledger", "storage", "match", "formats")),
-          Map.entry("gateway", Set.of("node", "ledger", "match", "language", "formats")),
+          Map.entry("workbench", Set.of("node")),
+          Map.entry(
+              "gateway", Set.of("node", "ledger", "match", "language", "formats", "workbench")),
           Map.entry("client", Set.of("node", "formats")),
           Map.entry("synthetic", Set.of("formats")),
           Map.entry(

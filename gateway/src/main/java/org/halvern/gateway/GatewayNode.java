@@ -29,6 +29,7 @@ import org.halvern.node.NodeStatus;
 import org.halvern.node.auth.Permission;
 import org.halvern.node.http.Json;
 import org.halvern.node.work.Scheduler;
+import org.halvern.workbench.Workbench;
 
 /** One running gateway. */
 public final class GatewayNode implements AutoCloseable {
@@ -52,6 +53,7 @@ public final class GatewayNode implements AutoCloseable {
             vocabularies,
             GatewaySettings.fromSystemProperties());
     gateway.serveCodes(ledger, vocabularies);
+    new Workbench().addTo(node.http());
     return () -> {
       gateway.close();
       ledger.close();

@@ -1,0 +1,122 @@
+package org.halvern.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import org.halvern.node.Deadline;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.OutputType;
+import org.openqa.selenium.StaleElementReferenceException;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogEntry;
+
+/** A headless Chromium, used as a person would use it. */
+final class Browser implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofSeconds(40);
+  private static final Optional<Path> CHROMIUM = Programs.find("chromium", "google-chrome");
+  private static final Optional<Path> DRIVER = Programs.find("chromedriver");
+
+  final ChromeDriver driver;
+
+  static boolean isInstalled() {
+    return CHROMIUM.isPresent() && DRIVER.isPresent();
+  }
+
+  Browser(Path downloads) {
+    ChromeOptions options =
+        new ChromeOptions()
+            .setBinary(CHROMIUM.orElseThrow().toFile())
+            .addArguments(
+                "--headless",
+                "--window-size=1440,1000",
+                "--disable-gpu",
+                "--disable-quic",
+                "--disable-dev-shm-usage",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync")
+            .setExperimentalOption(
+                "prefs", Map.of("download.default_directory", downloads.toString()));
+    if (System.getProperty("user.name").equals("root")) {
+      options.addArguments("--no-sandbox");
+    }
+    var service =
+        new ChromeDriverService.Builder().usingDriverExecutable(DRIVER.orElseThrow().toFile());
+    driver = new ChromeDriver(service.build(), options);
+  }
+
+  /** Repeats assertions until they hold. */
+  static void eventually(Runnable assertions) {
+    for (Deadline deadline = Deadline.after(PATIENCE); ; LockSupport.parkNanos(50_000_000)) {
+      try {
+        assertions.run();
+        return;
+      } catch (AssertionError | StaleElementReferenceException notYet) {
+        if (deadline.passed()) {
+          throw notYet;
+        }
+      }
+    }
+  }
+
+  List<WebElement> all(String selector) {
+    return driver.findElements(By.cssSelector(selector));
+  }
+
+  /** The visible text of all that the selector finds. */
+  String text(String selector) {
+    return String.join("\n", all(selector).stream().map(WebElement::getText).toList());
+  }
+
+  void sees(String selector, String... texts) {
+    eventually(() -> assertThat(text(selector)).as(selector).containsSubsequence(texts));
+  }
+
+  void click(String label) {
+    driver.findElement(By.xpath("//button[contains(., '" + label + "')]")).click();
+  }
+
+  /** Types wherever the focus is. */
+  void press(CharSequence... keys) {
+    driver.switchTo().activeElement().sendKeys(keys);
+  }
+
+  /**
+   * Replaces the editor's text. It deletes first: typing over coloured text makes Chromium try an
+   * inline style, which the page's policy blocks and logs.
+   */
+  void write(String query) {
+    all(".cm-content").getFirst().sendKeys(Keys.chord(Keys.CONTROL, "a"), Keys.DELETE);
+    driver.executeCdpCommand("Input.insertText", Map.of("text", query));
+  }
+
+  /** What has gone wrong in the page since the last call, other than a refused request. */
+  List<String> errors() {
+    return driver.manage().logs().get("browser").getAll().stream()
+        .map(LogEntry::getMessage)
+        .filter(message -> !message.matches(".*/v1/.* Failed to load resource.*"))
+        .toList();
+  }
+
+  /** Leaves a picture in target/screenshots, for a person to look at. */
+  void photograph(String name) throws IOException {
+    Path folder = Files.createDirectories(Path.of("target", "screenshots"));
+    Files.write(folder.resolve(name + ".png"), driver.getScreenshotAs(OutputType.BYTES));
+  }
+
+  @Override
+  public void close() {
+    driver.quit();
+  }
+}

@@ -1,0 +1,268 @@
+package org.halvern.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.networknt.schema.SchemaRegistry;
+import com.networknt.schema.SpecificationVersion;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.zip.GZIPOutputStream;
+import org.halvern.client.HalvernClient;
+import org.halvern.formats.EventStreamWriter;
+import org.halvern.formats.vocabulary.VocabularyBuilder;
+import org.halvern.gateway.GatewayNode;
+import org.halvern.ledger.IssuedTokens;
+import org.halvern.ledger.server.LedgerNode;
+import org.halvern.model.Event;
+import org.halvern.node.LoopbackLayout;
+import org.halvern.node.Node;
+import org.halvern.node.auth.Authenticator;
+import org.halvern.node.config.ClusterDirectory;
+import org.halvern.node.http.Json;
+import org.halvern.site.SiteNode;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.snakeyaml.engine.v2.api.Load;
+import org.snakeyaml.engine.v2.api.LoadSettings;
+
+/** The served description against running nodes: their routes, and the bodies in and out. */
+class OpenApiTest {
+  private static final String EVERY_SHAPE =
+      """
+      (FIRST "x" THEN WITHIN 9 DAYS ("y" OR LAST "x") AND NOT "z" BEFORE IT ALL WITHIN 30 DAYS)
+      AND NOT "z"
+      """;
+
+  private static final HttpClient HTTP =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private static final SchemaRegistry SCHEMAS =
+      SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12);
+  private static final Map<String, Node> NODES = new LinkedHashMap<>();
+
+  @TempDir static Path folder;
+  private static ClusterDirectory directory;
+  private static JsonNode description;
+
+  private final Set<String> called = new TreeSet<>();
+  private String token;
+
+  @BeforeAll
+  static void start() throws Exception {
+    directory = LoopbackLayout.create(folder, List.of("a", "b"), 1, 1, 1);
+    NODES.put("ledger", Node.start(directory, "ledger-1", true, LedgerNode::start));
+    NODES.put("gateway", Node.start(directory, "gateway-1", true, GatewayNode::start));
+    NODES.put("site", Node.start(directory, "a-1", true, SiteNode::start));
+    NODES.put("other", Node.start(directory, "b-1", true, SiteNode::start));
+    try (var client =
+        HalvernClient.forCluster(directory, directory.readConfig(), directory.readAdminToken())) {
+      // A write is retried until its site and the ledger serve.
+      for (String site : List.of("a", "b")) {
+        client.write(site, List.of(new Event("w", 1, false, "0", "w", 0, 1, "")));
+      }
+    }
+    String yaml =
+        HTTP.send(to("gateway", "/openapi.yaml").build(), HttpResponse.BodyHandlers.ofString())
+            .body();
+    description =
+        Json.MAPPER.valueToTree(new Load(LoadSettings.builder().build()).loadFromString(yaml));
+    closeObjects(description);
+  }
+
+  @AfterAll
+  static void stop() {
+    NODES.values().forEach(Node::close);
+  }
+
+  @Test
+  void itListsEachNodesRoutesAndNoOthers() {
+    Set<String> served = new TreeSet<>();
+    for (String role : List.of("gateway", "site", "ledger")) {
+      NODES.get(role).http().endpoints().stream()
+          .filter(route -> !route.path().matches("/|/workbench/.*|/_static/.*"))
+          .map(route -> role + " " + route.method() + " " + route.path())
+          .forEach(route -> served.add(route.replace('<', '{').replace('>', '}')));
+    }
+    assertThat(operations()).containsExactlyElementsOf(served);
+  }
+
+  @Test
+  void everyOperationAnswersAsDescribed() throws Exception {
+    token = directory.readAdminToken();
+    for (String role : List.of("gateway", "site", "ledger")) {
+      for (String path : List.of("/health", "/ready", "/metrics", "/v1/status", "/v1/token")) {
+        call(200, role, "GET", path, null);
+      }
+    }
+    useASite();
+    String snapshot = useAGateway();
+    useTheLedger(snapshot);
+    for (String role : List.of("site", "ledger")) {
+      JsonNode newest = call(200, role, "GET", "/v1/audit?limit=5", null).at("/entries/0/number");
+      call(200, role, "GET", "/v1/audit/" + newest, null);
+    }
+    NODES.remove("other").close();
+    Map<String, Object> query = Map.of("query", "\"x\"", "timeoutMs", 3000);
+    assertThat(call(503, "gateway", "POST", "/v1/queries", query).has("missingSites")).isTrue();
+    assertThat(call(503, "gateway", "POST", "/v1/cohorts", query).has("missingSites")).isTrue();
+    call(200, "ledger", "POST", "/v1/admin/sites/b/retire", null);
+    token = "wrong";
+    call(401, "gateway", "POST", "/v1/queries", query);
+    assertThat(called).containsExactlyElementsOf(operations());
+  }
+
+  private void useASite() throws Exception {
+    var event = Map.of("patient", "1", "code", "x", "time", "2024-01-01", "value", 2, "unit", "u");
+    call(200, "site", "POST", "/v1/events", Map.of("events", List.of(event)));
+    var correction = Map.of("id", "c1", "sites", List.of("a", "b"));
+    var retraction = Map.of("id", "e", "revision", 2, "deleted", true);
+    var part = Map.of("events", List.of(retraction), "correction", correction);
+    call(202, "site", "POST", "/v1/events", part);
+    call(200, "site", "DELETE", "/v1/corrections/c1", null);
+    var stream = new ByteArrayOutputStream();
+    new EventStreamWriter(stream).finish();
+    call(200, "site", "POST", "/v1/loads", stream.toByteArray());
+    call(200, "site", "GET", "/v1/export", null);
+    call(200, "site", "GET", "/v1/backup", null);
+  }
+
+  private String useAGateway() throws Exception {
+    call(200, "gateway", "GET", "/openapi.yaml", null);
+    call(200, "gateway", "GET", "/v1/sites", null);
+    var vocabulary = new VocabularyBuilder();
+    vocabulary.add("x", "A drug");
+    var file = new ByteArrayOutputStream();
+    try (var packed = new GZIPOutputStream(file)) {
+      vocabulary.writeTo(packed);
+    }
+    call(200, "gateway", "POST", "/v1/vocabularies", file.toByteArray());
+    call(200, "gateway", "GET", "/v1/vocabularies/1", null);
+    assertThat(call(200, "gateway", "GET", "/v1/codes?search=x", null).path("codes")).hasSize(1);
+    call(200, "gateway", "POST", "/v1/readings", Map.of("query", EVERY_SHAPE));
+    call(400, "gateway", "POST", "/v1/readings", Map.of("query", "THEN"));
+    var export = Map.of("query", "\"x\"", "format", "omop", "cohortId", 3);
+    call(200, "gateway", "POST", "/v1/cohorts", export);
+    var query = Map.of("query", "\"x\"", "members", true, "index", true, "attrition", true);
+    return call(200, "gateway", "POST", "/v1/queries", query).at("/snapshot/id").asText();
+  }
+
+  private void useTheLedger(String snapshot) throws Exception {
+    call(200, "ledger", "PUT", "/v1/admin/pins/" + snapshot, Map.of("note", "a study"));
+    call(200, "ledger", "GET", "/v1/admin/ledger", null);
+    call(200, "ledger", "DELETE", "/v1/admin/pins/" + snapshot, null);
+    call(200, "ledger", "POST", "/v1/admin/expire", Map.of());
+    call(200, "ledger", "PUT", "/v1/admin/sites/a", null);
+    call(409, "ledger", "POST", "/v1/admin/sites/a/accept-loss", null);
+    String counts = IssuedTokens.PREFIX + ClusterDirectory.newSecret();
+    var terms =
+        Map.of(
+            "hash", Authenticator.hash(counts),
+            "roles", List.of("counts"),
+            "expires", Instant.now().plusSeconds(3600).toString());
+    call(200, "ledger", "PUT", "/v1/admin/tokens/ada", terms);
+    call(200, "ledger", "GET", "/v1/admin/tokens", null);
+    token = counts;
+    var query = Map.of("query", "\"x\"", "attrition", true);
+    assertThat(call(200, "gateway", "POST", "/v1/queries", query).get("count").isTextual())
+        .isTrue();
+    call(200, "gateway", "GET", "/v1/codes?search=x", null);
+    token = directory.readAdminToken();
+    call(200, "ledger", "DELETE", "/v1/admin/tokens/ada", null);
+  }
+
+  /** Checks both bodies against the description, and returns the answer's, as JSON or bytes. */
+  private JsonNode call(int status, String role, String method, String target, Object body)
+      throws Exception {
+    String path = template(target.replaceFirst("\\?.*", ""));
+    JsonNode operation = description.get("paths").get(path).get(method.toLowerCase(Locale.ROOT));
+    called.add(role + " " + method + " " + path);
+    var request = to(role, target).header("Authorization", "Bearer " + token);
+    assertThat(operation.has("requestBody")).as(target).isEqualTo(body != null);
+    byte[] sent = new byte[0];
+    if (body != null) {
+      var content = operation.at("/requestBody/content").properties().iterator().next();
+      request.header("Content-Type", content.getKey());
+      sent = body instanceof byte[] bytes ? bytes : Json.MAPPER.writeValueAsBytes(body);
+      conforming(content.getValue(), sent);
+    }
+    HttpResponse<byte[]> response =
+        HTTP.send(
+            request.method(method, HttpRequest.BodyPublishers.ofByteArray(sent)).build(),
+            HttpResponse.BodyHandlers.ofByteArray());
+    assertThat(response.statusCode())
+        .as("%s: %s", target, new String(response.body(), UTF_8))
+        .isEqualTo(status);
+    JsonNode responses = operation.get("responses");
+    JsonNode described =
+        responses.required(status < 400 || responses.has("" + status) ? "" + status : "default");
+    if (described.has("$ref")) {
+      described = description.at(described.get("$ref").asText().substring(1));
+    }
+    String type = response.headers().firstValue("Content-Type").orElseThrow();
+    return conforming(
+        described.get("content").required(type.replaceFirst(";.*", "")), response.body());
+  }
+
+  private static JsonNode conforming(JsonNode content, byte[] body) throws IOException {
+    if (!content.has("schema")) {
+      return Json.MAPPER.getNodeFactory().binaryNode(body);
+    }
+    ObjectNode schema = content.get("schema").deepCopy();
+    schema.set("components", description.get("components"));
+    JsonNode json = Json.MAPPER.readTree(body);
+    assertThat(SCHEMAS.getSchema(schema).validate(json)).as("%s", json).isEmpty();
+    return json;
+  }
+
+  /** Clients must allow for new fields, but here a field that is not described is a mistake. */
+  private static void closeObjects(JsonNode node) {
+    node.forEach(OpenApiTest::closeObjects);
+    if (node instanceof ObjectNode schema && schema.has("properties")) {
+      schema.putIfAbsent("additionalProperties", schema.booleanNode(false));
+    }
+  }
+
+  private static String template(String path) {
+    return description
+        .get("paths")
+        .propertyStream()
+        .map(Map.Entry::getKey)
+        .filter(template -> path.matches(template.replaceAll("\\{\\w+}", "[^/]+")))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private static Set<String> operations() {
+    Set<String> operations = new TreeSet<>();
+    for (var path : description.get("paths").properties()) {
+      for (var operation : path.getValue().properties()) {
+        String route = operation.getKey().toUpperCase(Locale.ROOT) + " " + path.getKey();
+        operation
+            .getValue()
+            .path("tags")
+            .forEach(tag -> operations.add(tag.asText() + " " + route));
+      }
+    }
+    return operations;
+  }
+
+  private static HttpRequest.Builder to(String role, String target) {
+    Node node = NODES.get(role);
+    return HttpRequest.newBuilder(node.cluster().url(node.self()).resolve(target));
+  }
+}

@@ -1,0 +1,104 @@
+// Completes codes by their names, and keywords and defined names; and names a code on hover.
+
+import { autocompletion } from "@codemirror/autocomplete";
+import { hoverTooltip } from "@codemirror/view";
+import { findCodes } from "./api.js";
+import { counted, element } from "./dom.js";
+import { KEYWORDS, NAME, QUOTED, UNITS } from "./highlighting.js";
+
+/** @import { CompletionContext } from "@codemirror/autocomplete" */
+/** @import { Code } from "./types.js" */
+
+const COMMENT_OR_QUOTED = new RegExp(`--.*|${QUOTED.source}`, "g");
+const DEFINITION = new RegExp(`\\bDEFINE\\s+(${NAME.source})`, "giu");
+const BEFORE_TIME_OR_UNIT = /(\b(SINCE|UNTIL)|[<=>]\s*[-+.\de]+)\s*$/i;
+
+/**
+ * The quotes or the comment around a position.
+ * @param {import("@codemirror/state").EditorState} state
+ * @param {number} position
+ */
+function enclosure(state, position) {
+  const line = state.doc.lineAt(position);
+  for (const { 0: text, index } of line.text.matchAll(COMMENT_OR_QUOTED)) {
+    const from = line.from + index;
+    const closed = /^"(?:[^"]|"")*"$/.test(text);
+    if (from < position && position <= from + text.length - (closed ? 1 : 0)) {
+      return {
+        from,
+        to: closed ? from + text.length : position,
+        isCode: text[0] === '"' && !BEFORE_TIME_OR_UNIT.test(line.text.slice(0, index)),
+      };
+    }
+  }
+  return undefined;
+}
+
+/** @param {Code} code */
+function facts({ patients, units, descendants }) {
+  const stored =
+    typeof patients === "number"
+      ? patients === 0
+        ? "at no site"
+        : `about ${counted(patients, "patient")}`
+      : `patients: ${patients}`;
+  const below = descendants > 0 && counted(descendants, "descendant");
+  return [stored, units.join(", "), below].filter(Boolean).join(" · ");
+}
+
+/** @param {CompletionContext} context */
+async function completeCode(context) {
+  const quoted = enclosure(context.state, context.pos);
+  if (!quoted?.isCode) return null;
+  const typed = context.state.sliceDoc(quoted.from + 1, context.pos);
+  if (typed.endsWith("*")) return null;
+  const search = new AbortController();
+  context.addEventListener("abort", () => search.abort(), { onDocChange: true });
+  // A search that fails offers nothing; the reading beside the editor says what is wrong.
+  const codes = await findCodes(typed, search.signal).catch(() => []);
+  return {
+    from: quoted.from,
+    to: quoted.to,
+    filter: false,
+    options: codes.map((code) => ({
+      label: code.name || code.code,
+      detail: [code.name && code.code, facts(code)].filter(Boolean).join(" · "),
+      apply: `"${code.code.replaceAll('"', '""')}"`,
+    })),
+  };
+}
+
+/** @param {CompletionContext} context */
+function completeWord(context) {
+  const word = context.matchBefore(/[A-Za-z_]\w*/);
+  if (enclosure(context.state, context.pos) || context.matchBefore(/\bDEFINE\s+\w*/i)) return null;
+  if (!word && !context.explicit) return null;
+  const from = word?.from ?? context.pos;
+  const names = [...context.state.sliceDoc(0, from).matchAll(DEFINITION)].map((found) => found[1]);
+  const typed = (word?.text ?? "").toUpperCase();
+  const words = [...names, ...KEYWORDS, ...UNITS.map((unit) => `${unit}S`)];
+  // After a whole word, Enter must start a new line.
+  if ([...words, ...UNITS].some((known) => known.toUpperCase() === typed)) return null;
+  const options = words.filter((known) => known.toUpperCase().startsWith(typed));
+  return { from, filter: false, options: options.map((label) => ({ label })) };
+}
+
+const codeNames = hoverTooltip(async (view, position) => {
+  const quoted = enclosure(view.state, position);
+  if (!quoted?.isCode) return null;
+  const text = view.state.sliceDoc(quoted.from + 1, quoted.to - 1).replaceAll('""', '"');
+  const code = (await findCodes(text).catch(() => [])).find((found) => found.code === text);
+  if (!code) return null;
+  const dom = element(
+    "div",
+    "code-card",
+    element("strong", "", code.name || code.code),
+    element("div", "hint", facts(code)),
+  );
+  return { pos: quoted.from, end: quoted.to, above: true, create: () => ({ dom }) };
+});
+
+export const completion = [
+  autocompletion({ override: [completeCode, completeWord], icons: false }),
+  codeNames,
+];

@@ -1,0 +1,51 @@
+// Builds elements. Strings only ever become text nodes, so nobody's text can become markup.
+
+/** @typedef {Node | string | false | undefined} Child */
+
+/**
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag
+ * @param {string} className
+ * @param {Child[]} children
+ */
+export function element(tag, className, ...children) {
+  const made = document.createElement(tag);
+  if (className) made.className = className;
+  made.append(...children.filter((child) => child !== false && child !== undefined));
+  return made;
+}
+
+/**
+ * @param {Child[]} children
+ * @param {(button: HTMLButtonElement) => void} onClick
+ */
+export function button(children, onClick, className = "") {
+  const made = element("button", className, ...children);
+  made.type = "button";
+  made.addEventListener("click", () => onClick(made));
+  return made;
+}
+
+/**
+ * @template {HTMLElement} T
+ * @param {string} id
+ * @param {new () => T} type
+ */
+export function byId(id, type) {
+  const found = document.getElementById(id);
+  if (!(found instanceof type)) throw new Error(`The page has no ${type.name} #${id}`);
+  return found;
+}
+
+/** @param {import("./types.js").Count} count */
+export function shown(count) {
+  return typeof count === "number" ? count.toLocaleString("en-US") : count;
+}
+
+/**
+ * @param {import("./types.js").Count} count
+ * @param {string} noun
+ */
+export function counted(count, noun) {
+  return `${shown(count)} ${noun}${count === 1 ? "" : "s"}`;
+}

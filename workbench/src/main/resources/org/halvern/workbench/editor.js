@@ -1,0 +1,89 @@
+// The query's text. Tab is left to the browser, so that the keyboard can always leave.
+
+import { closeBrackets, closeBracketsKeymap } from "@codemirror/autocomplete";
+import { defaultKeymap, history, historyKeymap, isolateHistory } from "@codemirror/commands";
+import { bracketMatching } from "@codemirror/language";
+import { setDiagnostics } from "@codemirror/lint";
+import { EditorView, keymap, lineNumbers, placeholder } from "@codemirror/view";
+import { completion } from "./completion.js";
+import { byId } from "./dom.js";
+import { highlighting, NAME, QUOTED } from "./highlighting.js";
+
+const FIRST_WORD = new RegExp(`^(${QUOTED.source}|${NAME.source}|.)`, "u");
+
+export class Editor {
+  #view;
+
+  /** @param {() => void} onChange */
+  constructor(onChange) {
+    this.#view = new EditorView({
+      parent: byId("editor", HTMLElement),
+      extensions: [
+        EditorView.cspNonce.of(byId("libraries", HTMLScriptElement).nonce ?? ""),
+        EditorView.contentAttributes.of({ "aria-labelledby": "query-title" }),
+        EditorView.lineWrapping,
+        EditorView.updateListener.of((update) => update.docChanged && onChange()),
+        lineNumbers(),
+        history(),
+        bracketMatching(),
+        closeBrackets(),
+        placeholder("Write a query, or start from an example."),
+        highlighting,
+        completion,
+        // Ctrl+Enter runs the query, wherever the focus is.
+        keymap.of(
+          [...closeBracketsKeymap, ...defaultKeymap, ...historyKeymap].filter(
+            (binding) => binding.key !== "Mod-Enter",
+          ),
+        ),
+      ],
+    });
+  }
+
+  get text() {
+    return this.#view.state.doc.toString();
+  }
+
+  /** Undo brings the earlier text back. */
+  set text(insert) {
+    this.#view.dispatch({
+      changes: { from: 0, to: this.#view.state.doc.length, insert },
+      annotations: isolateHistory.of("full"),
+    });
+  }
+
+  /**
+   * Underlines the word that a refusal points at, or nothing.
+   * @param {import("./api.js").Refusal} [refusal]
+   */
+  mark(refusal) {
+    /** @type {import("@codemirror/lint").Diagnostic[]} */
+    const marks = refusal?.place
+      ? [{ ...this.#wordAt(refusal.place), severity: "error", message: refusal.message }]
+      : [];
+    this.#view.dispatch(setDiagnostics(this.#view.state, marks));
+  }
+
+  /** @param {{line: number, column: number}} [place] */
+  focus(place) {
+    if (place) {
+      this.#view.dispatch({
+        selection: { anchor: this.#wordAt(place).from },
+        scrollIntoView: true,
+      });
+    }
+    this.#view.focus();
+  }
+
+  /**
+   * The gateway counts columns in characters, and the editor in UTF-16 units.
+   * @param {{line: number, column: number}} place
+   */
+  #wordAt({ line, column }) {
+    const { doc } = this.#view.state;
+    const row = doc.line(Math.min(line, doc.lines));
+    const skipped = [...row.text].slice(0, column - 1).join("").length;
+    const from = row.from + skipped;
+    return { from, to: from + (row.text.slice(skipped).match(FIRST_WORD)?.[0].length ?? 0) };
+  }
+}

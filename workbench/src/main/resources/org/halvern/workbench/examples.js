@@ -1,0 +1,54 @@
+// Starting points. Their codes are among those that `halvern generate` makes.
+
+export const EXAMPLES = [
+  {
+    title: "Liver injury after a statin",
+    query: `DEFINE statin_started = FIRST ("RXNORM:83367" OR "RXNORM:36567");
+DEFINE liver_spike    = ("LOINC:1742-6" OR "LOINC:1920-8") > 120;
+DEFINE discharged     = "ADT:discharge";
+
+statin_started,
+THEN WITHIN 90 DAYS liver_spike,
+AND NOT discharged BEFORE IT`,
+  },
+  {
+    title: "Readmitted within 30 days",
+    query: `"ADT:discharge" THEN WITHIN 30 DAYS "ADT:admission"`,
+  },
+  {
+    title: "Diabetes, never on metformin",
+    query: `DEFINE diabetes  = "ICD10CM:E11*";  -- a final star matches any ending
+DEFINE metformin = "RXNORM:6809";
+
+diabetes AND NOT metformin`,
+  },
+  {
+    title: "New users after a washout",
+    query: `DEFINE metformin = "RXNORM:6809";
+DEFINE hba1c     = "LOINC:4548-4";
+
+metformin
+AND NOT metformin WITHIN 365 DAYS BEFORE IT
+AND AGE >= 65
+AND AT LEAST 2 hba1c WITHIN 365 DAYS AFTER IT`,
+  },
+  {
+    title: "The latest result is high",
+    query: `-- LAST ("LOINC:4548-4" > 9 "%") would be the last high result instead.
+(LAST "LOINC:4548-4") > 9 "%"`,
+  },
+  {
+    title: "Emergency to intensive care",
+    query: `"ADT:emergency"
+THEN FROM 0 HOURS TO 24 HOURS "ADT:admission"
+THEN "ADT:icu_transfer" AND NOT "ADT:discharge" BEFORE IT
+ALL WITHIN 7 DAYS`,
+  },
+  {
+    title: "With an OMOP vocabulary",
+    query: `DEFINE celecoxib = UNDER "RXNORM:140587";  -- the code and its descendants
+DEFINE gi_bleed  = UNDER "SNOMED:74474003";
+
+celecoxib THEN WITHIN 30 DAYS gi_bleed`,
+  },
+];

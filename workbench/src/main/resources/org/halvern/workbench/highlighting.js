@@ -1,0 +1,42 @@
+// Colours single words. Whether they make a query is for the gateway's parser to say.
+
+import { HighlightStyle, StreamLanguage, syntaxHighlighting } from "@codemirror/language";
+import { tags } from "@lezer/highlight";
+
+export const KEYWORDS = `AFTER AGE ALL AND ANY AT BEFORE BEYOND BY DEFINE EVER EXCEPT FIRST FROM IT
+  LAST LEAST MOST NOT ON OR SINCE THEN TO UNDER UNIT UNTIL WITHIN YEAR`.split(/\s+/);
+export const UNITS = ["SECOND", "MINUTE", "HOUR", "DAY", "WEEK"];
+
+/** A code, unit or time, which may lack its closing quote. */
+export const QUOTED = /"(?:[^"]|"")*"?/;
+export const NAME = /[\p{L}\p{M}\p{Nd}_]+/u;
+
+/** @param {import("@codemirror/language").StringStream} stream */
+function token(stream) {
+  if (stream.eatSpace()) return null;
+  if (stream.match(/^--.*/)) return "comment";
+  if (stream.peek() === '"' && stream.match(QUOTED)) return "string";
+  if (stream.match(/^[+-]?(\d+\.?\d*|\.\d+)(e[+-]?\d+)?(?!\w)/i)) return "number";
+  if (NAME.test(stream.peek() ?? "") && stream.match(NAME)) {
+    const word = stream.current().toUpperCase();
+    if (UNITS.includes(word.replace(/S$/, ""))) return "number";
+    return KEYWORDS.includes(word) ? "keyword" : "variableName";
+  }
+  stream.next();
+  return null;
+}
+
+export const highlighting = [
+  StreamLanguage.define({
+    token,
+    languageData: { commentTokens: { line: "--" }, closeBrackets: { brackets: ["(", '"'] } },
+  }),
+  syntaxHighlighting(
+    HighlightStyle.define([
+      { tag: tags.keyword, class: "word-keyword" },
+      { tag: tags.string, class: "word-code" },
+      { tag: tags.number, class: "word-number" },
+      { tag: tags.comment, class: "word-comment" },
+    ]),
+  ),
+];

@@ -1,0 +1,741 @@
+openapi: 3.1.0
+info:
+  title: Halvern
+  version: "1"
+  description: |
+    Exact temporal patient cohorts over histories scattered across hospitals.
+    An operation's tags name the kinds of node that serve it; `halvern status --json` lists their URLs.
+    Its security entry names a role that may use it. An admin may use all.
+servers:
+  - {url: /, description: This gateway}
+tags:
+  - {name: gateway, description: Any gateway.}
+  - {name: site, description: Any replica of the site concerned.}
+  - {name: ledger, description: Any ledger node.}
+security: [{token: [admin]}]
+
+paths:
+  /v1/queries:
+    post:
+      operationId: query
+      summary: Run a query. Closing the connection cancels it.
+      tags: [gateway]
+      security: [{token: [counts]}, {token: [members]}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [query]
+              properties:
+                query: {$ref: "#/components/schemas/QueryText"}
+                members: {type: boolean, default: false, description: Needs the role members.}
+                index: {type: boolean, default: false, description: Needs the role members.}
+                attrition: {type: boolean, default: false}
+                snapshot: {$ref: "#/components/schemas/SnapshotId"}
+                timeoutMs: {$ref: "#/components/schemas/Timeout"}
+      responses:
+        "200":
+          description: The exact cohort.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Complete"}}}
+        "503": {$ref: "#/components/responses/IncompleteOrUnavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cohorts:
+    post:
+      operationId: exportCohort
+      summary: Export a query's cohort, with index dates.
+      tags: [gateway]
+      security: [{token: [members]}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [query]
+              properties:
+                query: {$ref: "#/components/schemas/QueryText"}
+                format: {type: string, enum: [csv, omop], default: csv}
+                cohortId: {type: integer, minimum: 1, maximum: 2147483647, description: For omop only; 1 if absent.}
+                snapshot: {$ref: "#/components/schemas/SnapshotId"}
+                timeoutMs: {$ref: "#/components/schemas/Timeout"}
+      responses:
+        "200":
+          description: The table cohort.csv, and the record cohort.json of how it was made.
+          content: {application/zip: {}}
+        "503": {$ref: "#/components/responses/IncompleteOrUnavailable"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/readings:
+    post:
+      operationId: readQuery
+      summary: Say what a query means, without running it.
+      tags: [gateway]
+      security: [{token: [counts]}, {token: [members]}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [query]
+              properties:
+                query: {$ref: "#/components/schemas/QueryText"}
+      responses:
+        "200":
+          description: The query in plain words, and its shape.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [reading, outline]
+                properties:
+                  reading: {type: string}
+                  outline: {$ref: "#/components/schemas/Outline"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/codes:
+    get:
+      operationId: searchCodes
+      summary: Search codes by name or prefix. The counts are rough.
+      tags: [gateway]
+      security: [{token: [counts]}, {token: [members]}]
+      parameters:
+        - {name: search, in: query, schema: {type: string, maxLength: 200}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 20}}
+      responses:
+        "200":
+          description: The best matches first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [codes, missingSites, vocabularyVersion]
+                properties:
+                  codes:
+                    type: array
+                    items:
+                      type: object
+                      required: [code, name, units, patients, events, descendants]
+                      properties:
+                        code: {type: string}
+                        name: {type: string}
+                        units: {$ref: "#/components/schemas/Texts"}
+                        patients: {$ref: "#/components/schemas/Count"}
+                        events: {$ref: "#/components/schemas/Count"}
+                        descendants: {type: integer}
+                  missingSites: {$ref: "#/components/schemas/Texts"}
+                  vocabularyVersion: {type: integer}
+                  smallCountsHidden: {type: boolean}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/vocabularies:
+    post:
+      operationId: loadVocabulary
+      summary: Replace the vocabulary with a file that `halvern vocabulary` makes.
+      tags: [gateway]
+      requestBody: {required: true, content: {application/vnd.halvern.vocabulary+gzip: {}}}
+      responses:
+        "200":
+          description: The vocabulary's version and size.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version, codes, links]
+                properties: {version: {type: integer}, codes: {type: integer}, links: {type: integer}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/vocabularies/{version}:
+    get:
+      operationId: getVocabulary
+      summary: Fetch a vocabulary's file.
+      tags: [gateway]
+      security: [{token: [counts]}, {token: [members]}]
+      parameters: [{name: version, in: path, required: true, schema: {type: integer, minimum: 1}}]
+      responses:
+        "200": {description: The file., content: {application/vnd.halvern.vocabulary+gzip: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sites:
+    get:
+      operationId: getSites
+      summary: Each site's replicas, as this gateway sees them.
+      tags: [gateway]
+      security: [{token: [status]}]
+      responses:
+        "200":
+          description: The replicas by site.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [sites]
+                properties:
+                  sites:
+                    type: object
+                    additionalProperties:
+                      type: array
+                      items:
+                        type: object
+                        required: [name, standing, roundTripMillis]
+                        properties:
+                          name: {type: string}
+                          standing: {type: string, enum: [good, avoided, silent, down]}
+                          roundTripMillis: {type: number}
+        default: {$ref: "#/components/responses/Error"}
+  /openapi.yaml:
+    get:
+      operationId: describeApi
+      summary: This description.
+      tags: [gateway]
+      security: []
+      responses:
+        "200": {description: OpenAPI 3.1., content: {application/yaml: {}}}
+
+  /v1/events:
+    post:
+      operationId: writeEvents
+      summary: Save events, all or none. After any outcome but 200 or a 4xx, send them again.
+      tags: [site]
+      security: [{token: ["write:SITE"]}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [events]
+              properties:
+                events: {type: array, maxItems: 100000, items: {$ref: "#/components/schemas/Event"}}
+                correction:
+                  description: Makes these events one site's part of a correction that spans sites.
+                  type: object
+                  required: [id, sites]
+                  properties:
+                    id: {type: string, maxLength: 200}
+                    sites: {$ref: "#/components/schemas/Texts"}
+      responses:
+        "200":
+          description: Acknowledged. The events are in every snapshot with at least this version of the site.
+          content:
+            application/json:
+              schema: {type: object, required: [version], properties: {version: {type: integer}}}
+        "202":
+          description: No acknowledgment. The part waits for those of other sites.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [waitingFor]
+                properties: {waitingFor: {$ref: "#/components/schemas/Texts"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/loads:
+    post:
+      operationId: loadEvents
+      summary: Save a binary event stream of any size, as `halvern load` sends it.
+      tags: [site]
+      security: [{token: ["write:SITE"]}]
+      requestBody: {required: true, content: {application/x-halvern-events: {}}}
+      responses:
+        "200":
+          description: Acknowledged. `stored` leaves out repeats and lower revisions.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version, events, stored]
+                properties: {version: {type: integer}, events: {type: integer}, stored: {type: integer}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/corrections/{id}:
+    delete:
+      operationId: withdrawCorrection
+      summary: Withdraw a correction for good, unless it has taken effect (409).
+      tags: [site]
+      security: [{token: ["write:SITE"]}]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200":
+          description: Withdrawn.
+          content:
+            application/json:
+              schema: {type: object, required: [withdrawn], properties: {withdrawn: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/export:
+    get:
+      operationId: exportEvents
+      summary: The site's live events at a snapshot.
+      tags: [site]
+      security: [{token: ["export:SITE"]}]
+      parameters: [{name: snapshot, in: query, schema: {$ref: "#/components/schemas/SnapshotId"}}]
+      responses:
+        "200":
+          description: An event file, or the binary stream if Accept asks for it.
+          headers:
+            Halvern-Snapshot: {schema: {type: string}}
+            Halvern-Version: {schema: {type: integer}}
+          content: {text/csv: {}, application/x-halvern-events: {}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/backup:
+    get:
+      operationId: backUp
+      summary: A backup of the site.
+      tags: [site]
+      security: [{token: ["export:SITE"]}]
+      responses:
+        "200": {description: A file for `halvern restore`., content: {application/zip: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/audit:
+    get:
+      operationId: listAudit
+      summary: The audit trail, newest first. A replica gives its site's part; the ledger gives admins all.
+      tags: [site, ledger]
+      security: [{token: ["audit:SITE"]}, {token: ["export:SITE"]}]
+      parameters:
+        - {name: before, in: query, description: An earlier page's nextBefore., schema: {type: integer, minimum: 1}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: who, in: query, schema: {type: string}}
+        - {name: act, in: query, schema: {type: string}}
+        - {name: site, in: query, description: On the ledger only., schema: {type: string}}
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entries]
+                properties:
+                  nextBefore: {type: integer}
+                  entries:
+                    type: array
+                    items:
+                      type: object
+                      required: [number, time, who, node, act, subject, options]
+                      properties:
+                        number: {type: integer}
+                        time: {type: string, format: date-time}
+                        who: {type: string}
+                        node: {type: string}
+                        act: {type: string}
+                        subject: {type: string}
+                        shortened: {type: boolean}
+                        snapshot: {type: string}
+                        options: {$ref: "#/components/schemas/Texts"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/audit/{number}:
+    get:
+      operationId: getAuditSubject
+      summary: One entry's whole subject, such as a query's text.
+      tags: [site, ledger]
+      security: [{token: ["audit:SITE"]}, {token: ["export:SITE"]}]
+      parameters: [{name: number, in: path, required: true, schema: {type: integer, minimum: 1}}]
+      responses:
+        "200": {$ref: "#/components/responses/Text"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/admin/ledger:
+    get:
+      operationId: getLedger
+      summary: The newest snapshot, the pins and each site's standing.
+      tags: [ledger]
+      responses:
+        "200":
+          description: The overview.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [newestSnapshot, retainedSnapshots, patients, pins, sites]
+                properties:
+                  newestSnapshot: {type: string}
+                  retainedSnapshots: {type: integer}
+                  patients: {type: integer}
+                  pins:
+                    type: array
+                    items: {type: object, properties: {snapshot: {type: string}, note: {type: string}}}
+                  sites: {type: array, items: {$ref: "#/components/schemas/Standing"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/sites/{site}:
+    parameters: [{$ref: "#/components/parameters/Site"}]
+    put:
+      operationId: addSite
+      summary: Add a site whose replicas are in the configuration.
+      tags: [ledger]
+      responses:
+        "200": {$ref: "#/components/responses/Standing"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/sites/{site}/retire:
+    parameters: [{$ref: "#/components/parameters/Site"}]
+    post:
+      operationId: retireSite
+      summary: Take a site out for good.
+      tags: [ledger]
+      responses:
+        "200": {$ref: "#/components/responses/Standing"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/sites/{site}/accept-loss:
+    parameters: [{$ref: "#/components/parameters/Site"}]
+    post:
+      operationId: acceptLoss
+      summary: Give up the writes that a site restored from an older backup has lost.
+      tags: [ledger]
+      responses:
+        "200": {$ref: "#/components/responses/Standing"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/pins/{snapshot}:
+    parameters: [{name: snapshot, in: path, required: true, schema: {type: string}}]
+    put:
+      operationId: pinSnapshot
+      summary: Keep a snapshot past its 7 days.
+      tags: [ledger]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, properties: {note: {type: string}}}}}
+      responses:
+        "200":
+          description: Pinned.
+          content:
+            application/json:
+              schema: {type: object, required: [pinned], properties: {pinned: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: releaseSnapshot
+      summary: Undo a pin.
+      tags: [ledger]
+      responses:
+        "200":
+          description: Released.
+          content:
+            application/json:
+              schema: {type: object, required: [released], properties: {released: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/expire:
+    post:
+      operationId: expireSnapshots
+      summary: Expire old snapshots now.
+      tags: [ledger]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                olderThanSeconds: {type: integer, minimum: 0}
+                force: {type: boolean, description: Needed for fewer than 7 days.}
+      responses:
+        "200":
+          description: How many expired.
+          content:
+            application/json:
+              schema: {type: object, required: [expired], properties: {expired: {type: integer}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/tokens:
+    get:
+      operationId: listTokens
+      summary: The issued tokens.
+      tags: [ledger]
+      responses:
+        "200":
+          description: Their terms, without the tokens themselves.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tokens]
+                properties: {tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/admin/tokens/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {type: string, maxLength: 100}}]
+    put:
+      operationId: createToken
+      summary: Issue a token. Its maker sends the hash, never the token.
+      tags: [ledger]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [hash, roles, expires]
+              properties:
+                hash: {type: string, pattern: "^[0-9a-f]{64}$", description: The token's SHA-256.}
+                roles: {$ref: "#/components/schemas/Roles"}
+                expires: {type: string, format: date-time}
+                requestsPerMinute: {type: integer, minimum: 1}
+      responses:
+        "200":
+          description: Issued.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: revokeToken
+      summary: Revoke a token. The answer comes once no node accepts it.
+      tags: [ledger]
+      responses:
+        "200":
+          description: Revoked.
+          content:
+            application/json:
+              schema: {type: object, required: [revoked], properties: {revoked: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /health:
+    get:
+      operationId: getHealth
+      summary: 200 while the process runs.
+      tags: [gateway, site, ledger]
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Text"}
+  /ready:
+    get:
+      operationId: getReadiness
+      summary: 200 while the node can serve.
+      tags: [gateway, site, ledger]
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Text"}
+        "503": {$ref: "#/components/responses/Text"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Prometheus metrics.
+      tags: [gateway, site, ledger]
+      security: [{token: [status]}]
+      responses:
+        "200": {$ref: "#/components/responses/Text"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: The node's state.
+      tags: [gateway, site, ledger]
+      security: [{token: [status]}]
+      responses:
+        "200":
+          description: These fields, and more by role.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: true
+                required: [name, cluster, role, pid, state, leader, problems, cpuMillis]
+                properties:
+                  name: {type: string}
+                  cluster: {type: string}
+                  role: {type: string, enum: [gateway, site, ledger]}
+                  site: {type: string}
+                  pid: {type: integer}
+                  state: {type: string}
+                  leader: {type: boolean}
+                  problems: {$ref: "#/components/schemas/Texts"}
+                  cpuMillis: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/token:
+    get:
+      operationId: getToken
+      summary: The name and roles of the token that asks.
+      tags: [gateway, site, ledger]
+      security: [{token: []}]
+      responses:
+        "200":
+          description: The holder.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, roles]
+                properties:
+                  name: {type: string}
+                  roles: {$ref: "#/components/schemas/Roles"}
+                  expires: {type: string, format: date-time}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  parameters:
+    Site: {name: site, in: path, required: true, schema: {type: string}}
+  responses:
+    Error:
+      description: >-
+        400 bad input, 401 and 403 token, 404 unknown and 410 expired snapshot, 409 conflict,
+        413 too large, 503 overloaded or no snapshot to be had.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    IncompleteOrUnavailable:
+      description: Sites are missing from the answer, or else the gateway could not run the query.
+      content:
+        application/json:
+          schema:
+            oneOf: [{$ref: "#/components/schemas/Incomplete"}, {$ref: "#/components/schemas/Error"}]
+    Text:
+      description: Plain text.
+      content: {text/plain: {}}
+    Standing:
+      description: The site's standing afterwards.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Standing"}}}
+  schemas:
+    Texts: {type: array, items: {type: string}}
+    QueryText:
+      type: string
+      examples: ['"RXNORM:83367" THEN WITHIN 90 DAYS "LOINC:1742-6" > 120']
+    SnapshotId: {type: string, description: An earlier answer's snapshot; the newest if absent.}
+    Timeout: {type: integer, minimum: 1, maximum: 3600000, default: 9000}
+    Count:
+      type: [integer, string]
+      description: For a token without the role members, it may be "fewer than 11" or "withheld".
+    Roles:
+      type: array
+      items: {type: string, pattern: "^(counts|members|status|admin|(write|export|audit):.+)$"}
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error: {type: string}
+        line: {type: integer, minimum: 1, description: Of an error in a query.}
+        column: {type: integer, minimum: 1}
+    Complete:
+      type: object
+      required: [status, count, unmatchedCodes, reading, snapshot, stats]
+      properties:
+        status: {const: complete}
+        count: {$ref: "#/components/schemas/Count"}
+        unmatchedCodes: {$ref: "#/components/schemas/Texts"}
+        attrition:
+          type: array
+          items:
+            type: object
+            required: [after, count]
+            properties: {after: {type: string}, count: {$ref: "#/components/schemas/Count"}}
+        smallCountsHidden: {type: boolean}
+        reading: {type: string}
+        snapshot: {$ref: "#/components/schemas/Snapshot"}
+        stats: {$ref: "#/components/schemas/Stats"}
+        members: {$ref: "#/components/schemas/Texts"}
+        index:
+          type: object
+          description: Each member's index instant.
+          additionalProperties: {type: string, format: date-time}
+    Incomplete:
+      type: object
+      description: The cohort has the certain members, and at most undeterminedCount more.
+      required: [status, missingSites, certainCount, undeterminedCount, reading, snapshot, stats]
+      properties:
+        status: {const: incomplete}
+        missingSites: {$ref: "#/components/schemas/Texts"}
+        certainCount: {$ref: "#/components/schemas/Count"}
+        undeterminedCount: {$ref: "#/components/schemas/Count"}
+        smallCountsHidden: {type: boolean}
+        reading: {type: string}
+        snapshot: {$ref: "#/components/schemas/Snapshot"}
+        stats: {$ref: "#/components/schemas/Stats"}
+        certainMembers: {$ref: "#/components/schemas/Texts"}
+    Snapshot:
+      type: object
+      required: [id, versions, vocabularyVersion]
+      properties:
+        id: {type: string}
+        versions: {type: object, additionalProperties: {type: integer}}
+        vocabularyVersion: {type: integer, description: 0 if no vocabulary is loaded.}
+    Stats:
+      type: object
+      description: Where small counts are hidden, only the times are given.
+      required: [millis, queuedMillis, snapshotMillis]
+      additionalProperties: {type: number}
+      properties:
+        millis: {type: integer}
+        queuedMillis: {type: integer}
+        snapshotMillis: {type: integer}
+        rounds: {type: integer}
+        summaryBytes: {type: integer}
+        candidates: {type: integer}
+        instantsRevealed: {type: integer}
+        shares: {type: integer}
+    Outline:
+      description: A query's shape, with labels that abbreviate. Only the reading states every boundary.
+      oneOf:
+        - type: object
+          required: [kind, pick, label]
+          properties:
+            kind: {const: Step}
+            pick: {type: string, enum: [any, first, last]}
+            label: {type: string}
+        - type: object
+          required: [kind, step, conditions]
+          properties:
+            kind: {const: Guarded}
+            step: {$ref: "#/components/schemas/Outline"}
+            conditions:
+              type: array
+              items:
+                type: object
+                required: [side, forbids, label, window]
+                properties:
+                  side: {type: string, enum: [before, after, around, since_last_step, at]}
+                  forbids: {type: boolean}
+                  label: {type: string}
+                  window: {type: string}
+        - type: object
+          required: [kind, parts, gaps]
+          properties:
+            kind: {const: Sequence}
+            parts: {$ref: "#/components/schemas/Outlines"}
+            gaps: {$ref: "#/components/schemas/Texts"}
+        - type: object
+          required: [kind, pattern, limit]
+          properties:
+            kind: {const: Spanned}
+            pattern: {$ref: "#/components/schemas/Outline"}
+            limit: {type: string}
+        - type: object
+          required: [kind, branches]
+          properties:
+            kind: {const: AnyOf}
+            branches: {$ref: "#/components/schemas/Outlines"}
+        - type: object
+          required: [kind, included, excluded]
+          properties:
+            kind: {const: AllOf}
+            included: {$ref: "#/components/schemas/Outlines"}
+            excluded: {$ref: "#/components/schemas/Outlines"}
+    Outlines: {type: array, items: {$ref: "#/components/schemas/Outline"}}
+    Event:
+      type: object
+      description: It needs patient, code and time; a retraction needs only id and revision.
+      additionalProperties: false
+      properties:
+        id: {type: string, maxLength: 256, description: Derived from the content if absent.}
+        revision: {type: integer, minimum: 1, default: 1}
+        deleted: {type: boolean, default: false}
+        patient: {type: string, maxLength: 256}
+        code: {type: string, maxLength: 256}
+        time: {type: string, description: An ISO 8601 date or time; UTC if it has no offset.}
+        value: {type: [number, "null"]}
+        unit: {type: [string, "null"], maxLength: 256}
+    Standing:
+      type: object
+      required: [site, version, patients, joining, retired]
+      properties:
+        site: {type: string}
+        version: {type: integer}
+        position: {type: integer}
+        oldestReadablePosition: {type: integer}
+        patients: {type: integer}
+        lossesAccepted: {type: integer}
+        joining: {type: boolean}
+        retired: {type: boolean}
+        waitingCorrections: {$ref: "#/components/schemas/Texts"}
+        lostVersion: {type: integer, description: Only in the answer to accept-loss.}
+    Token:
+      type: object
+      required: [name, roles, state, created, expires, requestsPerMinute]
+      properties:
+        name: {type: string}
+        roles: {$ref: "#/components/schemas/Roles"}
+        state: {type: string, enum: [valid, expired, revoked]}
+        created: {type: string, format: date-time}
+        expires: {type: string, format: date-time}
+        requestsPerMinute: {type: integer}

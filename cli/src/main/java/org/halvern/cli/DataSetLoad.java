@@ -32,6 +32,7 @@ record DataSetLoad(
   private static final int SITES_AT_ONCE = 4;
 
   void run(DataSet data, Notation notation) throws IOException {
+    sites.forEach(client::requireSite); // Before the long read.
     try (Closer closer = Closer.create()) {
       List<Spool> spools = new ArrayList<>();
       while (spools.size() < sites.size()) {

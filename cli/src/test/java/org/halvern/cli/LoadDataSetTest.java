@@ -37,6 +37,9 @@ class LoadDataSetTest {
     assertThat(CLUSTER.run("load", "--deal", good, bad).expect(Exit.BAD_INPUT).err())
         .contains("bad.ndjson, line 1", "Nothing of this data set was saved");
     assertThat(count("\"PERSON:sex:other\"")).isZero();
+    assertThat(CLUSTER.run("load", "--site", "typo", bad).err())
+        .contains("typo")
+        .doesNotContain("line 1");
     CLUSTER.run("load", "--site", "b", good).succeeded();
     assertThat(count("\"PERSON:sex:other\"")).isEqualTo(1);
   }

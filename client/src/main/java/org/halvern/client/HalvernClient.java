@@ -201,6 +201,11 @@ public final class HalvernClient implements AutoCloseable {
         reply.required("stored").asLong());
   }
 
+  /** Refuses a site that the cluster does not have, without calling any node. */
+  public void requireSite(String site) {
+    var _ = replicas(site);
+  }
+
   /** Opens a site's live events at a snapshot, or at the newest if its id is null. */
   public Export export(String site, @Nullable String snapshotId, ExportFormat format) {
     String path =

@@ -28,7 +28,12 @@ public final class CellText {
 
   /** Whether trimmed text is empty, or how a database writes that. */
   public static boolean isNull(String text) {
-    return text.isEmpty() || text.equals("\\N") || Ascii.equalsIgnoreCase(text, "NULL");
+    return switch (text.length()) {
+      case 0 -> true;
+      case 2 -> text.equals("\\N");
+      case 4 -> text.equals("NULL") || text.equals("null") || text.equals("Null");
+      default -> false;
+    };
   }
 
   /** Also takes how R and spreadsheets write it. "NA" is no such word where it could be sodium. */

@@ -104,12 +104,12 @@ class Visibility:
         if not answer.buckets:
             return
         members = set(answer.body.get("members") or answer.body.get("certainMembers") or [])
-        for number in writes_in(answer.buckets):
-            fate = self.fates.get(number)
-            if fate and fate.write.site in versions:
-                present = self.names.marker_patient(number) in members
-                if present or fate.write.site not in answer.body.get("missingSites", []):
-                    fate.observe(versions[fate.write.site], present, f"census of {name}")
+        missing, because = answer.body.get("missingSites", []), f"census of {name}"
+        for fate in filter(None, map(self.fates.get, writes_in(answer.buckets))):
+            if (site := fate.write.site) in versions:
+                present = fate.write.events[-1].patient in members
+                if present or site not in missing:
+                    fate.observe(versions[site], present, because)
 
     def _read_export(self, export: Export) -> None:
         if export.status == 200:

@@ -24,7 +24,7 @@ class Acts:
         """Some acts put old snapshots out of reach, so whatever is in doubt about them is asked first."""
         act = Act(name, self._history.now(), site=site)
         if name in ("expire", "retire-site", "accept-loss"):
-            self._recorder.settle_doubts()
+            self._recorder.settle_doubts(strides=(1,))
         steps: dict[str, Callable[[], None]] = {
             "pin": lambda: self._pin(act, random),
             "expire": lambda: self._perform(act, "snapshots", "expire", "--older-than", "0", "--force"),

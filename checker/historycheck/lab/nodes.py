@@ -39,7 +39,7 @@ class Nodes:
         self._folder = folder
         self._pids: dict[str, int] = {}
         self._lock = threading.Lock()
-        self._faketime = next(Path("/usr/lib").glob("*/faketime/libfaketime.so.1"), None)
+        self._faketime = _find_faketime()
         self.can_move_clocks = self._faketime is not None
         self._must(
             "layout",
@@ -160,6 +160,15 @@ class Nodes:
         done = run_halvern(self._halvern, *words, "--dir", self._folder)
         if done.returncode:
             raise RuntimeError(f"halvern {words[0]} failed: {done.stderr}")
+
+
+def _find_faketime() -> Path | None:
+    folders = [
+        *filter(None, os.environ.get("LD_LIBRARY_PATH", "").split(":")),
+        "/usr/lib64",
+        *Path("/usr/lib").glob("*"),
+    ]
+    return next(filter(Path.exists, (Path(folder, "faketime/libfaketime.so.1") for folder in folders)), None)
 
 
 def _ports(sandboxed: bool) -> list[str]:

@@ -128,18 +128,18 @@ class Recorder:
             list(clients.map(lambda replica: self.readers.export(replica[0], replica[1], None), replicas))
         self.settle_doubts()
 
-    def settle_doubts(self) -> None:
+    def settle_doubts(self, strides: tuple[int, ...] = (8, 1, 1)) -> None:
         """Takes a full census, then asks each snapshot about the writes that it may or may not hold."""
         for buckets in censuses_for(range(self.writers.newest + 1)):
             self.readers.census(None, buckets, self.readers.gateway(self._random))
         # What one snapshot holds bounds its neighbours, so a sample first saves most of the questions.
-        for stride in (16, 4, 1, 1):
+        for stride in strides:
             era = eras(History(self._history.records))[-1]
             seen = Visibility(era)
             reachable = {name for name, each in seen.snapshots.items() if not was_cut_off(era, each.first_seen, 0)}
             doubts = [doubt for doubt in seen.doubts().items() if doubt[0] in reachable][::stride]
             questions = [(snapshot, buckets) for snapshot, writes in doubts for buckets in censuses_for(writes)]
-            if not self._take_censuses(questions):
+            if not questions or not self._take_censuses(questions):
                 return
 
     def _take_censuses(self, questions: list[tuple[str, list[int]]]) -> bool:

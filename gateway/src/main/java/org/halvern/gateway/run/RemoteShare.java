@@ -26,6 +26,9 @@ final class RemoteShare {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(40);
   private static final long SILENCE_NANOS = 4 * ShareService.NEWS_INTERVAL.toNanos();
 
+  /** A large share takes long to arrive, and then crowds the links that its news must cross. */
+  private static final long NANOS_PER_SHARE_BYTE = 100;
+
   /** Shares are dealt evenly, so one that takes this many times the asker's own is straggling. */
   private static final int STRAGGLER_FACTOR = 2;
 
@@ -84,8 +87,9 @@ final class RemoteShare {
   private boolean isLate(long start, LongSupplier ownShareNanos) {
     long now = System.nanoTime();
     long own = ownShareNanos.getAsLong();
-    return now - lastNewsNanos > SILENCE_NANOS
-        || (own >= 0 && now - start > STRAGGLER_FACTOR * own + SILENCE_NANOS);
+    long slackNanos = SILENCE_NANOS + NANOS_PER_SHARE_BYTE * share.getSerializedSize();
+    return now - lastNewsNanos > slackNanos
+        || (own >= 0 && now - start > STRAGGLER_FACTOR * own + slackNanos);
   }
 
   private ShareReply takeOver(

@@ -57,6 +57,9 @@ public final class Supervisor<R> {
   private long hopefulSince;
   private @Nullable Run<R> fallback;
 
+  /** The newest answer of a run that has since been replaced. It is as true as it was. */
+  private @Nullable Outcome<R> inHand;
+
   private Supervisor(
       SiteWatch watch,
       Set<String> sites,
@@ -151,7 +154,11 @@ public final class Supervisor<R> {
     Run<R> previous = hopeful;
     if (!down.containsAll(previous.missingSites())) {
       hopeful = starter.apply(down);
-      replaceFallback(previous);
+      if (fallback != null && fallback.missingSites().containsAll(previous.missingSites())) {
+        retire(previous);
+      } else {
+        replaceFallback(previous);
+      }
     } else if (!Collections.disjoint(waits.keySet(), down)) {
       previous.cancel();
       if (fallback != null && fallback.missingSites().equals(down)) {
@@ -194,6 +201,9 @@ public final class Supervisor<R> {
     if (fallback != null && fallback.result().state() == Future.State.SUCCESS) {
       return outcome(fallback);
     }
+    if (inHand != null) {
+      return inHand;
+    }
     throw new Refusal(
         Refusal.Kind.UNAVAILABLE,
         "the query did not finish within its time limit; narrow it, or raise \"timeoutMs\"");
@@ -201,9 +211,16 @@ public final class Supervisor<R> {
 
   private void replaceFallback(@Nullable Run<R> next) {
     if (fallback != null) {
-      fallback.cancel();
+      retire(fallback);
     }
     fallback = next;
+  }
+
+  private void retire(Run<R> run) {
+    if (run.result().state() == Future.State.SUCCESS) {
+      inHand = outcome(run);
+    }
+    run.cancel();
   }
 
   private static <R> Outcome<R> outcome(Run<R> run) {

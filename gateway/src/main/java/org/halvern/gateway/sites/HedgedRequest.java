@@ -106,7 +106,7 @@ final class HedgedRequest {
     send(conversation.firstChoice(request), Reason.FIRST);
   }
 
-  void tick(long now, long stragglerNanos) {
+  void tick(long now, long stragglerNanos, long transferNanos) {
     hopeless =
         !lacking.isEmpty()
             && replicas().stream()
@@ -122,7 +122,7 @@ final class HedgedRequest {
     if (replicas.size() <= running.size()) {
       return;
     }
-    long patienceNanos = SiteHealth.patienceNanos(replicas);
+    long patienceNanos = SiteHealth.patienceNanos(replicas) + transferNanos;
     boolean allSilent = true;
     for (Call call : running) {
       long ageNanos = now - call.sent;
@@ -133,7 +133,7 @@ final class HedgedRequest {
     }
     if (allSilent) {
       send(spare(), Reason.SILENCE);
-    } else if (now - running.getLast().sent > stragglerNanos * running.size()) {
+    } else if (now - running.getLast().sent > transferNanos + stragglerNanos * running.size()) {
       Replica spare = spare();
       if (spare != null && !spare.isDown() && caller.hedgeBudget.trySpend()) {
         send(spare, Reason.STRAGGLER);

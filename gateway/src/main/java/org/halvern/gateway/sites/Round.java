@@ -30,6 +30,14 @@ final class Round {
   /** The limit while too few requests have finished to compare with. */
   private static final long LONE_STRAGGLER_NANOS = MILLISECONDS.toNanos(1500);
 
+  /**
+   * A large round fills this gateway's own links, which delays every reply and pong alike. Second
+   * calls would only add to that, so they wait for the round's bytes, and ten times as many in
+   * reply.
+   */
+  private static final long NANOS_PER_REQUEST_BYTE = 60;
+
+  private final long transferNanos;
   private final Conversation conversation;
   private final List<HedgedRequest> requests = new ArrayList<>();
   private final ConcurrentLinkedQueue<HedgedRequest.Call> ended = new ConcurrentLinkedQueue<>();
@@ -39,6 +47,8 @@ final class Round {
 
   Round(Conversation conversation, List<SiteRequest> toSend) {
     this.conversation = conversation;
+    this.transferNanos =
+        NANOS_PER_REQUEST_BYTE * toSend.stream().mapToLong(each -> each.body().size()).sum();
     this.repliesAwaited = new AtomicInteger(toSend.size());
     toSend.forEach(each -> requests.add(new HedgedRequest(conversation, each, this::onEnded)));
   }
@@ -120,7 +130,7 @@ final class Round {
     Pace pace = now - start < STRAGGLER_MARGIN_NANOS ? Pace.UNKNOWN : pace();
     for (HedgedRequest request : requests) {
       if (!request.isAnswered()) {
-        request.tick(now, pace.stragglerNanos(request.weight()));
+        request.tick(now, pace.stragglerNanos(request.weight()), transferNanos);
       }
     }
   }

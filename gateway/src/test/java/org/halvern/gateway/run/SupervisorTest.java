@@ -143,6 +143,16 @@ class SupervisorTest {
   }
 
   @Test
+  void sitesThatComeBackOneByOneButNeverReplyCostNoAnswer() throws InterruptedException {
+    replies.put("b", new CompletableFuture<>());
+    replies.put("c", new CompletableFuture<>());
+    down.addAll(Set.of("b", "c"));
+    CompletableFuture.delayedExecutor(300, MILLISECONDS).execute(() -> down.remove("b"));
+    CompletableFuture.delayedExecutor(330, MILLISECONDS).execute(() -> down.remove("c"));
+    assertThat(missingAfter(400)).containsExactlyInAnyOrder("b", "c");
+  }
+
+  @Test
   void aSlowSiteIsAwaitedEvenWithAFallbackInHand() throws InterruptedException {
     replies.put("c", new CompletableFuture<Boolean>().completeOnTimeout(true, 1300, MILLISECONDS));
     assertThat(missingAfter(2000)).isEmpty();

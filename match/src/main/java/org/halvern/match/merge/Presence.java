@@ -220,7 +220,7 @@ public final class Presence {
     ShareRequest.Builder common =
         ShareRequest.newBuilder()
             .setPlan(plan.bytes())
-            .addAllMaxRuns(refinement.maxRuns())
+            .addAllMaxRuns(refinement.maxRunsFor(plan))
             .addAllMissingSites(missing)
             .addAllLeading(leaders.choose());
     return new Dealer(network, feasible, count).requests(common.build(), this::holdings);

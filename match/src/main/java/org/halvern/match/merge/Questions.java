@@ -30,8 +30,11 @@ final class Questions {
     this.site = site;
     this.laneBorders = laneBorders;
     task = pattern.toBuilder();
-    // Patients who need many runs are dense, so fewer of them make a slice.
-    slicePatients = Math.clamp(16L * SLICE_PATIENTS / pattern.getMaxRuns(), 64, SLICE_PATIENTS);
+    // Patients who need many runs to refine are dense, so fewer of them make a slice.
+    slicePatients =
+        pattern.getRefinement()
+            ? Math.clamp(16L * SLICE_PATIENTS / pattern.getMaxRuns(), 64, SLICE_PATIENTS)
+            : SLICE_PATIENTS;
   }
 
   /** Adds a later patient, and returns where to write what is asked about them. */

@@ -22,6 +22,7 @@ final class Compiler {
 
   final List<Selector> selectors = new ArrayList<>();
   boolean hasNegation;
+  long widestWindow = -1;
   int stepCount;
   int patternCount;
   int chainPieceCount;
@@ -75,7 +76,7 @@ final class Compiler {
           new Node.Chain(
               compileAll(sequence.parts(), guards, maxGap),
               sequence.gaps().stream()
-                  .map(gap -> new Range(gap.min(), Math.min(gap.max(), maxGap)))
+                  .map(gap -> window(new Range(gap.min(), Math.min(gap.max(), maxGap))))
                   .collect(toImmutableList()));
       case Pattern.Spanned spanned ->
           new Node.Span(
@@ -102,7 +103,7 @@ final class Compiler {
                 new Node.Window(
                     tally(around.term(), around.count()),
                     around.count().atLeast(),
-                    around.offsets()));
+                    window(around.offsets())));
         case Guard.Between between when restricts(between.count()) ->
             (between.count().atLeast() ? required : forbidden)
                 .add(tally(between.term(), between.count()));
@@ -119,6 +120,11 @@ final class Compiler {
         ImmutableList.copyOf(required),
         ImmutableList.copyOf(forbidden),
         ImmutableList.copyOf(ages));
+  }
+
+  private Range window(Range range) {
+    widestWindow = Math.max(widestWindow, range.max() - range.min());
+    return range;
   }
 
   private static boolean restricts(Guard.Count count) {

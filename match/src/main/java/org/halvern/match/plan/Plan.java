@@ -23,12 +23,14 @@ public final class Plan {
   public static final int UNTRACKED = 1 << MAX_TRACKED;
 
   private static final int WIDE_CODES = 200;
+  private static final long SHORT_WINDOW_SECONDS = 3600;
 
   private final ByteString bytes;
   private final ByteString digest;
   private final boolean byDay;
   private final boolean wantsIndex;
   private final boolean hasNegation;
+  private final long widestWindow;
   private final List<Condition> stages;
   private final List<Selector> selectors;
   private final List<Usage> usages;
@@ -54,6 +56,7 @@ public final class Plan {
             .collect(ImmutableList.toImmutableList());
     selectors = List.copyOf(compiler.selectors);
     hasNegation = compiler.hasNegation;
+    widestWindow = compiler.widestWindow;
     stepCount = compiler.stepCount;
     patternCount = compiler.patternCount;
     chainPieceCount = compiler.chainPieceCount;
@@ -150,6 +153,11 @@ public final class Plan {
   /** Whether the selector seems to name hundreds of codes or more. */
   public boolean isWide(int selector) {
     return breadths[selector] >= WIDE_CODES;
+  }
+
+  /** Whether it has gaps or windows, and none wider than an hour. */
+  public boolean hasOnlyShortWindows() {
+    return widestWindow >= 0 && widestWindow <= SHORT_WINDOW_SECONDS;
   }
 
   /** Whether some guard is an AND NOT or an AT MOST. */

@@ -33,3 +33,9 @@ agree on everything before it. Term numbers would not do, because a restored dis
   group stopped. An operator doing the same would have too. It now stays `catching-up` until its log names it.
 - A rejoining replica first deleted its old data to make room. After a move to new disks, that left one copy of three while the others were
   fetched. It now deletes first only when the disk cannot hold both.
+- We let the ledger's witness be best effort at every election, so that a dead site could not stop it. The history checker (seed 101) rolled one
+  ledger volume back, kept the only good copy down, and cut the ledger off from the sites for a few seconds. It elected a leader on the short log and
+  gave patient numbers out twice. Insisting on every site replica would stop the ledger whenever one of 180 is down. So the strict rule applies only when
+  a restarted replica's word is needed, and asks for half of them; the gap that leaves is stated in the docs.
+- In the same run, the misled leader learned of the floor and tried for good to hand over to a follower that lacked it too. While it led, the good
+  copy could not form the group again. It now simply steps down.

@@ -222,6 +222,7 @@ final class Appender extends LogAppenderBase {
         Append.newBuilder()
             .setRaft(UnsafeByteOperations.unsafeWrap(raft.toByteArray()))
             .setVerdict(verdict)
+            .setLeaderCommit(getRaftLog().getLastCommittedIndex())
             .setLeaderPosition(member.parts().applier().progress().history().position())
             .build();
     getFollower().updateLastRpcSendTime(entries.isEmpty());

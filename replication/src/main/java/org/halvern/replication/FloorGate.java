@@ -85,13 +85,21 @@ final class FloorGate {
     return usable ? Objects.requireNonNull(known) : ask();
   }
 
+  private Witness witness() {
+    Witness usual = member.parts().witness();
+    return usual
+        .thorough()
+        .filter(_ -> !Survey.rulesOutRollback(member.parts().peers(), member::standing))
+        .orElse(usual);
+  }
+
   /** On a thread of its own, since Ratis interrupts an election that takes long. */
   private synchronized CompletableFuture<Mark> ask() {
     CompletableFuture<Mark> answer = new CompletableFuture<>();
     Thread.startVirtualThread(
         () -> {
           try {
-            Mark mark = member.parts().witness().floor();
+            Mark mark = witness().floor();
             staleAt = Deadline.after(ANSWER_LIFE);
             answer.complete(mark);
           } catch (IOException | RuntimeException e) {

@@ -88,6 +88,7 @@ final class Leadership {
     if (term != verifiedTerm && member.info().isLeaderReady()) {
       if (member.floorGate().passes()) {
         verifiedTerm = term;
+        member.becameCurrent();
       } else {
         resign();
       }
@@ -109,11 +110,14 @@ final class Leadership {
     }
   }
 
-  /** Stops taking proposals, and passes the lead on if anyone can take it. */
+  /**
+   * Steps down. It calls no successor, who would lack the floor too; and while it still led, the
+   * replica that holds the floor could not form the group again.
+   */
   void resign() {
     verifiedTerm = -1;
     if (member.info().isLeader() && parts.peers().group().size() > 1) {
-      var _ = Waits.done(transferTo(successor().orElse(null)), ADMIN_TIMEOUT);
+      var _ = Waits.done(transferTo(null), ADMIN_TIMEOUT);
     }
   }
 

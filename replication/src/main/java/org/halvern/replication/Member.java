@@ -52,6 +52,7 @@ final class Member implements AutoCloseable {
   private final long replayIndex;
   private volatile boolean trusted;
   private volatile boolean started;
+  private volatile boolean current;
   private volatile Deadline leaderSilentAt = Deadline.now();
   private volatile Deadline candidateSilentAt = Deadline.after(CANDIDATE_SILENCE);
 
@@ -183,6 +184,11 @@ final class Member implements AutoCloseable {
     return candidateSilentAt.passed() ? Optional.of("its election stalled") : Optional.empty();
   }
 
+  /** It holds all that a leader had committed at some time since this run began. */
+  void becameCurrent() {
+    current = true;
+  }
+
   void heardFromLeader() {
     leaderSilentAt = Deadline.after(LEADER_SILENCE);
     floorGate.forget();
@@ -262,6 +268,7 @@ final class Member implements AutoCloseable {
         .setLeader(isTrusted() && info().isLeader())
         .setLastTerm(last.getTerm())
         .setLastIndex(last.getIndex())
+        .setCurrent(current && isTrusted())
         .setBelowFloor(floorGate.isBelow())
         .addAllMembers(MemberIds.of(members.getCurrentPeers()))
         .addAllOutgoingMembers(MemberIds.of(members.getPreviousPeers()))

@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.halvern.node.Deadline;
 import org.halvern.replication.wire.PeerReply;
@@ -25,26 +27,60 @@ record Survey(List<Standing> answers, int groupSize) {
 
   private static final Duration TIMEOUT = Duration.ofMillis(1500);
   private static final Duration POLL = Duration.ofMillis(20);
+  private static final Comparator<Standing> BY_LAST_ENTRY =
+      Comparator.comparingLong(Standing::getLastTerm).thenComparingLong(Standing::getLastIndex);
   private static final Comparator<Standing> BY_LOG =
-      Comparator.comparingLong(Standing::getLastTerm)
-          .thenComparingLong(Standing::getLastIndex)
+      BY_LAST_ENTRY
           .thenComparing(standing -> standing.getKind() == Standing.Kind.MEMBER)
           .thenComparing(Standing::getNode);
 
   /** Stops waiting for silent nodes once the survey is {@code moot}. */
   static Survey take(Peers peers, Standing own, BooleanSupplier moot) {
-    PeerRequest request = PeerRequest.newBuilder().setSurvey(true).build();
-    List<CompletableFuture<PeerReply>> replies =
-        peers.others().stream().map(node -> peers.send(node, request, TIMEOUT)).toList();
+    List<CompletableFuture<PeerReply>> replies = askAll(peers);
     Deadline deadline = Deadline.after(TIMEOUT);
-    List<Standing> answers = new ArrayList<>(List.of(own));
     for (CompletableFuture<PeerReply> reply : replies) {
       while (!Waits.done(reply, POLL) && !deadline.passed() && !moot.getAsBoolean()) {}
-      if (reply.isDone() && !reply.isCompletedExceptionally()) {
-        answers.add(reply.join().getStanding());
-      }
     }
+    List<Standing> answers = new ArrayList<>(answered(replies));
+    answers.add(own);
     return new Survey(answers, replies.size() + 1);
+  }
+
+  /**
+   * Whether this replica's log holds all that was committed, even if a minority of disks was rolled
+   * back unseen. That takes a restart, so it is enough to be as advanced as a majority that has
+   * been current since it last started, or else as every replica.
+   */
+  static boolean rulesOutRollback(Peers peers, Supplier<Standing> self) {
+    List<CompletableFuture<PeerReply>> replies = askAll(peers);
+    Deadline deadline = Deadline.after(RaftSettings.HEARTBEAT);
+    while (true) {
+      boolean last = deadline.passed() || replies.stream().allMatch(CompletableFuture::isDone);
+      List<Standing> covered = new ArrayList<>(answered(replies));
+      Standing own = self.get();
+      covered.removeIf(
+          peer -> peer.getKind() == Standing.Kind.STARTING || BY_LAST_ENTRY.compare(peer, own) > 0);
+      covered.add(own);
+      if (covered.size() > replies.size()
+          || covered.stream().filter(Standing::getCurrent).count() >= peers.majority()) {
+        return true;
+      } else if (last) {
+        return false;
+      }
+      Waits.sleep(POLL);
+    }
+  }
+
+  private static List<CompletableFuture<PeerReply>> askAll(Peers peers) {
+    PeerRequest request = PeerRequest.newBuilder().setSurvey(true).build();
+    return peers.others().stream().map(node -> peers.send(node, request, TIMEOUT)).toList();
+  }
+
+  private static List<Standing> answered(List<CompletableFuture<PeerReply>> replies) {
+    return replies.stream()
+        .filter(reply -> reply.state() == Future.State.SUCCESS)
+        .map(reply -> reply.join().getStanding())
+        .toList();
   }
 
   /** The node with the best claim to lead. It has yet to prove it. */

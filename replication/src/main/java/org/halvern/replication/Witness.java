@@ -1,6 +1,7 @@
 package org.halvern.replication;
 
 import java.io.IOException;
+import java.util.Optional;
 
 /**
  * Someone outside a group who remembers how far it got: the ledger for a site, and the sites for
@@ -19,4 +20,13 @@ public interface Witness {
    *     Refusal} does the same
    */
   Mark floor() throws IOException;
+
+  /**
+   * For a witness whose {@link #floor} is only a best effort: one that throws rather than answer
+   * from too little. It is asked in place of this one when the replicas at hand cannot rule out
+   * that one of them was rolled back while it was down.
+   */
+  default Optional<Witness> thorough() {
+    return Optional.empty();
+  }
 }

@@ -75,6 +75,7 @@ class LostDiskTest {
         "emptied",
         "copied back",
         "rolled back unseen",
+        "rolled back unseen and unwitnessed",
         "emptied with c",
         "bootstrapped again"
       })
@@ -91,12 +92,14 @@ class LostDiskTest {
       Disk.delete(group.dataDir("b"));
       switch (mishap) {
         case "copied back" -> Mishaps.copy(oldCopy, group.dataDir("b"));
-        case "rolled back unseen" -> Mishaps.rollBack(oldCopy, group.dataDir("b"), oldId);
+        case "rolled back unseen", "rolled back unseen and unwitnessed" ->
+            Mishaps.rollBack(oldCopy, group.dataDir("b"), oldId);
         case "emptied with c" -> Disk.delete(group.dataDir("c"));
         case "bootstrapped again" -> Replicas.bootstrap(group.dataDir("b"));
         default -> {}
       }
-      boolean unseen = mishap.equals("rolled back unseen");
+      boolean unseen = mishap.startsWith("rolled back unseen");
+      group.witnessCutOff = mishap.endsWith("unwitnessed");
       if (!unseen) {
         group.floor.set(Mark.START); // No help from the witness.
       }
@@ -107,6 +110,7 @@ class LostDiskTest {
           () -> group.hasLeader() || (!unseen && group.replica("b").isServing()));
 
       group.floor.set(floor);
+      group.witnessCutOff = false;
       group.start("a");
       group.write(1);
       group.awaitAgreement();
@@ -133,6 +137,43 @@ class LostDiskTest {
       group.awaitAgreement();
       group.kill("a");
       group.write(1);
+    }
+  }
+
+  @Test
+  void aLeaderThatLearnsLateThatItLacksTheFloorGivesWay() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      String oldId = group.memberId("b");
+      group.kill("b", "c");
+      Mishaps.copy(group.dataDir("b"), root.resolve("old"));
+      group.start("b");
+      Mark floor = group.write(10);
+      group.kill("a", "b");
+      Mishaps.rollBack(root.resolve("old"), group.dataDir("b"), oldId);
+      group.floor.set(Mark.START);
+      group.start("b", "c");
+      String misled = group.leader();
+
+      group.floor.set(floor);
+      group.replica(misled).recheckFloor();
+      await("it stops leading", () -> !group.hasLeader());
+      group.start("a");
+
+      group.write(1);
+      group.awaitAgreement();
+    }
+  }
+
+  @Test
+  void anOrdinaryFailoverNeedsNoWitnesses() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      group.witnessCutOff = true;
+      Waits.sleep(RaftSettings.HEARTBEAT.multipliedBy(3));
+      group.kill(group.leader());
+
+      group.write(1);
+
+      group.awaitAgreement();
     }
   }
 

@@ -40,6 +40,10 @@ final class TestGroup implements AutoCloseable {
   final Map<String, Long> freeBytes = new ConcurrentHashMap<>();
   final AtomicReference<Mark> floor = new AtomicReference<>(Mark.START);
   final Set<String> acknowledged = ConcurrentHashMap.newKeySet();
+
+  /** Then the witness's best effort knows nothing, and its thorough answer fails. */
+  volatile boolean witnessCutOff;
+
   private final Path root;
   private final Tuning tuning;
   private final Map<String, Running> running = new ConcurrentHashMap<>();
@@ -122,7 +126,7 @@ final class TestGroup implements AutoCloseable {
       DiskSpace space = new DiskSpace(DISK_BYTES, () -> freeBytes.getOrDefault(node, DISK_BYTES));
       Peers peers = network.peersOf(node);
       Replica replica =
-          new RatisReplica(Parts.of(dataDir, peers, notebook, floor::get, tuning, space));
+          new RatisReplica(Parts.of(dataDir, peers, notebook, witness(), tuning, space));
       running.put(node, new Running(replica, notebook));
       replica.start();
     }
@@ -215,6 +219,26 @@ final class TestGroup implements AutoCloseable {
   @Override
   public void close() {
     kill(runningNodes());
+  }
+
+  private Witness witness() {
+    return new Witness() {
+      @Override
+      public Mark floor() {
+        return witnessCutOff ? Mark.START : floor.get();
+      }
+
+      @Override
+      public Optional<Witness> thorough() {
+        return Optional.of(
+            () -> {
+              if (witnessCutOff) {
+                throw new IOException("too few witnesses answer");
+              }
+              return floor.get();
+            });
+      }
+    };
   }
 
   static long checkpointPosition(Path dataDir) {

@@ -14,6 +14,8 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
   /** From this heap up, a serial full collection would pause long enough to cost an election. */
   private static final int CONCURRENT_GC_FROM_MIB = 1536;
 
+  private static final int LARGE_GATEWAY_MIB = 8192;
+
   /** Enough for the largest site to keep pace, where hundreds of nodes share the cores. */
   private static final int FEWEST_CORES = 4;
 
@@ -39,7 +41,7 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
     int cores = cores(node);
     List<String> options = new ArrayList<>();
     options.add("-Xmx" + heapMiB + "m");
-    options.add("-Xms" + Math.min(heapMiB / 4, 256) + "m");
+    options.addAll(heapStart(node, heapMiB));
     options.add("-XX:ActiveProcessorCount=" + cores);
     if (heapMiB >= CONCURRENT_GC_FROM_MIB) {
       options.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=50"));
@@ -71,6 +73,21 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
         .filter(option -> option.startsWith("-XX:AOTCache="))
         .forEach(options::add);
     return options;
+  }
+
+  /**
+   * A busy gateway allocates a gigabyte a second, and a growing heap makes queries wait for fresh
+   * pages. So one that has been given a large heap takes most of it at the start.
+   */
+  private static List<String> heapStart(NodeConfig node, long heapMiB) {
+    if (node.role() != Role.GATEWAY || node.heapMiB() < LARGE_GATEWAY_MIB) {
+      return List.of("-Xms" + Math.min(heapMiB / 4, 256) + "m");
+    }
+    return List.of(
+        "-Xms" + heapMiB * 3 / 4 + "m",
+        "-Xmn" + heapMiB / 4 + "m",
+        "-XX:+AlwaysPreTouch",
+        "-XX:G1HeapRegionSize=32m");
   }
 
   /**

@@ -52,12 +52,13 @@ public final class Supervisor<R> {
   private final Set<String> gone;
 
   private final long deadlineNanos;
+  private final long shortestStallNanos;
   private final Function<Set<String>, Run<R>> starter;
   private Run<R> hopeful;
   private long hopefulSince;
   private @Nullable Run<R> fallback;
 
-  /** The newest answer of a run that has since been replaced. It is as true as it was. */
+  /** The fullest answer of the runs that have been replaced. It is as true as it was. */
   private @Nullable Outcome<R> inHand;
 
   private Supervisor(
@@ -72,6 +73,7 @@ public final class Supervisor<R> {
     this.deadlineNanos = deadlineNanos;
     this.starter = starter;
     this.hopefulSince = System.nanoTime();
+    this.shortestStallNanos = (deadlineNanos - hopefulSince) / 6;
     this.hopeful = starter.apply(Sets.union(retired, watch.downAmong(sites)).immutableCopy());
   }
 
@@ -175,11 +177,12 @@ public final class Supervisor<R> {
 
   /**
    * A site has stalled a run once it has been awaited for two thirds as long as is left. With 9 s
-   * in all, that is after 3.6 s in the first round, and sooner in later ones.
+   * in all, that is after 3.6 s in the first round, and sooner in later ones, but never so soon
+   * that a healthy site would be blamed for a call that is merely under way.
    */
   private void prepareForStalls(long now) {
     Run<R> lastResort = fallback == null ? hopeful : fallback;
-    long limitNanos = (deadlineNanos - now) * 2 / 3;
+    long limitNanos = Math.max(shortestStallNanos, (deadlineNanos - now) * 2 / 3);
     Set<String> missing = new TreeSet<>(lastResort.missingSites());
     lastResort
         .waits()
@@ -198,9 +201,7 @@ public final class Supervisor<R> {
     if (hopeful.result().state() == Future.State.SUCCESS) {
       return outcome(hopeful);
     }
-    if (fallback != null && fallback.result().state() == Future.State.SUCCESS) {
-      return outcome(fallback);
-    }
+    replaceFallback(null);
     if (inHand != null) {
       return inHand;
     }
@@ -217,7 +218,8 @@ public final class Supervisor<R> {
   }
 
   private void retire(Run<R> run) {
-    if (run.result().state() == Future.State.SUCCESS) {
+    if (run.result().state() == Future.State.SUCCESS
+        && (inHand == null || run.missingSites().size() <= inHand.missingSites().size())) {
       inHand = outcome(run);
     }
     run.cancel();

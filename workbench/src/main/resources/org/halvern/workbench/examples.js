@@ -1,4 +1,4 @@
-// Starting points. Their codes are among those that `halvern generate` makes.
+// Starting points. The last suits OHDSI's GiBleed data, and the others `halvern generate`.
 
 export const EXAMPLES = [
   {

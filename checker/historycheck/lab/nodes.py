@@ -163,12 +163,9 @@ class Nodes:
 
 
 def _find_faketime() -> Path | None:
-    folders = [
-        *filter(None, os.environ.get("LD_LIBRARY_PATH", "").split(":")),
-        "/usr/lib64",
-        *Path("/usr/lib").glob("*"),
-    ]
-    return next(filter(Path.exists, (Path(folder, "faketime/libfaketime.so.1") for folder in folders)), None)
+    folders = [Path(folder) for folder in os.environ.get("LD_LIBRARY_PATH", "").split(":") if folder]
+    folders += [Path("/usr/lib64"), *Path("/usr/lib").glob("*")]
+    return next((file for folder in folders if (file := folder / "faketime/libfaketime.so.1").exists()), None)
 
 
 def _ports(sandboxed: bool) -> list[str]:

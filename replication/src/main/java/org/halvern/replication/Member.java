@@ -170,6 +170,10 @@ final class Member implements AutoCloseable {
     return machine.failure().isPresent();
   }
 
+  Optional<Throwable> applyFailure() {
+    return machine.failure();
+  }
+
   /** Why this run can go no further, if so. */
   Optional<String> breakdown() {
     if (!info().isCandidate()) {

@@ -7,6 +7,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.halvern.model.Refusal;
+import org.halvern.model.UnknownFormatException;
 import org.halvern.node.Deadline;
 import org.halvern.replication.wire.PeerRequest;
 import org.halvern.replication.wire.Standing;
@@ -157,8 +158,13 @@ final class Supervisor {
     heedDistrust();
     Optional<String> breakdown = member().flatMap(Member::breakdown);
     if (breakdown.isPresent()) {
+      Throwable cause = member().flatMap(Member::applyFailure).orElse(null);
       checked = false;
       lifecycle.stop();
+      if (cause instanceof UnknownFormatException laterRelease) {
+        restarts.waitOut();
+        throw laterRelease;
+      }
       failed(breakdown.get());
     }
     if (!checked && restarts.isDue()) {
@@ -316,7 +322,7 @@ final class Supervisor {
     checked = false;
     try {
       start.run();
-    } catch (Formats.UnknownFormatException e) {
+    } catch (UnknownFormatException e) {
       restarts.waitOut();
       throw e;
     } catch (IOException | RuntimeException | Error e) {

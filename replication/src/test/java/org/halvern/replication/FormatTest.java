@@ -60,6 +60,24 @@ class FormatTest {
   }
 
   @Test
+  void anEntryOfALaterReleaseIsNeverTakenForDamage() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      group.write(1);
+      group.awaitAgreement();
+      String follower = group.followers().getFirst();
+      String id = group.memberId(follower);
+      group.notebook(follower).unknownFormatsToCome.set(4);
+
+      group.write(1);
+
+      TestGroup.await(
+          "it says why", () -> group.replica(follower).status().detail().contains("has format 2"));
+      group.awaitAgreement();
+      assertThat(group.memberId(follower)).isEqualTo(id);
+    }
+  }
+
+  @Test
   void aFlippedBitIsDamageAndACutOffWriteIsNot() throws IOException {
     try (TestGroup group = TestGroup.found(root, 1, Tuning.DEFAULT)) {
       group.write(5);

@@ -9,12 +9,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.halvern.model.UnknownFormatException;
 
 /** A state that remembers each distinct command once, as a file, and each attachment by a link. */
 final class Notebook implements ReplicatedState {
   private final Path scratch;
   private final Set<String> notes = new LinkedHashSet<>();
   final AtomicInteger failuresToCome = new AtomicInteger();
+  final AtomicInteger unknownFormatsToCome = new AtomicInteger();
 
   Notebook(Path scratch) {
     this.scratch = scratch;
@@ -42,6 +44,9 @@ final class Notebook implements ReplicatedState {
   /** A note ends at its first space; the rest is padding. */
   @Override
   public synchronized byte[] apply(Entry entry) throws IOException {
+    if (unknownFormatsToCome.getAndUpdate(left -> Math.max(0, left - 1)) > 0) {
+      throw new UnknownFormatException("a note", 2, 1);
+    }
     if (failuresToCome.getAndUpdate(left -> Math.max(0, left - 1)) > 0) {
       notes.add("half an entry");
       throw new IOException("No space left on device");

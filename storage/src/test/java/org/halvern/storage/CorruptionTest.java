@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.halvern.storage.Fixtures.event;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -15,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.halvern.model.Event;
+import org.halvern.model.UnknownFormatException;
 import org.halvern.storage.codec.SealedFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -91,8 +91,8 @@ final class CorruptionTest {
     var newer = new SealedFile.Format(StoreFiles.CHECKPOINT_MANIFEST.kind(), 99);
     SealedFile.write(checkpoint.resolve("store.manifest"), newer, out -> out.writeLong(0));
     assertThatThrownBy(() -> open(checkpoint))
-        .isInstanceOf(UncheckedIOException.class)
-        .hasMessageContaining("format version 99");
+        .isInstanceOf(UnknownFormatException.class)
+        .hasMessageContaining("format 99");
   }
 
   private static void assertEveryDamageIsCaught(Path files, ThrowingCallable reader)

@@ -17,6 +17,7 @@ import org.halvern.ledger.wire.Result;
 import org.halvern.ledger.wire.Results;
 import org.halvern.ledger.wire.Seen;
 import org.halvern.model.Refusal;
+import org.halvern.model.UnknownFormatException;
 import org.halvern.replication.Entry;
 import org.halvern.replication.Mark;
 import org.halvern.replication.ReplicatedState;
@@ -61,7 +62,7 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
   public byte[] apply(Entry entry) throws IOException {
     Batch batch = Batch.parseFrom(entry.command().duplicate());
     if (batch.getFormat() != BATCH_FORMAT && batch.getCommandsCount() > 0) {
-      throw new IOException("the ledger's log has an entry of format " + batch.getFormat());
+      throw new UnknownFormatException("a ledger entry", batch.getFormat(), BATCH_FORMAT);
     }
     Results.Builder results = Results.newBuilder();
     lock.lock();

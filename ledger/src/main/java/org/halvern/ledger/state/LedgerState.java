@@ -15,6 +15,7 @@ import org.halvern.ledger.wire.Refused;
 import org.halvern.ledger.wire.Result;
 import org.halvern.ledger.wire.Standing;
 import org.halvern.model.Refusal;
+import org.halvern.model.UnknownFormatException;
 
 /** Applies the ledger's commands. It is not thread-safe. */
 public final class LedgerState implements AutoCloseable {
@@ -41,8 +42,7 @@ public final class LedgerState implements AutoCloseable {
     try {
       long format = store.getLong(FORMAT_KEY);
       if (format > FORMAT) {
-        throw new IOException(
-            folder + " has ledger format " + format + "; this release reads " + FORMAT);
+        throw new UnknownFormatException(folder.toString(), format, FORMAT);
       }
       store.putLong(FORMAT_KEY, FORMAT);
       sites = new Sites(store);
@@ -56,7 +56,7 @@ public final class LedgerState implements AutoCloseable {
       chain =
           new SnapshotChain(
               store, sites, new SnapshotIds(genesis().orElse(Genesis.getDefaultInstance())));
-    } catch (IOException | RuntimeException e) {
+    } catch (RuntimeException e) {
       store.close();
       throw e;
     }

@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.halvern.model.UnknownFormatException;
 import org.halvern.replication.Applied;
 import org.halvern.site.proto.Command;
 import org.halvern.site.proto.Verdict;
@@ -35,9 +36,9 @@ public final class Commands {
     return command;
   }
 
-  static void checkFormat(String what, int format) throws IOException {
+  static void checkFormat(String what, int format) {
     if (format != FORMAT) {
-      throw new IOException(what + " has format " + format + ", and this release reads " + FORMAT);
+      throw new UnknownFormatException(what, format, FORMAT);
     }
   }
 }

@@ -14,6 +14,7 @@ import java.util.function.Function;
 import org.halvern.formats.EventStream;
 import org.halvern.ledger.SiteReport;
 import org.halvern.model.Event;
+import org.halvern.model.UnknownFormatException;
 import org.halvern.replication.Entry;
 import org.halvern.replication.Mark;
 import org.halvern.replication.ReplicatedState.Capture;
@@ -144,7 +145,8 @@ public final class Contents {
         expiredBefore = Math.max(expiredBefore, command.getExpireBefore());
         store.expireBefore(expiredBefore);
       }
-      case KIND_NOT_SET -> throw new IOException("entry " + stamp + " is from a later release");
+      case KIND_NOT_SET ->
+          throw new UnknownFormatException("entry " + stamp + " is from a later release");
     }
     progress = parts.reportAt(entry.mark());
     return verdicts;

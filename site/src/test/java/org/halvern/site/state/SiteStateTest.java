@@ -15,6 +15,7 @@ import org.halvern.formats.EventStream;
 import org.halvern.ledger.SiteReport;
 import org.halvern.model.Event;
 import org.halvern.model.NameTable;
+import org.halvern.model.UnknownFormatException;
 import org.halvern.replication.Entry;
 import org.halvern.replication.Mark;
 import org.halvern.replication.ReplicatedState;
@@ -157,7 +158,8 @@ class SiteStateTest {
     byte[] command = Command.newBuilder().setFormat(2).setDropLoad(1).build().toByteArray();
 
     assertThatThrownBy(() -> state.apply(new Entry(next(), ByteBuffer.wrap(command), List.of())))
-        .hasMessage("a log entry has format 2, and this release reads 1");
+        .isInstanceOf(UnknownFormatException.class)
+        .hasMessageStartingWith("a log entry has format 2, but this release reads format 1");
   }
 
   private void stage(long loadId, List<Event> events) throws IOException {

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
+import org.halvern.model.UnknownFormatException;
 
 /**
  * The envelope of every file of the store.
@@ -84,10 +85,7 @@ public final class SealedFile {
       expect("kind", format.kind(), fields.getShort());
       int version = fields.getShort();
       if (version < format.oldestVersion() || version > format.version()) {
-        // Not damage: wiping the replica would be the wrong cure for running an old release.
-        throw new IOException(
-            "%s has format version %d, but this release reads version %d"
-                .formatted(file, version, format.version()));
+        throw new UnknownFormatException(file.toString(), version, format.version());
       }
       return found;
     } catch (NoSuchFileException e) {

@@ -48,3 +48,15 @@ That rule was wrong too, and only a profile at full size showed it: checkpoints 
 the store links a loaded segment under a new name. So every loaded segment counted as replaced, and every loaded site took a checkpoint each five seconds. Each of
 them held up the apply thread to flush the tail and rewrite the whole patient table. The store now compares segments by the names in its manifest, and a checkpoint only pins the
 state while writes wait. `CheckpointTest` holds both.
+
+## Where a load's CPU goes
+
+One file of 12.1 million events into one site of three replicas, all JVMs new and under the flight recorder, on a 32-core machine at a load average of 90 (commit f97f9b7):
+
+| | CPU | Events a second for each core |
+| --- | --- | --- |
+| The replica that builds | 26.5 s | 455,000 |
+| With the client (19.5 s) and the other two replicas (5 s each) | 56 s | 215,000 |
+
+The goal was 500,000, and is missed. The builder's profile is flat: gathering rows into segment order is 13% of its Java samples, liveness checks of off-heap memory 12%, and finding each
+row's series 9%. In the client the CSV library is 38%. Nothing was changed for this: no single cost is large enough to close the gap.

@@ -38,6 +38,9 @@ Each was a place where the possible pass was looser than the backward sweep that
 After those, 150,000 queries of 30 or 150 patients each passed (`-Dhalvern.randomQueries=150000`). The last two would not have shown in the 1,500 that run by default,
 so run the long form after changing `bounds`.
 
+A later run of 40,000 found one incomplete answer with 13 undetermined patients where lossless summaries give 12 (seed 33,347). With a site missing, runs of possible starts never become
+single instants, so `ALL WITHIN` stays approximate, and how approximate depends on negated instants outside the focus. Such patients are now refined over all of time.
+
 ## Left out
 
 The widest inner gap of a run settles the first and last step of unguarded chains without refinement. It was not built. Those chains are also the ones that a site

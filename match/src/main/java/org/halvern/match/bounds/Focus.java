@@ -59,6 +59,11 @@ public final class Focus {
     return witnessed;
   }
 
+  /** Makes all of time the focus of every selector. */
+  public void findNoLimit() {
+    Arrays.fill(bySelector, Runs.ALWAYS);
+  }
+
   private void find(Aim aim) {
     this.aim = aim;
     Arrays.fill(bySelector, Runs.NONE);

@@ -135,7 +135,13 @@ final class Knowledge implements Bounds {
 
   @Override
   public boolean isExact() {
-    return false;
+    // Lossless summaries leave both bounds as one object, which is the case worth finding.
+    for (int selector = 0; selector < selectorCount; selector++) {
+      if (possible(selector) != sure[selector]) {
+        return false;
+      }
+    }
+    return true;
   }
 
   @Override

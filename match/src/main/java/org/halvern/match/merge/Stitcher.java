@@ -65,7 +65,7 @@ final class Stitcher {
     // An incomplete answer gives membership alone: no attrition, and no index.
     if (judge.judge() || (incomplete && judge.isSureMember() == judge.isPossibleMember())) {
       slots.decide(slot, judge.sureDepth(), judge.sureIndex());
-    } else if (!ask(slot, next)) {
+    } else if (!ask(slot, knownToMissingSite, next)) {
       checkState(knownToMissingSite, "doubt is left that no site can settle");
       slots.leaveUndetermined(slot);
     }
@@ -89,7 +89,12 @@ final class Stitcher {
   }
 
   /** A thrifty question may leave doubt, so the last round never gets one. */
-  private boolean ask(int slot, Doubts next) {
+  private boolean ask(int slot, boolean knownToMissingSite, Doubts next) {
+    if (knownToMissingSite && plan.hasSpan()) {
+      // Its runs of possible starts stay long, and a negated instant anywhere may cut one shorter.
+      focus.findNoLimit();
+      return askAboutFocus(slot, next);
+    }
     if (plan.hasNegation()
         && next.maxRuns() != Refinement.UNLIMITED
         && !knowledge.isFewAndExact(plan.positives())) {

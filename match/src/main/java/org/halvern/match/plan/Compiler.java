@@ -22,6 +22,7 @@ final class Compiler {
 
   final List<Selector> selectors = new ArrayList<>();
   boolean hasNegation;
+  boolean hasSpan;
   long widestWindow = -1;
   int stepCount;
   int patternCount;
@@ -78,10 +79,12 @@ final class Compiler {
               sequence.gaps().stream()
                   .map(gap -> window(new Range(gap.min(), Math.min(gap.max(), maxGap))))
                   .collect(toImmutableList()));
-      case Pattern.Spanned spanned ->
-          new Node.Span(
-              compile(spanned.pattern(), guards, Math.min(maxGap, spanned.maxSeconds())),
-              spanned.maxSeconds());
+      case Pattern.Spanned spanned -> {
+        hasSpan = true;
+        yield new Node.Span(
+            compile(spanned.pattern(), guards, Math.min(maxGap, spanned.maxSeconds())),
+            spanned.maxSeconds());
+      }
     };
   }
 

@@ -30,6 +30,7 @@ public final class Plan {
   private final boolean byDay;
   private final boolean wantsIndex;
   private final boolean hasNegation;
+  private final boolean hasSpan;
   private final long widestWindow;
   private final List<Condition> stages;
   private final List<Selector> selectors;
@@ -56,6 +57,7 @@ public final class Plan {
             .collect(ImmutableList.toImmutableList());
     selectors = List.copyOf(compiler.selectors);
     hasNegation = compiler.hasNegation;
+    hasSpan = compiler.hasSpan;
     widestWindow = compiler.widestWindow;
     stepCount = compiler.stepCount;
     patternCount = compiler.patternCount;
@@ -158,6 +160,11 @@ public final class Plan {
   /** Whether it has gaps or windows, and none wider than an hour. */
   public boolean hasOnlyShortWindows() {
     return widestWindow >= 0 && widestWindow <= SHORT_WINDOW_SECONDS;
+  }
+
+  /** Whether it uses ALL WITHIN. */
+  public boolean hasSpan() {
+    return hasSpan;
   }
 
   /** Whether some guard is an AND NOT or an AT MOST. */

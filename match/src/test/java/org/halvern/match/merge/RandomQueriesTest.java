@@ -34,6 +34,12 @@ class RandomQueriesTest {
           new Refinement(List.of(Refinement.UNLIMITED, Refinement.UNLIMITED)),
           Refinement.DEFAULT);
 
+  /** The quick run, and seeds on which longer runs have failed. */
+  private static IntStream seeds() {
+    return IntStream.concat(
+        IntStream.range(0, QUERIES), IntStream.of(3750, 9907, 9957, 33_347, 35_444));
+  }
+
   private record Trial(
       int seed, String text, ParsedQuery query, List<SiteEvent> events, MemoryNetwork network) {
     static Trial of(int seed) {
@@ -74,11 +80,7 @@ class RandomQueriesTest {
   @Test
   void membersIndexAndAttritionEqualTheReference() {
     long refined =
-        IntStream.range(0, QUERIES)
-            .parallel()
-            .mapToObj(Trial::of)
-            .filter(RandomQueriesTest::checkComplete)
-            .count();
+        seeds().parallel().mapToObj(Trial::of).filter(RandomQueriesTest::checkComplete).count();
     assertThat(refined).as("queries that needed refinement").isGreaterThan(QUERIES / 4);
   }
 
@@ -108,10 +110,7 @@ class RandomQueriesTest {
 
   @Test
   void anIncompleteAnswerBoundsTheCohortAsTightlyAsLosslessSummaries() {
-    IntStream.range(0, QUERIES)
-        .parallel()
-        .mapToObj(Trial::of)
-        .forEach(RandomQueriesTest::checkIncomplete);
+    seeds().parallel().mapToObj(Trial::of).forEach(RandomQueriesTest::checkIncomplete);
   }
 
   private static void checkIncomplete(Trial trial) {

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Objects;
 import org.halvern.client.HalvernClient;
+import org.halvern.model.Fsync;
 import org.halvern.model.Refusal;
 import org.halvern.site.backup.BackupFile;
 import picocli.CommandLine.Command;
@@ -46,9 +47,7 @@ final class BackupCommand extends HalvernCommand {
       download(draft);
       BackupFile.Label label = BackupFile.verify(draft);
       Files.move(draft, file);
-      try (FileChannel names = FileChannel.open(folder)) {
-        names.force(true);
-      }
+      Fsync.of(folder);
       out().printf("Backed up site %s into %s (%s)%n", site, file, counted(label.bytes(), "byte"));
       return Exit.DONE;
     } finally {

@@ -10,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.halvern.ledger.wire.Seen;
+import org.halvern.model.Fsync;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,9 +56,7 @@ final class HighestSeen {
         LOG.warn("{} is damaged; the ledger's next answer replaces it", file);
       }
       Files.write(file, new byte[0]);
-      try (FileChannel folder = FileChannel.open(file.toAbsolutePath().resolveSibling("."))) {
-        folder.force(true);
-      }
+      Fsync.of(file.toAbsolutePath().resolveSibling("."));
     }
   }
 

@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.halvern.model.Fsync;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
 import org.halvern.replication.wire.FileInfo;
@@ -102,7 +103,7 @@ final class Attachments implements AutoCloseable {
     try {
       filler.create(partial);
       FileInfo info = Checksums.describe(partial, name);
-      Disk.sync(partial);
+      Fsync.of(partial);
       keep(partial, info, 1);
       return info;
     } finally {

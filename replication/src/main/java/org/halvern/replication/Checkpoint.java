@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.halvern.model.Fsync;
 import org.halvern.replication.wire.FileInfo;
 import org.halvern.replication.wire.Manifest;
 
@@ -32,7 +33,7 @@ record Checkpoint(Path folder, Manifest manifest) {
   static void seal(Path folder, Manifest manifest) throws IOException {
     try (Stream<Path> paths = Files.walk(Files.createDirectories(stateFolder(folder)))) {
       for (Path path : paths.toList()) {
-        Disk.sync(path);
+        Fsync.of(path);
       }
     }
     Disk.writeSealed(folder.resolve(MANIFEST), manifest);

@@ -4,7 +4,6 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -15,23 +14,17 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.ratis.util.FileUtils;
+import org.halvern.model.Fsync;
 
 /** File operations that survive a power cut. */
 final class Disk {
   private Disk() {}
 
-  /** Syncs a file's contents, or a folder's names. */
-  static void sync(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
-    }
-  }
-
   static Path createFolder(Path folder) throws IOException {
     if (!Files.isDirectory(folder)) {
       createFolder(parent(folder));
       Files.createDirectories(folder);
-      sync(parent(folder));
+      Fsync.of(parent(folder));
     }
     return folder;
   }
@@ -39,20 +32,20 @@ final class Disk {
   static void replace(Path file, byte[] contents) throws IOException {
     Path draft = file.resolveSibling(file.getFileName() + ".draft");
     Files.write(draft, contents);
-    sync(draft);
+    Fsync.of(draft);
     rename(draft, file);
   }
 
   static void rename(Path from, Path to) throws IOException {
     Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
-    sync(parent(to));
+    Fsync.of(parent(to));
   }
 
   /** Deletes a file or a whole folder, if it exists. */
   static void delete(Path path) throws IOException {
     if (Files.exists(path)) {
       FileUtils.deleteFully(path);
-      sync(parent(path));
+      Fsync.of(parent(path));
     }
   }
 

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Optional;
+import org.halvern.model.Fsync;
 import org.halvern.replication.wire.Identity;
 
 /**
@@ -46,7 +47,7 @@ final class IdentityFile {
     // Deleted first, so that no crash leaves the right to found beside a vote already cast.
     Disk.delete(founder);
     Disk.replace(anchor, new byte[0]);
-    Disk.sync(anchor);
+    Fsync.of(anchor);
     Disk.writeSealed(
         identity,
         Identity.newBuilder()

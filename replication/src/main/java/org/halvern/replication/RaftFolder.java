@@ -23,6 +23,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.halvern.model.Fsync;
 import org.halvern.replication.wire.FileInfo;
 
 /**
@@ -155,7 +156,7 @@ final class RaftFolder {
   }
 
   void sync() throws IOException {
-    Disk.sync(current);
+    Fsync.of(current);
   }
 
   /** The highest index that can be purged while about this much of the newest log stays. */

@@ -4,12 +4,12 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.UUID;
+import org.halvern.model.Fsync;
 import org.halvern.storage.codec.SealedFile;
 import org.halvern.storage.codec.SealedFile.Format;
 
@@ -70,8 +70,8 @@ final class StoreFiles {
   }
 
   private static void sync(Path fileOrFolder) {
-    try (FileChannel channel = FileChannel.open(fileOrFolder)) {
-      channel.force(true);
+    try {
+      Fsync.of(fileOrFolder);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

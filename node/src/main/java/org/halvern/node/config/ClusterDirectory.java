@@ -3,13 +3,13 @@ package org.halvern.node.config;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.Base64;
+import org.halvern.model.Fsync;
 
 /**
  * A cluster's folder, the {@code --dir} of every command.
@@ -108,9 +108,7 @@ public record ClusterDirectory(Path root) {
     } finally {
       Files.deleteIfExists(draft);
     }
-    try (FileChannel entries = FileChannel.open(folder)) {
-      entries.force(true);
-    }
+    Fsync.of(folder);
   }
 
   private static String readSecret(Path file) throws IOException {

@@ -36,6 +36,7 @@ agree on everything before it. Term numbers would not do, because a restored dis
 - We let the ledger's witness be best effort at every election, so that a dead site could not stop it. The history checker (seed 101) rolled one
   ledger volume back, kept the only good copy down, and cut the ledger off from the sites for a few seconds. It elected a leader on the short log and
   gave patient numbers out twice. Insisting on every site replica would stop the ledger whenever one of 180 is down. So the strict rule applies only when
-  a restarted replica's word is needed, and asks for half of them; the gap that leaves is stated in the docs.
+  a restarted replica's word is needed, and the third ledger node is away. We first asked for half of the site replicas then, but only one of them may have been told of
+  the lost entry, so it now asks for all. That costs availability in a triple fault, and never an answer.
 - In the same run, the misled leader learned of the floor and tried for good to hand over to a follower that lacked it too. While it led, the good
   copy could not form the group again. It now simply steps down.

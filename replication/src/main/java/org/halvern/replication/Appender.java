@@ -222,7 +222,7 @@ final class Appender extends LogAppenderBase {
         Append.newBuilder()
             .setRaft(UnsafeByteOperations.unsafeWrap(raft.toByteArray()))
             .setVerdict(verdict)
-            .setLeaderCommit(getRaftLog().getLastCommittedIndex())
+            .setLeaderLogEnd(member.logEnd())
             .setLeaderPosition(member.parts().applier().progress().history().position())
             .build();
     getFollower().updateLastRpcSendTime(entries.isEmpty());

@@ -88,7 +88,7 @@ final class Leadership {
     if (term != verifiedTerm && member.info().isLeaderReady()) {
       if (member.floorGate().passes()) {
         verifiedTerm = term;
-        member.becameCurrent();
+        member.heardOf(member.logEnd());
       } else {
         resign();
       }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.RaftGroup;
@@ -24,7 +25,9 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.util.AwaitToRun;
 import org.halvern.node.Deadline;
 import org.halvern.replication.wire.Command;
+import org.halvern.replication.wire.LogEnd;
 import org.halvern.replication.wire.Standing;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of Ratis over the replica's folder. A run that is not trusted is cut off from its peers:
@@ -52,7 +55,7 @@ final class Member implements AutoCloseable {
   private final long replayIndex;
   private volatile boolean trusted;
   private volatile boolean started;
-  private volatile boolean current;
+  private final AtomicReference<@Nullable LogEnd> firstHeard = new AtomicReference<>();
   private volatile Deadline leaderSilentAt = Deadline.now();
   private volatile Deadline candidateSilentAt = Deadline.after(CANDIDATE_SILENCE);
 
@@ -188,9 +191,13 @@ final class Member implements AutoCloseable {
     return candidateSilentAt.passed() ? Optional.of("its election stalled") : Optional.empty();
   }
 
-  /** It holds all that a leader had committed at some time since this run began. */
-  void becameCurrent() {
-    current = true;
+  void heardOf(LogEnd leadersLog) {
+    firstHeard.compareAndSet(null, leadersLog);
+  }
+
+  LogEnd logEnd() {
+    TermIndex last = lastEntry();
+    return LogEnd.newBuilder().setTerm(last.getTerm()).setIndex(last.getIndex()).build();
   }
 
   void heardFromLeader() {
@@ -265,14 +272,17 @@ final class Member implements AutoCloseable {
   Standing standing() {
     TermIndex last = lastEntry();
     RaftConfiguration members = configuration();
-    return Standing.newBuilder()
+    Standing.Builder standing = Standing.newBuilder();
+    Optional.ofNullable(firstHeard.get())
+        .filter(_ -> isTrusted())
+        .ifPresent(standing::setFirstHeard);
+    return standing
         .setKind(isTrusted() ? Standing.Kind.MEMBER : Standing.Kind.SUSPECT)
         .setNode(parts.peers().self())
         .setMemberId(id)
         .setLeader(isTrusted() && info().isLeader())
         .setLastTerm(last.getTerm())
         .setLastIndex(last.getIndex())
-        .setCurrent(current && isTrusted())
         .setBelowFloor(floorGate.isBelow())
         .addAllMembers(MemberIds.of(members.getCurrentPeers()))
         .addAllOutgoingMembers(MemberIds.of(members.getPreviousPeers()))

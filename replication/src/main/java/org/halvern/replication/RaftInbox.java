@@ -77,14 +77,7 @@ final class RaftInbox {
     if (request.getLeaderTerm() == member.term()) {
       member.heardFromLeader();
       lag.leaderIsAt(append.getLeaderPosition(), appliedPosition());
-      // A new leader may not yet have applied all that was committed, until it commits an entry
-      // itself.
-      TermIndex applied = parts.applier().progress().last();
-      if (append.getVerdict() == Append.Verdict.FOLLOWING
-          && applied.getTerm() == request.getLeaderTerm()
-          && reply.getAppend().getMatchIndex() >= append.getLeaderCommit()) {
-        member.becameCurrent();
-      }
+      member.heardOf(append.getLeaderLogEnd());
       switch (append.getVerdict()) {
         case BEHIND -> parts.alarms().behind();
         case FORGOT ->

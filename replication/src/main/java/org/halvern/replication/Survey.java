@@ -11,7 +11,9 @@ import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.halvern.node.Deadline;
+import org.halvern.replication.wire.LogEnd;
 import org.halvern.replication.wire.PeerReply;
 import org.halvern.replication.wire.PeerRequest;
 import org.halvern.replication.wire.Standing;
@@ -48,8 +50,8 @@ record Survey(List<Standing> answers, int groupSize) {
 
   /**
    * Whether this replica's log holds all that was committed, even if a minority of disks was rolled
-   * back unseen. That takes a restart, so it is enough to be as advanced as a majority that has
-   * been current since it last started, or else as every replica.
+   * back unseen. That takes a restart, so it is enough to be as advanced as a majority and as the
+   * leaders that those have heard since they last started; or else as every replica.
    */
   static boolean rulesOutRollback(Peers peers, Supplier<Standing> self) {
     List<CompletableFuture<PeerReply>> replies = askAll(peers);
@@ -62,13 +64,21 @@ record Survey(List<Standing> answers, int groupSize) {
           peer -> peer.getKind() == Standing.Kind.STARTING || BY_LAST_ENTRY.compare(peer, own) > 0);
       covered.add(own);
       if (covered.size() > replies.size()
-          || covered.stream().filter(Standing::getCurrent).count() >= peers.majority()) {
+          || covered.stream().filter(peer -> coversFirstHeard(own, peer)).count()
+              >= peers.majority()) {
         return true;
       } else if (last) {
         return false;
       }
       Waits.sleep(POLL);
     }
+  }
+
+  private static boolean coversFirstHeard(Standing own, Standing peer) {
+    LogEnd heard = peer.getFirstHeard();
+    TermIndex last = TermIndex.valueOf(own.getLastTerm(), own.getLastIndex());
+    return peer.hasFirstHeard()
+        && last.compareTo(TermIndex.valueOf(heard.getTerm(), heard.getIndex())) >= 0;
   }
 
   private static List<CompletableFuture<PeerReply>> askAll(Peers peers) {

@@ -168,7 +168,7 @@ class LostDiskTest {
   void anOrdinaryFailoverNeedsNoWitnesses() throws IOException {
     try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
       group.witnessCutOff = true;
-      Waits.sleep(RaftSettings.HEARTBEAT.multipliedBy(3));
+
       group.kill(group.leader());
 
       group.write(1);

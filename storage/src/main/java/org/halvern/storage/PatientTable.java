@@ -29,11 +29,10 @@ public final class PatientTable {
 
   /** Records a pair. Repeats are harmless, and numbers may arrive in any order. */
   public synchronized void register(String name, int number) {
-    int known = numberOf(name);
-    if (known == number && number >= 0) {
+    if (number >= 0 && numberOf(name) == number) {
       return;
     }
-    if (known != ABSENT || number < 0 || entryOf(number) != ABSENT) {
+    if (!admits(name, number)) {
       throw new IllegalStateException("local number " + number + " contradicts the patient table");
     }
     if (number >= entryOfNumberPlusOne.length) {
@@ -41,6 +40,12 @@ public final class PatientTable {
     }
     entryOfNumberPlusOne[number] = names.intern(name) + 1;
     numberOfEntry.add(number);
+  }
+
+  /** Whether the pair is recorded, or neither its name nor its number is. */
+  public synchronized boolean admits(String name, int number) {
+    int known = numberOf(name);
+    return number >= 0 && (known == number || (known == ABSENT && entryOf(number) == ABSENT));
   }
 
   /** The local number, or {@link #ABSENT}. */

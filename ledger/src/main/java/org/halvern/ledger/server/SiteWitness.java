@@ -18,7 +18,7 @@ import org.halvern.replication.Witness;
 /**
  * Asks every site replica how far the ledger once got. It cannot insist on an answer from each,
  * since a dead site must not stop the ledger; one that is missed still refuses a forgetful ledger
- * with its next request. When a rollback cannot be ruled out, it insists on half of them.
+ * with its next request. When a rollback cannot be ruled out, it insists on all of them.
  */
 final class SiteWitness implements Witness {
   private static final Duration TIMEOUT = Duration.ofMillis(700);
@@ -42,9 +42,9 @@ final class SiteWitness implements Witness {
         () -> {
           List<NodeConfig> replicas = node.cluster().nodes(Role.SITE);
           List<Seen> answers = poll(replicas);
-          if (2 * answers.size() < replicas.size()) {
+          if (answers.size() < replicas.size()) {
             throw new IOException(
-                "after a restart it needs every ledger node, or half of the site replicas; %d of %d answer"
+                "after a restart it needs every ledger node, or every site replica; %d of %d answer"
                     .formatted(answers.size(), replicas.size()));
           }
           return highest(answers);

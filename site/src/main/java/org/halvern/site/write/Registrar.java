@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.halvern.ledger.SiteLedger;
+import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
 import org.halvern.node.work.Batcher;
 import org.halvern.site.state.SiteState;
@@ -59,7 +60,7 @@ public final class Registrar {
       }
     }
     if (!unknown.isEmpty()) {
-      int[] registered = Deadline.after(BULK_TIMEOUT).await(ledger.register(unknown), LATE);
+      int[] registered = askLedger(unknown, BULK_TIMEOUT);
       for (int i = 0, next = 0; i < numbers.length; i++) {
         if (numbers[i] == PatientTable.ABSENT) {
           numbers[i] = registered[next++];
@@ -69,9 +70,23 @@ public final class Registrar {
     return numbers;
   }
 
+  /** Only a ledger that lost entries gives a number out twice, and no replica could apply that. */
+  private int[] askLedger(List<String> patients, Duration timeout) {
+    int[] numbers = Deadline.after(timeout).await(ledger.register(patients), LATE);
+    PatientTable known = state.contents().store().patients();
+    for (int i = 0; i < numbers.length; i++) {
+      if (!known.admits(patients.get(i), numbers[i])) {
+        throw new Refusal(
+            Refusal.Kind.UNAVAILABLE,
+            "the ledger has forgotten patients of this site; start all of the ledger's nodes");
+      }
+    }
+    return numbers;
+  }
+
   private List<int[]> registerTogether(List<List<String>> requests) {
     List<String> all = requests.stream().flatMap(List::stream).toList();
-    int[] numbers = Deadline.after(LIVE_TIMEOUT).await(ledger.register(all), LATE);
+    int[] numbers = askLedger(all, LIVE_TIMEOUT);
     List<int[]> shares = new ArrayList<>();
     int from = 0;
     for (List<String> request : requests) {

@@ -1,5 +1,6 @@
 """Promise 5, on disk: a site's event ids are in no other node's folder, and no log has an id or a patient."""
 
+import os
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
@@ -11,8 +12,10 @@ def find_leaks(names: Names, sites: list[str], folders: Mapping[Path, str], logs
     """`folders` gives each data folder's group."""
     for folder, group in folders.items():
         foreign = [names.event_id(site) for site in sites if site != group]
-        for file in folder.rglob("*"):
-            yield from _search(file, foreign)
+        # Unlike rglob, this walk passes over folders that the running node removes meanwhile.
+        for parent, _, files in os.walk(folder):
+            for file in files:
+                yield from _search(Path(parent, file), foreign)
     for log in logs:
         yield from _search(log, [names.any_event_id, names.patient()])
 

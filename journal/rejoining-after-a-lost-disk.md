@@ -36,7 +36,7 @@ agree on everything before it. Term numbers would not do, because a restored dis
 - We let the ledger's witness be best effort at every election, so that a dead site could not stop it. The history checker (seed 101) rolled one
   ledger volume back, kept the only good copy down, and cut the ledger off from the sites for a few seconds. It elected a leader on the short log and
   gave patient numbers out twice. Insisting on every site replica would stop the ledger whenever one of 180 is down. So the strict rule applies only when
-  a restarted replica's word is needed, and the third ledger node is away. We first asked for half of the site replicas then, but only one of them may have been told of
-  the lost entry, so it now asks for all. That costs availability in a triple fault, and never an answer.
+  a restarted replica's word is needed, and the third ledger node is away. Half of all site replicas was too weak: that half may have seen nothing.
+  All of them was too strict: a power cut that kills one machine of each group would never end. It asks for a majority of every site, and the docs state the gap that leaves.
 - In the same run, the misled leader learned of the floor and tried for good to hand over to a follower that lacked it too. While it led, the good
   copy could not form the group again. It now simply steps down.

@@ -4,12 +4,16 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.halvern.ledger.wire.LedgerMethods;
 import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.Seen;
 import org.halvern.node.NodeContext;
+import org.halvern.node.config.ClusterConfig;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
 import org.halvern.replication.Mark;
@@ -18,7 +22,8 @@ import org.halvern.replication.Witness;
 /**
  * Asks every site replica how far the ledger once got. It cannot insist on an answer from each,
  * since a dead site must not stop the ledger; one that is missed still refuses a forgetful ledger
- * with its next request. When a rollback cannot be ruled out, it insists on all of them.
+ * with its next request. When a rollback cannot be ruled out, it insists on most replicas of every
+ * site.
  */
 final class SiteWitness implements Witness {
   private static final Duration TIMEOUT = Duration.ofMillis(700);
@@ -33,40 +38,56 @@ final class SiteWitness implements Witness {
 
   @Override
   public Mark floor() {
-    return highest(poll(node.cluster().nodes(Role.SITE)));
+    return highest(poll(node.cluster()));
   }
 
   @Override
   public Optional<Witness> thorough() {
     return Optional.of(
         () -> {
-          List<NodeConfig> replicas = node.cluster().nodes(Role.SITE);
-          List<Seen> answers = poll(replicas);
-          if (answers.size() < replicas.size()) {
+          ClusterConfig cluster = node.cluster();
+          Map<String, Seen> answers = poll(cluster);
+          List<String> unheard = unheardSites(cluster, answers.keySet());
+          if (!unheard.isEmpty()) {
             throw new IOException(
-                "after a restart it needs every ledger node, or every site replica; %d of %d answer"
-                    .formatted(answers.size(), replicas.size()));
+                "after a restart it needs every ledger node, or most replicas of the sites "
+                    + unheard);
           }
           return highest(answers);
         });
   }
 
-  private List<Seen> poll(List<NodeConfig> replicas) {
-    List<CompletableFuture<Optional<Seen>>> answers =
-        replicas.stream()
+  /** The sites of which no majority answered. */
+  static List<String> unheardSites(ClusterConfig cluster, Set<String> answered) {
+    return cluster.sites().stream()
+        .filter(
+            site -> {
+              List<NodeConfig> replicas = cluster.replicas(site);
+              return replicas.stream().map(NodeConfig::name).filter(answered::contains).count()
+                  <= replicas.size() / 2;
+            })
+        .toList();
+  }
+
+  /** By node name. */
+  private Map<String, Seen> poll(ClusterConfig cluster) {
+    Map<String, Seen> answers = new ConcurrentHashMap<>();
+    List<CompletableFuture<Void>> calls =
+        cluster.nodes(Role.SITE).stream()
             .map(
                 replica ->
                     node.rpcClient()
                         .callDirect(
                             replica, LedgerMethods.SEEN, Nothing.getDefaultInstance(), TIMEOUT)
-                        .thenApply(Optional::of)
-                        .exceptionally(_ -> Optional.empty()))
+                        .thenAccept(seen -> answers.put(replica.name(), seen))
+                        .exceptionally(_ -> null))
             .toList();
-    return answers.stream().flatMap(answer -> answer.join().stream()).toList();
+    calls.forEach(CompletableFuture::join);
+    return answers;
   }
 
-  private Mark highest(List<Seen> answers) {
-    return answers.stream()
+  private Mark highest(Map<String, Seen> answers) {
+    return answers.values().stream()
         .map(machine::unseal)
         .max(Comparator.comparingLong(Mark::position))
         .orElse(Mark.START);

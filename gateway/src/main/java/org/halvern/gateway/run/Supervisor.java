@@ -156,7 +156,10 @@ public final class Supervisor<R> {
     Run<R> previous = hopeful;
     if (!down.containsAll(previous.missingSites())) {
       hopeful = starter.apply(down);
-      if (fallback != null && fallback.missingSites().containsAll(previous.missingSites())) {
+      // A finished fallback is in hand either way, so the fuller run may as well go on.
+      if (fallback != null
+          && !fallback.result().isDone()
+          && fallback.missingSites().containsAll(previous.missingSites())) {
         retire(previous);
       } else {
         replaceFallback(previous);

@@ -19,6 +19,13 @@ final class AcceptLossCommand extends LedgerCommand {
   @Override
   public Integer call() throws IOException {
     JsonNode now = admin("POST", null, "sites", site, "accept-loss");
+    if (!now.has("lostVersion")) {
+      out()
+          .printf(
+              "The loss of site %s was accepted already, and it has lost nothing since. It is at version %d.%n",
+              site, now.path("version").asLong());
+      return Exit.DONE;
+    }
     out()
         .printf(
             "Site %s is at version %d, with what its backup held. Version %d and the others since"

@@ -728,7 +728,7 @@ components:
         joining: {type: boolean}
         retired: {type: boolean}
         waitingCorrections: {$ref: "#/components/schemas/Texts"}
-        lostVersion: {type: integer, description: Only in the answer to accept-loss.}
+        lostVersion: {type: integer, description: Only in the answer to an accept-loss that is not a repeat.}
     Token:
       type: object
       required: [name, roles, state, created, expires, requestsPerMinute]

@@ -8,7 +8,9 @@ import io.javalin.http.HandlerType;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import org.halvern.ledger.LedgerAdmin;
+import org.halvern.ledger.wire.Holdings;
 import org.halvern.ledger.wire.Outcome;
 import org.halvern.ledger.wire.Overview;
 import org.halvern.ledger.wire.Standing;
@@ -89,8 +91,21 @@ final class AdminRoutes {
     String site = request.pathParam("site");
     Standing lost = admin.standing(site);
     long lostVersion = lost.getVersion().getVersion();
-    Standing now =
-        admin.acceptLoss(who.name(), site, lostVersion, LossSurvey.whatIsLeft(node, lost));
+    Optional<Holdings> left = LossSurvey.whatIsLeft(node, lost);
+    if (left.isEmpty()) {
+      Json.send(request, 200, describe(lost));
+      return;
+    }
+    Standing now;
+    try {
+      now = admin.acceptLoss(who.name(), site, lostVersion, left.get());
+    } catch (Refusal refusal) {
+      // A command that was sent twice takes effect once, and the second is refused.
+      now = admin.standing(site);
+      if (now.getLosses() == lost.getLosses()) {
+        throw refusal;
+      }
+    }
     Json.send(request, 200, describe(now).put("lostVersion", lostVersion));
   }
 

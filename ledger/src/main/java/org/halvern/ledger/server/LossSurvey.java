@@ -2,6 +2,7 @@ package org.halvern.ledger.server;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import org.halvern.ledger.wire.Holdings;
 import org.halvern.ledger.wire.LedgerMethods;
@@ -17,14 +18,20 @@ final class LossSurvey {
 
   private LossSurvey() {}
 
-  /** The most that any replica holds. Refuses if one holds everything, or cannot say. */
-  static Holdings whatIsLeft(NodeContext node, Standing standing) {
+  /**
+   * The most that any replica holds. Refuses if one cannot say, or holds everything; but if the
+   * site has had a loss accepted, the latter is a repeat of that request, and gives empty.
+   */
+  static Optional<Holdings> whatIsLeft(NodeContext node, Standing standing) {
     String site = standing.getVersion().getSite();
     List<NodeConfig> replicas = node.cluster().replicas(site);
     Holdings most = Holdings.getDefaultInstance();
     for (NodeConfig replica : replicas) {
       Holdings holdings = ask(node, replica, standing.getVersion().getPoint());
       if (holdings.getHoldsAskedPoint()) {
+        if (standing.getLosses() > 0) {
+          return Optional.empty();
+        }
         throw new Refusal(
             Refusal.Kind.CONFLICT,
             "site %s has lost nothing: %s holds all of version %d"
@@ -41,7 +48,7 @@ final class LossSurvey {
               + site
               + " holds anything; restore a backup first, or retire the site");
     }
-    return most;
+    return Optional.of(most);
   }
 
   private static Holdings ask(NodeContext node, NodeConfig replica, Point floor) {

@@ -160,6 +160,12 @@ class LedgerServiceTest {
         .startsWith("200")
         .contains("\"version\":3", "\"position\":1", "\"lostVersion\":2");
     assertThat(backup.write().version()).isEqualTo(cluster.newest().sites().get("restored"));
+
+    assertThat(admin("POST", "sites/restored/accept-loss", ""))
+        .as("a repeat, by an admin who never got the first answer")
+        .startsWith("200")
+        .contains("\"version\":4", "\"lossesAccepted\":1")
+        .doesNotContain("lostVersion");
   }
 
   @Test

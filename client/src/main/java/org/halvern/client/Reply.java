@@ -12,9 +12,14 @@ import org.halvern.model.Refusal;
 /** An HTTP status with its JSON body, which is a missing node if the body was not JSON. */
 public record Reply(int status, JsonNode body) {
   static final HttpResponse.BodyHandler<Reply> HANDLER =
-      head ->
-          HttpResponse.BodySubscribers.mapping(
-              HttpResponse.BodySubscribers.ofByteArray(), bytes -> parse(head.statusCode(), bytes));
+      head -> {
+        // The JDK can pass a late "100 Continue" on as the answer, and then wait for its body.
+        if (head.statusCode() < 200) {
+          throw new IllegalStateException("an interim reply came in place of the answer");
+        }
+        return HttpResponse.BodySubscribers.mapping(
+            HttpResponse.BodySubscribers.ofByteArray(), bytes -> parse(head.statusCode(), bytes));
+      };
 
   static Reply parse(int status, byte[] body) {
     try {

@@ -169,6 +169,23 @@ class HalvernClientTest {
   }
 
   @Test
+  void aStrayContinueIsNotAwaitedAsTheAnswer() throws IOException {
+    var calls = new AtomicInteger();
+    HttpHandler continuesTwice =
+        exchange -> {
+          exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+          if (calls.incrementAndGet() == 1) {
+            exchange.sendResponseHeaders(100, -1);
+          } else {
+            reply(exchange, 200, "{\"version\":2,\"events\":1,\"stored\":0}");
+          }
+        };
+    try (var client = client(node(continuesTwice))) {
+      assertThat(client.load("a", out -> out.write(1)).version()).isEqualTo(2);
+    }
+  }
+
+  @Test
   void aLoadThatIsCutOffIsSentAgainFromItsStart() throws IOException {
     var calls = new AtomicInteger();
     HttpHandler cutOnce =

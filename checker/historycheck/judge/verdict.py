@@ -83,7 +83,7 @@ def _circumstances(history: History, moment: float) -> str:
         for fault in history.all(Fault)
         if fault.start - SETTLE_SECONDS <= moment <= fault.recovered + SETTLE_SECONDS
     ]
-    near = [load for load in history.all(MachineLoad) if abs(load.time - moment) < 6]
+    near = [load for load in history.all(MachineLoad) if -6 < load.time - moment < 12]
     load = max((each.runnable_per_core for each in near), default=0)
     stall = max((each.recorder_stall_seconds for each in near), default=0)
     return f"load {load:.1f} a core, recorder stalled {stall:.2f} s; faults: {'; '.join(faults) or 'none known'}"

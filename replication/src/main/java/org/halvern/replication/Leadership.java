@@ -164,7 +164,16 @@ final class Leadership {
       return tryAgain(
           "the entry was not committed in time; most replicas may be down, full or busy");
     } finally {
-      parts.attachments().unpin(files, member.log().getNextIndex() - 1);
+      parts.attachments().unpin(files, lastAppendedIndex());
+    }
+  }
+
+  /** A restart can close the log under a proposal. Its files then stay until the process ends. */
+  private long lastAppendedIndex() {
+    try {
+      return member.log().getNextIndex() - 1;
+    } catch (IllegalStateException closed) {
+      return Long.MAX_VALUE;
     }
   }
 

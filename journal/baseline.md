@@ -41,6 +41,12 @@ With so few queries, the p99 of the heavy and adversarial classes is their maxim
 shapes were `dense-negation` (1,252 ms), `three-systems` (1,166), `list-15000` (900), `steps-30` (899) and
 `list-to-list` (886), each with five rounds.
 
+## On a quiet machine
+
+The same kind of machine with nothing else on it, 60 sites of one replica and the same 100 million events. Three runs of 167 queries at 20,000 an hour, with
+5,000 written events a second, gave an everyday p99 of 378, 154 and 526 ms, a heavy p99 of 735, 770 and 1,216 ms, and an acknowledgment p99 of 90, 81 and 131 ms.
+[The commands and the other figures](../docs/one-machine-figures.md#against-the-baseline) stand beside those of a later commit.
+
 ## What broke on the way
 
 The first try sent 5,000 events a second to nodes that had just started, at a load average of 265. Of the

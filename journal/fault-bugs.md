@@ -9,11 +9,15 @@ A seed fixes the schedule but not the timing. "Replay" gives the command, and sa
 
 | Symptom | Found by | Replay | Outcome |
 | --- | --- | --- | --- |
-| A query that had timed out kept a core busy on every replica that it was hedged to, and each further one took another core. One patient with 40,000 instants under `ALL WITHIN` was enough. | Looking for a query heavy enough to test the promise with; then `stops-work`, on b8882f7 | Any seed, such as `checker/check run --seed 20 --tls --faults 30` | Fixed: the sweep within one patient can be cancelled, and is no longer quadratic. |
+| **Acknowledged writes were lost, and a site and the ledger stopped for good.** Two ledger nodes committed without the third. One of them went down and the other's volume was rolled back. Cut off from the sites, the two ignorant nodes waited 700 ms for them and then elected. Patient numbers were given twice, every replica of one site failed on the resulting entry, and the only good ledger copy was told that it had lost entries. The manual had listed this as a limit. | `saved` and `recovers`, on 2a36d04, once we added a fault aimed at just this execution. About 700 random faults had not reached it. | `checker/check run --seed 101 --faults 33`, or `--kinds forgotten-commit` | Fixed: no timeout stands in for a witness, and such an election needs a majority of every site. The seed passed on a8c847c, and the aimed run on a8e4d6d. [snapshots.md](../docs/snapshots.md) states the gap that remains. |
+| A query that had timed out kept a core busy on every replica that it was hedged to, and each further one took another core. One patient with 40,000 instants under `ALL WITHIN` was enough. | Looking for a query heavy enough to test the promise with; then `stops-work`, on b8882f7 | Any seed, such as `checker/check run --seed 20 --tls --faults 30` | Fixed: the sweep within one patient can be cancelled, and is no longer quadratic. The query now finishes in time, so the checker no longer tests the cancelling. |
 | While a restored site awaited `accept-loss`, every query waited its whole 9 s. With the same site dead it took 0.2 s. | `incomplete-soon` | `checker/check run --seed 100 --faults 3 --acts` | Fixed: a site whose replicas run but do not serve counts as down. |
 | Three queries on a snapshot that was being expired waited to their deadline, and were told to narrow the query. | `stays-available`, on 91c1a54 | `checker/check run --seed 7 --faults 40 --acts`; needs a query in flight at the expiry | Fixed: the 410 is passed on. |
-| With two sites missing, and one of them just coming back unable to serve, 1 query in about 100 was refused at its deadline and not answered incomplete. | `stays-available`, on ef41485 | `checker/check run --seed 23 --faults 40 --acts`; a race | Open. |
-| A JVM warning went to standard output, and broke `status --json`. | The checker's own start, with two process namespaces sharing `/tmp` | | Reported; the checker's commands run without the JVM's performance file. |
+| With two sites missing, and one of them just coming back unable to serve, 1 query in about 100 was refused at its deadline and not answered incomplete. | `stays-available`, on ef41485 | `checker/check run --seed 23 --faults 40 --acts`; a race | A finished incomplete answer is no longer dropped. The seed did not show it again, but seed 204 on a8c847c had one such refusal, at 7 threads a core. **Not known to be closed.** |
+| At the deadline, a healthy site was named missing beside those that were. | `hides-a-replica`, on b54c92c and a8c847c | `--seed 25 --faults 8`, `--seed 201 --faults 38`; races | Two fixes in the gateway. Neither seed showed it again. |
+| `halvern vocabulary`, started while the ledger had no majority, took effect but hung for two minutes and failed with "HTTP status 100". | `admin`, on a8c847c and a86f5a6 | `--seed 23 --faults 40 --acts`, `--seed 201 --faults 38`; a load must start during the outage | Fixed in the client, with a unit test. The one later replay passed, but started no load during an outage. |
+| `accept-loss` took effect but exited with 1, and every repeat was refused. | `admin`, on a8c847c | `--seed 202 --tls --acts`; a race | Fixed: a repeat succeeds. Not replayed. |
+| A JVM warning went to standard output, and broke `status --json`. | The checker's own start, with two process namespaces sharing `/tmp` | | Fixed in the launcher. |
 
 ## In the checker
 
@@ -26,12 +30,18 @@ When a run failed we first asked whether the promise says what the judge demande
 | The slow answers during a restore, above, looked like a false alarm: the site's replicas were running, so we excused them. | **That was wrong, and hid a real bug.** The excuse was taken out. | The review caught it. |
 | Any partial fault in a group excused the 5 s write recovery. | Only a slow or half-connected leader does. Nine earlier histories passed the stricter rule. | The review asked for it. |
 | An added site had to be in every snapshot once `add-site` returned (seed 22). The command says that it enters once it runs. | It must be from its first acknowledgment on. | |
+| A partition let through calls that a proxy had taken, so a site that was held to be cut off acknowledged writes (seed 25). | The rules match the port that was dialled. | |
+| The checker crashed on a folder that a node removed during the search for leaks (seed 203, whose history was judged afterwards). | It passes over such folders. | |
 | Around an accepted loss, other sites' exports were left out of the earlier half of the history, so one snapshot could not be rebuilt. | They are split by time. Snapshots on both sides must also form one chain. | Sound; the chain was its addition. |
 
 ## Not explained
 
 In seed 7 on 91c1a54, one site with no fault of its own slowed to 5 to 10 s a write for about 20 s, while the other sites took 0.3 s. That broke four timing rules.
 The machine was shared, with 5 to 10 runnable threads for each core, and the logs show nothing. We suspect that those JVMs were starved, but did not show it.
+The seed passed on b54c92c, at a lower load.
+
+Seed 204 on a8c847c had eight answers 1 to 2 s past their deadline, at 7 threads a core. Seed 303 on a8e4d6d had six, all within 2 s in which the recorder itself
+stood still, so there the lateness is probably the checker's. Both stand as failures; no limit was changed.
 
 ## How snapshots are rebuilt, and why
 

@@ -16,6 +16,7 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.DivisionProperties;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -48,6 +49,7 @@ final class Member implements AutoCloseable {
   private final RaftServer server;
   private final RaftServer.Division division;
   private final FloorGate floorGate = new FloorGate(this);
+  private final ElectionPatience patience = new ElectionPatience(this);
   private final Map<String, Appender> appenders = new ConcurrentHashMap<>();
   private final RaftInbox inbox;
   private final Leadership leadership;
@@ -103,6 +105,14 @@ final class Member implements AutoCloseable {
 
   RaftServer server() {
     return server;
+  }
+
+  ElectionPatience patience() {
+    return patience;
+  }
+
+  DivisionProperties timeouts() {
+    return division.properties();
   }
 
   DivisionInfo info() {

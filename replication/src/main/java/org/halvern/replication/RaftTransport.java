@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Collection;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -69,8 +70,11 @@ public final class RaftTransport implements ServerFactory, RaftServerRpc {
       member.parts().raftFolder().sync(); // The candidate's own vote.
     }
     ByteString message = UnsafeByteOperations.unsafeWrap(request.toByteArray());
-    return RequestVoteReplyProto.parseFrom(
-        call(request.getServerRequest(), PeerRequest.newBuilder().setRaftVote(message)));
+    long startNanos = System.nanoTime();
+    ByteBuffer reply =
+        call(request.getServerRequest(), PeerRequest.newBuilder().setRaftVote(message));
+    member.patience().noteVote(Duration.ofNanos(System.nanoTime() - startNanos));
+    return RequestVoteReplyProto.parseFrom(reply);
   }
 
   @Override

@@ -187,6 +187,7 @@ final class Supervisor {
         && member.floorGate().isBelow()) {
       member.leadership().resign();
     }
+    member.patience().tend();
     member.leadership().tend();
     housekeeper.tend();
     if (parts.alarms().takeBehind()

@@ -7,7 +7,7 @@ from pathlib import Path
 from random import Random
 
 from ..cluster import Cluster
-from ..history import Act, Answer, Finding, History
+from ..history import Act, Finding, History
 from ..names import Names
 from ..queries import GROUP_CODE, PLAIN_CODES
 
@@ -38,23 +38,13 @@ class Admin:
 
     def perform(self, act: Act, *words: str | Path) -> None:
         until = self._history.now() + _PATIENCE_SECONDS
-        issued = self._history.now()
         while (done := self._cluster.command(*words)).returncode:
-            act.output += done.stderr[-300:]
-            if act.name == "accept-loss" and act.name in self._cluster.command("audit", "--act", act.name).stdout:
-                # A try whose reply was lost took effect, so every further one is refused.
-                act.version = 1 + self._highest_version(act.site, issued)
-                break
             if self._history.now() > until or self._give_up.wait(1):
                 self._history.add(
                     Finding("admin", act.start, f"halvern {' '.join(map(str, words))}: {done.stderr[-400:]}")
                 )
                 break
-        act.end, act.output = self._history.now(), act.output[:1000] + done.stdout
+        act.end, act.output = self._history.now(), done.stdout + done.stderr
         if versions := re.findall(r"version (\d[\d,]*)", done.stdout):
             act.version = int(versions[-1].replace(",", ""))
         self._history.add(act)
-
-    def _highest_version(self, site: str, before: float) -> int:
-        snapshots = (answer.body.get("snapshot") for answer in self._history.all(Answer) if answer.end < before)
-        return int(max(snapshot["versions"].get(site, 0) for snapshot in snapshots if snapshot))

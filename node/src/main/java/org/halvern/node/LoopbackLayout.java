@@ -8,8 +8,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.PrimitiveIterator;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.halvern.node.config.ClusterConfig;
 import org.halvern.node.config.ClusterDirectory;
@@ -19,14 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Lays nodes out on this machine, on ports that are free now. */
 public final class LoopbackLayout {
-  // Below the range that the kernel hands to outgoing connections, which would otherwise take the
-  // port of a node while it is down.
-  private static final int FIRST_PORT = 10_000;
-  private static final int PORT_COUNT = 22_000;
-
-  /** Shared, since a port that one layout was just given looks free until its node starts. */
-  private static final AtomicInteger NEXT_OFFSET =
-      new AtomicInteger(ThreadLocalRandom.current().nextInt(PORT_COUNT));
+  /** Never closed: the ports stay this process's own for as long as it may start their nodes. */
+  private static final SparePorts SPARE = new SparePorts();
 
   private LoopbackLayout() {}
 
@@ -50,23 +42,39 @@ public final class LoopbackLayout {
    * @param firstPort where to start looking; null for a random place
    */
   public static Layout of(@Nullable Integer firstPort, Set<Integer> reserved) {
-    IntStream all =
-        firstPort == null
-            ? IntStream.range(0, PORT_COUNT)
-                .map(_ -> FIRST_PORT + NEXT_OFFSET.getAndIncrement() % PORT_COUNT)
-            : IntStream.rangeClosed(firstPort, 65_535);
-    PrimitiveIterator.OfInt ports = all.filter(port -> !reserved.contains(port)).iterator();
-    return new Layout(_ -> List.of(HostConfig.loopback()), _ -> nextFree(ports), Path.of("data"));
+    Candidates candidates = firstPort == null ? SPARE::next : upFrom(firstPort);
+    return new Layout(
+        _ -> List.of(HostConfig.loopback()), _ -> nextFree(candidates, reserved), Path.of("data"));
   }
 
-  private static int nextFree(PrimitiveIterator.OfInt ports) throws IOException {
-    while (ports.hasNext()) {
-      try (var probe = new ServerSocket(ports.nextInt(), 1, InetAddress.getLoopbackAddress())) {
-        return probe.getLocalPort();
-      } catch (BindException taken) {
-        // Try the next one.
+  private interface Candidates {
+    int next() throws IOException;
+  }
+
+  private static Candidates upFrom(int firstPort) {
+    PrimitiveIterator.OfInt ports = IntStream.rangeClosed(firstPort, 65_535).iterator();
+    return () -> {
+      if (!ports.hasNext()) {
+        throw SparePorts.noneLeft();
+      }
+      return ports.nextInt();
+    };
+  }
+
+  private static int nextFree(Candidates candidates, Set<Integer> reserved) throws IOException {
+    while (true) {
+      int port = candidates.next();
+      if (!reserved.contains(port) && isFree(port)) {
+        return port;
       }
     }
-    throw new BindException("no free port is left for another node");
+  }
+
+  private static boolean isFree(int port) throws IOException {
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return true;
+    } catch (BindException taken) {
+      return false;
+    }
   }
 }

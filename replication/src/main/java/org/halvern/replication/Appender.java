@@ -94,10 +94,11 @@ final class Appender extends LogAppenderBase {
       long commit = Math.min(getRaftLog().getLastCommittedIndex(), getFollower().getMatchIndex());
       // Each commit is followed by an entry that records it, whose own commit can wait.
       boolean news = commitSent < Math.min(commit, lastEntryToApply);
-      if (hasAppendEntries() || news || nextHeartbeat.passed()) {
+      boolean verified = member.leadership().hasVerifiedTerm();
+      if ((verified && (hasAppendEntries() || news)) || nextHeartbeat.passed()) {
         commitSent = commit;
         nextHeartbeat = Deadline.after(RaftSettings.HEARTBEAT);
-        struggling = !tryExchange();
+        struggling = !tryExchange(verified);
         if (struggling) {
           Thread.sleep(RETRY_PAUSE);
         }
@@ -123,9 +124,9 @@ final class Appender extends LogAppenderBase {
     return CallId.getComparator();
   }
 
-  private boolean tryExchange() {
+  private boolean tryExchange(boolean verified) {
     try {
-      boolean progressed = member.isTrusted() && exchange();
+      boolean progressed = member.isTrusted() && (verified ? exchange() : holdOffice());
       reachable = true;
       return progressed;
     } catch (
@@ -141,6 +142,11 @@ final class Appender extends LogAppenderBase {
       }
     }
     return false;
+  }
+
+  /** A leader that may lack the floor must not overwrite the follower, which may be its holder. */
+  private boolean holdOffice() throws IOException {
+    return accept(await(send(List.of(), null, Append.Verdict.FOLLOWING))).isPresent();
   }
 
   /** Returns false if trying again at once would be useless. */
@@ -218,13 +224,14 @@ final class Appender extends LogAppenderBase {
     if (raft.getLeaderCommit() > getFollower().getCommitIndex()) {
       member.parts().raftFolder().syncIfChanged(raft.getLeaderTerm());
     }
-    Append append =
+    Append.Builder append =
         Append.newBuilder()
             .setRaft(UnsafeByteOperations.unsafeWrap(raft.toByteArray()))
             .setVerdict(verdict)
-            .setLeaderLogEnd(member.logEnd())
-            .setLeaderPosition(member.parts().applier().progress().history().position())
-            .build();
+            .setLeaderPosition(member.parts().applier().progress().history().position());
+    if (member.leadership().hasVerifiedTerm()) {
+      append.setLeaderLogEnd(member.logEnd());
+    }
     getFollower().updateLastRpcSendTime(entries.isEmpty());
     return member
         .parts()

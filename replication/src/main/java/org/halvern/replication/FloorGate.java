@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds out whether a member's log holds what the {@link Witness} vouches for. */
 final class FloorGate {
-  /** An election asks several times in a row; one answer serves them all. */
+  /**
+   * An election asks several times in a row; one answer serves them all. It only spares the group a
+   * useless election, since the winner asks afresh.
+   */
   private static final Duration ANSWER_LIFE = Duration.ofSeconds(4);
 
   private static final Duration WITNESS_TIMEOUT = Duration.ofSeconds(10);
@@ -50,8 +53,9 @@ final class FloorGate {
     return check(ask());
   }
 
-  /** A follower that hears a leader is catching up, whatever it lacked before. */
-  void forget() {
+  /** Under a verified leader the floor moves on, and a follower gets whatever it lacked before. */
+  synchronized void forget() {
+    floor = null;
     below = false;
     problem = "";
   }

@@ -69,11 +69,11 @@ final class Leadership {
 
   /** The supervisor's regular check: verifies a new leader, and unseats one that is unfit. */
   void tend() {
+    long term = member.term(); // Read first, or it could be that of an election yet to be won.
     if (!member.info().isLeader()) {
       diskHungAt = Deadline.after(HUNG_DISK);
       return;
     }
-    long term = member.term();
     // The silence must outlast a heartbeat, or it may be this process that was paused.
     if (hearsMajority()) {
       silentTerm = -1;
@@ -85,13 +85,8 @@ final class Leadership {
       var _ = Waits.done(transferTo(null), ADMIN_TIMEOUT);
       return;
     }
-    if (term != verifiedTerm && member.info().isLeaderReady()) {
-      if (member.floorGate().passes()) {
-        verifiedTerm = term;
-        member.heardOf(member.logEnd());
-      } else {
-        resign();
-      }
+    if (term != verifiedTerm) {
+      verify(term);
     }
     long flushed = member.log().getFlushIndex();
     if (flushed != flushedIndex || flushed >= member.lastEntry().getIndex()) {
@@ -108,6 +103,25 @@ final class Leadership {
     } else {
       pace.fasterLeader(member.appenders().values()).ifPresent(this::yieldTo);
     }
+  }
+
+  /**
+   * The answer that let it campaign will not do: an earlier leader may have acknowledged more since
+   * then. Only one given after the election was won covers them all.
+   */
+  private void verify(long term) {
+    if (member.floorGate().passesAfresh()) {
+      verifiedTerm = term;
+      member.heardOf(member.logEnd());
+      member.appenders().values().forEach(Appender::notifyLogAppender);
+    } else {
+      resign();
+    }
+  }
+
+  /** Until then it takes no proposal and changes no follower's log. */
+  boolean hasVerifiedTerm() {
+    return member.term() == verifiedTerm;
   }
 
   /**
@@ -239,7 +253,7 @@ final class Leadership {
 
   private boolean isVerified() {
     return member.info().isLeaderReady()
-        && member.term() == verifiedTerm
+        && hasVerifiedTerm()
         && member.isTrusted()
         && !member.hasFailed();
   }

@@ -205,14 +205,26 @@ final class Member implements AutoCloseable {
     firstHeard.compareAndSet(null, leadersLog);
   }
 
+  /**
+   * Leaves out the lists of members at the very end. Ratis opens every term with one, so a winner
+   * that lacks the floor would look more advanced than the replica that holds it.
+   */
   LogEnd logEnd() {
     TermIndex last = lastEntry();
+    try {
+      LogEntryProto entry = log().get(last.getIndex());
+      while (entry != null && entry.hasConfigurationEntry()) {
+        entry = log().get(entry.getIndex() - 1);
+        last = entry != null ? TermIndex.valueOf(entry) : parts.applier().progress().last();
+      }
+    } catch (IOException e) {
+      throw Waits.unavailable("the log cannot be read now: " + e.getMessage());
+    }
     return LogEnd.newBuilder().setTerm(last.getTerm()).setIndex(last.getIndex()).build();
   }
 
   void heardFromLeader() {
     leaderSilentAt = Deadline.after(LEADER_SILENCE);
-    floorGate.forget();
   }
 
   /** Whether it leads, or has just heard from a leader. */
@@ -293,6 +305,7 @@ final class Member implements AutoCloseable {
         .setLeader(isTrusted() && info().isLeader())
         .setLastTerm(last.getTerm())
         .setLastIndex(last.getIndex())
+        .setLogEnd(logEnd())
         .setBelowFloor(floorGate.isBelow())
         .addAllMembers(MemberIds.of(members.getCurrentPeers()))
         .addAllOutgoingMembers(MemberIds.of(members.getPreviousPeers()))

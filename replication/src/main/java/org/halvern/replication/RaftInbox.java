@@ -77,7 +77,10 @@ final class RaftInbox {
     if (request.getLeaderTerm() == member.term()) {
       member.heardFromLeader();
       lag.leaderIsAt(append.getLeaderPosition(), appliedPosition());
-      member.heardOf(append.getLeaderLogEnd());
+      if (append.hasLeaderLogEnd()) {
+        member.heardOf(append.getLeaderLogEnd());
+        member.floorGate().forget();
+      }
       switch (append.getVerdict()) {
         case BEHIND -> parts.alarms().behind();
         case FORGOT ->

@@ -11,7 +11,6 @@ import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.halvern.node.Deadline;
 import org.halvern.replication.wire.LogEnd;
 import org.halvern.replication.wire.PeerReply;
@@ -29,10 +28,11 @@ record Survey(List<Standing> answers, int groupSize) {
 
   private static final Duration TIMEOUT = Duration.ofMillis(1500);
   private static final Duration POLL = Duration.ofMillis(20);
-  private static final Comparator<Standing> BY_LAST_ENTRY =
-      Comparator.comparingLong(Standing::getLastTerm).thenComparingLong(Standing::getLastIndex);
+  private static final Comparator<LogEnd> BY_END =
+      Comparator.comparingLong(LogEnd::getTerm).thenComparingLong(LogEnd::getIndex);
   private static final Comparator<Standing> BY_LOG =
-      BY_LAST_ENTRY
+      Comparator.comparingLong(Standing::getLastTerm)
+          .thenComparingLong(Standing::getLastIndex)
           .thenComparing(standing -> standing.getKind() == Standing.Kind.MEMBER)
           .thenComparing(Standing::getNode);
 
@@ -61,10 +61,12 @@ record Survey(List<Standing> answers, int groupSize) {
       List<Standing> covered = new ArrayList<>(answered(replies));
       Standing own = self.get();
       covered.removeIf(
-          peer -> peer.getKind() == Standing.Kind.STARTING || BY_LAST_ENTRY.compare(peer, own) > 0);
+          peer -> peer.getKind() == Standing.Kind.STARTING || !reaches(own, peer.getLogEnd()));
       covered.add(own);
       if (covered.size() > replies.size()
-          || covered.stream().filter(peer -> coversFirstHeard(own, peer)).count()
+          || covered.stream()
+                  .filter(peer -> peer.hasFirstHeard() && reaches(own, peer.getFirstHeard()))
+                  .count()
               >= peers.majority()) {
         return true;
       } else if (last) {
@@ -74,11 +76,8 @@ record Survey(List<Standing> answers, int groupSize) {
     }
   }
 
-  private static boolean coversFirstHeard(Standing own, Standing peer) {
-    LogEnd heard = peer.getFirstHeard();
-    TermIndex last = TermIndex.valueOf(own.getLastTerm(), own.getLastIndex());
-    return peer.hasFirstHeard()
-        && last.compareTo(TermIndex.valueOf(heard.getTerm(), heard.getIndex())) >= 0;
+  private static boolean reaches(Standing own, LogEnd end) {
+    return BY_END.compare(own.getLogEnd(), end) >= 0;
   }
 
   private static List<CompletableFuture<PeerReply>> askAll(Peers peers) {

@@ -214,6 +214,28 @@ class ProposalTest {
   }
 
   @Test
+  void aProposalOutlivesTheClosingOfItsLeadersLog() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 1, Tuning.DEFAULT)) {
+      Thread proposer = Thread.currentThread();
+      Notebook notebook = group.notebook("a");
+      group.beforeDiskCheck =
+          () -> {
+            if (Thread.currentThread().equals(proposer)) {
+              group.beforeDiskCheck = () -> {};
+              // The proposal has found its leader, which now fails and restarts on a new log.
+              notebook.failuresToCome.set(1);
+              CompletableFuture.runAsync(() -> group.write(1), Thread::startVirtualThread).join();
+            }
+          };
+
+      group.write(1);
+
+      assertThat(notebook.failuresToCome).hasValue(0);
+      assertThat(notebook.notes()).containsExactly("note-1", "note-3", "note-2");
+    }
+  }
+
+  @Test
   void fullDisksRefuseWritesKeepServingAndRecover() throws IOException {
     try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
       String full = group.leader();

@@ -44,6 +44,9 @@ final class TestGroup implements AutoCloseable {
   /** Then the witness's best effort knows nothing, and its thorough answer fails. */
   volatile boolean witnessCutOff;
 
+  /** Runs on whichever thread asks how full a disk is, as a leader does for each proposal. */
+  volatile Runnable beforeDiskCheck = () -> {};
+
   private final Path root;
   private final Tuning tuning;
   private final Map<String, Running> running = new ConcurrentHashMap<>();
@@ -123,7 +126,13 @@ final class TestGroup implements AutoCloseable {
     for (String node : started) {
       Path dataDir = Files.createDirectories(dataDir(node));
       Notebook notebook = new Notebook(dataDir.resolve("scratch"));
-      DiskSpace space = new DiskSpace(DISK_BYTES, () -> freeBytes.getOrDefault(node, DISK_BYTES));
+      DiskSpace space =
+          new DiskSpace(
+              DISK_BYTES,
+              () -> {
+                beforeDiskCheck.run();
+                return freeBytes.getOrDefault(node, DISK_BYTES);
+              });
       Peers peers = network.peersOf(node);
       Replica replica =
           new RatisReplica(Parts.of(dataDir, peers, notebook, witness(), tuning, space));

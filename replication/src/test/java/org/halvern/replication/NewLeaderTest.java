@@ -1,0 +1,103 @@
+package org.halvern.replication;
+
+import static org.halvern.replication.TestGroup.await;
+import static org.halvern.replication.TestGroup.never;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.halvern.replication.TestNetwork.Packet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * What the winner of an election may do before it knows that it holds all that was acknowledged.
+ */
+class NewLeaderTest {
+  @TempDir Path root;
+
+  private final AtomicBoolean elected = new AtomicBoolean();
+  private final AtomicBoolean sentEntries = new AtomicBoolean();
+
+  @Test
+  void aFloorThatRoseDuringTheElectionStopsTheWinner() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      Mark floor = leaveOnlyAWithTheLastWrites(group);
+      group.floor.set(Mark.START);
+      onceACandidateAsksForVotes(group, () -> group.floor.set(floor));
+
+      group.start("b", "c");
+
+      assertTheWinnerDoesNothing(group);
+      group.start("a");
+      group.write(1);
+      group.awaitAgreement();
+    }
+  }
+
+  /** A's log is longer, but ends in an earlier term than the winner's first entry. */
+  @Test
+  void aWinnerDoesNotOverwriteTheHolderOfTheFloorWhileTheWitnessIsAway() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      Mark floor = leaveOnlyAWithTheLastWrites(group);
+      group.floor.set(Mark.START);
+      onceACandidateAsksForVotes(group, () -> group.witnessCutOff = true);
+
+      group.start("b", "c");
+      await("one of them wins", elected::get);
+      group.start("a");
+
+      assertTheWinnerDoesNothing(group);
+      group.floor.set(floor);
+      group.witnessCutOff = false;
+      group.write(1);
+      group.awaitAgreement();
+    }
+  }
+
+  /** Stops all three, with B rolled back unseen and C behind. */
+  private Mark leaveOnlyAWithTheLastWrites(TestGroup group) throws IOException {
+    String oldId = group.memberId("b");
+    group.kill("b", "c");
+    Mishaps.copy(group.dataDir("b"), root.resolve("old"));
+    group.start("b");
+    Mark floor = group.write(10);
+    group.kill("a", "b");
+    Mishaps.rollBack(root.resolve("old"), group.dataDir("b"), oldId);
+    return floor;
+  }
+
+  /** A request for a vote shows that its sender has had an answer from the witness. */
+  private void onceACandidateAsksForVotes(TestGroup group, Runnable then) {
+    group.network.lost =
+        packet -> {
+          if (packet.request().hasRaftVote()) {
+            then.run();
+          } else if (packet.request().hasAppend() && !packet.from().equals("a")) {
+            elected.set(true);
+            sentEntries.compareAndSet(false, entriesIn(packet) > 0);
+          }
+          return false;
+        };
+  }
+
+  private void assertTheWinnerDoesNothing(TestGroup group) {
+    await("one of them wins", elected::get);
+    never(
+        "b or c takes writes or sends entries",
+        () -> group.replica("b").isLeader() || group.replica("c").isLeader() || sentEntries.get());
+    group.network.heal();
+  }
+
+  private static int entriesIn(Packet append) {
+    try {
+      return AppendEntriesRequestProto.parseFrom(
+              append.request().getAppend().getRaft().asReadOnlyByteBuffer())
+          .getEntriesCount();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

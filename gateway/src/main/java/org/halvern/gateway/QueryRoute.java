@@ -49,7 +49,7 @@ record QueryRoute(Coordinator coordinator, MemoryBudget memory, MeterRegistry me
 
   private void handle(Context http, Principal principal, boolean exporting)
       throws IOException, InterruptedException {
-    long start = System.nanoTime();
+    long start = ClientWatch.arrivalNanos(http);
     String outcome = "refused";
     try (MemoryBudget.Account account = memory.openFor(principal.name())) {
       JsonNode body = read(http, account);

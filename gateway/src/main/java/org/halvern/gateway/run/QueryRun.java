@@ -45,7 +45,7 @@ public final class QueryRun implements Run<Findings> {
     this.setting = setting;
     this.missingSites = missingSites;
     this.local = new LocalMerge(starter.resources, setting, () -> cancelled);
-    this.result = Background.start(this::find).result();
+    this.result = Background.compute(this::find);
   }
 
   @Override
@@ -95,7 +95,7 @@ public final class QueryRun implements Run<Findings> {
           new RemoteShare(starter.resources, starter.peers, setting, helpers.get(i), shares.get(i));
       remoteShares.add(share);
       pending.add(
-          Background.start(() -> share.merge(plan, () -> ownShareNanos, () -> cancelled)).result());
+          Background.compute(() -> share.merge(plan, () -> ownShareNanos, () -> cancelled)));
     }
     long start = System.nanoTime();
     List<ShareReply> replies = new ArrayList<>(List.of(local.merge(plan, shares.getLast())));

@@ -89,7 +89,7 @@ public final class ShareService {
     try (LocalMerge merge = new LocalMerge(resources, setting, call::isCancelled)) {
       ShareRequest share = ShareRequest.parseFrom(request.getShare());
       CompletableFuture<ShareReply> reply =
-          Background.start(() -> merge.merge(Plan.fromBytes(share.getPlan()), share)).result();
+          Background.compute(() -> merge.merge(Plan.fromBytes(share.getPlan()), share));
       while (!Background.await(reply, NEWS_INTERVAL.toNanos())) {
         news.accept(ShareNews.newBuilder().putAllWaitNanos(merge.waits()).build());
       }

@@ -6,32 +6,33 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.Collections;
-import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.halvern.gateway.run.Runs.Entry;
 import org.halvern.gateway.sites.Conversation;
 import org.halvern.gateway.sites.SiteWatch;
 import org.halvern.model.Refusal;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Gets the best answer that the sites allow by the deadline.
  *
  * <p>A slow site must be awaited to the end, yet the answer without it takes rounds of its own and
- * is due at the same moment. So up to two runs exist at once:
+ * is due at the same moment. So a query has several {@link Runs}, each without a fixed set of
+ * sites, and every tick sees to it that two of them exist:
  *
  * <ul>
- *   <li>The <em>hopeful</em> run omits only the sites known to be down. It is replaced when a site
- *       that it needs goes down, or one that it omits comes back.
- *   <li>The <em>fallback</em> also omits the sites that have stalled the hopeful run. Its result is
- *       given only at the deadline.
+ *   <li>One without the sites that are down. Its answer, or a fuller one, is given at once.
+ *   <li>If sites have stalled any run, a fallback that omits those too.
  * </ul>
  *
- * <p>Every run is right for its own set of missing sites, so timing picks among true answers.
+ * <p>No run is stopped because a site's health has changed, since it may change back. At the
+ * deadline the fullest answer of any run is given. Every run is right for its own set of missing
+ * sites, so timing picks among true answers.
  */
 public final class Supervisor<R> {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(40);
@@ -53,28 +54,16 @@ public final class Supervisor<R> {
 
   private final long deadlineNanos;
   private final long shortestStallNanos;
-  private final Function<Set<String>, Run<R>> starter;
-  private Run<R> hopeful;
-  private long hopefulSince;
-  private @Nullable Run<R> fallback;
-
-  /** The fullest answer of the runs that have been replaced. It is as true as it was. */
-  private @Nullable Outcome<R> inHand;
+  private final Runs<R> runs;
 
   private Supervisor(
-      SiteWatch watch,
-      Set<String> sites,
-      Set<String> retired,
-      long deadlineNanos,
-      Function<Set<String>, Run<R>> starter) {
+      SiteWatch watch, Set<String> sites, Set<String> retired, long deadlineNanos, Runs<R> runs) {
     this.watch = watch;
     this.sites = sites;
     this.gone = new TreeSet<>(retired);
     this.deadlineNanos = deadlineNanos;
-    this.starter = starter;
-    this.hopefulSince = System.nanoTime();
-    this.shortestStallNanos = (deadlineNanos - hopefulSince) / 6;
-    this.hopeful = starter.apply(Sets.union(retired, watch.downAmong(sites)).immutableCopy());
+    this.shortestStallNanos = (deadlineNanos - System.nanoTime()) / 6;
+    this.runs = runs;
   }
 
   /**
@@ -92,90 +81,100 @@ public final class Supervisor<R> {
       Function<Set<String>, Run<R>> starter,
       BooleanSupplier abandoned)
       throws InterruptedException {
-    Supervisor<R> supervisor = new Supervisor<>(watch, sites, retired, deadlineNanos, starter);
+    Runs<R> runs = new Runs<>(starter);
     try {
-      return supervisor.supervise(abandoned);
+      return new Supervisor<>(watch, sites, retired, deadlineNanos, runs).supervise(abandoned);
     } finally {
-      supervisor.hopeful.cancel();
-      supervisor.replaceFallback(null);
+      runs.cancelAll();
     }
   }
 
   private Outcome<R> supervise(BooleanSupplier abandoned) throws InterruptedException {
     while (true) {
-      Set<String> doubted = Sets.difference(hopeful.missingSites(), gone);
-      watch.recheck(doubted);
-      pause();
       long now = System.nanoTime();
+      runs.observe();
+      runs.all().forEach(this::passOnRefusal);
       if (now - deadlineNanos >= 0) {
-        return atDeadline();
+        return outcome(runs.fullest(Entry::hasAnswer).orElseThrow(Supervisor::outOfTime));
       }
-      if (hopeful.result().isDone()) {
-        Outcome<R> outcome = outcome(hopeful);
-        if (areStillDown(doubted, now)) {
-          return outcome;
-        }
+      Set<String> down = down();
+      Entry<R> hopeful = hopeful(down);
+      Set<String> doubted = Sets.difference(hopeful.missing, gone);
+      if (hopeful.hasAnswer()
+          ? areStillDown(doubted, hopeful.startNanos, now)
+          : !hopeful.isGoing()) {
+        return outcome(hopeful);
       }
       if (abandoned.getAsBoolean()) {
         throw new CancellationException();
       }
-      failIfFallbackWasRefused();
-      followHealth(now);
-      prepareForStalls(now);
+      Entry<R> fallback = startFallback(down, now).orElse(hopeful);
+      runs.trim(
+          entry -> entry == hopeful || entry == fallback || entry.missing.equals(down),
+          entry -> waitsFor(entry, down) || !stalling(entry, now).isEmpty());
+      watch.recheck(doubted);
+      pause(hopeful);
     }
   }
 
-  private void pause() throws InterruptedException {
-    long nanos = Math.min(TICK_NANOS, deadlineNanos - System.nanoTime());
-    if (!hopeful.result().isDone()) {
-      Background.await(hopeful.result(), nanos);
-    } else if (!gone.containsAll(hopeful.missingSites())) {
-      NANOSECONDS.sleep(nanos);
-    }
-  }
-
-  /** The hopeful run needs all the sites that the fallback does, so it would be refused as well. */
-  private void failIfFallbackWasRefused() {
-    if (fallback != null
-        && fallback.result().state() == Future.State.FAILED
-        && fallback.result().exceptionNow() instanceof Refusal refusal
+  /** A refusal of the query itself, such as an expired snapshot, holds for every run. */
+  private void passOnRefusal(Entry<R> entry) {
+    if (entry.state == Future.State.FAILED
+        && entry.run.result().exceptionNow() instanceof Refusal refusal
         && refusal.kind() != Refusal.Kind.UNAVAILABLE) {
       throw refusal;
     }
   }
 
-  private boolean areStillDown(Set<String> doubted, long now) {
-    return watch.unreachableSince(doubted, hopefulSince + REDIAL_NANOS)
-        || (now - hopefulSince > GRACE_NANOS && watch.downAmong(doubted).containsAll(doubted));
+  private Set<String> down() {
+    for (Entry<R> entry : runs.all()) {
+      gone.addAll(Maps.filterValues(entry.waits, nanos -> nanos == Conversation.IN_VAIN).keySet());
+    }
+    return Sets.union(gone, watch.downAmong(sites)).immutableCopy();
   }
 
-  private void followHealth(long now) {
-    Map<String, Long> waits = hopeful.waits();
-    gone.addAll(Maps.filterValues(waits, nanos -> nanos == Conversation.IN_VAIN).keySet());
-    Set<String> down = Sets.union(gone, watch.downAmong(sites)).immutableCopy();
-    Run<R> previous = hopeful;
-    if (!down.containsAll(previous.missingSites())) {
-      hopeful = starter.apply(down);
-      // A finished fallback is in hand either way, so the fuller run may as well go on.
-      if (fallback != null
-          && !fallback.result().isDone()
-          && fallback.missingSites().containsAll(previous.missingSites())) {
-        retire(previous);
-      } else {
-        replaceFallback(previous);
-      }
-    } else if (!Collections.disjoint(waits.keySet(), down)) {
-      previous.cancel();
-      if (fallback != null && fallback.missingSites().equals(down)) {
-        hopeful = fallback;
-        fallback = null;
-      } else {
-        hopeful = starter.apply(down);
-      }
-    } else {
-      return;
+  /** A fuller run than the one without the down sites may have had all that it needs from them. */
+  private Entry<R> hopeful(Set<String> down) {
+    if (!runs.cover(down)) {
+      runs.start(down);
     }
-    hopefulSince = now;
+    return runs.fullest(
+            entry ->
+                (entry.isGoing() || entry.hasAnswer())
+                    ? (down.containsAll(entry.missing) && !waitsFor(entry, down))
+                    : down.equals(entry.missing))
+        .orElseThrow();
+  }
+
+  private boolean areStillDown(Set<String> doubted, long sinceNanos, long now) {
+    return now - sinceNanos > GRACE_NANOS
+        || watch.unreachableSince(doubted, sinceNanos + REDIAL_NANOS);
+  }
+
+  /**
+   * Starts a run without the stalling sites, unless one is making headway without some of them.
+   * Under overload the set changes at every tick, and each run adds to the load.
+   */
+  private Optional<Entry<R>> startFallback(Set<String> down, long now) {
+    Set<String> slow = new TreeSet<>();
+    Set<String> missing = new TreeSet<>(down);
+    for (Entry<R> entry : runs.all()) {
+      Set<String> stalling = Sets.difference(stalling(entry, now), down);
+      if (!stalling.isEmpty()) {
+        slow.addAll(stalling);
+        missing.addAll(Sets.union(stalling, entry.missing));
+      }
+    }
+    boolean underWay =
+        runs.any(
+            entry ->
+                entry.isGoing()
+                    && !Collections.disjoint(entry.missing, slow)
+                    && !waitsFor(entry, down)
+                    && stalling(entry, now).isEmpty());
+    return slow.isEmpty() || underWay || runs.cover(missing)
+        ? Optional.empty()
+        : Optional.of(runs.start(missing));
   }
 
   /**
@@ -183,52 +182,31 @@ public final class Supervisor<R> {
    * in all, that is after 3.6 s in the first round, and sooner in later ones, but never so soon
    * that a healthy site would be blamed for a call that is merely under way.
    */
-  private void prepareForStalls(long now) {
-    Run<R> lastResort = fallback == null ? hopeful : fallback;
+  private Set<String> stalling(Entry<R> entry, long now) {
     long limitNanos = Math.max(shortestStallNanos, (deadlineNanos - now) * 2 / 3);
-    Set<String> missing = new TreeSet<>(lastResort.missingSites());
-    lastResort
-        .waits()
-        .forEach(
-            (site, waitedNanos) -> {
-              if (waitedNanos > limitNanos) {
-                missing.add(site);
-              }
-            });
-    if (missing.size() > lastResort.missingSites().size()) {
-      replaceFallback(starter.apply(missing));
+    return Maps.filterValues(entry.waits, nanos -> nanos > limitNanos).keySet();
+  }
+
+  private void pause(Entry<R> hopeful) throws InterruptedException {
+    long nanos = Math.min(TICK_NANOS, deadlineNanos - System.nanoTime());
+    if (hopeful.isGoing()) {
+      Background.await(hopeful.run.result(), nanos);
+    } else {
+      NANOSECONDS.sleep(nanos);
     }
   }
 
-  private Outcome<R> atDeadline() {
-    if (hopeful.result().state() == Future.State.SUCCESS) {
-      return outcome(hopeful);
-    }
-    replaceFallback(null);
-    if (inHand != null) {
-      return inHand;
-    }
-    throw new Refusal(
+  private static boolean waitsFor(Entry<?> entry, Set<String> sites) {
+    return !Collections.disjoint(entry.waits.keySet(), sites);
+  }
+
+  private static <R> Outcome<R> outcome(Entry<R> entry) {
+    return new Outcome<>(entry.run.result().join(), entry.missing);
+  }
+
+  private static Refusal outOfTime() {
+    return new Refusal(
         Refusal.Kind.UNAVAILABLE,
         "the query did not finish within its time limit; narrow it, or raise \"timeoutMs\"");
-  }
-
-  private void replaceFallback(@Nullable Run<R> next) {
-    if (fallback != null) {
-      retire(fallback);
-    }
-    fallback = next;
-  }
-
-  private void retire(Run<R> run) {
-    if (run.result().state() == Future.State.SUCCESS
-        && (inHand == null || run.missingSites().size() <= inHand.missingSites().size())) {
-      inHand = outcome(run);
-    }
-    run.cancel();
-  }
-
-  private static <R> Outcome<R> outcome(Run<R> run) {
-    return new Outcome<>(run.result().join(), run.missingSites());
   }
 }

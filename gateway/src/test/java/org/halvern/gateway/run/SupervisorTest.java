@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Sets;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import org.halvern.gateway.sites.SiteWatch;
 import org.halvern.model.Refusal;
 import org.junit.jupiter.api.AfterEach;
@@ -31,6 +33,7 @@ class SupervisorTest {
   private Set<String> retired = Set.of();
   private boolean backOnRecheck;
   private boolean clientLeft;
+  private Consumer<FakeRun> onStart = _ -> {};
   private long tookMillis;
 
   private final SiteWatch watch =
@@ -56,6 +59,7 @@ class SupervisorTest {
   private final class FakeRun implements Run<Integer> {
     private final Set<String> missing;
     private final Set<String> asked;
+    private final Map<String, CompletableFuture<Boolean>> awaited = Map.copyOf(replies);
     private final long start = System.nanoTime();
     private final CompletableFuture<Integer> result;
 
@@ -64,9 +68,10 @@ class SupervisorTest {
       this.asked = Sets.difference(SITES, missing);
       this.result =
           CompletableFuture.allOf(
-                  asked.stream().map(replies::get).toArray(CompletableFuture[]::new))
+                  asked.stream().map(awaited::get).toArray(CompletableFuture[]::new))
               .thenApply(_ -> asked.size());
       runs.add(this);
+      onStart.accept(this);
     }
 
     @Override
@@ -83,7 +88,7 @@ class SupervisorTest {
     public Map<String, Long> waits() {
       Map<String, Long> waits = new HashMap<>();
       asked.stream()
-          .filter(site -> !replies.get(site).isDone())
+          .filter(site -> !awaited.get(site).isDone())
           .forEach(site -> waits.put(site, System.nanoTime() - start));
       return waits;
     }
@@ -168,10 +173,60 @@ class SupervisorTest {
   }
 
   @Test
+  void aRunIsKeptThroughASiteThatOnlySeemedDown() throws InterruptedException {
+    CompletableFuture<Boolean> late = new CompletableFuture<>();
+    replies.put("b", late);
+    onStart =
+        run -> {
+          if (run.missing.isEmpty()) {
+            down.add("b");
+          } else {
+            down.remove("b");
+            late.complete(true);
+          }
+        };
+    assertThat(missingAfter(9000)).isEmpty();
+    assertThat(runs).extracting(FakeRun::missingSites).containsExactly(Set.of(), Set.of("b"));
+  }
+
+  @Test
+  void aFallbackThatABusySiteHoldsUpIsKeptBesideTheNextOne() throws InterruptedException {
+    CompletableFuture<Boolean> busy = new CompletableFuture<>();
+    replies.put("c", new CompletableFuture<>());
+    onStart =
+        run -> {
+          if (run.missing.isEmpty()) {
+            replies.put("b", busy);
+          } else if (run.missing.contains("b")) {
+            CompletableFuture.delayedExecutor(50, MILLISECONDS).execute(() -> busy.complete(true));
+          } else {
+            replies.put("a", new CompletableFuture<>()); // No later run will finish.
+          }
+        };
+    assertThat(missingAfter(5000)).containsExactly("c");
+  }
+
+  @Test
+  void flappingSitesKeepFewRunsGoing() {
+    SITES.forEach(site -> replies.put(site, new CompletableFuture<>()));
+    var flaps = Sets.powerSet(SITES).stream().filter(set -> !set.isEmpty()).iterator();
+    List<Long> going = new ArrayList<>();
+    onStart =
+        _ -> {
+          going.add(runs.stream().filter(run -> !run.result.isDone()).count());
+          down.clear();
+          down.addAll(flaps.next());
+          clientLeft = !flaps.hasNext();
+        };
+    assertThatThrownBy(() -> missingAfter(60_000)).isInstanceOf(CancellationException.class);
+    assertThat(going).hasSize(7).allMatch(count -> count <= Runs.MOST_GOING + 1);
+  }
+
+  @Test
   void aRefusalEndsTheQuery() {
     Refusal expired = new Refusal(Refusal.Kind.EXPIRED, "expired");
     replies.put("c", CompletableFuture.failedFuture(expired));
-    assertThatThrownBy(() -> missingAfter(9000)).hasCause(expired);
+    assertThatThrownBy(() -> missingAfter(9000)).isSameAs(expired);
   }
 
   @Test

@@ -27,6 +27,11 @@ public final class ClientWatch {
     }
   }
 
+  /** When the request's first bytes were read, which may be long before its handler got a turn. */
+  public static long arrivalNanos(Context request) {
+    return ServletContextRequest.getServletContextRequest(request.req()).getBeginNanoTime();
+  }
+
   static EndPoint endPoint(Context request) {
     return ServletContextRequest.getServletContextRequest(request.req())
         .getServletChannel()

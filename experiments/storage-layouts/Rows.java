@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntBinaryOperator;
 import org.halvern.model.query.Selector;
+import org.halvern.storage.codec.CheckedFile;
 import org.halvern.storage.codec.PackedColumn;
 import org.halvern.storage.codec.PackedColumnWriter;
 import org.halvern.storage.codec.SealedFile;
@@ -89,7 +90,7 @@ final class Rows {
       valueColumn.writeTo(out);
       out.seal();
     }
-    var sections = new Sections(SealedFile.map(file, Arena.global()));
+    var sections = new Sections(new CheckedFile(file, new SealedFile.Format(99, 1), IllegalStateException::new), Arena.global());
     return new Columns(
         new PackedColumn(sections.next()),
         new PackedColumn(sections.next()),

@@ -253,6 +253,25 @@ class FailureTest {
   }
 
   @Test
+  void aReplicaWhoseSegmentIsCutShortRepairsItselfLongBeforeAScrub() throws Exception {
+    start(3, TestCluster.SMALL, "a");
+    List<Event> events = Events.many("b", 900);
+    cluster.at("a-1").load(events).expect(200);
+    assertEveryReplicaExports(events);
+    String member = cluster.at("a-2").status().path("memberId").asText();
+
+    try (FileChannel file = openLargestFile(cluster.dataDir("a-2").resolve("scratch"))) {
+      file.truncate(100);
+    }
+
+    cluster.at("a-1").persistently(c -> c.write(events)).expect(200);
+    eventually(
+        "it rejoins",
+        () -> !Set.of("", member).contains(cluster.at("a-2").status().path("memberId").asText()));
+    assertEveryReplicaExports(events);
+  }
+
+  @Test
   void writesPastTheMemoryBudgetAreRefusedAtOnceAndLaterOnesSucceed() throws Exception {
     SiteSettings small = TestCluster.SMALL;
     start(
@@ -302,6 +321,12 @@ class FailureTest {
   }
 
   private static void corruptLargestFile(Path folder) throws IOException {
+    try (FileChannel file = openLargestFile(folder)) {
+      file.write(ByteBuffer.wrap(new byte[] {1, 2, 3, 4, 5, 6, 7, 8}), file.size() / 2);
+    }
+  }
+
+  private static FileChannel openLargestFile(Path folder) throws IOException {
     Path largest;
     try (Stream<Path> paths = Files.walk(folder)) {
       largest =
@@ -310,8 +335,6 @@ class FailureTest {
               .max(Comparator.comparingLong(p -> p.toFile().length()))
               .orElseThrow();
     }
-    try (FileChannel file = FileChannel.open(largest, StandardOpenOption.WRITE)) {
-      file.write(ByteBuffer.wrap(new byte[] {1, 2, 3, 4, 5, 6, 7, 8}), file.size() / 2);
-    }
+    return FileChannel.open(largest, StandardOpenOption.WRITE);
   }
 }

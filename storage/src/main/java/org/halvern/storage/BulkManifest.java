@@ -47,8 +47,7 @@ final class BulkManifest {
     return StoreFiles.on(
         file,
         () -> {
-          SealedFile.verify(file, StoreFiles.BULK_MANIFEST);
-          try (DataInputStream in = SealedFile.stream(file)) {
+          try (DataInputStream in = SealedFile.read(file, StoreFiles.BULK_MANIFEST).body()) {
             List<Chunk> chunks = new ArrayList<>();
             for (int left = in.readInt(); left > 0; left--) {
               var chunk = new Chunk(FileRef.read(in), FileRef.read(in), new RoaringBitmap());

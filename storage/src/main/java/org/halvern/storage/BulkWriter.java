@@ -55,7 +55,7 @@ public final class BulkWriter implements AutoCloseable {
   private void endChunk() {
     BulkManifest.Chunk chunk = open.writeTo(folder, numbers);
     List<Segment> earlier = new ArrayList<>(written.keySet());
-    Segment segment = Segment.mapFresh(folder, chunk.segment(), false);
+    Segment segment = Segment.openFresh(folder, chunk.segment(), false);
     written.put(segment, chunk);
     settleWithin(segment);
     IdJoin.join(

@@ -26,7 +26,7 @@ record Checkpoint(StoreState state, List<StoreHead.Release> releases, List<FileR
   /** Links the segments into a folder that has the patients, writes the manifest and syncs. */
   void writeTo(Path folder) {
     for (Layer layer : state.segments()) {
-      StoreFiles.share(layer.segment().file, folder.resolve(layer.segment().ref.name()));
+      StoreFiles.share(layer.segment().file.path, folder.resolve(layer.segment().ref.name()));
     }
     Path file = folder.resolve(MANIFEST);
     StoreFiles.on(file, () -> SealedFile.write(file, StoreFiles.CHECKPOINT_MANIFEST, this::write));
@@ -55,7 +55,7 @@ record Checkpoint(StoreState state, List<StoreHead.Release> releases, List<FileR
     }
   }
 
-  /** Verifies the manifest and the segments, and maps links to them made in the working folder. */
+  /** Verifies the manifest and the segments, and opens links to them made in the working folder. */
   static Checkpoint open(Path folder, Path workFolder) {
     Path file = folder.resolve(MANIFEST);
     List<Layer> segments = new ArrayList<>();
@@ -63,10 +63,8 @@ record Checkpoint(StoreState state, List<StoreHead.Release> releases, List<FileR
       return StoreFiles.on(
           file,
           () -> {
-            SealedFile.verify(file, StoreFiles.CHECKPOINT_MANIFEST);
-            try (DataInputStream in = SealedFile.stream(file)) {
-              return read(in, SealedFile.versionOf(file), folder, workFolder, segments);
-            }
+            SealedFile.Contents manifest = SealedFile.read(file, StoreFiles.CHECKPOINT_MANIFEST);
+            return read(manifest.body(), manifest.version(), folder, workFolder, segments);
           });
     } catch (RuntimeException e) {
       StoreHead.release(segments);

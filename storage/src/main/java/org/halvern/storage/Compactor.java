@@ -90,8 +90,6 @@ final class Compactor {
     try (StoreHead.Pin pin = head.pin()) {
       List<Layer> inputs =
           pin.state.segments().stream().filter(layer -> sources.contains(layer.source())).toList();
-      // Otherwise a rewrite would give damaged bytes a fresh checksum.
-      inputs.forEach(layer -> head.verify(layer.segment()));
       try (var rewrite = new Rewrite(inputs, head.retention(), folder, segmentRows, cancelled)) {
         rewrite.copySegments(cuts);
         List<Segment> outputs = rewrite.install(head);

@@ -1,9 +1,12 @@
 package org.halvern.storage;
 
+import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
+import org.halvern.storage.codec.SealedFile;
 
 /**
  * One site replica's events. The site's replicated log is its write-ahead log: only a {@link
@@ -59,6 +62,23 @@ public final class EventStore implements AutoCloseable {
       store.close();
       throw e;
     }
+  }
+
+  /**
+   * Copies a file of a checkpoint or a bulk load, and then throws {@link CorruptStoreException} if
+   * what it copied was damaged.
+   */
+  public static void copyChecked(Path file, OutputStream out) throws IOException {
+    try {
+      SealedFile.copy(file, out);
+    } catch (SealedFile.DamageException e) {
+      throw new CorruptStoreException(file, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Whether the store gives such a name to files of a checkpoint. */
+  public static boolean isFileName(String name) {
+    return name.matches(".+\\.(segment|patients|manifest)");
   }
 
   public PatientTable patients() {
@@ -179,7 +199,7 @@ public final class EventStore implements AutoCloseable {
   /** Checks every segment's checksum again. After a failure the store refuses all use. */
   public void verify() {
     try (StoreHead.Pin pin = head.pin()) {
-      pin.state.segments().forEach(layer -> head.verify(layer.segment()));
+      pin.state.segments().forEach(layer -> head.watch(layer.segment().file::verify));
     }
   }
 

@@ -23,11 +23,14 @@ record FileRef(String name, int checksum) {
 
   /** Throws {@link CorruptStoreException} unless {@code file} has the bytes that were written. */
   void verify(Path file, SealedFile.Format format) {
-    StoreFiles.on(
-        file,
-        () -> {
-          SealedFile.expect("the file with checksum", checksum, SealedFile.verify(file, format));
-          return file;
-        });
+    expect(file, StoreFiles.on(file, () -> SealedFile.verify(file, format)));
+  }
+
+  /** The same for a file that is known to be intact, and to have this checksum. */
+  void expect(Path file, int found) {
+    if (found != checksum) {
+      throw new CorruptStoreException(
+          file, "expected the file with checksum %08x, found %08x".formatted(checksum, found));
+    }
   }
 }

@@ -35,6 +35,8 @@ public final class FrozenStore implements AutoCloseable {
    */
   public void writeTo(Path target) {
     StoreState state = pin.state;
+    // A checkpoint lets the log go, so it must not stand on a file that is known to be bad.
+    state.segmentFiles().forEach(segment -> head.watch(segment.file::verifyIfTouched));
     StoreFiles.createFolder(target);
     List<FileRef> names = patients.saveTo(target, patientCount);
     List<Layer> tails = state.tails().stream().filter(tail -> tail.rows() > 0).toList();

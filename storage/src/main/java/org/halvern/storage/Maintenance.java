@@ -4,9 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -45,9 +43,6 @@ final class Maintenance implements Compactor.Disk, AutoCloseable {
   private volatile long lastBulkNanos = System.nanoTime();
   private long lastSweepNanos = System.nanoTime();
   private long sweptHorizon;
-
-  /** The serials of the segments that this round of the patrol has yet to visit. */
-  private final Set<Long> unvisited = new HashSet<>();
 
   Maintenance(StoreHead head, Path folder, StoreOptions options, IdGroups idGroups) {
     this.head = head;
@@ -89,20 +84,10 @@ final class Maintenance implements Compactor.Disk, AutoCloseable {
     }
   }
 
-  /** Checks what queries read of the next segment, so that damage there is found in minutes. */
+  /** Verifies the files that something has written to, so that a repair starts at once. */
   void patrol() {
     try (StoreHead.Pin pin = head.pin()) {
-      List<Segment> segments = pin.state.segmentFiles();
-      if (segments.stream().noneMatch(segment -> unvisited.contains(segment.serial))) {
-        unvisited.clear();
-        segments.forEach(segment -> unvisited.add(segment.serial));
-      }
-      for (Segment segment : segments) {
-        if (unvisited.remove(segment.serial)) {
-          head.verifyQueryPart(segment);
-          return;
-        }
-      }
+      pin.state.segmentFiles().forEach(segment -> head.watch(segment.file::verifyIfTouched));
     }
   }
 
@@ -142,7 +127,7 @@ final class Maintenance implements Compactor.Disk, AutoCloseable {
       try (StoreHead.Pin pin = head.pin()) {
         jobs = planner.apply(pin.state.segments());
       }
-      jobs.forEach(compactor::merge);
+      jobs.forEach(job -> head.watch(() -> compactor.merge(job)));
       return !jobs.isEmpty();
     }
   }
@@ -170,7 +155,7 @@ final class Maintenance implements Compactor.Disk, AutoCloseable {
         () -> {
           Duration next = PAUSE_AFTER_FAILURE;
           try {
-            task.run();
+            head.watch(task);
             next = TICK;
           } catch (CancellationException e) {
             LOG.debug("compaction stopped, since the store is closing", e);

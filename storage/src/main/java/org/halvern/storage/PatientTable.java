@@ -96,11 +96,13 @@ public final class PatientTable {
   /** Verifies a file and registers every pair in it. */
   void load(Path folder, FileRef ref) {
     Path file = folder.resolve(ref.name());
-    ref.verify(file, StoreFiles.PATIENTS);
+
     StoreFiles.on(
         file,
         () -> {
-          try (DataInputStream in = SealedFile.stream(file)) {
+          SealedFile.Contents contents = SealedFile.read(file, StoreFiles.PATIENTS);
+          ref.expect(file, contents.checksum());
+          try (DataInputStream in = contents.body()) {
             for (int left = in.readInt(); left > 0; left--) {
               int number = in.readInt();
               register(new String(in.readNBytes(in.readInt()), UTF_8), number);

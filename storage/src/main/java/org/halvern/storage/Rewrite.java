@@ -145,7 +145,7 @@ final class Rewrite implements AutoCloseable {
 
   private void writeSegment() {
     if (rows.size() > 0) {
-      outputs.add(Segment.mapFresh(folder, SegmentWriter.write(rows, newestStamp, folder), true));
+      outputs.add(Segment.openFresh(folder, SegmentWriter.write(rows, newestStamp, folder), true));
       outputs.getLast().siblings = outputs.getFirst().serial;
       rows.clear();
     }

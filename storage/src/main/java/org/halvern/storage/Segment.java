@@ -2,9 +2,6 @@ package org.halvern.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -15,14 +12,13 @@ import java.util.function.IntConsumer;
 import org.halvern.storage.codec.IdColumn;
 import org.halvern.storage.codec.KeyIndex;
 import org.halvern.storage.codec.PackedColumn;
-import org.halvern.storage.codec.SealedFile;
 import org.halvern.storage.codec.Sections;
 import org.halvern.storage.codec.ValueColumn;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable, memory-mapped file of rows, sorted by series and then by moment. It is unmapped
- * when its last user releases it.
+ * An immutable file of rows, sorted by series and then by moment. All but its ids and their index
+ * is held in memory, until its last user releases it.
  *
  * <pre>
  * segment = IdColumn, KeyIndex, revision:PackedColumn,                    (read by writes alone)
@@ -32,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Segment extends RowSource {
   final FileRef ref;
-  final Path file;
+  final SegmentFile file;
   final int rows;
   final long diskBytes;
   final long queryBytes;
@@ -48,12 +44,6 @@ final class Segment extends RowSource {
 
   private final PackedColumn revisions;
   private final long[] stampRange;
-  private final Arena arena;
-  private final boolean ownsFile;
-
-  /** Of the part that queries read, as it was when a store mapped the file. */
-  private final int queryChecksum;
-
   private final AtomicInteger users = new AtomicInteger(1);
 
   /** Added to every birth. A bulk load's rows are all born at 0 until it is adopted. */
@@ -68,17 +58,15 @@ final class Segment extends RowSource {
   /** The serials of segments, loaded at the same time, that share no id with this one. */
   final Set<Long> strangers = ConcurrentHashMap.newKeySet();
 
-  private Segment(FileRef ref, Path file, boolean ownsFile, Arena arena, MemorySegment body) {
-    this.ref = ref;
+  private Segment(SegmentFile file) {
     this.file = file;
-    this.ownsFile = ownsFile;
-    this.arena = arena;
-    var sections = new Sections(body);
+    ref = file.ref;
+    Sections sections = file.sections();
     ids = new IdColumn(sections);
     idIndex = new KeyIndex(sections);
     revisions = new PackedColumn(sections.next());
-    diskBytes = body.byteSize();
-    queryBytes = diskBytes - sections.bytesRead();
+    diskBytes = sections.bodyBytes();
+    queryBytes = sections.copyRest();
     stampRange = sections.nextNumbers();
     births = new PackedColumn(sections.next());
     foldedKills = new FoldedKills(sections);
@@ -88,55 +76,27 @@ final class Segment extends RowSource {
     values = new ValueColumn(sections);
     rollups = Rollup.readAll(sections);
     rows = postings.size();
-    queryChecksum = ownsFile ? StoreFiles.on(file, this::checksumOfQueryPart) : 0;
-    if (ownsFile) {
-      // Otherwise the first queries would each take thousands of page faults.
-      body.asSlice(diskBytes - queryBytes).load();
-    }
   }
 
-  /** Maps a file that was just written. If it owns the file, the last release deletes it. */
-  static Segment mapFresh(Path folder, FileRef ref, boolean ownsFile) {
-    return map(ref, folder.resolve(ref.name()), ownsFile);
+  /** Opens a file that was just written. If it owns the file, the last release deletes it. */
+  static Segment openFresh(Path folder, FileRef ref, boolean ownsFile) {
+    return open(new SegmentFile(ref, folder.resolve(ref.name()), ownsFile));
   }
 
-  /** Verifies a file of another folder, and maps a link to it that the segment owns. */
+  /** Opens a link, which the segment owns, to a file of another folder. */
   static Segment borrow(Path folder, FileRef ref, Path workFolder) {
-    Path source = folder.resolve(ref.name());
-    ref.verify(source, StoreFiles.SEGMENT);
     Path link = workFolder.resolve(StoreFiles.newName("segment"));
-    StoreFiles.share(source, link);
-    return map(ref, link, true);
+    StoreFiles.share(folder.resolve(ref.name()), link);
+    return open(new SegmentFile(ref, link, true));
   }
 
-  @SuppressWarnings("MustBeClosedChecker") // The last release closes the arena.
-  private static Segment map(FileRef ref, Path file, boolean ownsFile) {
-    Arena arena = Arena.ofShared();
+  private static Segment open(SegmentFile file) {
     try {
-      MemorySegment body = StoreFiles.on(file, () -> SealedFile.map(file, arena));
-      return new Segment(ref, file, ownsFile, arena, body);
-    } catch (RuntimeException e) {
-      arena.close();
+      return new Segment(file);
+    } catch (RuntimeException | OutOfMemoryError e) {
+      file.close();
       throw e;
     }
-  }
-
-  void verify() {
-    ref.verify(file, StoreFiles.SEGMENT);
-  }
-
-  /** Cheaper than {@link #verify}: it reads a quarter of the file, which is in memory anyway. */
-  void verifyQueryPart() {
-    StoreFiles.on(
-        file,
-        () -> {
-          SealedFile.expect("timelines with checksum", queryChecksum, checksumOfQueryPart());
-          return file;
-        });
-  }
-
-  private int checksumOfQueryPart() throws IOException {
-    return SealedFile.checksumFrom(file, diskBytes - queryBytes);
   }
 
   /** Must be called before the segment becomes part of the store. */
@@ -174,10 +134,7 @@ final class Segment extends RowSource {
       if (last != null) {
         last.group().noteGone(rows);
       }
-      arena.close();
-      if (ownsFile) {
-        StoreFiles.delete(file);
-      }
+      file.close();
     }
   }
 

@@ -55,7 +55,7 @@ final class StoreFiles {
             if (Files.exists(file)) {
               throw e;
             }
-            throw new SealedFile.DamageException("the file is missing");
+            throw SealedFile.missing();
           } catch (FileSystemException | UnsupportedOperationException e) {
             sync(Files.copy(file, target));
             return target;

@@ -83,18 +83,10 @@ final class StoreHead {
     return new Retention(state.horizon(), Stamps.of(unsure), state.withdrawn());
   }
 
-  /** Verifies a segment. Once one has failed, the store refuses everything. */
-  void verify(Segment segment) {
-    check(segment::verify);
-  }
-
-  void verifyQueryPart(Segment segment) {
-    check(segment::verifyQueryPart);
-  }
-
-  private void check(Runnable verification) {
+  /** Runs work that reads files. Once any has found damage, the store refuses everything. */
+  void watch(Runnable work) {
     try {
-      verification.run();
+      work.run();
     } catch (CorruptStoreException e) {
       corruption = e;
       throw e;
@@ -129,7 +121,7 @@ final class StoreHead {
     segments.forEach(layer -> layer.segment().release());
   }
 
-  /** A state whose segments stay mapped until this is closed. */
+  /** A state whose segments stay open until this is closed. */
   static final class Pin implements AutoCloseable {
     final StoreState state;
     private final AtomicBoolean released = new AtomicBoolean();

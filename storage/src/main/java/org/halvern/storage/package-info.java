@@ -10,8 +10,8 @@
  * (a code with a unit) the moments of its rows.
  *
  * <p>Invariants: the outcome of a write depends only on the writes before it, never on how rows are
- * laid out; the highest stored revision of an id is never dropped; no file is read before its
- * checksum has been verified.
+ * laid out; the highest stored revision of an id is never dropped; no byte is decoded but from a
+ * private copy whose checksum was verified.
  */
 @NullMarked
 package org.halvern.storage;

@@ -86,7 +86,7 @@ final class CheckpointTest {
     store.checkpoint(folder.resolve("saved"));
     Path manifest = folder.resolve("saved/store.manifest");
     byte[] body;
-    try (DataInputStream in = SealedFile.stream(manifest)) {
+    try (DataInputStream in = SealedFile.read(manifest, StoreFiles.CHECKPOINT_MANIFEST).body()) {
       body = in.readAllBytes();
     }
     Files.delete(manifest);

@@ -7,7 +7,6 @@ import static org.halvern.storage.Fixtures.event;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -53,36 +52,6 @@ final class CorruptionTest {
     assertThatThrownBy(() -> open(checkpoint))
         .isInstanceOf(CorruptStoreException.class)
         .hasMessageContaining("expected the file with checksum");
-  }
-
-  @Test
-  void compactionDoesNotGiveDamagedBytesAFreshChecksum() throws IOException {
-    try (EventStore store = open(checkpointOfTwoSegments())) {
-      for (Path segment : files(folder.resolve("work"), ".segment")) {
-        byte[] bytes = Files.readAllBytes(segment);
-        bytes[bytes.length / 2] ^= 1;
-        Files.write(segment, bytes, StandardOpenOption.WRITE);
-      }
-      assertThatThrownBy(store::compact).isInstanceOf(CorruptStoreException.class);
-      assertThatThrownBy(() -> store.view(2, List.of())).isInstanceOf(CorruptStoreException.class);
-      assertThatThrownBy(() -> store.apply(3, FIRST)).isInstanceOf(CorruptStoreException.class);
-    }
-  }
-
-  @Test
-  void oneRoundOfThePatrolFindsDamageToWhatQueriesRead() throws IOException {
-    try (EventStore store = open(checkpointOfTwoSegments())) {
-      for (int step = 0; step < 4; step++) {
-        store.maintenance().patrol();
-      }
-      Segment last = store.head().state().segmentFiles().getLast();
-      byte[] bytes = Files.readAllBytes(last.file);
-      bytes[(int) (bytes.length - last.queryBytes)] ^= 1;
-      Files.write(last.file, bytes, StandardOpenOption.WRITE);
-      store.maintenance().patrol();
-      assertThatThrownBy(store.maintenance()::patrol).isInstanceOf(CorruptStoreException.class);
-      assertThatThrownBy(() -> store.view(2, List.of())).isInstanceOf(CorruptStoreException.class);
-    }
   }
 
   @Test

@@ -24,7 +24,9 @@ import org.halvern.node.config.Names;
 import org.halvern.node.http.Json;
 import org.halvern.replication.Mark;
 import org.halvern.replication.Replicas;
+import org.halvern.site.state.Contents;
 import org.halvern.site.state.Folders;
+import org.halvern.storage.EventStore;
 
 /**
  * A backup is a zip file: first {@code halvern-backup.json}, the {@link Label}, and then the files
@@ -76,7 +78,12 @@ public final class BackupFile {
                 .put("bytes", bytes)));
     for (Path file : files) {
       zip.putNextEntry(new ZipEntry(checkpoint.relativize(file).toString()));
-      Files.copy(file, zip);
+      if (Contents.isStoreFile(file)) {
+        // The replica's own checksum of a file may have been taken after it was damaged.
+        EventStore.copyChecked(file, zip);
+      } else {
+        Files.copy(file, zip);
+      }
     }
     zip.close();
   }

@@ -5,11 +5,13 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.halvern.model.Refusal;
 import org.halvern.node.NodeContext;
 import org.halvern.replication.Mark;
 import org.halvern.replication.Replica;
 import org.halvern.replication.Witness;
 import org.halvern.site.state.Folders;
+import org.halvern.storage.CorruptStoreException;
 
 /** Backs a running replica up, without holding up its writes or queries. */
 public record Backups(NodeContext node, Replica replica, Witness ledger, Path scratch) {
@@ -25,6 +27,9 @@ public record Backups(NodeContext node, Replica replica, Witness ledger, Path sc
       Path checkpoint = folder.resolve("checkpoint");
       Mark mark = replica.backUp(checkpoint);
       BackupFile.write(node.cluster().id(), node.self().requireSite(), mark, checkpoint, output);
+    } catch (CorruptStoreException e) {
+      replica.reportDamage(String.valueOf(e.getMessage()));
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "this replica is damaged; try another");
     } finally {
       Folders.discard(folder);
     }

@@ -87,6 +87,12 @@ public final class Contents {
     }
   }
 
+  /** Whether the store wrote this file of a checkpoint. */
+  public static boolean isStoreFile(Path file) {
+    String name = String.valueOf(file.getFileName());
+    return name.startsWith(StagedLoads.SAVED_PREFIX) || EventStore.isFileName(name);
+  }
+
   public EventStore store() {
     return store;
   }

@@ -28,6 +28,8 @@ import org.halvern.storage.PreparedBulk;
  * because one replica took them for orphans.
  */
 public final class StagedLoads {
+  static final String SAVED_PREFIX = "staged-";
+
   private record Staged(StagedLoad load, Path folder, CompletableFuture<PreparedBulk> prepared) {}
 
   private final Path parent;
@@ -155,6 +157,6 @@ public final class StagedLoads {
   }
 
   private static Path savedFileOf(StagedLoad load, int index, Path checkpoint) {
-    return checkpoint.resolve("staged-%016x-%d".formatted(load.getLoadId(), index));
+    return checkpoint.resolve(SAVED_PREFIX + "%016x-%d".formatted(load.getLoadId(), index));
   }
 }

@@ -20,6 +20,7 @@ import org.halvern.site.proto.StagedLoad;
 import org.halvern.site.state.Commands;
 import org.halvern.site.state.Folders;
 import org.halvern.storage.BulkWriter;
+import org.halvern.storage.CorruptStoreException;
 import org.halvern.storage.StoreOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,7 +74,7 @@ public final class BulkLoader {
       List<Path> files = Folders.list(folder);
       Logged logged = log.accepted(() -> stageAndAdopt(files));
       return new Loaded(log.acknowledge(logged, Deadline.after(COMMIT_TIMEOUT)), events);
-    } catch (UncheckedIOException e) {
+    } catch (UncheckedIOException | CorruptStoreException e) {
       LOG.warn("A bulk load failed", e);
       log.replica().requireRoom();
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "this replica could not write the load to disk");

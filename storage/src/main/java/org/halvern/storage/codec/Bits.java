@@ -3,7 +3,7 @@ package org.halvern.storage.codec;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 
-/** Little-endian words and bit fields, in memory maps and in plain bitsets. */
+/** Little-endian words and bit fields, off the heap and in plain bitsets. */
 public final class Bits {
   public static final ValueLayout.OfLong LONG =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);

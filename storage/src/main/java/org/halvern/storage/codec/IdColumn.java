@@ -13,7 +13,7 @@ package org.halvern.storage.codec;
 public final class IdColumn {
   private final byte[] alphabet;
   private final int width;
-  private final Region ranks;
+  private final PagedSection ranks;
   private final long usualLength;
   private final PackedColumn drift;
 
@@ -22,7 +22,7 @@ public final class IdColumn {
     alphabet = new byte[letters.size()];
     letters.copyTo(0, alphabet, 0, alphabet.length);
     width = Bits.widthOf(alphabet.length - 1L);
-    ranks = sections.next();
+    ranks = sections.nextOnDisk();
     usualLength = sections.nextNumbers()[0];
     drift = new PackedColumn(sections.next());
   }

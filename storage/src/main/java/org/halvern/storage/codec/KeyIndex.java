@@ -20,11 +20,14 @@ public final class KeyIndex {
 
   private static final int ROWS_PER_BUCKET_BITS = 4;
 
+  /** An index this small has no {@link KeyLocator} before it, so every write asks it. */
+  private static final int MAX_ROWS_IN_MEMORY = 1 << 18;
+
   private final int size;
   private final int rowBits;
   private final int restBits;
   private final int entryBits;
-  private final Region entries;
+  private final BitFields entries;
   private final PackedColumn buckets;
 
   public KeyIndex(Sections sections) {
@@ -32,7 +35,7 @@ public final class KeyIndex {
     rowBits = rowBits(size);
     restBits = restBits(size);
     entryBits = restBits + rowBits;
-    entries = sections.next();
+    entries = size <= MAX_ROWS_IN_MEMORY ? sections.next() : sections.nextOnDisk();
     buckets = new PackedColumn(sections.next());
   }
 
@@ -112,7 +115,9 @@ public final class KeyIndex {
    */
   public long touch(long key) {
     int first = (int) buckets.get((int) (key >>> restBits));
-    return stored(first) + stored(Math.min(size, first + (1 << ROWS_PER_BUCKET_BITS) - 1));
+    return entries instanceof Region
+        ? stored(first) + stored(Math.min(size, first + (1 << ROWS_PER_BUCKET_BITS) - 1))
+        : first;
   }
 
   private long stored(int at) {

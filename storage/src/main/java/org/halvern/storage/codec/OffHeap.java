@@ -15,7 +15,7 @@ public final class OffHeap implements AutoCloseable {
   private OffHeap(Supplier<Arena> arenas, long bytes) {
     this.arenas = arenas;
     arena = arenas.get();
-    memory = arena.allocate(bytes, Long.BYTES);
+    memory = HugePages.allocate(arena, bytes);
     region = new Region(memory);
   }
 
@@ -41,7 +41,7 @@ public final class OffHeap implements AutoCloseable {
 
   private void grow(long bytes) {
     Arena next = arenas.get();
-    MemorySegment grown = next.allocate(Math.max(bytes, 2 * memory.byteSize()), Long.BYTES);
+    MemorySegment grown = HugePages.allocate(next, Math.max(bytes, 2 * memory.byteSize()));
     grown.copyFrom(memory);
     arena.close();
     arena = next;

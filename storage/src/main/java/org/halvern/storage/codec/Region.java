@@ -5,11 +5,11 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /**
- * Little-endian access to up to 2 GB outside the heap, checked for bounds and for use after
- * unmapping. It reads through a buffer, which is far cheaper than the segment itself until the
+ * Little-endian access to up to 2 GB outside the heap, checked for bounds and for use after it is
+ * freed. It reads through a buffer, which is far cheaper than the segment itself until the
  * optimizing compiler has run, and about as fast after.
  */
-public final class Region {
+public final class Region implements BitFields {
   private final ByteBuffer buffer;
 
   Region(MemorySegment memory) {
@@ -45,6 +45,7 @@ public final class Region {
   }
 
   /** The bit field at an offset. Eight bytes must be readable from its first byte on. */
+  @Override
   public long field(long bitOffset, long mask) {
     return (buffer.getLong((int) (bitOffset >>> 3)) >>> (bitOffset & 7)) & mask;
   }

@@ -1,21 +1,21 @@
 package org.halvern.storage.codec;
 
-import java.io.BufferedInputStream;
+import com.google.common.io.ByteSource;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.zip.CRC32C;
 import org.halvern.model.UnknownFormatException;
 
@@ -29,7 +29,13 @@ import org.halvern.model.UnknownFormatException;
 public final class SealedFile {
   static final int MAGIC = 'H' | 'L' << 8 | 'V' << 16 | 'N' << 24;
   static final int HEADER_BYTES = 8;
+  static final int TRAILER_BYTES = Integer.BYTES;
+
+  /** A whole number of {@link CheckedFile}'s pages. */
   private static final int CHUNK_BYTES = 1 << 16;
+
+  /** The CRC-32C of any bytes followed by their own. */
+  private static final int CHECKSUM_OF_INTACT_FILE = 0x48674BC7;
 
   /** What a file holds, the version that this release writes, and the oldest that it reads. */
   public record Format(int kind, int version, int oldestVersion) {
@@ -53,6 +59,15 @@ public final class SealedFile {
     void write(DataOutputStream out) throws IOException;
   }
 
+  /** A verified file on the heap. */
+  public record Contents(int checksum, int version, DataInputStream body) {}
+
+  /** Receives a file's bytes in order, before they are known to be intact. */
+  @FunctionalInterface
+  interface Chunks {
+    void accept(byte[] chunk, int length) throws IOException;
+  }
+
   private SealedFile() {}
 
   /** Writes and syncs a new file, and returns its checksum. */
@@ -69,74 +84,72 @@ public final class SealedFile {
 
   /** Reads the whole file, and returns its checksum if it is intact and of this format. */
   public static int verify(Path file, Format format) throws IOException {
+    return verify(file, format, (_, _) -> {});
+  }
+
+  static int verify(Path file, Format format, Chunks chunks) throws IOException {
+    Envelope found = scan(file, chunks);
+    expect("kind", format.kind(), found.kind);
+    if (found.version < format.oldestVersion() || found.version > format.version()) {
+      throw new UnknownFormatException(file.toString(), found.version, format.version());
+    }
+    return found.checksum;
+  }
+
+  /** Reads a file once, so that the bytes which were verified are the bytes which are decoded. */
+  public static Contents read(Path file, Format format) throws IOException {
+    List<ByteSource> chunks = new ArrayList<>();
+    int checksum =
+        verify(
+            file,
+            format,
+            (chunk, length) -> chunks.add(ByteSource.wrap(Arrays.copyOf(chunk, length))));
+    var in = new DataInputStream(ByteSource.concat(chunks).openStream());
+    int version = littleEndian(in.readNBytes(HEADER_BYTES)).getShort(HEADER_BYTES - Short.BYTES);
+    return new Contents(checksum, version, in);
+  }
+
+  /** Copies a file of any kind, and then throws if what it copied was damaged. */
+  public static void copy(Path file, OutputStream out) throws IOException {
+    scan(file, (chunk, length) -> out.write(chunk, 0, length));
+  }
+
+  private record Envelope(int kind, int version, int checksum) {}
+
+  private static Envelope scan(Path file, Chunks chunks) throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
       var crc = new CRC32C();
-      byte[] header = in.readNBytes(HEADER_BYTES);
-      crc.update(header);
-      digest(in, Files.size(file) - HEADER_BYTES - Integer.BYTES, crc);
-      byte[] trailer = in.readNBytes(Integer.BYTES);
-      if (header.length < HEADER_BYTES || trailer.length < Integer.BYTES) {
+      byte[] chunk = new byte[CHUNK_BYTES];
+      int length = in.readNBytes(chunk, 0, CHUNK_BYTES);
+      if (length < HEADER_BYTES + TRAILER_BYTES) {
         throw new DamageException("the file is cut short");
       }
-      int found = (int) crc.getValue();
-      expect("checksum", littleEndian(trailer).getInt(), found);
-      ByteBuffer fields = littleEndian(header);
-      expect("magic number", MAGIC, fields.getInt());
-      expect("kind", format.kind(), fields.getShort());
-      int version = fields.getShort();
-      if (version < format.oldestVersion() || version > format.version()) {
-        throw new UnknownFormatException(file.toString(), version, format.version());
+      ByteBuffer header = littleEndian(Arrays.copyOf(chunk, HEADER_BYTES));
+      int lastFourBytes = 0;
+      for (; length > 0; length = in.readNBytes(chunk, 0, CHUNK_BYTES)) {
+        crc.update(chunk, 0, length);
+        for (int at = Math.max(0, length - TRAILER_BYTES); at < length; at++) {
+          lastFourBytes = lastFourBytes >>> 8 | chunk[at] << 24;
+        }
+        chunks.accept(chunk, length);
       }
-      return found;
+      if ((int) crc.getValue() != CHECKSUM_OF_INTACT_FILE) {
+        throw new DamageException("it fails its checksum, %08x".formatted(lastFourBytes));
+      }
+      expect("magic number", MAGIC, header.getInt());
+      return new Envelope(header.getShort(), header.getShort(), lastFourBytes);
     } catch (NoSuchFileException e) {
-      throw new DamageException("the file is missing");
+      throw missing();
     }
   }
 
-  /** The CRC-32C of a file from an offset in its body to its end. */
-  public static int checksumFrom(Path file, long bodyOffset) throws IOException {
-    try (FileChannel channel = FileChannel.open(file)) {
-      var crc = new CRC32C();
-      channel.position(HEADER_BYTES + bodyOffset);
-      digest(Channels.newInputStream(channel), channel.size() - channel.position(), crc);
-      return (int) crc.getValue();
-    } catch (NoSuchFileException e) {
-      throw new DamageException("the file is missing");
-    }
-  }
-
-  private static void digest(InputStream in, long bytes, CRC32C crc) throws IOException {
-    byte[] chunk = new byte[CHUNK_BYTES];
-    for (long left = bytes; left > 0; left -= CHUNK_BYTES) {
-      crc.update(chunk, 0, in.readNBytes(chunk, 0, (int) Math.min(left, CHUNK_BYTES)));
-    }
+  public static DamageException missing() {
+    return new DamageException("the file is missing");
   }
 
   public static void expect(String what, int expected, int found) throws DamageException {
     if (expected != found) {
       throw new DamageException("expected %s %08x, found %08x".formatted(what, expected, found));
-    }
-  }
-
-  /** The format version of a verified file. */
-  public static int versionOf(Path file) throws IOException {
-    try (InputStream in = Files.newInputStream(file)) {
-      return littleEndian(in.readNBytes(HEADER_BYTES)).getShort(HEADER_BYTES - Short.BYTES);
-    }
-  }
-
-  /** The body of a verified file, as a stream. */
-  public static DataInputStream stream(Path file) throws IOException {
-    var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)));
-    in.skipNBytes(HEADER_BYTES);
-    return in;
-  }
-
-  /** The body of a verified file, mapped until the arena closes. */
-  public static MemorySegment map(Path file, Arena arena) throws IOException {
-    try (FileChannel channel = FileChannel.open(file)) {
-      long bodyBytes = channel.size() - HEADER_BYTES - Integer.BYTES;
-      return channel.map(FileChannel.MapMode.READ_ONLY, HEADER_BYTES, bodyBytes, arena);
     }
   }
 

@@ -1,7 +1,7 @@
 /**
  * Byte formats that know nothing of events: checksummed files, and columns that are read in place
- * from a memory map. Each class documents its bytes. Readers trust them, because {@link
- * org.halvern.storage.codec.SealedFile} has checked the whole file before any reader sees it.
+ * without decoding. Each class documents its bytes. Readers trust them, because they see only
+ * copies that {@link org.halvern.storage.codec.CheckedFile} has checked.
  */
 @NullMarked
 package org.halvern.storage.codec;

@@ -24,6 +24,8 @@ import org.junit.jupiter.api.io.TempDir;
 final class ColumnsTest {
   private static final SealedFile.Format FORMAT = new SealedFile.Format(9, 1);
 
+  private final List<CheckedFile> opened = new ArrayList<>();
+
   @TempDir private Path folder;
   private final Arena arena = Arena.ofConfined();
   private final SplittableRandom random = new SplittableRandom(1);
@@ -32,6 +34,7 @@ final class ColumnsTest {
   @AfterEach
   void unmap() {
     arena.close();
+    opened.forEach(CheckedFile::close);
   }
 
   @Test
@@ -166,7 +169,7 @@ final class ColumnsTest {
     for (int i = 0; i < ids.size(); i++) {
       assertThat(column.get(i)).isEqualTo(ids.get(i));
     }
-    return (double) sections.bytesRead() / ids.size();
+    return (double) sections.bodyBytes() / ids.size();
   }
 
   @Test
@@ -214,6 +217,8 @@ final class ColumnsTest {
       body.accept(out);
       assertThat(out.seal()).isEqualTo(SealedFile.verify(file, FORMAT));
     }
-    return new Sections(SealedFile.map(file, arena));
+    var checked = new CheckedFile(file, FORMAT, IllegalStateException::new);
+    opened.add(checked);
+    return new Sections(checked, arena);
   }
 }

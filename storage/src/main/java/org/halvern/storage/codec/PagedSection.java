@@ -1,0 +1,51 @@
+package org.halvern.storage.codec;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A section that stays on disk. It keeps the last few checked pages, so that reading in order costs
+ * one system call a page. Safe for many threads.
+ */
+final class PagedSection implements BitFields {
+  private static final int PAGES_KEPT = 8;
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /** Its fields are final, so threads share it without a lock. */
+  @SuppressWarnings("ArrayRecordComponent") // Pages are never compared.
+  private record Page(int number, byte[] bytes) {}
+
+  private final CheckedFile file;
+  private final long start;
+  private final @Nullable Page[] kept = new Page[PAGES_KEPT];
+
+  /** The start is a multiple of eight, so that no word lies in two pages. */
+  PagedSection(CheckedFile file, long start) {
+    this.file = file;
+    this.start = start;
+  }
+
+  @Override
+  public long field(long bitOffset, long mask) {
+    long at = start + (bitOffset >>> 6) * Long.BYTES;
+    int shift = (int) bitOffset & 63;
+    long bits = wordAt(at) >>> shift;
+    if (shift > Long.numberOfLeadingZeros(mask)) {
+      bits |= wordAt(at + Long.BYTES) << -shift;
+    }
+    return bits & mask;
+  }
+
+  private long wordAt(long at) {
+    int number = (int) (at >>> CheckedFile.PAGE_SHIFT);
+    Page page = kept[number & (PAGES_KEPT - 1)];
+    if (page == null || page.number != number) {
+      page = new Page(number, file.page(number));
+      kept[number & (PAGES_KEPT - 1)] = page;
+    }
+    return (long) WORDS.get(page.bytes, (int) at & (CheckedFile.PAGE_BYTES - 1));
+  }
+}

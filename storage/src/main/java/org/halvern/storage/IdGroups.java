@@ -14,9 +14,6 @@ final class IdGroups implements AutoCloseable {
   /** A smaller share of a full segment is soon compacted, and would waste a place. */
   private static final int SMALLEST_SHARE = 16;
 
-  /** Fewer large segments than this are not worth the memory between bulk loads. */
-  private static final int FEWEST_SEGMENTS = 8;
-
   private static final int ROWS_PER_SPARE_ROW = 8;
 
   private final int segmentRows;
@@ -45,10 +42,6 @@ final class IdGroups implements AutoCloseable {
    * @param growing whether bulk loads are expected, for which spare room is kept
    */
   synchronized void tend(List<Segment> segments, boolean growing) {
-    if (segments.stream().filter(this::isLarge).count() < FEWEST_SEGMENTS) {
-      retireIf(group -> !growing || group.isMostlyGone());
-      return;
-    }
     long spareRows = rowsOf(segments) / ROWS_PER_SPARE_ROW;
     retireIf(
         group ->

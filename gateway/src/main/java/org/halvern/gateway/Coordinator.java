@@ -23,10 +23,11 @@ import org.halvern.ledger.Snapshots;
 import org.halvern.model.Directory;
 import org.halvern.model.Snapshot;
 import org.halvern.node.Deadline;
+import org.halvern.node.work.Priority;
 
 /** Takes one query from its text to its answer: parse, wait for a place, get a snapshot, run. */
 record Coordinator(
-    Lanes lanes,
+    Admission admission,
     Snapshots snapshots,
     Directories directories,
     Vocabularies vocabularies,
@@ -35,9 +36,6 @@ record Coordinator(
 
   /** Kept back from the client's time limit, for the answer to reach it. */
   private static final long DELIVERY_NANOS = MILLISECONDS.toNanos(150);
-
-  /** A query that would start with less time than this is refused instead. */
-  private static final long LEAST_RUN_NANOS = SECONDS.toNanos(1);
 
   /** Runs outlast the deadline, so that it is always the supervisor that ends them. */
   private static final long RUN_OVERTIME_NANOS = SECONDS.toNanos(1);
@@ -54,31 +52,38 @@ record Coordinator(
     long timeoutNanos = request.timeout().toNanos();
     Deadline deadline =
         new Deadline(startNanos + timeoutNanos - Math.min(DELIVERY_NANOS, timeoutNanos / 10));
-    long lastStart = deadline.endNanos() - Math.min(LEAST_RUN_NANOS, timeoutNanos / 4);
     ParsedQuery written = parse(request.text());
-    try (Admission.Ticket _ = lanes.of(written).enter(token, lastStart, abandoned)) {
+    Priority guess = Priority.fresh();
+    guess.expect(Costs.guessNanos(written));
+    try (Admission.Ticket ticket = admission.enter(token, guess.isHeavy(), deadline, abandoned)) {
       long admitted = System.nanoTime();
+      // From now, not from its arrival: queries of a burst then finish in the order they started.
+      Priority priority = Priority.of(0, guess.costMicros());
       Act act = Act.query(token, request.text(), request.options());
       Snapshots.Found found = snapshots.take(request.snapshot(), act, deadline.left()).join();
       Snapshot snapshot = found.snapshot();
       Directory directory = directories.covering(snapshot, deadline.left()).join();
       long ready = System.nanoTime();
 
-      ParsedQuery query =
-          written.usesVocabulary()
-              ? written.expand(vocabularies.hierarchy(snapshot.vocabularyVersion(), deadline))
-              : written;
+      ParsedQuery query = written;
+      if (written.usesVocabulary()) {
+        query = written.expand(vocabularies.hierarchy(snapshot.vocabularyVersion(), deadline));
+        reclassify(ticket, priority, Costs.guessNanos(query));
+      }
       Question question = Question.of(query, request.attrition(), request.index());
       Setting setting =
-          new Setting(snapshot, directory, startNanos, deadline.endNanos() + RUN_OVERTIME_NANOS);
+          new Setting(snapshot, directory, priority, deadline.endNanos() + RUN_OVERTIME_NANOS);
+      QueryRun.Weighing weighing =
+          weight -> reclassify(ticket, priority, Costs.measuredNanos(weight));
       Supervisor.Outcome<Findings> outcome =
           Supervisor.answer(
               sites,
               snapshot.sites().keySet(),
               found.retiredSites(),
               deadline.endNanos(),
-              missing -> runs.start(question, setting, missing),
+              missing -> runs.start(question, setting, missing, weighing),
               abandoned);
+      ticket.finished();
       return new Answer(
           query,
           snapshot,
@@ -92,13 +97,19 @@ record Coordinator(
     }
   }
 
+  private static void reclassify(Admission.Ticket ticket, Priority priority, long costNanos)
+      throws InterruptedException {
+    priority.expect(costNanos);
+    ticket.moveTo(priority.isHeavy());
+  }
+
   /** Under the scheduler, which bounds how many megabyte texts are being parsed at once. */
   ParsedQuery parse(String text) {
     AtomicReference<ParsedQuery> parsed = new AtomicReference<>();
     // Counting its length as time spent lets short texts pass a queue of long ones.
     runs.resources()
         .scheduler()
-        .job(0, 100L * text.length(), () -> false)
+        .job(Priority.fresh(), 100L * text.length(), () -> false)
         .run(1, _ -> parsed.set(ParsedQuery.parse(text)));
     return Objects.requireNonNull(parsed.get());
   }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.halvern.gateway.admission.Admission;
 import org.halvern.gateway.admission.MemoryBudget;
 import org.halvern.gateway.codes.CodeCensus;
 import org.halvern.gateway.codes.CodeRoutes;
@@ -33,11 +34,13 @@ import org.halvern.workbench.Workbench;
 
 /** One running gateway. */
 public final class GatewayNode implements AutoCloseable {
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+
   private final NodeContext node;
-  private final Scheduler scheduler = new Scheduler(Runtime.getRuntime().availableProcessors());
+  private final Scheduler scheduler = new Scheduler(CORES);
   private final SiteHealth health;
   private final SiteCaller siteCaller;
-  private final Lanes lanes;
+  private final Admission admission;
   private final Future<?> beats;
 
   /** The gateway's {@link org.halvern.node.NodeRole}. */
@@ -76,7 +79,9 @@ public final class GatewayNode implements AutoCloseable {
     MemoryBudget memory = new MemoryBudget(settings.memoryBytes());
     metrics.gauge("halvern.gateway.query.memory.bytes", memory, MemoryBudget::usedBytes);
     siteCaller = new SiteCaller(node.rpcClient(), health, metrics);
-    lanes = new Lanes(settings, memory, metrics);
+    admission =
+        new Admission(settings.light(CORES), settings.heavy(), memory, scheduler::hasFreeCore);
+    admission.reportTo(metrics);
     Resources resources =
         new Resources(
             siteCaller,
@@ -86,7 +91,7 @@ public final class GatewayNode implements AutoCloseable {
     Peers peers = new Peers(node);
     Coordinator coordinator =
         new Coordinator(
-            lanes,
+            admission,
             snapshots,
             directories,
             vocabularies,
@@ -116,8 +121,7 @@ public final class GatewayNode implements AutoCloseable {
 
   private void serveCodes(LedgerClient ledger, VocabularyStore vocabularies) {
     CodeCensus census = new CodeCensus(siteCaller, health);
-    new CodeRoutes(
-            ledger.snapshots(), ledger.audit(), vocabularies, census, lanes.light(), scheduler)
+    new CodeRoutes(ledger.snapshots(), ledger.audit(), vocabularies, census, admission, scheduler)
         .addTo(node.http());
   }
 

@@ -2,12 +2,13 @@ package org.halvern.gateway;
 
 import java.util.Arrays;
 import java.util.stream.Stream;
+import org.halvern.gateway.admission.Admission;
 import org.halvern.match.merge.Refinement;
 
 /**
  * A gateway's limits. docs/configuration.md lists the system properties that change them.
  *
- * @param lightPlaces how many light queries may run at once; most of their time is spent waiting
+ * @param lightPlaces the most light queries that run at once, while they leave cores idle
  * @param memoryBytes the heap that queries may hold; the directory needs the rest
  * @param sharePatients the fewest patients worth giving to another gateway
  */
@@ -28,6 +29,15 @@ record GatewaySettings(
         Runtime.getRuntime().maxMemory() / 2,
         positive("halvern.gateway.sharePatients", 250_000),
         runs == null ? Refinement.DEFAULT : refinement(runs));
+  }
+
+  /** A light query keeps a core or more busy, and a heavy one all that there are. */
+  Admission.Limits light(int cores) {
+    return new Admission.Limits(Math.max(4, cores), lightPlaces, queueLength);
+  }
+
+  Admission.Limits heavy() {
+    return new Admission.Limits(2, heavyPlaces, queueLength);
   }
 
   private static int positive(String property, int otherwise) {

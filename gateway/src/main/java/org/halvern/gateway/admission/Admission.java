@@ -1,140 +1,228 @@
 package org.halvern.gateway.admission;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
-import java.util.ArrayList;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import org.halvern.model.Refusal;
+import org.halvern.node.Deadline;
 
 /**
- * A lane of running queries with a bounded queue before it. A gateway has one lane for light
- * queries and one for heavy ones, so that neither kind can keep the other out.
+ * Decides when queries start. There is a {@link Lane} for light queries and one for heavy ones.
  *
- * <p>A free place goes to the token with the fewest queries running, and among its queries to the
- * oldest. No token holds more than three quarters of the places or of the queue, so a newcomer need
- * not wait for another's long query to end.
+ * <p>Running more queries than keep the cores busy only makes all of them late together. So few are
+ * sure of a place, and more start only while cores stand idle, as when a slow site holds the others
+ * up. The rest wait, using nothing, and are refused once they could no longer finish. Heavy queries
+ * also wait while light ones do: one of them costs as much as dozens of the others.
  */
 public final class Admission {
-  private static final long POLL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
 
-  private final String kind;
-  private final int places;
-  private final int queueLength;
-  private final MemoryBudget memory;
-  private final Multiset<String> running = HashMultiset.create();
-  private final List<Ticket> waiting = new ArrayList<>();
+  /** However many light queries wait, a heavy one may start this long after the last. */
+  private static final long HEAVY_TURN_NANOS = SECONDS.toNanos(10);
 
   /**
-   * @param kind "light" or "heavy", for refusals
-   * @param memory while it is tight, a query starts only in an empty lane
+   * A lane's limits.
+   *
+   * @param surePlaces how many may run however busy the cores are
+   * @param places how many may ever run
    */
-  public Admission(String kind, int places, int queueLength, MemoryBudget memory) {
-    this.kind = kind;
-    this.places = places;
-    this.queueLength = queueLength;
+  public record Limits(int surePlaces, int places, int queueLength) {}
+
+  /** What the gateway's cores are doing at this moment. */
+  public interface Cores {
+    /** Whether such work would get one at once. Light work may run beside heavy work. */
+    boolean areFreeFor(boolean heavyWork);
+  }
+
+  private final Lane light;
+  private final Lane heavy;
+  private final MemoryBudget memory;
+  private final Cores cores;
+
+  public Admission(Limits light, Limits heavy, MemoryBudget memory, Cores cores) {
+    this.light = new Lane("light", light);
+    this.heavy = new Lane("heavy", heavy);
     this.memory = memory;
+    this.cores = cores;
+  }
+
+  public void reportTo(MeterRegistry metrics) {
+    for (Lane lane : List.of(light, heavy)) {
+      gauge("halvern.gateway.queries.running", lane, lane::running, metrics);
+      gauge("halvern.gateway.queries.waiting", lane, lane::waiting, metrics);
+    }
   }
 
   /**
    * Waits for a place.
    *
-   * @param giveUpNanos the {@link System#nanoTime} after which starting would be pointless
+   * @param deadline when the answer is due
    * @param abandoned asked now and then, on this thread
    * @throws Refusal if the queue is full, or no place comes in time
    */
-  public Ticket enter(String token, long giveUpNanos, BooleanSupplier abandoned) {
-    Ticket ticket = enqueue(token);
-    while (!ticket.admitted) {
-      long leftNanos = giveUpNanos - System.nanoTime();
-      if (leftNanos <= 0) {
-        ticket.close();
-        throw overloaded();
+  public Ticket enter(String token, boolean isHeavy, Deadline deadline, BooleanSupplier abandoned)
+      throws InterruptedException {
+    Ticket ticket = new Ticket(token, deadline, isHeavy ? heavy : light);
+    boolean entered = false;
+    try {
+      synchronized (this) {
+        ticket.queue();
       }
-      LockSupport.parkNanos(Math.min(leftNanos, POLL_NANOS));
-      if (!ticket.admitted && abandoned.getAsBoolean()) {
+      ticket.await(abandoned);
+      entered = true;
+      return ticket;
+    } finally {
+      if (!entered) {
         ticket.close();
-        throw new CancellationException();
       }
-      admit(); // Memory may have been freed by another lane.
     }
-    return ticket;
   }
 
-  public synchronized int running() {
-    return running.size();
+  private void gauge(String name, Lane lane, IntSupplier value, MeterRegistry metrics) {
+    Gauge.builder(name, () -> locked(value)).tag("lane", lane.kind).register(metrics);
   }
 
-  public synchronized int waiting() {
-    return waiting.size();
+  private synchronized int locked(IntSupplier value) {
+    return value.getAsInt();
   }
 
-  private synchronized Ticket enqueue(String token) {
-    long ownWaiting = waiting.stream().filter(other -> other.token.equals(token)).count();
-    if (waiting.size() >= queueLength || ownWaiting >= share(queueLength)) {
-      throw overloaded();
-    }
-    Ticket ticket = new Ticket(token);
-    waiting.add(ticket);
-    admit();
-    return ticket;
-  }
-
+  /** Starts whatever may start. An empty lane never waits for memory, or nothing would run. */
   private synchronized void admit() {
-    while (running.size() < places && (running.isEmpty() || !memory.isTight())) {
-      Ticket next = null;
-      int fewest = share(places);
-      for (Ticket ticket : waiting) {
-        if (running.count(ticket.token) < fewest) {
-          fewest = running.count(ticket.token);
-          next = ticket;
+    long now = System.nanoTime();
+    while (light.waiting() > 0
+        && (light.running() == 0 || !memory.isNearlySpent())
+        && light.hasPlace(now, cores.areFreeFor(/* heavyWork= */ false))
+        && startNext(light, now)) {}
+    while (heavy.waiting() > 0
+        && (light.waiting() == 0 || heavy.nanosSinceLastStart(now) > HEAVY_TURN_NANOS)
+        && (heavy.running() == 0 || !memory.isTight())
+        && heavy.hasPlace(now, cores.areFreeFor(/* heavyWork= */ true))
+        && startNext(heavy, now)) {}
+  }
+
+  private static boolean startNext(Lane lane, long now) {
+    Ticket next = lane.next();
+    if (next != null) {
+      next.start(now);
+    }
+    return next != null;
+  }
+
+  /** A place in a queue, and then in its lane. {@link Admission}'s lock guards it. */
+  public final class Ticket implements AutoCloseable {
+    final String token;
+    private final Deadline deadline;
+    private final long allowedNanos;
+    private Lane lane;
+    private boolean inLane;
+    private boolean closed;
+    private long startNanos;
+    private volatile CountDownLatch turn = new CountDownLatch(1);
+
+    private Ticket(String token, Deadline deadline, Lane lane) {
+      this.token = token;
+      this.deadline = deadline;
+      this.allowedNanos = deadline.left().toNanos();
+      this.lane = lane;
+    }
+
+    /**
+     * Moves to the lane that the query has proved to belong in. One that has proved heavy waits its
+     * turn there; one that has proved light runs on.
+     *
+     * @throws Refusal like {@link #enter}
+     */
+    public void moveTo(boolean isHeavy) throws InterruptedException {
+      synchronized (Admission.this) {
+        Lane proper = isHeavy ? heavy : light;
+        if (!closed && lane != proper) {
+          leave();
+          lane = proper;
+          if (isHeavy) {
+            queue();
+          } else {
+            start(System.nanoTime());
+            admit();
+          }
         }
       }
-      if (next == null) {
-        return;
-      }
-      waiting.remove(next);
-      running.add(next.token);
-      next.admitted = true;
-      LockSupport.unpark(next.thread);
+      await(() -> false);
     }
-  }
 
-  private static int share(int total) {
-    return Math.max(1, total * 3 / 4);
-  }
-
-  private Refusal overloaded() {
-    return new Refusal(
-        Refusal.Kind.UNAVAILABLE,
-        "overloaded: too many " + kind + " queries are waiting at this gateway; try again shortly");
-  }
-
-  /** A place in the queue, and then in the lane. */
-  public final class Ticket implements AutoCloseable {
-    private final String token;
-    private final Thread thread = Thread.currentThread();
-    private volatile boolean admitted;
-
-    private Ticket(String token) {
-      this.token = token;
+    /** Tells the lane how long its queries take now, so that it refuses those that would not. */
+    public void finished() {
+      synchronized (Admission.this) {
+        lane.noteRun(System.nanoTime() - startNanos);
+      }
     }
 
     @Override
     public void close() {
       synchronized (Admission.this) {
-        if (admitted) {
-          admitted = false;
-          running.remove(token);
-          admit();
-        } else {
-          waiting.remove(this);
+        closed = true;
+        leave();
+        turn.countDown();
+        admit();
+      }
+    }
+
+    private void queue() {
+      if (!lane.enqueue(this)) {
+        throw overloaded();
+      }
+      inLane = true;
+      turn = new CountDownLatch(1);
+      admit();
+    }
+
+    private void start(long now) {
+      lane.start(this, now);
+      inLane = true;
+      startNanos = now;
+      turn.countDown();
+    }
+
+    private void leave() {
+      if (inLane) {
+        inLane = false;
+        lane.remove(this);
+      }
+    }
+
+    private void await(BooleanSupplier abandoned) throws InterruptedException {
+      while (!turn.await(Math.min(POLL_NANOS, patienceNanos()), NANOSECONDS)) {
+        if (abandoned.getAsBoolean()) {
+          throw new CancellationException();
+        }
+        synchronized (Admission.this) {
+          if (turn.getCount() > 0 && patienceNanos() <= 0) {
+            throw overloaded();
+          }
+          admit(); // Cores or memory may have come free.
         }
       }
+    }
+
+    /** A slow site can make the typical run as long as the time limit, hence the half. */
+    private long patienceNanos() {
+      synchronized (Admission.this) {
+        return deadline.left().toNanos() - Math.min(lane.typicalRunNanos(), allowedNanos / 2);
+      }
+    }
+
+    private Refusal overloaded() {
+      return new Refusal(
+          Refusal.Kind.UNAVAILABLE,
+          "overloaded: this gateway has no room in time for another %s query; try again shortly"
+              .formatted(lane.kind));
     }
   }
 }

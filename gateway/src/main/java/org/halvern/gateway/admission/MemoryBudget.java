@@ -5,9 +5,16 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.halvern.model.Refusal;
 
-/** A number of heap bytes that requests draw on. One that would overdraw it is refused. */
+/**
+ * A number of heap bytes that requests draw on. One that would overdraw it is refused, and large
+ * ones together leave a quarter to the small.
+ */
 public final class MemoryBudget {
+  /** An account is large once it holds more than this part of the budget. */
+  private static final int LARGE_PART = 64;
+
   private final long limitBytes;
+  private final AtomicLong largeBytes = new AtomicLong();
   private final AtomicLong usedBytes = new AtomicLong();
   private final Map<String, AtomicLong> usedBytesByToken = new ConcurrentHashMap<>();
 
@@ -31,9 +38,18 @@ public final class MemoryBudget {
     return usedBytes.get();
   }
 
-  /** Whether more than half is in use, so that new work had better wait. */
+  /** Whether more than half is in use, so that heavy work had better wait. */
   boolean isTight() {
     return usedBytes.get() > limitBytes / 2;
+  }
+
+  /** Whether even light work had better wait. */
+  boolean isNearlySpent() {
+    return usedBytes.get() > limitBytes - limitBytes / 8;
+  }
+
+  private long largePart(long heldBytes) {
+    return heldBytes > limitBytes / LARGE_PART ? heldBytes : 0;
   }
 
   /** What one request holds, all of which closing gives back. */
@@ -61,7 +77,10 @@ public final class MemoryBudget {
             Refusal.Kind.UNAVAILABLE,
             "this token's requests hold its whole share of the gateway's memory; try again shortly");
       }
-      if (usedBytes.addAndGet(bytes) > limitBytes) {
+      long otherLarge = largeBytes.get() - largePart(heldBytes);
+      long large = largePart(heldBytes + bytes);
+      boolean crowds = large > 0 && otherLarge > 0 && otherLarge + large > limitBytes / 4 * 3;
+      if (usedBytes.addAndGet(bytes) > limitBytes || crowds) {
         usedBytes.addAndGet(-bytes);
         throw new Refusal(
             Refusal.Kind.UNAVAILABLE,
@@ -70,6 +89,7 @@ public final class MemoryBudget {
                     .formatted(limitBytes >> 20)
                 : "the gateway is short of memory; try again shortly");
       }
+      largeBytes.addAndGet(large - largePart(heldBytes));
       tokenBytes.addAndGet(bytes);
       heldBytes += bytes;
     }
@@ -77,6 +97,7 @@ public final class MemoryBudget {
     @Override
     public synchronized void close() {
       usedBytes.addAndGet(-heldBytes);
+      largeBytes.addAndGet(-largePart(heldBytes));
       tokenBytes.addAndGet(-heldBytes);
       heldBytes = 0;
       closed = true;

@@ -25,6 +25,7 @@ import org.halvern.model.Snapshot;
 import org.halvern.node.Deadline;
 import org.halvern.node.summaries.SiteCalls;
 import org.halvern.node.summaries.StoredCodes;
+import org.halvern.node.work.Priority;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,7 +112,7 @@ public final class CodeCensus {
     Conversation.Terms terms =
         new Conversation.Terms(
             snapshot,
-            now,
+            Priority.fresh(),
             now + SITE_PATIENCE_NANOS,
             () -> !watch.downAmong(List.of(site)).isEmpty(),
             _ -> {});

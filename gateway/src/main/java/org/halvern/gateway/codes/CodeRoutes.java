@@ -24,6 +24,7 @@ import org.halvern.node.http.HttpServer;
 import org.halvern.node.http.Json;
 import org.halvern.node.http.Parameters;
 import org.halvern.node.http.RequestBody;
+import org.halvern.node.work.Priority;
 import org.halvern.node.work.Scheduler;
 
 /** {@code GET /v1/codes}, and loading and fetching vocabularies. */
@@ -44,7 +45,7 @@ public final class CodeRoutes {
   private final AuditTrail audit;
   private final VocabularyStore vocabularies;
   private final CodeCensus census;
-  private final Admission lane;
+  private final Admission admission;
   private final Scheduler scheduler;
   private final Semaphore loading = new Semaphore(1);
 
@@ -53,13 +54,13 @@ public final class CodeRoutes {
       AuditTrail audit,
       VocabularyStore vocabularies,
       CodeCensus census,
-      Admission lane,
+      Admission admission,
       Scheduler scheduler) {
     this.snapshots = snapshots;
     this.audit = audit;
     this.vocabularies = vocabularies;
     this.census = census;
-    this.lane = lane;
+    this.admission = admission;
     this.scheduler = scheduler;
   }
 
@@ -69,7 +70,7 @@ public final class CodeRoutes {
     http.get("/v1/vocabularies/{version}", Permission.COUNT, (request, _) -> download(request));
   }
 
-  private void search(Context request, Principal principal) {
+  private void search(Context request, Principal principal) throws InterruptedException {
     String text = Objects.requireNonNullElse(request.queryParam("search"), "");
     if (text.length() > MOST_SEARCH_CHARS) {
       throw new Refusal(
@@ -78,7 +79,8 @@ public final class CodeRoutes {
     String wanted = request.queryParam("limit");
     int limit = wanted == null ? DEFAULT_HITS : (int) Parameters.number("limit", wanted, MOST_HITS);
     Deadline deadline = Deadline.after(SEARCH_TIMEOUT);
-    try (Admission.Ticket _ = lane.enter(principal.name(), deadline.endNanos(), () -> false)) {
+    try (Admission.Ticket _ =
+        admission.enter(principal.name(), /* isHeavy= */ false, deadline, () -> false)) {
       Snapshot snapshot = snapshots.newest(deadline.left()).join();
       long version = snapshot.vocabularyVersion();
       CodeCensus.Count count = census.at(snapshot, deadline);
@@ -87,7 +89,7 @@ public final class CodeRoutes {
       Disclosure disclosure = Disclosure.to(principal);
       List<CodeSearch.Hit> hits =
           new CodeSearch(text, limit, count.codes(), vocabulary, disclosure)
-              .run(scheduler.job(0, 0, deadline::passed));
+              .run(scheduler.job(Priority.fresh(), 0, deadline::passed));
       Json.send(request, 200, new Found(hits, count.missingSites(), version, disclosure.hides()));
     }
   }

@@ -53,11 +53,11 @@ final class LocalMerge implements Sites, AutoCloseable {
             SiteCalls.SUMMARIZE,
             new Conversation.Terms(
                 setting.snapshot(),
-                setting.startNanos(),
+                setting.priority(),
                 setting.endNanos(),
                 cancelled,
                 bytes -> memory.charge(HEAP_PER_REPLY_BYTE * bytes)));
-    Scheduler.Job job = resources.scheduler().job(setting.ageNanos(), 0, cancelled);
+    Scheduler.Job job = resources.scheduler().job(setting.priority(), 0, cancelled);
     network =
         new Network(
             setting.snapshot(), setting.directory(), resources.whereabouts(), this, job::run);

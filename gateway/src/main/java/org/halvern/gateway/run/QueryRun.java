@@ -17,6 +17,11 @@ import org.halvern.node.config.NodeConfig;
 
 /** A run: the presence round here, and then the shares, here and on other gateways. */
 public final class QueryRun implements Run<Findings> {
+  /** Told the size of a run's work after its first round. It may hold the run back, or refuse. */
+  public interface Weighing {
+    void weighed(long weightedPatients) throws InterruptedException;
+  }
+
   /**
    * Starts runs.
    *
@@ -24,8 +29,9 @@ public final class QueryRun implements Run<Findings> {
    */
   public record Starter(
       Resources resources, Peers peers, int sharePatients, Refinement refinement) {
-    public Run<Findings> start(Question question, Setting setting, Set<String> missingSites) {
-      return new QueryRun(this, question, setting, missingSites);
+    public Run<Findings> start(
+        Question question, Setting setting, Set<String> missingSites, Weighing weighing) {
+      return new QueryRun(this, question, setting, missingSites, weighing);
     }
   }
 
@@ -39,13 +45,18 @@ public final class QueryRun implements Run<Findings> {
   private volatile boolean cancelled;
   private volatile long ownShareNanos = -1;
 
-  private QueryRun(Starter starter, Question question, Setting setting, Set<String> missingSites) {
+  private QueryRun(
+      Starter starter,
+      Question question,
+      Setting setting,
+      Set<String> missingSites,
+      Weighing weighing) {
     this.starter = starter;
     this.question = question;
     this.setting = setting;
     this.missingSites = missingSites;
     this.local = new LocalMerge(starter.resources, setting, () -> cancelled);
-    this.result = Background.compute(this::find);
+    this.result = Background.compute(() -> find(weighing));
   }
 
   @Override
@@ -72,10 +83,11 @@ public final class QueryRun implements Run<Findings> {
     cancelled = true;
   }
 
-  private Findings find() {
+  private Findings find(Weighing weighing) throws InterruptedException {
     try (local) {
       Presence presence = local.gather(question.plan(), question.comparedCodes(), missingSites);
       question.query().checkUnits(presence.catalog().units());
+      weighing.weighed(presence.feasibleCount());
       List<ShareReply> replies = mergeShares(presence);
       return new Findings(new Verdicts(presence, replies), presence.catalog(), replies.size());
 

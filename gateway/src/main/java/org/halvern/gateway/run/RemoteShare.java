@@ -89,7 +89,12 @@ final class RemoteShare {
     long own = ownShareNanos.getAsLong();
     long slackNanos = SILENCE_NANOS + NANOS_PER_SHARE_BYTE * share.getSerializedSize();
     return now - lastNewsNanos > slackNanos
-        || (own >= 0 && now - start > STRAGGLER_FACTOR * own + slackNanos);
+        || (own >= 0 && now - start > STRAGGLER_FACTOR * own + slackNanos && hasSpareCores());
+  }
+
+  /** When every gateway is busy, shares are late because of that, and doubling one is no help. */
+  private boolean hasSpareCores() {
+    return resources.scheduler().hasFreeCore(setting.priority().isHeavy());
   }
 
   private ShareReply takeOver(

@@ -1,8 +1,5 @@
 package org.halvern.gateway.run;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -24,6 +21,7 @@ import org.halvern.node.rpc.RpcMethod;
 import org.halvern.node.rpc.RpcServer;
 import org.halvern.node.summaries.SiteCalls;
 import org.halvern.node.summaries.VersionWanted;
+import org.halvern.node.work.Priority;
 
 /** Merges shares of other gateways' queries. */
 public final class ShareService {
@@ -58,7 +56,8 @@ public final class ShareService {
             .setSnapshotId(snapshot.id())
             .setSnapshotSequence(snapshot.sequence())
             .setVocabularyVersion(snapshot.vocabularyVersion())
-            .setAgeMicros(NANOSECONDS.toMicros(setting.ageNanos()))
+            .setAgeMicros(setting.priority().ageMicros())
+            .setCostMicros(setting.priority().costMicros())
             .setShare(share.toByteString());
     snapshot
         .sites()
@@ -81,11 +80,11 @@ public final class ShareService {
   private void merge(ShareCall request, RpcCall call, Consumer<ShareNews> news)
       throws InvalidProtocolBufferException, InterruptedException {
     long now = System.nanoTime();
-    long startNanos = now - MICROSECONDS.toNanos(request.getAgeMicros());
+    Priority priority = Priority.of(request.getAgeMicros(), request.getCostMicros());
     long endNanos = now + call.timeLeft().toNanos();
     Snapshot snapshot = snapshot(request);
     Directory directory = directories.covering(snapshot, DIRECTORY_PATIENCE).join();
-    Setting setting = new Setting(snapshot, directory, startNanos, endNanos);
+    Setting setting = new Setting(snapshot, directory, priority, endNanos);
     try (LocalMerge merge = new LocalMerge(resources, setting, call::isCancelled)) {
       ShareRequest share = ShareRequest.parseFrom(request.getShare());
       CompletableFuture<ShareReply> reply =

@@ -14,6 +14,7 @@ import org.halvern.node.rpc.RpcMethod;
 import org.halvern.node.summaries.SiteCalls;
 import org.halvern.node.summaries.SummaryCall;
 import org.halvern.node.summaries.SummaryReply;
+import org.halvern.node.work.Priority;
 import org.jspecify.annotations.Nullable;
 
 /** The rounds of one query with the sites. One thread asks; any may see what it is waiting for. */
@@ -24,12 +25,11 @@ public final class Conversation {
   /**
    * The query that a conversation serves.
    *
-   * @param startNanos when it was submitted, by {@link System#nanoTime}
    * @param onReplyBytes told the size of each reply that is kept; it may refuse by throwing
    */
   public record Terms(
       Snapshot snapshot,
-      long startNanos,
+      Priority priority,
       long deadlineNanos,
       BooleanSupplier cancelled,
       LongConsumer onReplyBytes) {}
@@ -96,13 +96,14 @@ public final class Conversation {
     return round == null ? Map.of() : round.waits();
   }
 
-  SummaryCall envelope(SiteRequest request, int patienceMillis, long now) {
+  SummaryCall envelope(SiteRequest request, int patienceMillis) {
     String site = request.site();
     return SummaryCall.newBuilder()
         .setSite(site)
         .setVersion(SiteCalls.encode(Objects.requireNonNull(terms.snapshot.sites().get(site))))
         .setPatienceMillis(patienceMillis)
-        .setAgeMicros((now - terms.startNanos) / 1000)
+        .setAgeMicros(terms.priority.ageMicros())
+        .setCostMicros(terms.priority.costMicros())
         .setSpentMicros(spentMicros(request))
         .setRequest(request.body())
         .build();

@@ -167,13 +167,15 @@ final class HedgedRequest {
     boolean hasAlternative = reason == Reason.FIRST && replicas().size() > 1;
     SummaryCall envelope =
         conversation.envelope(
-            request, hasAlternative ? FIRST_PATIENCE_MILLIS : LATER_PATIENCE_MILLIS, now);
+            request, hasAlternative ? FIRST_PATIENCE_MILLIS : LATER_PATIENCE_MILLIS);
     Duration timeLeft = Duration.ofNanos(conversation.terms.deadlineNanos() - now);
     Call call =
         new Call(
             replica,
             now,
-            caller.rpc.callDirect(replica.node(), conversation.method, envelope, timeLeft));
+            conversation.terms.priority().isHeavy()
+                ? caller.rpc.callBulk(replica.node(), conversation.method, envelope, timeLeft)
+                : caller.rpc.callDirect(replica.node(), conversation.method, envelope, timeLeft));
     running.add(call);
     attempts++;
     caller.count(reason);

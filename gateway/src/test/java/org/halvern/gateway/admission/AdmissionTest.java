@@ -3,87 +3,171 @@ package org.halvern.gateway.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import org.halvern.gateway.admission.Admission.Limits;
 import org.halvern.gateway.admission.Admission.Ticket;
+import org.halvern.node.Deadline;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(30)
 class AdmissionTest {
   private final MemoryBudget memory = new MemoryBudget(10 << 20);
-  private final Admission lane = new Admission("heavy", 4, 4, memory);
+  private final MeterRegistry metrics = new SimpleMeterRegistry();
+  private volatile boolean coresFree;
+  private final Admission admission =
+      new Admission(new Limits(1, 4, 4), new Limits(4, 4, 4), memory, _ -> coresFree);
 
-  private Ticket enter(String token, long patienceMillis) {
-    return lane.enter(token, System.nanoTime() + patienceMillis * 1_000_000, () -> false);
+  @BeforeEach
+  void report() {
+    admission.reportTo(metrics);
   }
 
-  private CompletableFuture<Ticket> queue(String token) throws InterruptedException {
-    int before = lane.waiting();
-    var ticket =
-        CompletableFuture.supplyAsync(() -> enter(token, 5000), Thread::startVirtualThread);
-    while (lane.waiting() == before) {
+  private int count(String state, String lane) {
+    return (int) metrics.get("halvern.gateway.queries." + state).tag("lane", lane).gauge().value();
+  }
+
+  private Ticket enter(String token, boolean heavy, long millis) throws InterruptedException {
+    return admission.enter(token, heavy, Deadline.after(Duration.ofMillis(millis)), () -> false);
+  }
+
+  private Ticket heavy(String token) throws InterruptedException {
+    return enter(token, true, 60_000);
+  }
+
+  private Ticket light(String token) throws InterruptedException {
+    return enter(token, false, 60_000);
+  }
+
+  /** Returns once the step has joined that lane's queue. */
+  private <T> Future<T> queued(String lane, Callable<T> step) throws InterruptedException {
+    int before = count("waiting", lane);
+    FutureTask<T> task = new FutureTask<>(step);
+    Thread.startVirtualThread(task);
+    while (count("waiting", lane) == before) {
       Thread.sleep(1);
     }
-    return ticket;
+    return task;
   }
 
-  private List<Ticket> fillWith(String token) {
-    return new ArrayList<>(List.of(enter(token, 0), enter(token, 0), enter(token, 0)));
+  private List<Ticket> fillWith(String token) throws InterruptedException {
+    return new ArrayList<>(List.of(heavy(token), heavy(token), heavy(token)));
   }
 
   @Test
-  void oneTokenCannotTakeEveryPlace() {
+  void oneTokenCannotTakeEveryPlace() throws InterruptedException {
     fillWith("greedy");
-    assertThatThrownBy(() -> enter("greedy", 20)).hasMessageStartingWith("overloaded");
-    enter("other", 0);
-    assertThat(lane.running()).isEqualTo(4);
-    assertThat(lane.waiting()).isZero();
+    assertThatThrownBy(() -> enter("greedy", true, 20)).hasMessageStartingWith("overloaded");
+    heavy("other");
+    assertThat(count("running", "heavy")).isEqualTo(4);
+    assertThat(count("waiting", "heavy")).isZero();
   }
 
   @Test
-  void aFreePlaceGoesToTheTokenWithFewestRunning() throws InterruptedException {
+  void aFreePlaceGoesToTheTokenWithFewestRunning() throws Exception {
     List<Ticket> held = fillWith("greedy");
-    enter("second", 0);
-    CompletableFuture<Ticket> earlier = queue("greedy");
-    CompletableFuture<Ticket> later = queue("third");
+    heavy("second");
+    Future<Ticket> earlier = queued("heavy", () -> heavy("greedy"));
+    Future<Ticket> later = queued("heavy", () -> heavy("third"));
     held.removeLast().close();
-    Ticket third = later.join();
+    Ticket third = later.get();
     assertThat(earlier).isNotDone();
     third.close();
-    earlier.join();
+    earlier.get();
   }
 
   @Test
   void aFullQueueRefusesAtOnce() throws InterruptedException {
     fillWith("greedy");
     for (int i = 0; i < 3; i++) {
-      var _ = queue("greedy");
+      var _ = queued("heavy", () -> heavy("greedy"));
     }
-    assertThatThrownBy(() -> enter("greedy", 60_000)).hasMessageStartingWith("overloaded");
+    assertThatThrownBy(() -> heavy("greedy")).hasMessageStartingWith("overloaded");
   }
 
   @Test
-  void aClientThatLeavesGivesUpItsPlaceInTheQueue() {
+  void aClientThatLeavesGivesUpItsPlaceInTheQueue() throws InterruptedException {
     fillWith("greedy");
-    assertThatThrownBy(() -> lane.enter("greedy", System.nanoTime() + 60_000_000_000L, () -> true))
+    Deadline far = Deadline.after(Duration.ofMinutes(1));
+    assertThatThrownBy(() -> admission.enter("greedy", true, far, () -> true))
         .isInstanceOf(CancellationException.class);
-    assertThat(lane.waiting()).isZero();
+    assertThat(count("waiting", "heavy")).isZero();
   }
 
   @Test
-  void tightMemoryDelaysQueriesAndSpentMemoryRefusesThem() throws InterruptedException {
-    enter("a", 0);
+  void beyondTheSurePlacesQueriesStartOnlyWhileCoresAreFree() throws Exception {
+    light("a");
+    assertThatThrownBy(() -> enter("b", false, 400)).hasMessageStartingWith("overloaded");
+    Future<Ticket> second = queued("light", () -> light("b"));
+    coresFree = true;
+    second.get();
+    assertThat(count("running", "light")).isEqualTo(2);
+  }
+
+  @Test
+  void heavyQueriesWaitWhileLightOnesDo() throws Exception {
+    Ticket first = light("a");
+    Future<Ticket> second = queued("light", () -> light("a"));
+    Future<Ticket> costly = queued("heavy", () -> heavy("b"));
+    assertThat(count("running", "heavy")).isZero();
+    first.close();
+    second.get();
+    costly.get();
+  }
+
+  @Test
+  void aQueryThatProvesHeavyFreesItsPlaceAndWaitsItsTurn() throws Exception {
+    List<Ticket> held = fillWith("a");
+    Ticket disguised = light("a");
+    Future<Ticket> next = queued("light", () -> light("b"));
+    Future<Boolean> moved =
+        queued(
+            "heavy",
+            () -> {
+              disguised.moveTo(true);
+              return true;
+            });
+    next.get();
+    assertThat(moved).isNotDone();
+    held.getLast().moveTo(false);
+    moved.get();
+    assertThat(count("running", "heavy")).isEqualTo(3);
+    assertThat(count("running", "light")).isEqualTo(2);
+  }
+
+  @Test
+  void tightMemoryDelaysHeavyQueriesAndSpentMemoryRefusesThem() throws Exception {
+    heavy("a");
     MemoryBudget.Account big = memory.open();
     big.charge(6 << 20);
-    CompletableFuture<Ticket> delayed = queue("b");
+    Future<Ticket> delayed = queued("heavy", () -> heavy("b"));
     assertThatThrownBy(() -> memory.open().charge(5 << 20)).hasMessageContaining("short of memory");
     assertThatThrownBy(() -> big.charge(5 << 20)).hasMessageContaining("more than the 10 MiB");
     big.close();
-    delayed.join();
+    delayed.get();
     assertThat(memory.usedBytes()).isZero();
+  }
+
+  @Test
+  void largeAccountsLeaveAQuarterToSmallOnes() {
+    MemoryBudget budget = new MemoryBudget(6400);
+    budget.open().charge(4000);
+    MemoryBudget.Account second = budget.open();
+    second.charge(800);
+    assertThatThrownBy(() -> second.charge(1)).hasMessageContaining("short of memory");
+    for (int i = 0; i < 16; i++) {
+      budget.open().charge(100);
+    }
+    assertThat(budget.usedBytes()).isEqualTo(6400);
   }
 
   @Test
@@ -95,6 +179,6 @@ class AdmissionTest {
     assertThatThrownBy(() -> second.charge(100)).hasMessageContaining("whole share");
     budget.openFor("other").charge(400);
     first.close();
-    second.charge(600);
+    second.charge(350);
   }
 }

@@ -27,6 +27,7 @@ import org.halvern.node.rpc.PeerSecurity;
 import org.halvern.node.rpc.RpcClient;
 import org.halvern.node.rpc.Transport;
 import org.halvern.node.summaries.SiteCalls;
+import org.halvern.node.work.Priority;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -85,7 +86,7 @@ class HedgingTest {
     return new Conversation(
         caller,
         SiteCalls.SUMMARIZE,
-        new Conversation.Terms(SNAPSHOT, now, deadline, () -> cancelled, _ -> {}));
+        new Conversation.Terms(SNAPSHOT, Priority.fresh(), deadline, () -> cancelled, _ -> {}));
   }
 
   private static List<SiteRequest> whole(String... sites) {

@@ -10,8 +10,8 @@ import java.util.concurrent.Executor;
 import org.halvern.node.config.NodeConfig;
 
 /**
- * Calls other nodes, over one connection each. It never retries. A call fails with the handler's
- * {@link org.halvern.model.Refusal} or with an {@link RpcException}.
+ * Calls other nodes, over one connection each and a second for bulk. It never retries. A call fails
+ * with the handler's {@link org.halvern.model.Refusal} or with an {@link RpcException}.
  */
 public final class RpcClient implements AutoCloseable {
   /** Takes the items of a streamed reply. */
@@ -22,6 +22,7 @@ public final class RpcClient implements AutoCloseable {
 
   private final Transport transport;
   private final Map<String, Connection> connections = new ConcurrentHashMap<>();
+  private final Map<String, Connection> bulkConnections = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
   public RpcClient(Transport transport) {
@@ -34,13 +35,22 @@ public final class RpcClient implements AutoCloseable {
    */
   public <Q, R> CompletableFuture<R> call(
       NodeConfig node, RpcMethod<Q, R> method, Q request, Duration timeout) {
-    return call(node, method, request, timeout, transport.virtualThreads);
+    return call(connections, node, method, request, timeout, transport.virtualThreads);
   }
 
   /** Like {@link #call}, but completes on a network thread, where stages must be brief. */
   public <Q, R> CompletableFuture<R> callDirect(
       NodeConfig node, RpcMethod<Q, R> method, Q request, Duration timeout) {
-    return call(node, method, request, timeout, Runnable::run);
+    return call(connections, node, method, request, timeout, Runnable::run);
+  }
+
+  /**
+   * Like {@link #callDirect}, over a second connection. Megabytes that are already in a socket's
+   * buffer cannot be overtaken, so calls that may bring them are kept apart from all others.
+   */
+  public <Q, R> CompletableFuture<R> callBulk(
+      NodeConfig node, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    return call(bulkConnections, node, method, request, timeout, Runnable::run);
   }
 
   /**
@@ -86,10 +96,16 @@ public final class RpcClient implements AutoCloseable {
   public synchronized void close() {
     closed = true;
     connections.values().forEach(Connection::close);
+    bulkConnections.values().forEach(Connection::close);
   }
 
   private <Q, R> CompletableFuture<R> call(
-      NodeConfig node, RpcMethod<Q, R> method, Q request, Duration timeout, Executor completer) {
+      Map<String, Connection> pool,
+      NodeConfig node,
+      RpcMethod<Q, R> method,
+      Q request,
+      Duration timeout,
+      Executor completer) {
     CompletableFuture<R> result = new CompletableFuture<>();
     Connection.Listener listener =
         new Connection.Listener() {
@@ -113,7 +129,7 @@ public final class RpcClient implements AutoCloseable {
           }
         };
     byte[] encoded = method.request.encoder().apply(request);
-    Connection connection = connection(node);
+    Connection connection = connection(pool, node);
     Connection.Call call = connection.start(method.name(), encoded, timeout, listener);
     var _ =
         result.exceptionally(
@@ -124,12 +140,12 @@ public final class RpcClient implements AutoCloseable {
     return result;
   }
 
-  private Connection connection(NodeConfig node) {
-    Connection known = connections.get(node.name());
+  private Connection connection(Map<String, Connection> pool, NodeConfig node) {
+    Connection known = pool.get(node.name());
     if (known != null && known.serves(node)) {
       return known;
     }
-    Connection current = connect(node);
+    Connection current = connect(pool, node);
     // Outside the lock, since it runs the stages of any calls to an address that the node has left.
     if (known != null && known != current) {
       known.close();
@@ -137,13 +153,13 @@ public final class RpcClient implements AutoCloseable {
     return current;
   }
 
-  private synchronized Connection connect(NodeConfig node) {
-    Connection known = connections.get(node.name());
+  private synchronized Connection connect(Map<String, Connection> pool, NodeConfig node) {
+    Connection known = pool.get(node.name());
     if (known != null && known.serves(node)) {
       return known;
     }
     Connection fresh = new Connection(transport, node);
-    connections.put(node.name(), fresh);
+    pool.put(node.name(), fresh);
     if (closed) {
       fresh.close();
     } else {

@@ -15,10 +15,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs the slices of many jobs on a fixed number of cores.
  *
- * <p>A free core takes a slice of the job with the earliest <em>rank</em>: the job's start plus ten
- * times the core time it has had. So no one need know a query's cost beforehand. A new query
- * overtakes every one that has proved heavy; equals finish in order of arrival instead of all
- * finishing late together; and a heavy one is never starved, since newcomers rank ever later.
+ * <p>A free core takes a slice of the job with the earliest <em>rank</em>: that of its query's
+ * {@link Priority}, plus ten times the core time it has had, which corrects a wrong estimate. A new
+ * query overtakes costly ones; equals finish in order of arrival instead of all finishing late
+ * together; and a costly one is never starved, since newcomers rank ever later.
+ *
+ * <p>A slice cannot be interrupted, and a heavy query's may be long. So they do not count against
+ * light work, which gets threads beside them until they end.
  *
  * <p>Slices run on platform threads. Virtual threads are not preempted, and replication and HTTP
  * need their carriers.
@@ -28,6 +31,9 @@ public final class Scheduler implements AutoCloseable {
 
   /** A job that has had less than this may run a slice or two on its own thread. */
   private static final long INLINE_LIMIT_NANOS = 2_000_000;
+
+  /** A job that has had this much on one node is heavy, whatever was expected. */
+  private static final long PROVED_HEAVY_NANOS = 2_000_000_000;
 
   private static final int MOST_INLINE_SLICES = 2;
 
@@ -39,6 +45,7 @@ public final class Scheduler implements AutoCloseable {
   // Guarded by this, like the mutable fields of every Batch.
   private final List<Batch> runnable = new ArrayList<>();
   private int busyCores;
+  private int heavyCores;
 
   public Scheduler(int cores) {
     this.cores = cores;
@@ -47,12 +54,16 @@ public final class Scheduler implements AutoCloseable {
   /**
    * Opens the account of one query's work on this node. It needs no closing.
    *
-   * @param ageNanos how long ago the query was submitted
    * @param spentNanos the core time that it had in earlier calls
    * @param cancelled asked before each slice, and by {@link Cancellation#check} inside one
    */
-  public Job job(long ageNanos, long spentNanos, BooleanSupplier cancelled) {
-    return new Job(System.nanoTime() - ageNanos + RANK_PER_NANO_SPENT * spentNanos, cancelled);
+  public Job job(Priority priority, long spentNanos, BooleanSupplier cancelled) {
+    return new Job(priority, spentNanos, cancelled);
+  }
+
+  /** Whether a slice of a light job, or of a heavy one, would start at once. */
+  public synchronized boolean hasFreeCore(boolean forHeavy) {
+    return fits(forHeavy, busyCores + 1);
   }
 
   @Override
@@ -62,12 +73,14 @@ public final class Scheduler implements AutoCloseable {
 
   /** One query's work on this node. */
   public final class Job {
-    private final long firstRank;
+    private final Priority priority;
+    private final long earlierNanos;
     private final BooleanSupplier cancelled;
     private long spentNanos;
 
-    private Job(long firstRank, BooleanSupplier cancelled) {
-      this.firstRank = firstRank;
+    private Job(Priority priority, long earlierNanos, BooleanSupplier cancelled) {
+      this.priority = priority;
+      this.earlierNanos = earlierNanos;
       this.cancelled = cancelled;
     }
 
@@ -108,7 +121,11 @@ public final class Scheduler implements AutoCloseable {
     }
 
     private long rank() {
-      return firstRank + RANK_PER_NANO_SPENT * spentNanos;
+      return priority.rank() + RANK_PER_NANO_SPENT * (earlierNanos + spentNanos);
+    }
+
+    private boolean isHeavy() {
+      return priority.isHeavy() || earlierNanos + spentNanos > PROVED_HEAVY_NANOS;
     }
   }
 
@@ -129,7 +146,7 @@ public final class Scheduler implements AutoCloseable {
     }
   }
 
-  private record Claim(Batch batch, int index) {
+  private record Claim(Batch batch, int index, boolean heavy) {
     void run() {
       Cancellation.run(batch.job.cancelled, () -> batch.slice.accept(index));
     }
@@ -138,7 +155,10 @@ public final class Scheduler implements AutoCloseable {
   /** Saves two thread wake-ups, which cost as much as a light request, when nothing else waits. */
   private boolean runInline(Job job, IntConsumer slice, int index) {
     synchronized (this) {
-      if (busyCores > 0 || job.spentNanos > INLINE_LIMIT_NANOS || inlineBusy.getAndSet(true)) {
+      if (busyCores > 0
+          || job.isHeavy()
+          || job.spentNanos > INLINE_LIMIT_NANOS
+          || inlineBusy.getAndSet(true)) {
         return false;
       }
     }
@@ -159,14 +179,22 @@ public final class Scheduler implements AutoCloseable {
       throw new CancellationException("the node is stopping");
     }
     runnable.add(batch);
-    if (busyCores < cores) {
-      startCore();
+    startCoreIfUseful();
+  }
+
+  private void startCoreIfUseful() {
+    for (Batch batch : runnable) {
+      if (fits(batch.job.isHeavy(), busyCores + 1) && !threads.isShutdown()) {
+        threads.execute(this::work);
+        busyCores++;
+        return;
+      }
     }
   }
 
-  private void startCore() {
-    threads.execute(this::work);
-    busyCores++;
+  /** Whether such a slice may start if that many threads, its own included, are then at work. */
+  private boolean fits(boolean heavy, int threadCount) {
+    return threadCount - (heavy ? 0 : heavyCores) <= cores;
   }
 
   private void work() {
@@ -179,7 +207,7 @@ public final class Scheduler implements AutoCloseable {
       } catch (Throwable thrown) {
         failure = thrown;
       }
-      finish(claim.batch, System.nanoTime() - start, failure);
+      finish(claim, System.nanoTime() - start, failure);
     }
   }
 
@@ -193,7 +221,8 @@ public final class Scheduler implements AutoCloseable {
       Batch batch = runnable.get(i);
       if (batch.job.cancelled.getAsBoolean()) {
         stop(batch, new CancellationException());
-      } else if (best == null || batch.job.rank() - best.job.rank() <= 0) {
+      } else if (fits(batch.job.isHeavy(), busyCores)
+          && (best == null || batch.job.rank() - best.job.rank() <= 0)) {
         best = batch;
       }
     }
@@ -206,13 +235,15 @@ public final class Scheduler implements AutoCloseable {
     if (best.next == best.count) {
       runnable.remove(best);
     }
-    if (!runnable.isEmpty() && busyCores < cores && !threads.isShutdown()) {
-      startCore();
-    }
-    return new Claim(best, index);
+    boolean heavy = best.job.isHeavy() && heavyCores < cores;
+    heavyCores += heavy ? 1 : 0;
+    startCoreIfUseful();
+    return new Claim(best, index, heavy);
   }
 
-  private synchronized void finish(Batch batch, long nanos, @Nullable Throwable failure) {
+  private synchronized void finish(Claim claim, long nanos, @Nullable Throwable failure) {
+    Batch batch = claim.batch;
+    heavyCores -= claim.heavy ? 1 : 0;
     batch.job.spentNanos += nanos;
     batch.running--;
     if (failure != null) {

@@ -11,6 +11,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -22,7 +23,7 @@ class SchedulerTest {
       AtomicIntegerArray runs = new AtomicIntegerArray(1000);
       CountDownLatch fourAtOnce = new CountDownLatch(4);
       scheduler
-          .job(0, 0, () -> false)
+          .job(Priority.fresh(), 0, () -> false)
           .run(
               runs.length(),
               slice -> {
@@ -47,7 +48,7 @@ class SchedulerTest {
               () -> {
                 try {
                   scheduler
-                      .job(0, 0, cancelled::get)
+                      .job(Priority.fresh(), 0, cancelled::get)
                       .run(
                           1_000_000,
                           _ -> {
@@ -60,7 +61,7 @@ class SchedulerTest {
               });
       underWay.await();
       AtomicInteger lightSlices = new AtomicInteger();
-      scheduler.job(0, 0, () -> false).run(5, _ -> lightSlices.incrementAndGet());
+      scheduler.job(Priority.fresh(), 0, () -> false).run(5, _ -> lightSlices.incrementAndGet());
       assertThat(lightSlices).hasValue(5);
       assertThat(heavy.isAlive()).isTrue();
       cancelled.set(true);
@@ -70,11 +71,38 @@ class SchedulerTest {
   }
 
   @Test
+  void lightWorkRunsBesideHeavySlicesThatHoldEveryCore() throws InterruptedException {
+    try (Scheduler scheduler = new Scheduler(2)) {
+      CountDownLatch coresHeld = new CountDownLatch(2);
+      CountDownLatch release = new CountDownLatch(1);
+      AtomicInteger heavySlices = new AtomicInteger();
+      Priority costly = Priority.fresh();
+      costly.expect(Priority.HEAVY_COST_NANOS);
+      IntConsumer hold =
+          _ -> {
+            heavySlices.incrementAndGet();
+            coresHeld.countDown();
+            awaitUninterruptibly(release);
+          };
+      Thread heavy =
+          Thread.startVirtualThread(() -> scheduler.job(costly, 0, () -> false).run(6, hold));
+      coresHeld.await();
+      assertThat(scheduler.hasFreeCore(/* forHeavy= */ true)).isFalse();
+      assertThat(scheduler.hasFreeCore(/* forHeavy= */ false)).isTrue();
+      scheduler.job(Priority.fresh(), 0, () -> false).run(50, _ -> {});
+      assertThat(heavySlices).hasValue(2);
+      release.countDown();
+      heavy.join();
+      assertThat(heavySlices).hasValue(6);
+    }
+  }
+
+  @Test
   void aFailureIsThrownOnlyAfterTheOtherSlicesHaveEnded() {
     try (Scheduler scheduler = new Scheduler(2)) {
       CountDownLatch bothRunning = new CountDownLatch(2);
       AtomicBoolean slowSliceEnded = new AtomicBoolean();
-      Scheduler.Job job = scheduler.job(0, 0, () -> false);
+      Scheduler.Job job = scheduler.job(Priority.fresh(), 0, () -> false);
       assertThatThrownBy(
               () ->
                   job.run(

@@ -26,6 +26,7 @@ import org.halvern.node.summaries.SiteCalls;
 import org.halvern.node.summaries.StoredCodes;
 import org.halvern.node.summaries.SummaryCall;
 import org.halvern.node.summaries.SummaryReply;
+import org.halvern.node.work.Priority;
 import org.halvern.node.work.Scheduler;
 import org.halvern.site.SiteViews;
 import org.halvern.storage.CodeUsage;
@@ -93,7 +94,7 @@ public final class SiteQueries implements AutoCloseable {
     }
     Scheduler.Job job =
         scheduler.job(
-            MICROSECONDS.toNanos(envelope.getAgeMicros()),
+            Priority.of(envelope.getAgeMicros(), envelope.getCostMicros()),
             MICROSECONDS.toNanos(envelope.getSpentMicros()),
             call::isCancelled);
     Duration patience = Duration.ofMillis(envelope.getPatienceMillis());

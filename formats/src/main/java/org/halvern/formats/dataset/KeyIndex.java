@@ -13,7 +13,7 @@ import java.nio.channels.FileChannel;
 /**
  * A map from text to a number in a mapped scratch file, for joins that may not fit the heap, such
  * as visit to site. It keeps 64-bit hashes for keys: among 100 million, the chance that any two are
- * confused is 1 in 3,700.
+ * confused is 1 in 3,700. Many threads may read it while none writes.
  */
 public final class KeyIndex implements AutoCloseable {
   public static final int ABSENT = -1;
@@ -21,7 +21,7 @@ public final class KeyIndex implements AutoCloseable {
   private static final int SLOT_BYTES = Long.BYTES + Integer.BYTES;
   private static final long FIRST_SLOTS = 1 << 12;
 
-  private Arena arena = Arena.ofConfined();
+  private Arena arena = Arena.ofShared();
   private MemorySegment slots = MemorySegment.NULL;
   private long size;
 
@@ -77,7 +77,7 @@ public final class KeyIndex implements AutoCloseable {
       while (file.position() < bytes) {
         file.write(zeros.clear());
       }
-      Arena next = Arena.ofConfined();
+      Arena next = Arena.ofShared();
       slots = file.map(FileChannel.MapMode.READ_WRITE, 0, bytes, next);
       size = 0;
       for (long at = 0; at < old.byteSize(); at += SLOT_BYTES) {

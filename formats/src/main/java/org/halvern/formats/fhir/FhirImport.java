@@ -28,11 +28,12 @@ public final class FhirImport {
       var resources = new Resources(references, notation.zone());
       for (Path file : files) {
         Tally tally = intake.begin(file);
-        Ndjson.read(
-            file,
-            notation.encoding(),
-            Resources::holdsEvents,
-            (resource, line) -> intake.take(tally, line, resources.convert(resource)));
+        new Ndjson<>(
+                file,
+                Resources::holdsEvents,
+                resources::convert,
+                (entry, line) -> intake.take(tally, line, entry))
+            .read(notation.encoding());
       }
     }
   }
@@ -41,28 +42,30 @@ public final class FhirImport {
       throws IOException {
     Set<Path> withEncounters = new LinkedHashSet<>();
     for (Path file : files) {
-      Ndjson.read(
-          file,
-          notation.encoding(),
-          type -> references.needs(type) && !type.equals("Encounter"),
-          (resource, _) -> {
-            if (!isEncounter(resource)) {
-              references.learn(resource);
-            } else if (references.needs("Encounter")) {
-              withEncounters.add(file);
-            }
-          });
+      new Ndjson<JsonNode>(
+              file,
+              type -> references.needs(type) && !type.equals("Encounter"),
+              resource -> resource,
+              (resource, _) -> {
+                if (!isEncounter(resource)) {
+                  references.learn(resource);
+                } else if (references.needs("Encounter")) {
+                  withEncounters.add(file);
+                }
+              })
+          .read(notation.encoding());
     }
     for (Path file : withEncounters) {
-      Ndjson.read(
-          file,
-          notation.encoding(),
-          "Encounter"::equals,
-          (resource, _) -> {
-            if (isEncounter(resource)) {
-              references.learn(resource);
-            }
-          });
+      new Ndjson<JsonNode>(
+              file,
+              "Encounter"::equals,
+              resource -> resource,
+              (resource, _) -> {
+                if (isEncounter(resource)) {
+                  references.learn(resource);
+                }
+              })
+          .read(notation.encoding());
     }
   }
 

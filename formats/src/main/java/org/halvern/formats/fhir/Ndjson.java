@@ -5,98 +5,204 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.halvern.formats.BadField;
 import org.halvern.formats.TextInput;
+import org.halvern.formats.fhir.ResourceBatches.Batch;
 import org.halvern.model.Refusal;
 import org.jspecify.annotations.Nullable;
 
-/** A file of FHIR resources, one after another, of which one at a time is in memory. */
-final class Ndjson {
-  /** Narratives and attachments can be huge, and hold no event. */
+/**
+ * One pass over a file of FHIR resources. Other threads parse and convert a few batches ahead. The
+ * caller's thread takes the results, and the first fault, in the file's order.
+ *
+ * @param <T> what a resource becomes
+ */
+final class Ndjson<T> {
+  /** More would wait for the one thread that reads the text and takes the results. */
+  private static final int PARSERS = Math.min(6, Runtime.getRuntime().availableProcessors());
+
+  private static final int MAX_CHARS_AHEAD = 2 * PARSERS * ResourceBatches.BATCH_CHARS;
+
+  /** These hold no event, and narratives and attachments can be huge. */
   private static final Set<String> UNUSED =
-      Set.of("text", "meta", "content", "presentedForm", "photo");
+      Set.of("text", "meta", "category", "participant", "content", "presentedForm", "photo");
 
   private static final Pattern TYPE_NAME = Pattern.compile("([A-Z][a-z]{1,20}){1,6}");
-  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final ObjectReader JSON = new ObjectMapper().readerFor(JsonNode.class);
 
-  interface ResourceSink {
-    void accept(JsonNode resource, long line) throws IOException;
+  interface Sink<T> {
+    void accept(T result, long line) throws IOException;
   }
 
-  private Ndjson() {}
+  /** Lines count from 0 at the start of their batch. */
+  private record OnLine<V>(V value, int line) {}
+
+  private record Parsed<T>(
+      List<OnLine<T>> results, @Nullable OnLine<String> fault, int lineBreaks, int chars) {}
+
+  private final Path file;
+  private final Predicate<String> wanted;
+  private final Function<JsonNode, T> conversion;
+  private final Sink<T> sink;
+  private final Queue<CompletableFuture<Parsed<T>>> ahead = new ArrayDeque<>();
+  private long charsAhead;
+  private long batchLine = 1;
 
   /**
-   * Reads every resource.
-   *
    * @param wanted of any other type, only {@code resourceType} is sure to be passed on
+   * @param conversion called on many threads at once
    */
-  static void read(Path file, Charset encoding, Predicate<String> wanted, ResourceSink sink)
-      throws IOException {
+  Ndjson(Path file, Predicate<String> wanted, Function<JsonNode, T> conversion, Sink<T> sink) {
+    this.file = file;
+    this.wanted = wanted;
+    this.conversion = conversion;
+    this.sink = sink;
+  }
+
+  /** Reads every resource. No conversion is running once this has ended. */
+  void read(Charset encoding) throws IOException {
     try (InputStream bytes = Files.newInputStream(file);
-        JsonParser parser = open(file, bytes, encoding)) {
+        ExecutorService parsers = Executors.newFixedThreadPool(PARSERS)) {
+      ResourceBatches batches = open(bytes, encoding);
       while (true) {
-        JsonNode resource;
-        long line = Math.max(1, parser.currentLocation().getLineNr());
-        try {
-          if (parser.nextToken() == null) {
-            return;
-          }
-          line = parser.currentTokenLocation().getLineNr();
-          resource = resource(parser, wanted);
-        } catch (JsonProcessingException e) {
-          // The library's message would quote the patient's data.
-          throw bad(
-              file,
-              Math.max(line, parser.currentTokenLocation().getLineNr()),
-              "the JSON is malformed or cut short");
-        } catch (IOException e) {
-          throw bad(file, line, TextInput.problem(e, encoding, "JSON"));
+        Batch batch = next(batches, encoding);
+        if (batch == null) {
+          break;
         }
-        if (resource == null
-            || !TYPE_NAME.matcher(resource.path("resourceType").asText()).matches()) {
-          throw bad(
-              file,
-              line,
-              "expected a FHIR resource on each line, with a resourceType such as Patient");
-        }
-        try {
-          sink.accept(resource, line);
-        } catch (BadField e) {
-          throw bad(file, line, String.valueOf(e.getMessage()));
-        }
+        ahead.add(CompletableFuture.supplyAsync(() -> parse(batch), parsers));
+        charsAhead += batch.length();
+        takeResultsDownTo(MAX_CHARS_AHEAD);
       }
+      takeResultsDownTo(0);
     }
   }
 
-  private static JsonParser open(Path file, InputStream bytes, Charset encoding)
-      throws IOException {
+  private ResourceBatches open(InputStream bytes, Charset encoding) throws IOException {
     try {
-      return JSON.createParser(TextInput.open(bytes, encoding));
+      return new ResourceBatches(TextInput.open(bytes, encoding));
     } catch (IOException e) {
-      throw bad(file, 1, TextInput.problem(e, encoding, "JSON"));
+      throw unreadable(e, encoding);
     }
   }
 
-  private static @Nullable JsonNode resource(JsonParser parser, Predicate<String> wanted)
-      throws IOException {
-    if (parser.currentToken() != JsonToken.START_OBJECT) {
-      return null;
+  private @Nullable Batch next(ResourceBatches batches, Charset encoding) throws IOException {
+    try {
+      return batches.next();
+    } catch (IOException e) {
+      throw unreadable(e, encoding);
     }
-    ObjectNode resource = JSON.createObjectNode();
+  }
+
+  private Refusal unreadable(IOException failure, Charset encoding) throws IOException {
+    takeResultsDownTo(0);
+    return bad(
+        0,
+        failure instanceof ResourceBatches.TooLong
+            ? "expected a FHIR resource on each line, of at most %d characters"
+                .formatted(ResourceBatches.MAX_RESOURCE_CHARS)
+            : TextInput.problem(failure, encoding, "JSON"));
+  }
+
+  private void takeResultsDownTo(int chars) throws IOException {
+    while (charsAhead > chars) {
+      Parsed<T> parsed = nextParsed();
+      for (OnLine<T> result : parsed.results) {
+        sink.accept(result.value, batchLine + result.line);
+      }
+      if (parsed.fault != null) {
+        throw bad(parsed.fault.line, parsed.fault.value);
+      }
+      batchLine += parsed.lineBreaks;
+      charsAhead -= parsed.chars;
+    }
+  }
+
+  private Parsed<T> nextParsed() {
+    try {
+      return ahead.remove().join();
+    } catch (CompletionException e) {
+      Throwables.throwIfUnchecked(Throwables.getRootCause(e));
+      throw e;
+    }
+  }
+
+  private Parsed<T> parse(Batch batch) {
+    List<OnLine<T>> results = new ArrayList<>();
+    try (JsonParser parser = JSON.createParser(batch.text(), 0, batch.length())) {
+      OnLine<String> fault = convertAll(parser, results);
+      return new Parsed<>(results, fault, parser.currentLocation().getLineNr() - 1, batch.length());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Stops at the first fault, and returns it. */
+  private @Nullable OnLine<String> convertAll(JsonParser parser, List<OnLine<T>> results)
+      throws IOException {
+    String goodType = null;
+    int line = 0;
+    try {
+      while (parser.nextToken() != null) {
+        line = tokenLine(parser);
+        JsonNode resource = resource(parser);
+        String type = resource.path("resourceType").asText();
+        if (!type.equals(goodType) && !TYPE_NAME.matcher(type).matches()) {
+          return new OnLine<>(
+              "expected a FHIR resource on each line, with a resourceType such as Patient", line);
+        }
+        goodType = type;
+        results.add(new OnLine<>(conversion.apply(resource), line));
+      }
+      return null;
+    } catch (JsonProcessingException e) {
+      // The library's message would quote the patient's data.
+      return new OnLine<>("the JSON is malformed or cut short", Math.max(line, tokenLine(parser)));
+    } catch (BadField e) {
+      return new OnLine<>(String.valueOf(e.getMessage()), line);
+    }
+  }
+
+  private static int tokenLine(JsonParser parser) {
+    return parser.currentTokenLocation().getLineNr() - 1;
+  }
+
+  /** Empty if the value at hand is no object. */
+  private JsonNode resource(JsonParser parser) throws IOException {
+    ObjectNode resource = JsonNodeFactory.instance.objectNode();
+    if (parser.currentToken() != JsonToken.START_OBJECT) {
+      return resource;
+    }
     boolean keep = true;
     for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
-      parser.nextToken();
+      JsonToken value = parser.nextToken();
       if (keep && !UNUSED.contains(field)) {
-        resource.set(field, JSON.readTree(parser));
+        resource.set(
+            field,
+            value == JsonToken.VALUE_STRING
+                ? resource.textNode(parser.getText())
+                : JSON.readTree(parser));
         keep = !field.equals("resourceType") || wanted.test(resource.path(field).asText());
       } else {
         parser.skipChildren();
@@ -105,7 +211,7 @@ final class Ndjson {
     return resource;
   }
 
-  private static Refusal bad(Path file, long line, String problem) {
-    return TextInput.refusal(file.toString(), line, 1, problem);
+  private Refusal bad(int lineInBatch, String problem) {
+    return TextInput.refusal(file.toString(), batchLine + lineInBatch, 1, problem);
   }
 }

@@ -13,7 +13,10 @@ import org.halvern.formats.dataset.Dealer;
 import org.halvern.formats.dataset.Entry;
 import org.halvern.formats.dataset.KeyIndex;
 
-/** What other resources need to know of organizations, encounters, locations and medications. */
+/**
+ * What other resources need to know of organizations, encounters, locations and medications. Once
+ * all is learnt, any number of threads may ask.
+ */
 final class References implements AutoCloseable {
   /** Of HL7's RoleCode: intensive, coronary, pediatric and neonatal care units. */
   private static final Set<String> INTENSIVE_CARE = Set.of("ICU", "CCU", "PEDICU", "PEDNICU");

@@ -82,6 +82,16 @@ class DataSetTest {
   }
 
   @Test
+  void conceptsThatShareThePlaceholderCodeStayApart() throws IOException {
+    writeConditions("1,7,1,2020-01-01,,\n2,7,2,2020-01-01,,\n");
+    write(
+        "concept.csv",
+        "concept_id,vocabulary_id,concept_code\n1,Visit,OMOP generated\n2,Visit,OMOP generated\n");
+    assertThat(Imported.from(folder).lines())
+        .containsExactly("OMOP:1 2020-01-01T00:00:00Z", "OMOP:2 2020-01-01T00:00:00Z");
+  }
+
+  @Test
   void everyOmopRowIsSavedOrSkippedForAReason() throws IOException {
     write("person.csv", "person_id,gender_concept_id,year_of_birth\n7,0,2095\n");
     write(

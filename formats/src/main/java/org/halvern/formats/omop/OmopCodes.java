@@ -5,6 +5,9 @@ import org.halvern.formats.table.Row;
 
 /** The code of an OMOP concept. Events and the vocabulary must both take theirs from here. */
 public final class OmopCodes {
+  /** Many concepts that OHDSI made itself have this in place of a code, and must stay apart. */
+  private static final String PLACEHOLDER = "OMOP generated";
+
   private OmopCodes() {}
 
   /** For example {@code RXNORM:83367}, from {@code vocabulary_id} and {@code concept_code}. */
@@ -16,7 +19,7 @@ public final class OmopCodes {
   static String of(Row concept) {
     String vocabulary = concept.literal("vocabulary_id");
     String code = concept.literal("concept_code");
-    return vocabulary.isEmpty() || code.isEmpty()
+    return vocabulary.isEmpty() || code.isEmpty() || code.equals(PLACEHOLDER)
         ? unlisted(concept.whole("concept_id"))
         : of(vocabulary, code);
   }

@@ -5,22 +5,44 @@ import org.halvern.formats.dataset.Codes;
 
 /** What the standard visit concepts mean. They go by id, since many folders do not list them. */
 final class VisitKinds {
-  /** Inpatient Visit, Emergency Room and Inpatient Visit, Inpatient Hospital. */
-  private static final Set<Long> INPATIENT = Set.of(9201L, 262L, 8717L);
+  private static final Set<Long> INPATIENT =
+      Set.of(
+          9201L, // Inpatient Visit
+          262L, // Emergency Room and Inpatient Visit
+          8717L, // Inpatient Hospital
+          8892L, // Other Inpatient Care
+          8920L, // Comprehensive Inpatient Rehabilitation Facility
+          8971L, // Inpatient Psychiatric Facility
+          581383L, // Inpatient Cardiac Care Facility, which MIMIC also uses for an ordinary ward
+          581384L); // Inpatient Nursery
 
-  /** Emergency Room Visit, Emergency Room and Inpatient Visit, Emergency Room - Hospital. */
-  private static final Set<Long> EMERGENCY = Set.of(9203L, 262L, 8870L);
+  private static final Set<Long> EMERGENCY =
+      Set.of(
+          9203L, // Emergency Room Visit
+          262L, // Emergency Room and Inpatient Visit
+          8870L, // Emergency Room - Hospital
+          581381L); // Emergency Room Critical Care Facility
 
-  /** Outpatient, outpatient hospital, clinic, office, ambulatory surgery, urgent care. */
   private static final Set<Long> OUTPATIENT =
-      Set.of(9202L, 8756L, 38004207L, 581477L, 8883L, 8782L);
+      Set.of(
+          9202L, // Outpatient Visit
+          8756L, // Outpatient Hospital
+          8782L, // Urgent Care Facility
+          8883L, // Ambulatory Surgical Center
+          581380L, // Outpatient Critical Care Facility
+          581477L, // Office Visit
+          38004207L); // Ambulatory Clinic / Center
 
-  /**
-   * Intensive Care, critical care facility; and the general, medical, surgical, cardiac and trauma
-   * units.
-   */
   private static final Set<Long> INTENSIVE_CARE =
-      Set.of(32037L, 581379L, 4148981L, 40481392L, 4305366L, 4149943L, 763903L);
+      Set.of(
+          32037L, // Intensive Care
+          581379L, // Inpatient Critical Care Facility
+          581382L, // Inpatient Intensive Care Facility
+          4148981L, // Intensive care unit
+          40481392L, // Its medical kind
+          4305366L, // Surgical
+          4149943L, // Cardiac
+          763903L); // Trauma
 
   private VisitKinds() {}
 

@@ -6,9 +6,6 @@ import de.siegmar.fastcsv.writer.QuoteStrategy;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.ZoneOffset;
 import java.util.List;
 import org.halvern.formats.table.CellText;
 import org.halvern.model.Refusal;
@@ -46,7 +43,7 @@ public sealed interface CohortTable {
     public List<String> row(String patient, long indexTime) {
       // A leading space stops the formula. Pseudonyms are trimmed, so no other has that name.
       String inert = CellText.startsFormula(patient) ? " " + patient : patient;
-      return List.of(inert, date(indexTime), EventTimes.format(indexTime));
+      return List.of(inert, EventTimes.formatDate(indexTime), EventTimes.format(indexTime));
     }
   }
 
@@ -65,7 +62,7 @@ public sealed interface CohortTable {
     @Override
     public List<String> row(String patient, long indexTime) {
       check(patient);
-      String date = date(indexTime);
+      String date = EventTimes.formatDate(indexTime);
       return List.of(Integer.toString(cohortId), patient, date, date);
     }
 
@@ -122,9 +119,5 @@ public sealed interface CohortTable {
     public void flush() throws IOException {
       csv.flush();
     }
-  }
-
-  private static String date(long time) {
-    return LocalDate.ofInstant(Instant.ofEpochSecond(time), ZoneOffset.UTC).toString();
   }
 }

@@ -1,5 +1,6 @@
 package org.halvern.formats;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.time.format.DateTimeFormatter.ISO_LOCAL_DATE;
 import static java.time.format.DateTimeFormatter.ISO_LOCAL_TIME;
 
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Event times as ISO 8601 text, and as seconds since 1970-01-01T00:00:00Z. */
 public final class EventTimes {
+  private static final String FORM = "0000-00-00T00:00:00Z";
   private static final int DATE_LENGTH = "2024-01-10".length();
   private static final int DATE_TIME_LENGTH = "2024-01-10T09:00:00".length();
 
@@ -70,14 +72,38 @@ public final class EventTimes {
 
   /** The form {@code 2024-01-10T09:00:00Z}. */
   public static String format(long time) {
-    return Instant.ofEpochSecond(time).toString();
+    if (time < Times.EARLIEST || time > Times.LATEST) {
+      return Instant.ofEpochSecond(time).toString();
+    }
+    // The line above gives the same text, but took most of the time of sending a large cohort.
+    LocalDate date = LocalDate.ofEpochDay(Math.floorDiv(time, Times.SECONDS_PER_DAY));
+    int second = (int) Math.floorMod(time, Times.SECONDS_PER_DAY);
+    byte[] text = FORM.getBytes(ISO_8859_1);
+    putTwoDigits(text, 0, date.getYear() / 100);
+    putTwoDigits(text, 2, date.getYear() % 100);
+    putTwoDigits(text, 5, date.getMonthValue());
+    putTwoDigits(text, 8, date.getDayOfMonth());
+    putTwoDigits(text, 11, second / 3600);
+    putTwoDigits(text, 14, second / 60 % 60);
+    putTwoDigits(text, 17, second % 60);
+    return new String(text, ISO_8859_1);
+  }
+
+  /** The form {@code 2024-01-10}, in UTC. */
+  public static String formatDate(long time) {
+    String text = format(time);
+    return text.substring(0, text.indexOf('T'));
+  }
+
+  private static void putTwoDigits(byte[] text, int at, int number) {
+    text[at] = (byte) ('0' + number / 10);
+    text[at + 1] = (byte) ('0' + number % 10);
   }
 
   /** A formatter costs more than all the rest of a row, so the usual shapes bypass it. */
   private static @Nullable Long parseCommonShape(String text, ZoneId zone) {
     int length = text.length();
-    boolean utc = length == DATE_TIME_LENGTH + 1 && text.charAt(DATE_TIME_LENGTH) == 'Z';
-    if (!(length == DATE_LENGTH || length == DATE_TIME_LENGTH || utc)
+    if ((length != DATE_LENGTH && length < DATE_TIME_LENGTH)
         || text.charAt(4) != '-'
         || text.charAt(7) != '-') {
       return null;
@@ -91,8 +117,43 @@ public final class EventTimes {
         || text.charAt(16) != ':') {
       return null;
     }
+    ZoneId named = commonZone(text, endOfSeconds(text), zone);
+    if (named == null) {
+      return null;
+    }
     LocalTime time = LocalTime.of(digits(text, 11, 13), digits(text, 14, 16), digits(text, 17, 19));
-    return seconds(date, time, utc ? ZoneOffset.UTC : zone);
+    return seconds(date, time, named);
+  }
+
+  /** Passes over a fraction of up to nine digits. */
+  private static int endOfSeconds(String text) {
+    int end = DATE_TIME_LENGTH;
+    if (text.startsWith(".", end)) {
+      int limit = Math.min(text.length(), ++end + 9);
+      while (end < limit && text.charAt(end) >= '0' && text.charAt(end) <= '9') {
+        end++;
+      }
+    }
+    return end == DATE_TIME_LENGTH + 1 ? DATE_TIME_LENGTH : end;
+  }
+
+  /** Null unless the text from there on is empty, {@code Z}, or like {@code -05:00}. */
+  private static @Nullable ZoneId commonZone(String text, int from, ZoneId unstated) {
+    int length = text.length() - from;
+    if (length == 0) {
+      return unstated;
+    }
+    char first = text.charAt(from);
+    if (length == 1 && first == 'Z') {
+      return ZoneOffset.UTC;
+    } else if (length != "-05:00".length()
+        || (first != '+' && first != '-')
+        || text.charAt(from + 3) != ':') {
+      return null;
+    }
+    int sign = first == '-' ? -1 : 1;
+    return ZoneOffset.ofHoursMinutes(
+        sign * digits(text, from + 1, from + 3), sign * digits(text, from + 4, from + 6));
   }
 
   private static long parseAnyShape(String text, ZoneId zone) {

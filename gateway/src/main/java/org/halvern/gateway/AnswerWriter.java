@@ -2,9 +2,9 @@ package org.halvern.gateway;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
+import org.halvern.formats.EventTimes;
 import org.halvern.gateway.privacy.Disclosure;
 import org.halvern.match.merge.Verdicts;
 
@@ -114,8 +114,7 @@ record AnswerWriter(
     verdicts()
         .forEachMember(
             (patient, time) ->
-                json.writeStringField(
-                    answer.directory().name(patient), Instant.ofEpochSecond(time).toString()));
+                json.writeStringField(answer.directory().name(patient), EventTimes.format(time)));
     json.writeEndObject();
   }
 

@@ -1,5 +1,6 @@
 package org.halvern.formats.table;
 
+import com.carrotsearch.hppc.ObjectIntHashMap;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -11,10 +12,8 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import org.halvern.formats.Notation;
 import org.halvern.formats.Notation.DecimalMark;
 import org.halvern.formats.TextInput;
@@ -31,7 +30,7 @@ public final class DelimitedRows extends Row {
 
   private final String name;
   private final Notation notation;
-  private final Map<String, Integer> positions = new HashMap<>();
+  private final ObjectIntHashMap<String> positions = new ObjectIntHashMap<>();
   private Iterator<CsvRecord> records = Collections.emptyIterator();
   private List<String> columns = List.of();
   private WrittenNumbers numbers;
@@ -163,7 +162,8 @@ public final class DelimitedRows extends Row {
     }
     line = linesAbove + 1L;
     for (int position = 0; position < columns.size(); position++) {
-      positions.merge(columns.get(position), position, (_, _) -> REPEATED);
+      String column = columns.get(position);
+      positions.put(column, positions.containsKey(column) ? REPEATED : position);
     }
     int stray = layout.rowAboveHeader(columns.size());
     if (stray > 0) {

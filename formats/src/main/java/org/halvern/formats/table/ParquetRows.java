@@ -1,8 +1,8 @@
 package org.halvern.formats.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.time.format.DateTimeFormatter.ISO_LOCAL_DATE_TIME;
 
+import com.carrotsearch.hppc.ObjectIntHashMap;
 import com.google.common.base.Throwables;
 import dev.hardwood.InputFile;
 import dev.hardwood.reader.ParquetFileReader;
@@ -11,12 +11,13 @@ import dev.hardwood.schema.ColumnSchema;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.LocalDateTime;
-import java.util.HashMap;
+import java.time.ZoneOffset;
 import java.util.List;
-import java.util.Map;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import org.halvern.formats.EventTimes;
 import org.halvern.formats.Notation;
 import org.halvern.formats.Notation.DecimalMark;
 import org.halvern.model.Refusal;
@@ -32,7 +33,7 @@ final class ParquetRows extends Row {
 
   private final Path file;
   private final RowReader rows;
-  private final Map<String, Integer> positions = new HashMap<>();
+  private final ObjectIntHashMap<String> positions = new ObjectIntHashMap<>();
   private final WrittenNumbers numbers = new WrittenNumbers(DecimalMark.POINT, DecimalMark.POINT);
   private long number;
 
@@ -75,7 +76,8 @@ final class ParquetRows extends Row {
   @Override
   public String cell(int position) {
     return switch (decode(file, () -> rows.isNull(position) ? "" : rows.getValue(position))) {
-      case LocalDateTime time -> ISO_LOCAL_DATE_TIME.format(time);
+      case Instant time -> EventTimes.format(time.getEpochSecond());
+      case LocalDateTime time -> withoutZone(EventTimes.format(time.toEpochSecond(ZoneOffset.UTC)));
       case BigDecimal decimal -> decimal.toPlainString();
       case Double real when Double.isFinite(real) -> BigDecimal.valueOf(real).toPlainString();
       case byte[] bytes -> new String(bytes, UTF_8);
@@ -92,6 +94,10 @@ final class ParquetRows extends Row {
   public Refusal bad(int position, String problem) {
     String place = number == 0 ? "" : ", row " + number + ", column " + (position + 1);
     return new Refusal(Refusal.Kind.BAD_INPUT, file + place + ": " + problem);
+  }
+
+  private static String withoutZone(String utcTime) {
+    return utcTime.substring(0, utcTime.length() - "Z".length());
   }
 
   private boolean advance() {

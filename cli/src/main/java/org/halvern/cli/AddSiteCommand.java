@@ -2,11 +2,15 @@ package org.halvern.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
-import org.halvern.cli.cluster.NewSite;
+import org.halvern.cli.cluster.SiteLayout;
 import org.halvern.model.Refusal;
 import org.halvern.node.config.ClusterConfig;
+import org.halvern.node.config.HostConfig;
 import org.halvern.node.config.Names;
+import org.halvern.node.config.NodeConfig;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -15,8 +19,8 @@ import picocli.CommandLine.Option;
     name = "add-site",
     description = {
       "Adds a site to a running network.",
-      "On one machine it also lays the site's replicas out and starts them. Over many machines, first"
-          + " add them to cluster.yaml and give every host its new bundle."
+      "On one machine it lays the site's replicas out and starts them. Over many machines, run it"
+          + " with --hosts to lay them out, hand the bundles out, and run it again without."
     })
 final class AddSiteCommand extends LedgerCommand {
   private static final int MOST_REPLICAS = 9;
@@ -32,20 +36,39 @@ final class AddSiteCommand extends LedgerCommand {
       description = "Nodes to lay out (default: as many as the first site has).")
   private @Nullable Integer replicas;
 
+  @Option(
+      names = "--hosts",
+      split = ",",
+      paramLabel = "HOST",
+      description = "The site's machines: names in cluster.yaml, or new ones as for 'layout'.")
+  private List<String> hosts = new ArrayList<>();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterConfig config = cluster.config();
     if (config.replicas(site).isEmpty()) {
       layOut(config);
+    } else if (!hosts.isEmpty()) {
+      throw new Refusal(
+          Refusal.Kind.CONFLICT, "cluster.yaml has site " + site + " already; leave --hosts out");
+    }
+    if (!hosts.isEmpty()) {
+      out()
+          .printf(
+              "Laid site %1$s out in cluster.yaml. Run 'halvern bundle', give every host its new bundle, and then run:%n"
+                  + "  halvern add-site --dir %2$s --site %1$s%n",
+              site, cluster.directory().root());
+      return Exit.DONE;
     }
     admin("PUT", null, "sites", site);
     if (config.tls()) {
-      out()
-          .println(
-              "Site "
-                  + site
-                  + " enters snapshots once it runs. Start its replicas for the first"
-                  + " time with: halvern up --dir D --host H --bootstrap");
+      out().println("Site " + site + " enters snapshots once it runs. For its first start, run:");
+      for (NodeConfig node : config.replicas(site)) {
+        out()
+            .printf(
+                "  on %s: halvern up --dir BUNDLE --node %s --bootstrap%n",
+                node.host().name(), node.name());
+      }
       return Exit.DONE;
     }
     int exitCode = Halvern.run(out(), err(), "up", "--dir", cluster.directory().root().toString());
@@ -81,13 +104,12 @@ final class AddSiteCommand extends LedgerCommand {
     } catch (IllegalArgumentException e) {
       throw new Refusal(Refusal.Kind.BAD_INPUT, printable(String.valueOf(e.getMessage())));
     }
-    if (config.tls()) {
+    if (config.tls() == hosts.isEmpty()) {
       throw new Refusal(
           Refusal.Kind.BAD_INPUT,
-          "cluster.yaml has no site "
-              + site
-              + "; add its replicas there, run 'halvern bundle', and"
-              + " give every host its new bundle first");
+          config.tls()
+              ? "name the machines for site " + site + " with --hosts"
+              : "this cluster is on one machine and has no TLS; leave --hosts out");
     }
     int count = replicas == null ? config.replicas(config.sites().getFirst()).size() : replicas;
     if (count < 1 || count > MOST_REPLICAS) {
@@ -98,6 +120,24 @@ final class AddSiteCommand extends LedgerCommand {
           Refusal.Kind.CONFLICT,
           "the network has had a site named " + site + "; choose another name");
     }
-    NewSite.layOut(cluster.directory(), site, count);
+    if (hosts.isEmpty()) {
+      SiteLayout.addOnThisMachine(cluster.directory(), site, count);
+      return;
+    }
+    try {
+      List<HostConfig> machines =
+          hosts.stream().map(text -> host(config, text)).distinct().toList();
+      SiteLayout.addOnHosts(cluster.directory(), site, count, machines);
+    } catch (IllegalArgumentException badNameOrPort) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT, printable(String.valueOf(badNameOrPort.getMessage())));
+    }
+  }
+
+  private static HostConfig host(ClusterConfig config, String text) {
+    return config.hosts().stream()
+        .filter(known -> known.name().equals(text) || known.address().equals(text))
+        .findFirst()
+        .orElseGet(() -> LayoutCommand.parseHost(text, null));
   }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.halvern.cli.cluster.NodeProcesses;
+import org.halvern.cli.cluster.SiteLayout;
 import org.halvern.model.Refusal;
 import org.halvern.node.config.ClusterConfig;
 import org.halvern.node.config.NodeConfig;
@@ -15,7 +16,7 @@ import picocli.CommandLine.Option;
     description = {
       "Takes a site out of the network for good.",
       "New snapshots omit it, so answers are complete without it; older snapshots answer incomplete."
-          + " On one machine its replicas are then stopped and leave cluster.yaml. Their data stays."
+          + " Its replicas leave cluster.yaml, and on one machine are stopped. Their data stays."
     })
 final class RetireSiteCommand extends LedgerCommand {
   @Option(names = "--site", required = true, paramLabel = "S", description = "The site to retire.")
@@ -43,23 +44,27 @@ final class RetireSiteCommand extends LedgerCommand {
     admin("POST", null, "sites", site, "retire");
     out().println("Site " + site + " is retired.");
     List<NodeConfig> replicas = config.replicas(site);
+    if (replicas.isEmpty()) {
+      return Exit.DONE;
+    }
     if (config.tls()) {
-      out()
-          .println(
-              "Stop its replicas, remove them from cluster.yaml, and give every host its new bundle.");
-    } else if (!replicas.isEmpty()) {
+      out().println("Its replicas have left cluster.yaml. Stop them, or disable their services:");
+      for (NodeConfig node : replicas) {
+        out()
+            .printf(
+                "  on %s: halvern down --dir BUNDLE --node %s%n", node.host().name(), node.name());
+      }
+      out().println("Then run 'halvern bundle', and give every host its new bundle.");
+    } else {
       NodeProcesses processes = new NodeProcesses(cluster.directory(), config);
       if (replicas.stream().anyMatch(processes::isRunning)) {
         Thread.sleep(Duration.ofSeconds(drainSeconds));
       }
       processes.stop(replicas);
-      ClusterConfig now = cluster.config();
-      List<NodeConfig> rest =
-          now.nodes().stream().filter(node -> !site.equals(node.site())).toList();
-      cluster.directory().writeConfig(new ClusterConfig(now.id(), now.tls(), now.hosts(), rest));
       replicas.forEach(
           node -> out().println("Its data stays in " + cluster.directory().dataDir(node)));
     }
+    SiteLayout.remove(cluster.directory(), site);
     return Exit.DONE;
   }
 }

@@ -3,6 +3,7 @@ package org.halvern.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -24,6 +25,7 @@ import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.LedgerMethods;
 import org.halvern.ledger.wire.Report;
 import org.halvern.ledger.wire.Request;
+import org.halvern.model.Event;
 import org.halvern.node.Deadline;
 import org.halvern.node.LoopbackLayout;
 import org.halvern.node.auth.LiveTls;
@@ -145,6 +147,42 @@ class ManyHostsTest {
   }
 
   @Test
+  void aSiteIsAddedOnOldAndNewMachinesAndRetiredWhileTrafficGoesOn() throws Exception {
+    ClusterConfig before = operator.readConfig();
+    Map<String, String> hostOfReplica = Map.of("c-1", "w", "c-2", "x");
+    var query = QueryRequest.of("\"JOINED\"");
+    try (HalvernClient client = client();
+        var traffic = new Traffic(() -> client, "a", "b", "GROW")) {
+      assertThat(asOperator("add-site", "--site=c").expect(Exit.BAD_INPUT).err())
+          .contains("--hosts");
+      asOperator("add-site", "--site=c", "--replicas=2", "--hosts=w=127.0.0.6,x").succeeded();
+      bundle();
+      assertThat(asOperator("add-site", "--site=c").succeeded().out())
+          .contains("on w: halvern up --dir BUNDLE --node c-1 --bootstrap");
+      traffic.awaitRound();
+      try {
+        hostOfReplica.forEach(
+            (node, host) -> onHost(host, "up", "--node", node, "--bootstrap").succeeded());
+        awaitWhole("w");
+        try (HalvernClient knowing = client()) {
+          knowing.write("c", List.of(new Event("e", 1, false, "p", "JOINED", 0, Double.NaN, "")));
+        }
+        assertThat(client.query(query).requireComplete().count()).isOne();
+        asOperator("retire-site", "--site=c", "--yes").succeeded();
+        traffic.awaitRound();
+      } finally {
+        hostOfReplica.forEach((node, host) -> onHost(host, "down", "--node", node).succeeded());
+      }
+      bundle();
+      traffic.awaitRound();
+      assertThat(client.query(query).requireComplete().count()).isZero();
+    }
+    assertThat(operator.readConfig()).isEqualTo(before);
+    assertThat(folder.resolve("x/secrets/tls/c-2.key")).doesNotExist();
+    awaitWhole("x");
+  }
+
+  @Test
   void everyCertificateIsReplacedAndTheOldOnesRevokedWhileTrafficGoesOn() throws Exception {
     Map<String, BigInteger> before = new HashMap<>();
     for (NodeConfig node : operator.readConfig().nodes()) {
@@ -235,12 +273,13 @@ class ManyHostsTest {
   }
 
   private static void bundle(String... options) {
-    Run.of(
-            Stream.concat(
-                    Stream.of("bundle", "--dir", operator.root(), "--out", folder),
-                    Stream.of(options))
-                .toArray())
+    asOperator(
+            ObjectArrays.concat(new String[] {"bundle", "--out=" + folder}, options, String.class))
         .succeeded();
+  }
+
+  private static Run asOperator(String... words) {
+    return Run.of(Stream.concat(Stream.of(words), Stream.of("--dir", operator.root())).toArray());
   }
 
   private static void awaitWhole(String askingHost) {

@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.halvern.node.auth.Principal;
 import org.halvern.node.auth.TokenFiles;
 import org.halvern.node.auth.Trust;
@@ -62,14 +64,22 @@ public final class Bundles {
       throw new ConfigException(bundle.root() + " belongs to another cluster");
     }
     copyTlsFile("ca.crt", bundle);
+    Set<String> ownFiles = new HashSet<>(Set.of("ca.crt"));
     for (NodeConfig node : config.nodes()) {
       if (node.host().equals(host)) {
         authority.ensureIssued(node);
-        copyTlsFile(node.name() + ".key", bundle);
-        copyTlsFile(node.name() + ".crt", bundle);
-      } else {
-        Files.deleteIfExists(bundle.tlsDir().resolve(node.name() + ".key"));
-        Files.deleteIfExists(bundle.tlsDir().resolve(node.name() + ".crt"));
+        for (String name : List.of(node.name() + ".key", node.name() + ".crt")) {
+          copyTlsFile(name, bundle);
+          ownFiles.add(name);
+        }
+      }
+    }
+    // Those of nodes that have moved to another host, or left the network.
+    try (var credentials = Files.newDirectoryStream(bundle.tlsDir(), "*.{key,crt}")) {
+      for (Path file : credentials) {
+        if (!ownFiles.contains(String.valueOf(file.getFileName()))) {
+          Files.delete(file);
+        }
       }
     }
     if (Files.exists(Trust.revocationFile(source))) {

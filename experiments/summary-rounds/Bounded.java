@@ -8,7 +8,7 @@ import org.halvern.match.merge.Refinement;
 import org.halvern.match.merge.ShareMerge;
 import org.halvern.match.merge.Sites;
 import org.halvern.match.merge.Verdicts;
-import org.halvern.match.merge.Whereabouts;
+import org.halvern.match.merge.Bands;
 import org.halvern.match.plan.Plan;
 import org.halvern.match.site.SiteMatcher;
 import org.halvern.match.site.SiteWork;
@@ -19,7 +19,8 @@ import org.halvern.match.wire.Result;
 final class Bounded implements Sites {
   private static final Map<String, SiteMatcher> MATCHERS = new ConcurrentHashMap<>();
 
-  private static final Whereabouts WHEREABOUTS = new Whereabouts(Runnable::run);
+  private static final int SHARES = Integer.getInteger("shares", 1);
+  private static final Bands BANDS = new Bands(Runnable::run);
 
   @SuppressWarnings("ArrayRecordComponent") // never compared
   private record Slice(SiteWork work, int number, Result[] results) {}
@@ -35,15 +36,16 @@ final class Bounded implements Sites {
 
   Cost run(Plan plan, Refinement refinement) {
     long start = Cost.threadNanos();
-    Network network = new Network(sites.snapshot(), sites, WHEREABOUTS, this, (count, slice) -> Cost.run(count, cost.mergeNanos, slice));
+    Network network = new Network(sites.snapshot(), sites, BANDS, this, (count, slice) -> Cost.run(count, cost.mergeNanos, slice));
     Presence presence = Presence.gather(plan, Set.of(), network, Set.of());
-    Verdicts verdicts = new Verdicts(presence, List.of(ShareMerge.run(plan, presence.shares(1, refinement).getFirst(), network)));
+    Verdicts verdicts = new Verdicts(presence,
+        presence.shares(SHARES, refinement).stream().map(share -> ShareMerge.run(plan, share, network)).toList());
     cost.mergeNanos.add(Cost.threadNanos() - start);
     cost.members = verdicts.memberCount();
     cost.bytes = verdicts.summaryBytes();
     cost.instants = verdicts.instantsRevealed();
     cost.rounds = verdicts.rounds();
-    
+    cost.feasible = presence.feasibleCount();
     return cost;
   }
 
@@ -55,6 +57,9 @@ final class Bounded implements Sites {
   @Override
   public List<MatchReply> ask(List<Ask> asks) {
     var account = asks.getFirst().request().getTasks(0).hasSummary() ? cost.summaryNanos : cost.presenceNanos;
+    if (account == cost.summaryNanos) {
+      cost.asked.add(asks.stream().flatMap(ask -> ask.request().getTasksList().stream()).mapToLong(task -> task.getSummary().getPatientCount()).sum());
+    }
     SiteWork[] works = new SiteWork[asks.size()];
     Cost.run(asks.size(), account, i ->
         works[i] = MATCHERS.computeIfAbsent(asks.get(i).site(), _ -> new SiteMatcher())

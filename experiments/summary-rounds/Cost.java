@@ -1,4 +1,6 @@
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -11,7 +13,9 @@ final class Cost {
   long members;
   long bytes;
   long instants;
-  
+  long feasible;
+  /** Patients asked about in each round of summaries, once for each site. */
+  final List<Long> asked = new ArrayList<>();
   int rounds;
 
   static long threadNanos() {

@@ -24,7 +24,7 @@ public final class SummaryRounds {
     int roundTripMillis = Integer.parseInt(args[3]);
     String onlyShapes = System.getProperty("shapes");
     var shapes = Workload.SHAPES.stream().filter(shape -> onlyShapes == null || shape.name().matches(onlyShapes)).toList();
-    System.out.println("way group queries p50_ms p99_ms cpu_ms presence summary merge rounds  kB instants members");
+    System.out.println("way group queries p50_ms p99_ms cpu_ms presence summary merge rounds  kB instants members feasible asked_1 asked_2 asked_3");
     for (String way : Arrays.asList(args).subList(4, args.length)) {
       Workload warmUp = new Workload(1, shapes);
       Stream.generate(warmUp::next).limit(queries / 2).forEach(item -> run(sites, item.text(), way, 0));
@@ -56,13 +56,17 @@ public final class SummaryRounds {
 
   private static void report(String way, String group, List<Sample> samples) {
     double[] millis = samples.stream().mapToDouble(Sample::millis).sorted().toArray();
-    System.out.printf("%-9s %-24s %4d %6.0f %6.0f %7.1f %7.1f %7.1f %7.1f %4.1f %8.0f %9.0f %8.0f%n",
+    System.out.printf("%-9s %-24s %4d %6.0f %6.0f %7.1f %7.1f %7.1f %7.1f %4.1f %8.0f %9.0f %8.0f %8.0f %8.0f %8.0f %8.0f%n",
         way, group, millis.length, millis[millis.length / 2], millis[(int) Math.ceil(0.99 * millis.length) - 1],
         mean(samples, cost -> cost.cpuNanos() / 1e6), mean(samples, cost -> cost.presenceNanos.sum() / 1e6),
         mean(samples, cost -> cost.summaryNanos.sum() / 1e6), mean(samples, cost -> cost.mergeNanos.sum() / 1e6),
         mean(samples, cost -> cost.rounds), mean(samples, cost -> cost.bytes / 1e3),
-        
-        mean(samples, cost -> cost.instants), mean(samples, cost -> cost.members));
+        mean(samples, cost -> cost.instants), mean(samples, cost -> cost.members), mean(samples, cost -> cost.feasible),
+        asked(samples, 0), asked(samples, 1), asked(samples, 2));
+  }
+
+  private static double asked(List<Sample> samples, int round) {
+    return mean(samples, cost -> round < cost.asked.size() ? cost.asked.get(round) : 0);
   }
 
   private static double mean(List<Sample> samples, ToDoubleFunction<Cost> figure) {

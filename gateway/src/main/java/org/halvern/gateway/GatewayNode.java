@@ -24,7 +24,7 @@ import org.halvern.language.ParsedQuery;
 import org.halvern.ledger.Directories;
 import org.halvern.ledger.LedgerClient;
 import org.halvern.ledger.Snapshots;
-import org.halvern.match.merge.Whereabouts;
+import org.halvern.match.merge.Bands;
 import org.halvern.node.NodeContext;
 import org.halvern.node.NodeStatus;
 import org.halvern.node.auth.Permission;
@@ -87,7 +87,7 @@ public final class GatewayNode implements AutoCloseable {
             siteCaller,
             scheduler,
             memory,
-            new Whereabouts(Thread.ofPlatform().name("whereabouts").daemon()::start));
+            new Bands(Thread.ofPlatform().name("bands").daemon()::start));
     Peers peers = new Peers(node);
     Coordinator coordinator =
         new Coordinator(

@@ -98,8 +98,8 @@ class GatewayTest {
   }
 
   private void awaitSecondGateway() throws IOException {
-    while (members().body().at("/stats/shares").asInt() < 2) {
-      Thread.onSpinWait();
+    while (shares("merged") == 0) {
+      assertExact(members());
     }
   }
 
@@ -205,7 +205,7 @@ class GatewayTest {
     awaitSecondGateway();
     cluster.frozenGateways.add("gateway-2");
     assertExact(members());
-    assertThat(shares("reassigned")).isOne();
+    assertThat(shares("reassigned")).as("the two that it was given at once").isEqualTo(2);
   }
 
   @Test
@@ -213,7 +213,7 @@ class GatewayTest {
     awaitSecondGateway();
     cluster.stalledGateways.add("gateway-2");
     assertExact(members());
-    assertThat(shares("reassigned")).isOne();
+    assertThat(shares("reassigned")).as("the two that it was given at once").isEqualTo(2);
   }
 
   @Test

@@ -12,13 +12,13 @@ import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.halvern.language.ParsedQuery;
+import org.halvern.match.merge.Bands;
 import org.halvern.match.merge.Network;
 import org.halvern.match.merge.Presence;
 import org.halvern.match.merge.Refinement;
 import org.halvern.match.merge.ShareMerge;
 import org.halvern.match.merge.Sites;
 import org.halvern.match.merge.Verdicts;
-import org.halvern.match.merge.Whereabouts;
 import org.halvern.match.plan.Plan;
 import org.halvern.match.site.SiteMatcher;
 import org.halvern.match.wire.MatchReply;
@@ -29,7 +29,7 @@ import org.halvern.testkit.SiteEvent;
 public final class MemoryNetwork implements Sites {
   private final MemorySites sites;
   private final Map<String, SiteMatcher> matchers = new HashMap<>();
-  private final Whereabouts whereabouts = new Whereabouts(Runnable::run);
+  private final Bands bands = new Bands(Runnable::run);
   private final Random random = new Random(1);
 
   public MemoryNetwork(List<SiteEvent> events) {
@@ -46,7 +46,7 @@ public final class MemoryNetwork implements Sites {
   }
 
   public Network network() {
-    return new Network(sites.snapshot(), sites, whereabouts, this, this::runShuffled);
+    return new Network(sites.snapshot(), sites, bands, this, this::runShuffled);
   }
 
   public Verdicts run(Plan plan, Refinement refinement, int shares, Set<String> missing) {

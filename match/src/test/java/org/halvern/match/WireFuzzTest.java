@@ -96,8 +96,7 @@ class WireFuzzTest {
           }
         };
     Network network =
-        new Network(
-            honest.snapshot(), honest.directory(), honest.whereabouts(), sites, honest.workers());
+        new Network(honest.snapshot(), honest.directory(), honest.bands(), sites, honest.workers());
     Presence.gather(plan, Set.of(), network, Set.of())
         .shares(1, EVERY_ROUND)
         .forEach(share -> ShareMerge.run(share, network));

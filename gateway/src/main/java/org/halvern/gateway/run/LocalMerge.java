@@ -15,10 +15,10 @@ import org.halvern.match.merge.Presence;
 import org.halvern.match.merge.ShareMerge;
 import org.halvern.match.merge.Sites;
 import org.halvern.match.plan.Plan;
-import org.halvern.match.wire.Bitmaps;
 import org.halvern.match.wire.MatchReply;
 import org.halvern.match.wire.ShareReply;
 import org.halvern.match.wire.ShareRequest;
+import org.halvern.match.wire.SitePresence;
 import org.halvern.match.wire.Task;
 import org.halvern.model.query.Selector;
 import org.halvern.node.summaries.SiteCalls;
@@ -31,8 +31,8 @@ final class LocalMerge implements Sites, AutoCloseable {
   /** A reply is held as it came, parsed, and indexed by patient. */
   private static final int HEAP_PER_REPLY_BYTE = 3;
 
-  /** A patient's verdict, rows at a few sites, questions, and places in the answers. */
-  private static final int HEAP_PER_SHARE_PATIENT = 64;
+  /** A patient's row at a site, with its questions and its places in the answers. */
+  private static final int HEAP_PER_SHARE_ROW = 40;
 
   /** Bitmaps over the whole network that a merge needs besides one for each selector. */
   private static final int WORKING_BITMAPS = 4;
@@ -59,8 +59,7 @@ final class LocalMerge implements Sites, AutoCloseable {
                 bytes -> memory.charge(HEAP_PER_REPLY_BYTE * bytes)));
     Scheduler.Job job = resources.scheduler().job(setting.priority(), 0, cancelled);
     network =
-        new Network(
-            setting.snapshot(), setting.directory(), resources.whereabouts(), this, job::run);
+        new Network(setting.snapshot(), setting.directory(), resources.bands(), this, job::run);
   }
 
   Presence gather(Plan plan, Set<Selector.Named> unitsOf, Set<String> missingSites) {
@@ -69,8 +68,10 @@ final class LocalMerge implements Sites, AutoCloseable {
   }
 
   ShareReply merge(Plan plan, ShareRequest share) {
-    chargeBitmaps(plan.tracked().size());
-    memory.charge(HEAP_PER_SHARE_PATIENT * Bitmaps.read(share.getFeasible()).getLongCardinality());
+    chargeBitmaps(0);
+    memory.charge(
+        HEAP_PER_SHARE_ROW
+            * share.getSitesList().stream().mapToLong(SitePresence::getRowCount).sum());
     return ShareMerge.run(plan, share, network);
   }
 

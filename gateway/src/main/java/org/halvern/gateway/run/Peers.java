@@ -41,14 +41,18 @@ public final class Peers {
   }
 
   /** Up to that many that answered their last ping, drawn at random to spread the load. */
-  List<NodeConfig> pick(int wanted) {
+  List<NodeConfig> pick(long wanted) {
     if (wanted <= 0) {
       return List.of();
     }
     List<NodeConfig> peers = new ArrayList<>(all());
-    peers.removeIf(peer -> !responsive.contains(peer.name()));
+    peers.removeIf(peer -> !isResponsive(peer));
     Collections.shuffle(peers);
-    return peers.subList(0, Math.min(wanted, peers.size()));
+    return peers.subList(0, (int) Math.min(wanted, peers.size()));
+  }
+
+  boolean isResponsive(NodeConfig peer) {
+    return responsive.contains(peer.name());
   }
 
   void lost(NodeConfig peer) {

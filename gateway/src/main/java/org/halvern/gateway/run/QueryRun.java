@@ -1,16 +1,12 @@
 package org.halvern.gateway.run;
 
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import org.halvern.match.merge.Presence;
 import org.halvern.match.merge.Refinement;
 import org.halvern.match.merge.Verdicts;
-import org.halvern.match.plan.Plan;
 import org.halvern.match.wire.ShareReply;
 import org.halvern.match.wire.ShareRequest;
 import org.halvern.node.config.NodeConfig;
@@ -37,13 +33,11 @@ public final class QueryRun implements Run<Findings> {
 
   private final Starter starter;
   private final Question question;
-  private final Setting setting;
   private final Set<String> missingSites;
   private final LocalMerge local;
-  private final List<RemoteShare> remoteShares = new CopyOnWriteArrayList<>();
+  private final ShareQueue shares;
   private final CompletableFuture<Findings> result;
   private volatile boolean cancelled;
-  private volatile long ownShareNanos = -1;
 
   private QueryRun(
       Starter starter,
@@ -53,9 +47,10 @@ public final class QueryRun implements Run<Findings> {
       Weighing weighing) {
     this.starter = starter;
     this.question = question;
-    this.setting = setting;
     this.missingSites = missingSites;
     this.local = new LocalMerge(starter.resources, setting, () -> cancelled);
+    this.shares =
+        new ShareQueue(starter.resources, starter.peers, setting, question.plan(), () -> cancelled);
     this.result = Background.compute(() -> find(weighing));
   }
 
@@ -71,10 +66,8 @@ public final class QueryRun implements Run<Findings> {
 
   @Override
   public Map<String, Long> waits() {
-    Map<String, Long> waits = new HashMap<>(local.waits());
-    for (RemoteShare share : remoteShares) {
-      share.waits().forEach((site, nanos) -> waits.merge(site, nanos, Math::max));
-    }
+    Map<String, Long> waits = shares.waits();
+    waits.putAll(local.waits());
     return waits;
   }
 
@@ -87,32 +80,22 @@ public final class QueryRun implements Run<Findings> {
     try (local) {
       Presence presence = local.gather(question.plan(), question.comparedCodes(), missingSites);
       question.query().checkUnits(presence.catalog().units());
-      weighing.weighed(presence.feasibleCount());
+      weighing.weighed(presence.weightedPatients());
       List<ShareReply> replies = mergeShares(presence);
       return new Findings(new Verdicts(presence, replies), presence.catalog(), replies.size());
-
     } finally {
       cancel(); // If one share has failed, the others are of no use.
     }
   }
 
   private List<ShareReply> mergeShares(Presence presence) {
-    Plan plan = question.plan();
-    List<NodeConfig> helpers =
-        starter.peers.pick(presence.feasibleCount() / starter.sharePatients - 1);
-    List<ShareRequest> shares = presence.shares(helpers.size() + 1, starter.refinement);
-    List<CompletableFuture<ShareReply>> pending = new ArrayList<>();
-    for (int i = 0; i < helpers.size(); i++) {
-      RemoteShare share =
-          new RemoteShare(starter.resources, starter.peers, setting, helpers.get(i), shares.get(i));
-      remoteShares.add(share);
-      pending.add(
-          Background.compute(() -> share.merge(plan, () -> ownShareNanos, () -> cancelled)));
-    }
-    long start = System.nanoTime();
-    List<ShareReply> replies = new ArrayList<>(List.of(local.merge(plan, shares.getLast())));
-    ownShareNanos = System.nanoTime() - start;
-    pending.forEach(reply -> replies.add(reply.join()));
-    return replies;
+    long smallestShares = presence.weightedPatients() / starter.sharePatients;
+    List<NodeConfig> helpers = starter.peers.pick(smallestShares - 1);
+    int count = ShareQueue.shareCount(smallestShares, helpers.size() + 1);
+    List<ShareRequest> dealt = presence.shares(count, starter.refinement);
+    // A lone share goes on with the replicas that have the query's selections at hand.
+    return count == 1
+        ? List.of(local.merge(question.plan(), dealt.getFirst()))
+        : shares.mergeAll(dealt, helpers);
   }
 }

@@ -2,9 +2,8 @@ package org.halvern.gateway.run;
 
 import org.halvern.gateway.admission.MemoryBudget;
 import org.halvern.gateway.sites.SiteCaller;
-import org.halvern.match.merge.Whereabouts;
+import org.halvern.match.merge.Bands;
 import org.halvern.node.work.Scheduler;
 
 /** What every merge on a gateway draws on. */
-public record Resources(
-    SiteCaller sites, Scheduler scheduler, MemoryBudget memory, Whereabouts whereabouts) {}
+public record Resources(SiteCaller sites, Scheduler scheduler, MemoryBudget memory, Bands bands) {}

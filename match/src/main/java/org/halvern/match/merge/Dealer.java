@@ -1,111 +1,142 @@
 package org.halvern.match.merge;
 
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.halvern.match.plan.Plan;
 import org.halvern.match.wire.Bitmaps;
 import org.halvern.match.wire.ByteSink;
 import org.halvern.match.wire.ShareRequest;
 import org.halvern.match.wire.SitePresence;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Deals patients into shares, a block at a time, and finds each share's patients at each site. */
+/** Deals some patients into even shares, in one pass over each site's part of the directory. */
 final class Dealer {
-  /**
-   * By local number, who holds each tracked selector; and the bits that everyone counts as holding.
-   */
-  record Holdings(List<RoaringBitmap> holders, int alwaysHeld) {}
-
-  /** Enough blocks even the shares out, and long ones keep neighbours at a site together. */
-  private static final int BLOCKS_PER_SHARE = 16;
-
-  private static final int MAX_BLOCK_WORDS = 1024;
+  /** The bands are cut into shares by the patients in about this many words of the bitmap. */
+  private static final int SAMPLED_WORDS = 4096;
 
   private final Network network;
-  private final Whereabouts.Index index;
-  private final long[][] patients;
-  private final long[][] places;
+  private final long[] wanted;
 
-  Dealer(Network network, RoaringBitmap wanted, int shareCount) {
+  Dealer(Network network, RoaringBitmap wanted) {
     this.network = network;
-    index = network.whereabouts().index(network.snapshot(), network.directory());
-    long[] all = Bitmaps.toWords(wanted, network.directory().patientCount());
-    int blockWords = Math.clamp(all.length / (BLOCKS_PER_SHARE * shareCount), 1, MAX_BLOCK_WORDS);
-    patients = new long[shareCount][];
-    places = new long[shareCount][];
-    network
-        .workers()
-        .run(
-            shareCount,
-            share -> {
-              patients[share] = new long[all.length];
-              for (int word = share * blockWords;
-                  word < all.length;
-                  word += shareCount * blockWords) {
-                System.arraycopy(
-                    all, word, patients[share], word, Math.min(blockWords, all.length - word));
-              }
-              places[share] = index.placesOf(patients[share]);
-            });
+    this.wanted = Bitmaps.toWords(wanted, network.directory().patientCount());
   }
 
-  long[] locals(int share, String site) {
-    return index.localsOf(patients[share], places[share], site, network);
+  /** Clears, in a bitmap of a site's local numbers, those of patients who are not wanted. */
+  long[] keepWanted(String site, long[] locals) {
+    int[] numbers = network.directory().networkNumbers(site);
+    for (int word = 0; word < locals.length; word++) {
+      long kept = 0;
+      for (long left = locals[word]; left != 0; left &= left - 1) {
+        int number = numbers[word * Long.SIZE + Long.numberOfTrailingZeros(left)];
+        kept |= left & -left & -((wanted[number >>> 6] >>> number) & 1);
+      }
+      locals[word] = kept;
+    }
+    return locals;
   }
 
-  List<ShareRequest> requests(ShareRequest common, Function<String, Holdings> holdings) {
+  /** Each share lists its patients at the sites that may hold a selector of theirs. */
+  List<ShareRequest> deal(Plan plan, Holders holders, ShareRequest common, int shareCount) {
+    Bands.Table bands = network.bands().table(network);
+    int[] shareOfBand = shareCount == 1 ? new int[Bands.COUNT] : cut(bands, shareCount);
     List<String> sites = network.siteNames();
-    SitePresence[][] presences = new SitePresence[patients.length][sites.size()];
+    Rows[][] rows = new Rows[sites.size()][shareCount];
     network
         .workers()
         .run(
             sites.size(),
             site -> {
               String name = sites.get(site);
-              Holdings held = holdings.apply(name);
-              long[][] holders =
-                  held.holders().stream()
-                      .map(bitmap -> Bitmaps.toWords(bitmap, network.patientCount(name)))
+              Arrays.setAll(rows[site], _ -> new Rows(name));
+              boolean holdsAny = plan.hasUntracked() || common.getMissingSitesList().contains(name);
+              long[][] tracked =
+                  plan.tracked().stream()
+                      .map(
+                          each ->
+                              Bitmaps.toWords(holders.at(name, each), network.patientCount(name)))
                       .toArray(long[][]::new);
-              for (int share = 0; share < patients.length; share++) {
-                presences[share][site] =
-                    presence(name, locals(share, name), holders, held.alwaysHeld());
-              }
+              dealSite(name, tracked, holdsAny, bands, shareOfBand, rows[site]);
             });
-    return IntStream.range(0, patients.length)
+    return IntStream.range(0, shareCount)
         .mapToObj(
             share ->
                 common.toBuilder()
-                    .setFeasible(Bitmaps.write(patients[share]))
-                    .addAllSites(List.of(presences[share]))
+                    .addAllSites(Arrays.stream(rows).map(site -> site[share].finish()).toList())
                     .build())
         .toList();
   }
 
-  private static SitePresence presence(
-      String site, long[] locals, long[][] holders, int alwaysHeld) {
-    ByteSink rows = new ByteSink();
-    int count = 0;
-    int last = 0;
+  private int[] cut(Bands.Table bands, int shareCount) {
+    long[] sampled = new long[Bands.COUNT];
+    for (int word = 0; word < wanted.length; word += 1 + wanted.length / SAMPLED_WORDS) {
+      for (long left = wanted[word]; left != 0; left &= left - 1) {
+        sampled[bands.of(word * Long.SIZE + Long.numberOfTrailingZeros(left))]++;
+      }
+    }
+    long all = Arrays.stream(sampled).sum();
+    int[] shareOfBand = new int[Bands.COUNT];
+    long before = 0;
+    for (int band = 0; band < Bands.COUNT; band++) {
+      shareOfBand[band] = (int) ((before + sampled[band] / 2) * shareCount / (all + 1));
+      before += sampled[band];
+    }
+    return shareOfBand;
+  }
+
+  private void dealSite(
+      String site,
+      long[][] tracked,
+      boolean holdsAny,
+      Bands.Table bands,
+      int[] shareOfBand,
+      Rows[] shares) {
+    int patients = network.patientCount(site);
+    long[] locals = holdsAny ? Bitmaps.allOf(patients) : Bitmaps.wordsFor(patients);
+    for (long[] holders : tracked) {
+      for (int word = 0; word < locals.length; word++) {
+        locals[word] |= holders[word];
+      }
+    }
+    keepWanted(site, locals);
+    int[] numbers = network.directory().networkNumbers(site);
     for (int word = 0; word < locals.length; word++) {
       for (long left = locals[word]; left != 0; left &= left - 1) {
         int bit = Long.numberOfTrailingZeros(left);
-        int held = alwaysHeld;
-        for (int selector = 0; selector < holders.length; selector++) {
-          held |= (int) ((holders[selector][word] >>> bit) & 1) << selector;
+        int held = holdsAny ? Plan.UNTRACKED : 0;
+        for (int selector = 0; selector < tracked.length; selector++) {
+          held |= (int) ((tracked[selector][word] >>> bit) & 1) << selector;
         }
-        if (held != 0) {
-          int local = word * Long.SIZE + bit;
-          rows.writeUnsigned(local - last).writeByte(held);
-          last = local;
-          count++;
-        }
+        int local = word * Long.SIZE + bit;
+        shares[shares.length == 1 ? 0 : shareOfBand[bands.of(numbers[local])]].add(local, held);
       }
     }
-    return SitePresence.newBuilder()
-        .setSite(site)
-        .setRowCount(count)
-        .setRows(rows.toByteString())
-        .build();
+  }
+
+  /** One share's patients at one site. */
+  private static final class Rows {
+    private final String site;
+    private final ByteSink bytes = new ByteSink();
+    private int count;
+    private int lastLocal;
+
+    Rows(String site) {
+      this.site = site;
+    }
+
+    void add(int local, int held) {
+      bytes.writeUnsigned(local - lastLocal).writeByte(held);
+      lastLocal = local;
+      count++;
+    }
+
+    SitePresence finish() {
+      return SitePresence.newBuilder()
+          .setSite(site)
+          .setRowCount(count)
+          .setRows(bytes.toByteString())
+          .build();
+    }
   }
 }

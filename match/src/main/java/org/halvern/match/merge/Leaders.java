@@ -14,35 +14,27 @@ final class Leaders {
   private static final double DENSE_EVENTS_PER_HOLDER = 4;
 
   private final Plan plan;
-  private final long[] holders;
-  private final long[] events;
+  private final Holders holders;
 
-  Leaders(Plan plan) {
+  private Leaders(Plan plan, Holders holders) {
     this.plan = plan;
-    holders = new long[plan.selectors().size()];
-    events = new long[holders.length];
+    this.holders = holders;
   }
 
-  void count(int selector, long holders, long events) {
-    this.holders[selector] += holders;
-    this.events[selector] += events;
+  static List<Integer> choose(Plan plan, Holders holders) {
+    return new Leaders(plan, holders).choose();
   }
 
-  /** Counts a patient once for each site. */
-  long holders(int selector) {
-    return holders[selector];
-  }
-
-  List<Integer> choose() {
+  private List<Integer> choose() {
     List<Integer> sparse =
         plan.positives().stream().filter(selector -> !isDense(selector)).toList();
     long rarest =
         sparse.stream()
             .filter(plan.tracked()::contains)
-            .mapToLong(selector -> holders[selector])
+            .mapToLong(holders::count)
             .min()
             .orElse(Long.MAX_VALUE);
-    return IntStream.range(0, holders.length)
+    return IntStream.range(0, plan.selectors().size())
         .filter(selector -> leads(selector, rarest))
         .boxed()
         .toList();
@@ -53,13 +45,13 @@ final class Leaders {
    */
   private boolean leads(int selector, long rarestHolders) {
     return plan.usage(selector).positive()
-        ? !isDense(selector) || holders[selector] <= rarestHolders
+        ? !isDense(selector) || holders.count(selector) <= rarestHolders
         : plan.usage(selector).extent() == Extent.EXISTENCE;
   }
 
   private boolean isDense(int selector) {
     return plan.usage(selector).extent() == Extent.ALL
         && !(plan.selectors().get(selector) instanceof Selector.Valued)
-        && events[selector] > DENSE_EVENTS_PER_HOLDER * holders[selector];
+        && holders.eventsPerHolder(selector) > DENSE_EVENTS_PER_HOLDER;
   }
 }

@@ -11,7 +11,7 @@ import org.halvern.model.Snapshot;
  * @param directory at the snapshot's epoch or a later one
  */
 public record Network(
-    Snapshot snapshot, Directory directory, Whereabouts whereabouts, Sites sites, Workers workers) {
+    Snapshot snapshot, Directory directory, Bands bands, Sites sites, Workers workers) {
   List<String> siteNames() {
     return snapshot.sites().keySet().asList();
   }

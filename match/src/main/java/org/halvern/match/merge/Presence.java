@@ -1,21 +1,18 @@
 package org.halvern.match.merge;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.halvern.match.plan.Plan;
 import org.halvern.match.wire.Bitmaps;
 import org.halvern.match.wire.PresenceTask;
 import org.halvern.match.wire.Result;
 import org.halvern.match.wire.ShareRequest;
 import org.halvern.match.wire.Task;
+import org.halvern.model.Timelines.Extent;
 import org.halvern.model.query.Selector;
-import org.roaringbitmap.BatchIterator;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -29,25 +26,21 @@ public final class Presence {
   /** With fewer patients left, summarizing them is quicker than one more round. */
   private static final int SECOND_ROUND_FROM_PATIENTS = 5_000;
 
-  /** Translating a selector's holders is split into parts, each with a bitmap of the network. */
-  private static final int PART_HOLDERS = 500_000;
-
   /** Translating this many holders costs about as much as leaving one more patient to a share. */
   private static final int HOLDERS_WORTH_A_PATIENT = 4;
 
-  private static final int MOST_PARTS = 8;
+  /** An everyday query's patient brings about this many instants to the merge. */
+  private static final int USUAL_INSTANTS = 6;
 
-  private record Holding(String site, int selector) {}
+  /** Summaries of more instants than this are cut short. */
+  private static final int MOST_INSTANTS_PER_SELECTOR = 32;
 
   private final Plan plan;
   private final Network network;
   private final Set<String> missing;
   private final List<String> reachable;
   private final Scatter scatter;
-  private final int networkPatients;
-  private final Map<Holding, RoaringBitmap> bySite = new HashMap<>();
-  private final Map<Integer, RoaringBitmap> anywhere = new ConcurrentHashMap<>();
-  private final Leaders leaders;
+  private final Holders holders;
   private final Catalog catalog;
   private final RoaringBitmap feasible;
 
@@ -72,12 +65,11 @@ public final class Presence {
     this.missing = Set.copyOf(missing);
     reachable = network.siteNames().stream().filter(site -> !missing.contains(site)).toList();
     scatter = new Scatter(plan, network);
-    leaders = new Leaders(plan);
-    networkPatients = network.directory().patientCount();
+    holders = new Holders(plan, network, this.missing);
 
     List<Selector.Named> codes = plan.codes();
     List<Scatter.Job> jobs = Catalog.jobs(reachable, codes, unitsOf);
-    reachable.forEach(site -> addJobs(jobs, site, plan.tracked(), ByteString.EMPTY));
+    reachable.forEach(site -> addJobs(jobs, site, plan.tracked(), null));
     List<Result> results = scatter.round(jobs, true);
     catalog = Catalog.of(codes, results.subList(0, reachable.size()));
     take(jobs, results, plan.tracked());
@@ -86,55 +78,55 @@ public final class Presence {
     List<Integer> rest = plan.positives().stream().skip(plan.tracked().size()).toList();
     if (!rest.isEmpty() && left.getCardinality() >= secondRoundFromPatients) {
       askAmong(left, rest);
-      translate(rest);
-      left = RoaringBitmap.and(left, feasible());
+      holders.translate(rest);
+      left = RoaringBitmap.and(left, holders.feasible());
     }
     feasible = left;
   }
 
   /** Takes the rarest selectors first, while that pays. The shares rule out by the others. */
   private RoaringBitmap narrowByTracked() {
-    RoaringBitmap left = feasible();
+    RoaringBitmap left = holders.feasible();
     for (int selector :
         plan.positives().stream()
             .limit(plan.tracked().size())
-            .sorted(Comparator.comparingLong(leaders::holders))
+            .sorted(Comparator.comparingLong(holders::count))
             .toList()) {
-      if (leaders.holders(selector) > HOLDERS_WORTH_A_PATIENT * left.getLongCardinality()) {
+      if (holders.count(selector) > HOLDERS_WORTH_A_PATIENT * left.getLongCardinality()) {
         break;
       }
-      translate(List.of(selector));
-      left = feasible();
+      holders.translate(List.of(selector));
+      left = holders.feasible();
     }
     return left;
   }
 
-  private RoaringBitmap feasible() {
-    return new Feasibility(anywhere, RoaringBitmap.bitmapOfRange(0, networkPatients))
-        .of(plan.stages().getFirst());
-  }
-
   private void askAmong(RoaringBitmap patients, List<Integer> selectors) {
-    Dealer dealer = new Dealer(network, patients, 1);
+    Dealer dealer = new Dealer(network, patients);
+    RoaringBitmap[] locals = new RoaringBitmap[reachable.size()];
+    network
+        .workers()
+        .run(
+            locals.length,
+            site -> {
+              long[] everyone = Bitmaps.allOf(network.patientCount(reachable.get(site)));
+              locals[site] = BitSetUtil.bitmapOf(dealer.keepWanted(reachable.get(site), everyone));
+            });
     List<Scatter.Job> jobs = new ArrayList<>();
-    for (String site : reachable) {
-      ByteString among = Bitmaps.write(dealer.locals(0, site));
-      if (!among.isEmpty()) {
-        addJobs(jobs, site, selectors, among);
-      }
+    for (int site = 0; site < locals.length; site++) {
+      addJobs(jobs, reachable.get(site), selectors, locals[site]);
     }
     take(jobs, scatter.round(jobs, false), selectors);
   }
 
+  /** Asks about the local numbers {@code among}, or about all. */
   private void addJobs(
-      List<Scatter.Job> jobs, String site, List<Integer> selectors, ByteString among) {
+      List<Scatter.Job> jobs, String site, List<Integer> selectors, @Nullable RoaringBitmap among) {
     int[] borders = scatter.laneBorders(site);
-    RoaringBitmap only = Bitmaps.read(among);
     for (int lane = 0; lane + 1 < borders.length; lane++) {
       for (int from = borders[lane]; from < borders[lane + 1]; from += SLICE_PATIENTS) {
         int to = Math.min(from + SLICE_PATIENTS, borders[lane + 1]);
-        ByteString slice = Bitmaps.write(only.selectRange(from, to));
-        if (!among.isEmpty() && slice.isEmpty()) {
+        if (among != null && !among.intersects(from, to)) {
           continue;
         }
         PresenceTask.Builder task =
@@ -142,8 +134,10 @@ public final class Presence {
                 .addAllSelectors(selectors)
                 .setFromPatient(from)
                 .setToPatient(to)
-                .setAmong(slice)
                 .setSitePatients(network.patientCount(site));
+        if (among != null) {
+          task.setAmong(Bitmaps.write(among.selectRange(from, to)));
+        }
         jobs.add(new Scatter.Job(site, lane, Task.newBuilder().setPresence(task).build()));
       }
     }
@@ -151,59 +145,15 @@ public final class Presence {
 
   private void take(List<Scatter.Job> jobs, List<Result> results, List<Integer> selectors) {
     for (int job = 0; job < jobs.size(); job++) {
-      for (int i = 0; i < results.get(job).getHoldersCount(); i++) {
-        RoaringBitmap holders = Bitmaps.read(results.get(job).getHolders(i));
-        holders(jobs.get(job).site(), selectors.get(i)).or(holders);
-        leaders.count(selectors.get(i), holders.getCardinality(), results.get(job).getEvents(i));
+      Result result = results.get(job);
+      for (int i = 0; i < result.getHoldersCount(); i++) {
+        holders.add(
+            jobs.get(job).site(),
+            selectors.get(i),
+            Bitmaps.read(result.getHolders(i)),
+            result.getEvents(i));
       }
     }
-  }
-
-  /** Finds who has the selectors at any site. */
-  private void translate(List<Integer> selectors) {
-    int parts =
-        Math.clamp(
-            leaders.holders(selectors.getFirst()) / PART_HOLDERS,
-            1,
-            Math.max(1, MOST_PARTS / selectors.size()));
-    network
-        .workers()
-        .run(
-            selectors.size() * parts,
-            slice -> {
-              int selector = selectors.get(slice / parts);
-              anywhere.merge(
-                  selector,
-                  holdersAmongSites(selector, slice % parts, parts),
-                  (left, right) -> RoaringBitmap.or(left, right));
-            });
-  }
-
-  private RoaringBitmap holders(String site, int selector) {
-    return bySite.computeIfAbsent(new Holding(site, selector), _ -> new RoaringBitmap());
-  }
-
-  /** The network numbers of the holders at every {@code stride}-th site. */
-  private RoaringBitmap holdersAmongSites(int selector, int firstSite, int stride) {
-    long[] words = Bitmaps.wordsFor(networkPatients);
-    int[] batch = new int[1024];
-    for (int next = firstSite; next < network.siteNames().size(); next += stride) {
-      String site = network.siteNames().get(next);
-      RoaringBitmap locals =
-          missing.contains(site)
-              ? RoaringBitmap.bitmapOfRange(0, network.patientCount(site))
-              : bySite.get(new Holding(site, selector));
-      if (locals == null) {
-        continue;
-      }
-      int[] numbers = network.directory().networkNumbers(site);
-      for (BatchIterator batches = locals.getBatchIterator(); batches.hasNext(); ) {
-        for (int i = 0, count = batches.nextBatch(batch); i < count; i++) {
-          Bitmaps.set(words, numbers[batch[i]]);
-        }
-      }
-    }
-    return BitSetUtil.bitmapOf(words);
   }
 
   public Catalog catalog() {
@@ -215,6 +165,18 @@ public final class Presence {
     return feasible.getCardinality();
   }
 
+  /** Roughly how much work that is, in patients of an everyday query. */
+  public long weightedPatients() {
+    double instants = 0;
+    for (int selector = 0; selector < plan.selectors().size(); selector++) {
+      instants +=
+          plan.usage(selector).extent() == Extent.ALL
+              ? Math.clamp(holders.eventsPerHolder(selector), 1, MOST_INSTANTS_PER_SELECTOR)
+              : 1;
+    }
+    return (long) (feasibleCount() * Math.max(1, instants / USUAL_INSTANTS));
+  }
+
   /** Deals the patients who could match into shares, which any nodes may merge, and merge again. */
   public List<ShareRequest> shares(int count, Refinement refinement) {
     ShareRequest.Builder common =
@@ -222,17 +184,8 @@ public final class Presence {
             .setPlan(plan.bytes())
             .addAllMaxRuns(refinement.maxRunsFor(plan))
             .addAllMissingSites(missing)
-            .addAllLeading(leaders.choose());
-    return new Dealer(network, feasible, count).requests(common.build(), this::holdings);
-  }
-
-  private Dealer.Holdings holdings(String site) {
-    List<RoaringBitmap> holders =
-        plan.tracked().stream()
-            .map(selector -> bySite.getOrDefault(new Holding(site, selector), new RoaringBitmap()))
-            .toList();
-    return new Dealer.Holdings(
-        holders, missing.contains(site) || plan.hasUntracked() ? Plan.UNTRACKED : 0);
+            .addAllLeading(Leaders.choose(plan, holders));
+    return new Dealer(network, feasible).deal(plan, holders, common.build(), count);
   }
 
   Plan plan() {

@@ -3,6 +3,7 @@ package org.halvern.match.merge;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.function.IntPredicate;
+import org.halvern.match.wire.Bitmaps;
 import org.halvern.match.wire.ByteSource;
 import org.halvern.match.wire.SitePresence;
 
@@ -10,11 +11,14 @@ import org.halvern.match.wire.SitePresence;
 final class Roster {
   final String site;
   private final int[] locals;
+
+  /** Network numbers at first. */
   private final int[] slots;
+
   private final byte[] held;
   private int size;
 
-  Roster(SitePresence presence, Network network, Slots share) {
+  Roster(SitePresence presence, Network network) {
     site = presence.getSite();
     size = presence.getRowCount();
     checkArgument(size >= 0 && size <= presence.getRows().size(), "a damaged roster");
@@ -27,11 +31,21 @@ final class Roster {
       locals[row] = local;
       held[row] = (byte) rows.readByte();
     }
-    // Each lookup misses the cache. In loops of their own, the misses overlap.
+    // Each lookup misses the cache. In a loop of their own, the misses overlap.
     int[] numbers = network.directory().networkNumbers(site);
     for (int row = 0; row < size; row++) {
       slots[row] = numbers[locals[row]];
     }
+  }
+
+  /** Sets its patients' bits in a bitmap of the network. Only before {@link #takeSlots}. */
+  void markPatients(long[] words) {
+    for (int row = 0; row < size; row++) {
+      Bitmaps.set(words, slots[row]);
+    }
+  }
+
+  void takeSlots(Slots share) {
     for (int row = 0; row < size; row++) {
       slots[row] = share.slotOf(slots[row]);
     }

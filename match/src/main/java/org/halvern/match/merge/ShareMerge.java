@@ -53,19 +53,21 @@ public final class ShareMerge {
     this.request = request;
     this.network = network;
     scatter = new Scatter(plan, network);
-    slots =
-        new Slots(plan, Bitmaps.read(request.getFeasible()), network.directory().patientCount());
+    rosters = new Roster[request.getSitesCount()];
+    network
+        .workers()
+        .run(rosters.length, site -> rosters[site] = new Roster(request.getSites(site), network));
+    long[] patients = Bitmaps.wordsFor(network.directory().patientCount());
+    for (Roster roster : rosters) {
+      roster.markPatients(patients);
+    }
+    slots = new Slots(plan, patients);
     heldOnce = new byte[slots.count()];
-    rosters = new Roster[slots.count() == 0 ? 0 : request.getSitesCount()];
   }
 
   private ShareReply run() {
     List<Integer> maxRuns = new Refinement(request.getMaxRunsList()).maxRuns();
-    network
-        .workers()
-        .run(
-            rosters.length,
-            site -> rosters[site] = new Roster(request.getSites(site), network, slots));
+    network.workers().run(rosters.length, site -> rosters[site].takeSlots(slots));
     open(maxRuns.getFirst());
     int[] open = slots.open();
     for (int round = 1; open.length > 0; round++) {

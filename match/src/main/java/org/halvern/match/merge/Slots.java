@@ -5,9 +5,6 @@ import java.util.Arrays;
 import org.halvern.match.plan.Plan;
 import org.halvern.match.wire.Bitmaps;
 import org.halvern.match.wire.ShareReply;
-import org.roaringbitmap.PeekableIntIterator;
-import org.roaringbitmap.RoaringBitmap;
-import org.roaringbitmap.RoaringBitmapWriter;
 
 /**
  * A share's patients, numbered densely in network order, and their verdicts. Threads may decide a
@@ -18,16 +15,16 @@ final class Slots {
   private static final short UNDETERMINED = -2;
 
   private final Plan plan;
-  private final RoaringBitmap patients;
+
   private final long[] words;
   private final int[] slotsBefore;
   private final short[] depths;
   private final long[] indexTimes;
 
-  Slots(Plan plan, RoaringBitmap patients, int networkPatients) {
+  /** The patients come as a bitmap of network numbers. */
+  Slots(Plan plan, long[] words) {
     this.plan = plan;
-    this.patients = patients;
-    words = Bitmaps.toWords(patients, networkPatients);
+    this.words = words;
     slotsBefore = new int[words.length + 1];
     for (int word = 0; word < words.length; word++) {
       slotsBefore[word + 1] = slotsBefore[word] + Long.bitCount(words[word]);
@@ -74,20 +71,18 @@ final class Slots {
   ShareReply.Builder report() {
     int stages = plan.stages().size();
     ShareReply.Builder reply = ShareReply.newBuilder();
-    RoaringBitmapWriter<RoaringBitmap> members = RoaringBitmapWriter.writer().get();
+    long[] members = new long[words.length];
     long[] atDepth = new long[stages + 1];
-    long undetermined = 0;
-    PeekableIntIterator numbers = patients.getIntIterator();
-    for (int slot = 0; slot < depths.length; slot++) {
-      int number = numbers.next();
-      if (depths[slot] == UNDETERMINED) {
-        undetermined++;
-        continue;
-      }
-      atDepth[depths[slot]]++;
-      if (depths[slot] == stages) {
-        members.add(number);
-        if (plan.wantsIndex()) {
+    for (int word = 0, slot = 0; word < words.length; word++) {
+      for (long left = words[word]; left != 0; left &= left - 1, slot++) {
+        int depth = depths[slot];
+        if (depth == UNDETERMINED) {
+          reply.setUndeterminedCount(reply.getUndeterminedCount() + 1);
+          continue;
+        }
+        atDepth[depth]++;
+        members[word] |= depth == stages ? Long.lowestOneBit(left) : 0;
+        if (plan.wantsIndex() && depth == stages) {
           reply.addIndexTimes(indexTimes[slot]);
         }
       }
@@ -95,6 +90,6 @@ final class Slots {
     for (int stage = 1; stage <= stages; stage++) {
       reply.addStageCounts(Arrays.stream(atDepth, stage, stages + 1).sum());
     }
-    return reply.setMembers(Bitmaps.write(members.get())).setUndeterminedCount(undetermined);
+    return reply.setMembers(Bitmaps.write(members));
   }
 }

@@ -16,6 +16,16 @@ public final class Bitmaps {
     return new long[Math.ceilDiv(bitCount, Long.SIZE)];
   }
 
+  /** The first {@code bitCount} bits, all set. */
+  public static long[] allOf(int bitCount) {
+    long[] words = wordsFor(bitCount);
+    Arrays.fill(words, -1L);
+    if (words.length > 0) {
+      words[words.length - 1] >>>= -bitCount;
+    }
+    return words;
+  }
+
   public static boolean get(long[] words, int bit) {
     return ((words[bit >>> 6] >>> bit) & 1) != 0;
   }

@@ -2,6 +2,7 @@ package org.halvern.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.carrotsearch.hppc.LongArrayList;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,6 +16,7 @@ final class BulkChunk implements AutoCloseable {
 
   private final int usualRows;
   private final RowBuffer rows = new RowBuffer(1 << 12);
+  private final LongArrayList noKills = new LongArrayList(0);
   private NameTable names = new NameTable();
   private String lastName = "";
   private int lastPatient;
@@ -42,14 +44,9 @@ final class BulkChunk implements AutoCloseable {
       lastPatient = names.intern(lastName);
     }
     Content content = Content.of(event, lastPatient);
-    rows.add(
-        event.id().getBytes(UTF_8),
-        event.revision(),
-        0,
-        lastPatient,
-        rows.series(content.code(), content.unit()),
-        content.time(),
-        content.value());
+    int record =
+        rows.records.add(event.id().getBytes(UTF_8), content.value(), event.revision(), 0, noKills);
+    rows.add(lastPatient, rows.series(content.code(), content.unit()), content.time(), record);
   }
 
   /** Writes the chunk's files, and starts the next chunk. */

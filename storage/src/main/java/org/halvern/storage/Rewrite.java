@@ -3,6 +3,7 @@ package org.halvern.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.predicates.LongPredicate;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -53,15 +54,10 @@ final class Rewrite implements AutoCloseable {
         layer.kills().forEachOf(number, addRowKill);
         if (isKept(row.born)) {
           Content content = row.content;
+          int record = addRecord(row.id.getBytes(UTF_8), content.value(), row.revision, row.born);
           rows.add(
-              row.id.getBytes(UTF_8),
-              row.revision,
-              retention.simplify(row.born),
-              row.patient,
-              rows.series(content.code(), content.unit()),
-              content.time(),
-              content.value());
-          endRow();
+              row.patient, rows.series(content.code(), content.unit()), content.time(), record);
+          writeIfFull();
         }
       }
     }
@@ -107,15 +103,10 @@ final class Rewrite implements AutoCloseable {
       if (draft == null || rows.size() == 0) {
         draft = rows.series(segment.series.codes.get(series), segment.series.unit(series));
       }
-      rows.add(
-          segment.ids.get(row),
-          segment.revision(row),
-          retention.simplify(born),
-          segment.patient(row),
-          draft,
-          segment.time(row),
-          segment.values.get(row));
-      endRow();
+      int record =
+          addRecord(segment.ids.get(row), segment.values.get(row), segment.revision(row), born);
+      rows.add(segment.patient(row), draft, segment.time(row), record);
+      writeIfFull();
     }
   }
 
@@ -128,12 +119,14 @@ final class Rewrite implements AutoCloseable {
     return !retention.withdrawn().contains(born);
   }
 
-  private void endRow() {
-    for (int i = 0; i < rowKills.size(); i++) {
-      if (!retention.withdrawn().contains(rowKills.get(i))) {
-        rows.addKill(rowKills.get(i));
-      }
+  private int addRecord(byte[] id, double value, long revision, long born) {
+    if (!rowKills.isEmpty()) {
+      rowKills.removeAll((LongPredicate) retention.withdrawn()::contains);
     }
+    return rows.records.add(id, value, revision, retention.simplify(born), rowKills);
+  }
+
+  private void writeIfFull() {
     if (rows.size() >= largestOutput() || rows.isOutOfRoom()) {
       writeSegment();
     }

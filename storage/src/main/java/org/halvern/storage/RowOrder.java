@@ -51,8 +51,8 @@ final class RowOrder {
   }
 
   /**
-   * Fills {@code order} with one {@link KeyIndex#entry} of moment and buffer row for each row of
-   * the segment, and returns the moments. Both memories hold a long for each row.
+   * Fills {@code order} with a moment above a record for each row of the segment, and returns the
+   * moments. Both memories hold a long for each row.
    */
   Moments.Writer sortInto(OffHeap order, OffHeap scratch) {
     int[] ends = groupByPatient(scratch);
@@ -77,6 +77,7 @@ final class RowOrder {
       }
       start = ends[i];
     }
+    sortedSeries.forEach(series -> series.patients = dealer.patients[series.number]);
     return moments;
   }
 
@@ -114,6 +115,8 @@ final class RowOrder {
     private final OffHeap order;
     private final int[] nextRow = new int[rows.allSeries().size()];
     private final int[] lastSlot = new int[nextRow.length];
+    private final int[] patients = new int[nextRow.length];
+    private final long[][] bitmaps = new long[nextRow.length][];
 
     Dealer(OffHeap order, int slots) {
       this.order = order;
@@ -124,19 +127,19 @@ final class RowOrder {
         firstRow += series.rows;
         if (series.rows >= Math.max(Long.BYTES, slots / SLOTS_PER_ROW_FOR_BITMAP)) {
           series.bitmap = new long[Bits.wordsFor(slots)];
+          bitmaps[series.number] = series.bitmap;
         }
       }
     }
 
     void deal(int row, int slot, int moment) {
       int number = rows.seriesOf(row);
-      order.setLong(nextRow[number]++, KeyIndex.entry(moment, row));
+      order.setLong(nextRow[number]++, (long) moment << Integer.SIZE | rows.recordOf(row));
       if (lastSlot[number] != slot) {
         lastSlot[number] = slot;
-        SeriesTable.Draft series = rows.allSeries().get(number);
-        series.patients++;
-        if (series.bitmap != null) {
-          Bits.set(series.bitmap, slot);
+        patients[number]++;
+        if (bitmaps[number] != null) {
+          Bits.set(bitmaps[number], slot);
         }
       }
     }

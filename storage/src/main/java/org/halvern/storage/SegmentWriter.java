@@ -11,7 +11,9 @@ import org.halvern.storage.codec.ValueColumn;
 
 /** Writes a buffer's rows as a {@link Segment}. */
 final class SegmentWriter implements AutoCloseable {
-  /** Rows are fetched this many at a time, by loops so short that their cache misses overlap. */
+  /**
+   * Records are touched this many at a time, by a loop so short that their cache misses overlap.
+   */
   private static final int GATHER = 256;
 
   private final RowBuffer rows;
@@ -22,11 +24,11 @@ final class SegmentWriter implements AutoCloseable {
   private final FoldedKills.Writer kills = new FoldedKills.Writer();
   private final PackedColumnWriter postings = new PackedColumnWriter();
   private final ValueColumn.Writer values = new ValueColumn.Writer();
-  private final int[] gathered = new int[GATHER];
-  private final int[] idStarts = new int[GATHER];
-  private final int[] idLengths = new int[GATHER];
-  private byte[] idBytes = new byte[0];
+  private byte[] id = new byte[0];
   private long oldestStamp = Long.MAX_VALUE;
+
+  @SuppressWarnings("UnusedVariable") // Without a use, the compiler would drop the loads.
+  private long touched;
 
   private SegmentWriter(RowBuffer rows) {
     this.rows = rows;
@@ -47,16 +49,7 @@ final class SegmentWriter implements AutoCloseable {
     var sorter = new RowOrder(rows);
     try (Moments.Writer moments = sorter.sortInto(order, keys);
         var out = new SealedFileWriter(file, StoreFiles.SEGMENT)) {
-      int usualIdLength = Math.round((float) rows.idStart(rows.size()) / rows.size());
-      try (var ids = new IdColumn.Writer(out, rows.idBytesUsed(), usualIdLength)) {
-        for (int first = 0; first < rows.size(); first += GATHER) {
-          int count = Math.min(GATHER, rows.size() - first);
-          gather(first, count);
-          fillColumns(first, count, ids);
-        }
-        ids.finish();
-      }
-
+      writeIdsAndFillColumns(out);
       try (OffHeap scratch = OffHeap.confined((long) rows.size() * Long.BYTES)) {
         KeyIndex.write(keys, rows.size(), scratch, out);
       }
@@ -74,37 +67,44 @@ final class SegmentWriter implements AutoCloseable {
   }
 
   private int momentOf(int row) {
-    return (int) KeyIndex.keyOf(order.getLong(row));
+    return (int) (order.getLong(row) >>> Integer.SIZE);
   }
 
-  private void gather(int first, int count) {
-    int bytes = 0;
-    for (int i = 0; i < count; i++) {
-      int row = KeyIndex.rowOf(order.getLong(first + i));
-      gathered[i] = row;
-      idStarts[i] = rows.idStart(row);
-      idLengths[i] = rows.idStart(row + 1) - idStarts[i];
-      bytes += idLengths[i];
-    }
-    idBytes = bytes <= idBytes.length ? idBytes : new byte[bytes];
-    for (int i = 0, at = 0; i < count; at += idLengths[i++]) {
-      rows.copyIdBytes(idStarts[i], idLengths[i], idBytes, at);
-    }
+  private int recordOf(int row) {
+    return (int) order.getLong(row);
   }
 
-  private void fillColumns(int first, int count, IdColumn.Writer ids) {
-    for (int i = 0, at = 0; i < count; at += idLengths[i++]) {
-      int row = gathered[i];
-      ids.add(idBytes, at, idLengths[i]);
-      keys.setLong(first + i, EventId.keyOf(idBytes, at, idLengths[i]));
-      revisions.add(rows.revision(row));
-      births.add(rows.born(row));
-      oldestStamp = Math.min(oldestStamp, rows.born(row));
-      for (int kill = rows.killStart(row); kill < rows.killStart(row + 1); kill++) {
-        kills.add(first + i, rows.killStamp(kill));
+  private void writeIdsAndFillColumns(SealedFileWriter out) {
+    int usualIdLength = Math.round((float) rows.records.idBytes() / rows.size());
+    try (var ids = new IdColumn.Writer(out, rows.records.idBytesUsed(), usualIdLength)) {
+      for (int from = 0; from < rows.size(); from += GATHER) {
+        addRows(from, Math.min(from + GATHER, rows.size()), ids);
       }
-      postings.add(momentOf(first + i));
-      values.add(rows.value(row));
+      ids.finish();
+    }
+  }
+
+  private void addRows(int from, int to, IdColumn.Writer ids) {
+    RowRecords records = rows.records;
+    for (int row = from; row < to; row++) {
+      touched += records.touch(recordOf(row));
+    }
+    for (int row = from; row < to; row++) {
+      int record = recordOf(row);
+      int idLength = records.idLength(record);
+      id = idLength <= id.length ? id : new byte[idLength];
+      records.copyId(record, id);
+      ids.add(id, 0, idLength);
+      keys.setLong(row, EventId.keyOf(id, 0, idLength));
+      revisions.add(records.revision(record));
+      long born = records.born(record);
+      births.add(born);
+      oldestStamp = Math.min(oldestStamp, born);
+      for (int i = 0; i < records.killCount(record); i++) {
+        kills.add(row, records.kill(record, i));
+      }
+      postings.add(momentOf(row));
+      values.add(records.value(record));
     }
   }
 

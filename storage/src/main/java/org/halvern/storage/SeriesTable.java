@@ -120,6 +120,7 @@ final class SeriesTable {
     final String code;
     final String unit;
     final byte[] codeBytes;
+    final boolean holdsRetractions;
     int rows;
     int valuedRows;
     int patients;
@@ -130,6 +131,7 @@ final class SeriesTable {
       this.code = code;
       this.unit = unit;
       codeBytes = code.getBytes(UTF_8);
+      holdsRetractions = code.isEmpty();
     }
   }
 

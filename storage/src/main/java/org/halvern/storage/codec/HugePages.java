@@ -24,8 +24,12 @@ final class HugePages {
 
   private HugePages() {}
 
+  static boolean takesMemoryOnTouch(long bytes) {
+    return OFFERED && bytes >= PAGE_BYTES;
+  }
+
   static MemorySegment allocate(Arena arena, long bytes) {
-    return OFFERED && bytes >= PAGE_BYTES
+    return takesMemoryOnTouch(bytes)
         ? Linux.allocate(arena, bytes)
         : arena.allocate(bytes, Long.BYTES);
   }

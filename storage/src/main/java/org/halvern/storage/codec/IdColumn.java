@@ -65,8 +65,13 @@ public final class IdColumn {
     }
 
     public void add(byte[] id, int offset, int length) {
-      for (int i = 0; i < length; i++) {
-        packer.add(rankOfByte[id[offset + i] & 0xFF], width);
+      for (int first = 0; first < length; first += Long.BYTES) {
+        int count = Math.min(Long.BYTES, length - first);
+        long ranks = 0;
+        for (int i = 0; i < count; i++) {
+          ranks |= (long) rankOfByte[id[offset + first + i] & 0xFF] << (i * width);
+        }
+        packer.add(ranks, count * width);
       }
       drift += length - usualLength;
       drifts.add(drift);

@@ -7,6 +7,9 @@ import java.util.function.Supplier;
 /** Zeroed, growable working memory outside the heap, which is freed on close. */
 @SuppressWarnings("MustBeClosedChecker") // Closing this closes its arena.
 public final class OffHeap implements AutoCloseable {
+  /** The most that a {@link Region} spans. */
+  private static final long MAX_BYTES = Integer.MAX_VALUE - 8;
+
   private final Supplier<Arena> arenas;
   private Arena arena;
   private MemorySegment memory;
@@ -41,7 +44,9 @@ public final class OffHeap implements AutoCloseable {
 
   private void grow(long bytes) {
     Arena next = arenas.get();
-    MemorySegment grown = HugePages.allocate(next, Math.max(bytes, 2 * memory.byteSize()));
+    // Where only touched pages take memory, long strides save copying and cost nothing.
+    long stride = memory.byteSize() * (HugePages.takesMemoryOnTouch(bytes) ? 8 : 2);
+    MemorySegment grown = HugePages.allocate(next, Math.max(bytes, Math.min(stride, MAX_BYTES)));
     grown.copyFrom(memory);
     arena.close();
     arena = next;
@@ -54,16 +59,30 @@ public final class OffHeap implements AutoCloseable {
   }
 
   public void setLong(int index, long value) {
-    region.setLong(index, value);
+    region.setLongAt(index * Long.BYTES, value);
   }
 
-  public void getBytes(int offset, byte[] target, int targetOffset, int length) {
-    region.copyTo(offset, target, targetOffset, length);
+  public long longAt(int offset) {
+    return region.longAt(offset);
   }
 
-  /** Writes bytes, growing first if they reach past the end. */
-  public void putBytes(int offset, byte[] bytes) {
-    reserve((long) offset + bytes.length);
+  public void setLongAt(int offset, long value) {
+    region.setLongAt(offset, value);
+  }
+
+  public int intAt(int offset) {
+    return region.intAt(offset);
+  }
+
+  public void setIntAt(int offset, int value) {
+    region.setIntAt(offset, value);
+  }
+
+  public void copyTo(int offset, byte[] target, int length) {
+    region.copyTo(offset, target, 0, length);
+  }
+
+  public void setBytesAt(int offset, byte[] bytes) {
     region.copyFrom(bytes, offset);
   }
 

@@ -63,7 +63,11 @@ public final class Region implements BitFields {
     buffer.put(offset, source);
   }
 
-  void setLong(int index, long value) {
-    buffer.putLong(index * Long.BYTES, value);
+  void setLongAt(int offset, long value) {
+    buffer.putLong(offset, value);
+  }
+
+  void setIntAt(int offset, int value) {
+    buffer.putInt(offset, value);
   }
 }

@@ -1,0 +1,124 @@
+package org.halvern.storage;
+
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.Arrays;
+import org.halvern.storage.codec.OffHeap;
+
+/**
+ * What a {@link RowBuffer} holds of each row besides what it is sorted by. A record lies in one
+ * piece, so that fetching it in another order costs one cache miss. It is named by its offset.
+ *
+ * <pre>
+ * record  = value:f64 (idLength * 2 + hasHistory):i32 id:byte* [ history ]
+ * history = revision:i64 born:i64 count:i32 kill:i64*     (absent for revision 1, born at 0, no kills)
+ * </pre>
+ */
+final class RowRecords implements AutoCloseable {
+  private static final int USUAL_BYTES = 32;
+  private static final int MAX_BYTES = 1 << 30;
+  private static final int MAX_ID_BYTES = 1 << 28;
+
+  private static final int SHAPE = 8;
+  private static final int ID = 12;
+  private static final int BORN = 8;
+  private static final int KILL_COUNT = 16;
+  private static final int KILLS = 20;
+
+  private final OffHeap memory;
+  private final boolean[] idBytesUsed = new boolean[256];
+  private int end;
+  private int idBytes;
+
+  RowRecords(int expectedRows) {
+    memory = OffHeap.shared((long) expectedRows * USUAL_BYTES);
+  }
+
+  boolean isOutOfRoom() {
+    return end >= MAX_BYTES || idBytes >= MAX_ID_BYTES;
+  }
+
+  int add(byte[] id, double value, long revision, long born, LongArrayList kills) {
+    int record = end;
+    int history = record + ID + id.length;
+    boolean hasHistory = revision != 1 || born != 0 || !kills.isEmpty();
+    end = hasHistory ? Math.addExact(history + KILLS, kills.size() * Long.BYTES) : history;
+    memory.reserve(end);
+    memory.setLongAt(record, Double.doubleToRawLongBits(value));
+    memory.setIntAt(record + SHAPE, id.length * 2 + (hasHistory ? 1 : 0));
+    memory.setBytesAt(record + ID, id);
+    if (hasHistory) {
+      memory.setLongAt(history, revision);
+      memory.setLongAt(history + BORN, born);
+      memory.setIntAt(history + KILL_COUNT, kills.size());
+      for (int i = 0; i < kills.size(); i++) {
+        memory.setLongAt(history + KILLS + i * Long.BYTES, kills.get(i));
+      }
+    }
+    idBytes += id.length;
+    for (byte letter : id) {
+      idBytesUsed[letter & 0xFF] = true;
+    }
+    return record;
+  }
+
+  /** Brings a record into the processor's cache, and returns a meaningless number. */
+  long touch(int record) {
+    return memory.longAt(record)
+        + memory.intAt(Math.min(record + USUAL_BYTES, end) - Integer.BYTES);
+  }
+
+  double value(int record) {
+    return Double.longBitsToDouble(memory.longAt(record));
+  }
+
+  int idLength(int record) {
+    return memory.intAt(record + SHAPE) >>> 1;
+  }
+
+  void copyId(int record, byte[] target) {
+    memory.copyTo(record + ID, target, idLength(record));
+  }
+
+  long revision(int record) {
+    return hasHistory(record) ? memory.longAt(history(record)) : 1;
+  }
+
+  long born(int record) {
+    return hasHistory(record) ? memory.longAt(history(record) + BORN) : 0;
+  }
+
+  int killCount(int record) {
+    return hasHistory(record) ? memory.intAt(history(record) + KILL_COUNT) : 0;
+  }
+
+  long kill(int record, int index) {
+    return memory.longAt(history(record) + KILLS + index * Long.BYTES);
+  }
+
+  int idBytes() {
+    return idBytes;
+  }
+
+  boolean[] idBytesUsed() {
+    return idBytesUsed;
+  }
+
+  void clear() {
+    end = 0;
+    idBytes = 0;
+    Arrays.fill(idBytesUsed, false);
+  }
+
+  private boolean hasHistory(int record) {
+    return (memory.intAt(record + SHAPE) & 1) != 0;
+  }
+
+  private int history(int record) {
+    return record + ID + idLength(record);
+  }
+
+  @Override
+  public void close() {
+    memory.close();
+  }
+}

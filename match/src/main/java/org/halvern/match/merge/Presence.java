@@ -32,8 +32,13 @@ public final class Presence {
   /** An everyday query's patient brings about this many instants to the merge. */
   private static final int USUAL_INSTANTS = 6;
 
+  private static final int SPARSE_INSTANTS = 24;
+
   /** Summaries of more instants than this are cut short. */
   private static final int MOST_INSTANTS_PER_SELECTOR = 32;
+
+  /** Sites count events before value filters, which most of them fail. */
+  private static final int MOST_FILTERED_INSTANTS = 6;
 
   private final Plan plan;
   private final Network network;
@@ -167,22 +172,30 @@ public final class Presence {
 
   /** Roughly how much work that is, in patients of an everyday query. */
   public long weightedPatients() {
+    return (long) (feasibleCount() * Math.max(1, instantsPerPatient() / USUAL_INSTANTS));
+  }
+
+  private double instantsPerPatient() {
     double instants = 0;
     for (int selector = 0; selector < plan.selectors().size(); selector++) {
+      boolean filtered = plan.selectors().get(selector) instanceof Selector.Valued;
+      int most = filtered ? MOST_FILTERED_INSTANTS : MOST_INSTANTS_PER_SELECTOR;
       instants +=
           plan.usage(selector).extent() == Extent.ALL
-              ? Math.clamp(holders.eventsPerHolder(selector), 1, MOST_INSTANTS_PER_SELECTOR)
+              ? Math.clamp(holders.eventsPerHolder(selector), 1, most)
               : 1;
     }
-    return (long) (feasibleCount() * Math.max(1, instants / USUAL_INSTANTS));
+    return instants;
   }
 
   /** Deals the patients who could match into shares, which any nodes may merge, and merge again. */
   public List<ShareRequest> shares(int count, Refinement refinement) {
+    Refinement fitted = refinement.fittedTo(plan, instantsPerPatient() <= SPARSE_INSTANTS);
     ShareRequest.Builder common =
         ShareRequest.newBuilder()
             .setPlan(plan.bytes())
-            .addAllMaxRuns(refinement.maxRunsFor(plan))
+            .addAllMaxRuns(fitted.maxRuns())
+            .setThrifty(fitted.thrifty())
             .addAllMissingSites(missing)
             .addAllLeading(Leaders.choose(plan, holders));
     return new Dealer(network, feasible).deal(plan, holders, common.build(), count);

@@ -9,7 +9,6 @@ import org.halvern.match.wire.Task;
 
 /** Cuts what one site is asked in one round into tasks that are short, and within one lane. */
 final class Questions {
-  private static final int SLICE_PATIENTS = 4096;
 
   /** A task, and the slot of each patient in it. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -26,15 +25,11 @@ final class Questions {
   private int lane;
   private int lastLocal;
 
-  Questions(String site, int[] laneBorders, SummaryTask pattern) {
+  Questions(String site, int[] laneBorders, SummaryTask pattern, int slicePatients) {
     this.site = site;
     this.laneBorders = laneBorders;
     task = pattern.toBuilder();
-    // Patients who need many runs to refine are dense, so fewer of them make a slice.
-    slicePatients =
-        pattern.getRefinement()
-            ? Math.clamp(16L * SLICE_PATIENTS / pattern.getMaxRuns(), 64, SLICE_PATIENTS)
-            : SLICE_PATIENTS;
+    this.slicePatients = slicePatients;
   }
 
   /** Adds a later patient, and returns where to write what is asked about them. */

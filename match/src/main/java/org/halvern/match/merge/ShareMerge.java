@@ -172,7 +172,8 @@ public final class ShareMerge {
             site -> {
               Roster roster = rosters[site];
               Questions questions =
-                  new Questions(roster.site, scatter.laneBorders(roster.site), task);
+                  new Questions(
+                      roster.site, scatter.laneBorders(roster.site), task, slicePatients());
               writer.accept(roster, questions);
               bySite.set(site, questions.finish());
             });
@@ -182,10 +183,14 @@ public final class ShareMerge {
     return new Answers(plan, slices, results, slots, network.workers());
   }
 
+  /** Later rounds are left with the dense patients, so fewer of them make a slice. */
+  private int slicePatients() {
+    return SLICE_PATIENTS >> (3 * Math.clamp(rounds.size() - 1, 0, 2));
+  }
+
   /** Returns the slots that are still open. */
   private int[] stitch(int[] open, Stitcher.Doubts doubts) {
-    // Later rounds are left with the dense patients, so fewer of them make a slice.
-    int slicePatients = Math.max(1, SLICE_PATIENTS >> (3 * (rounds.size() - 1)));
+    int slicePatients = slicePatients();
     network
         .workers()
         .run(

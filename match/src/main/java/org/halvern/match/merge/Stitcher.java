@@ -30,6 +30,7 @@ final class Stitcher {
   private final List<Round> rounds;
   private final Slots slots;
   private final boolean incomplete;
+  private final boolean thrifty;
   private final int[] leading;
   private final Knowledge knowledge;
   private final Judge judge;
@@ -43,6 +44,7 @@ final class Stitcher {
     this.rounds = rounds;
     this.slots = slots;
     incomplete = request.getMissingSitesCount() > 0;
+    thrifty = request.getThrifty() && plan.hasNegation();
     leading = request.getLeadingList().stream().mapToInt(Integer::intValue).toArray();
     knowledge = new Knowledge(plan);
     judge = new Judge(plan, knowledge);
@@ -95,7 +97,7 @@ final class Stitcher {
       focus.findNoLimit();
       return askAboutFocus(slot, next);
     }
-    if (plan.hasNegation()
+    if (thrifty
         && next.maxRuns() != Refinement.UNLIMITED
         && !knowledge.isFewAndExact(plan.positives())) {
       focus.findThrifty();

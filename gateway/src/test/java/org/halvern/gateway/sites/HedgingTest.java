@@ -36,6 +36,13 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class HedgingTest {
   private static final List<String> SITES = List.of("a", "b", "c");
+
+  /**
+   * Patience grows with the round trip. With none, a thread that waits some 80 ms for a core looks
+   * like a silent replica, and is rightly hedged.
+   */
+  private static final long LINK_MILLIS = 100;
+
   private static final SiteVersion VERSION = new SiteVersion(1, 1, 0, List.of(), 10);
   private static final Snapshot SNAPSHOT =
       new Snapshot("s", 1, ImmutableSortedMap.of("a", VERSION, "b", VERSION, "c", VERSION), 0);
@@ -44,6 +51,7 @@ class HedgingTest {
       new Transport(new PeerSecurity.SharedSecret("gateway-1", "secret"));
   private final RpcClient rpc = new RpcClient(transport);
   private final Map<String, FakeReplica> replicas = new HashMap<>();
+  private final SimpleMeterRegistry metrics = new SimpleMeterRegistry();
   private ClusterConfig cluster;
   private SiteHealth health;
   private SiteCaller caller;
@@ -56,15 +64,22 @@ class HedgingTest {
     for (NodeConfig node : cluster.nodes(Role.SITE)) {
       replicas.put(node.name(), new FakeReplica(transport, node, cluster));
     }
+    replicas.values().forEach(replica -> replica.linkMillis = LINK_MILLIS);
     health = new SiteHealth(rpc, cluster);
-    caller = new SiteCaller(rpc, health, new SimpleMeterRegistry());
-    await(
-        () -> {
-          health.recheck(SITES);
-          return health.report().values().stream()
-              .flatMap(List::stream)
-              .allMatch(row -> row.standing().equals("good") && row.roundTripMillis() < 20);
-        });
+    caller = new SiteCaller(rpc, health, metrics);
+    do {
+      health.recheck(SITES);
+      awaitPongs();
+    } while (!known().allMatch(one -> one.roundTripNanos() < (LINK_MILLIS + 20) * 1_000_000));
+  }
+
+  private Stream<Replica> known() {
+    return SITES.stream().flatMap(site -> health.replicas(site).stream());
+  }
+
+  private void awaitPongs() throws InterruptedException {
+    long later = System.nanoTime() + Duration.ofHours(1).toNanos();
+    await(() -> known().noneMatch(replica -> replica.isSilent(later, 0)));
   }
 
   @AfterEach
@@ -104,12 +119,41 @@ class HedgingTest {
     return cluster.replicas(site).stream().map(node -> replicas.get(node.name()));
   }
 
+  private double calls(String reason) {
+    return metrics.counter("halvern.gateway.site.calls", "reason", reason).count();
+  }
+
   @Test
-  void heavyWorkOnHealthyReplicasIsNotDoubled() {
+  void workThatIsHeavyAtEverySiteHasNoStraggler() {
     replicas.values().forEach(replica -> replica.workMillis = 600);
     assertThat(repliers(whole("a", "b", "c"))).containsExactly("a-1", "b-1", "c-1");
-    assertThat(replicas.values().stream().mapToInt(replica -> replica.calls.get()).sum())
-        .isEqualTo(3);
+    assertThat(calls("straggler")).isZero();
+    assertThat(calls("retry")).isZero();
+  }
+
+  /** The test keeps the time, so that no pong is late unless the replica makes it so. */
+  @Test
+  void heavyWorkIsDoubledOnlyOnceItsReplicaStopsAnsweringPings() throws InterruptedException {
+    FakeReplica busy = replicas.get("a-1");
+    busy.workMillis = FakeReplica.FOREVER_MILLIS;
+    var request = new HedgedRequest(conversation(), whole("a").getFirst(), (_, _) -> {});
+    long noStraggler = Duration.ofDays(1).toNanos();
+    long step = Duration.ofMinutes(1).toNanos();
+    request.start();
+    long now = System.nanoTime();
+    for (int i = 0; i < 5; i++) {
+      now += step;
+      request.tick(now, noStraggler, 0);
+      awaitPongs();
+    }
+    assertThat(calls("first")).isOne();
+    assertThat(calls("silence") + calls("straggler") + calls("retry")).isZero();
+
+    busy.linkMillis = FakeReplica.FOREVER_MILLIS;
+    request.tick(now + step, noStraggler, 0);
+    assertThat(calls("silence")).isZero();
+    request.tick(now + 2 * step, noStraggler, 0);
+    assertThat(calls("silence")).isOne();
   }
 
   @Test
@@ -182,8 +226,7 @@ class HedgingTest {
   }
 
   @Test
-  void silenceMakesASiteDownOnlyAfterSeveralBeats() throws InterruptedException {
-    Thread.sleep(200); // for the replies to the first pings
+  void silenceMakesASiteDownOnlyAfterSeveralBeats() {
     replicasOf("a").forEach(replica -> replica.linkMillis = FakeReplica.FOREVER_MILLIS);
     for (int beat = 0; beat <= Replica.SILENT_BEATS_WHEN_DOWN; beat++) {
       assertThat(health.downAmong(List.of("a"))).isEmpty();

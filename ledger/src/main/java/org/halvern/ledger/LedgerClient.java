@@ -2,7 +2,6 @@ package org.halvern.ledger;
 
 import java.io.IOException;
 import java.time.InstantSource;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.halvern.ledger.wire.Holdings;
 import org.halvern.ledger.wire.LedgerMethods;
@@ -12,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's way to the ledger. Make one for each node, while its role starts. */
 public final class LedgerClient implements AutoCloseable {
-  private static final String SEEN_FILE = "ledger-seen";
   private static final String TOKENS_FILE = "issued-tokens";
 
   private final NodeContext node;
@@ -22,22 +20,15 @@ public final class LedgerClient implements AutoCloseable {
   private final IssuedTokens tokens;
   private @Nullable DirectoryFollower follower;
 
-  /** Makes the node accept the ledger's tokens, and a site replica a witness of how far it got. */
+  /** Makes the node accept the ledger's tokens, and a witness of how far it got. */
   public LedgerClient(NodeContext node) throws IOException {
     this.node = node;
-    boolean witness = node.self().role() == Role.SITE;
-    HighestSeen seen =
-        witness ? new HighestSeen(node.dataDir().resolve(SEEN_FILE)) : new HighestSeen();
-    if (witness) {
-      node.rpcServer()
-          .handle(LedgerMethods.SEEN, (_, _) -> CompletableFuture.completedFuture(seen.get()));
-    }
     ledger =
         new RemoteLedger(
             () -> node.cluster().nodes(Role.LEDGER),
             (to, request, timeout) ->
                 node.rpcClient().callDirect(to, LedgerMethods.CALL, request, timeout),
-            seen);
+            new Witnessing(node));
     audit = new AuditTrail(ledger, node.self().name());
     snapshots = new SnapshotCalls(ledger, audit);
     tokens = new IssuedTokens(ledger, node.dataDir().resolve(TOKENS_FILE), InstantSource.system());

@@ -45,17 +45,17 @@ final class RemoteLedger implements Ledger {
 
   private final Supplier<List<NodeConfig>> nodes;
   private final Link link;
-  private final HighestSeen seen;
+  private final Witnessing witnessing;
 
   /** The node that last answered. If it only relayed, {@link #relayingFor} names the leader. */
   private volatile String favourite = "";
 
   private volatile String relayingFor = "";
 
-  RemoteLedger(Supplier<List<NodeConfig>> nodes, Link link, HighestSeen seen) {
+  RemoteLedger(Supplier<List<NodeConfig>> nodes, Link link, Witnessing witnessing) {
     this.nodes = nodes;
     this.link = link;
-    this.seen = seen;
+    this.witnessing = witnessing;
   }
 
   @Override
@@ -120,7 +120,11 @@ final class RemoteLedger implements Ledger {
         return;
       }
       Request request =
-          Request.newBuilder().setCommand(command).setSeen(seen.get()).setRelay(relay).build();
+          Request.newBuilder()
+              .setCommand(command)
+              .setSeen(witnessing.seen())
+              .setRelay(relay)
+              .build();
       // A slow node gets longer as the search goes on, so that slowness alone never fails a call.
       Duration limit = Duration.ofNanos(patienceNanos * ATTEMPT_PATIENCES + elapsedNanos());
       CompletableFuture<Reply> attempt = link.call(node, request, limit);
@@ -139,7 +143,7 @@ final class RemoteLedger implements Ledger {
       if (reply != null && reply.hasResult()) {
         relayingFor = reply.getLeader().equals(node) ? "" : reply.getLeader();
         favourite = node;
-        seen.raise(reply.getSeen());
+        witnessing.note(command, reply);
         return reply.getResult();
       }
       if (failure == null) {

@@ -43,6 +43,7 @@ final class Appender extends LogAppenderBase {
   private final Member member;
   private final String node;
   private final Semaphore wakeUps = new Semaphore(0);
+  private final Deadline firstAnswerDue = Deadline.after(RaftSettings.ELECTION_TIMEOUT);
   private volatile boolean lowOnDisk;
   private volatile Deadline slowAt = Deadline.after(Pace.SLOW_SPELL);
   private boolean forgot;
@@ -71,6 +72,11 @@ final class Appender extends LogAppenderBase {
 
   boolean isQuick() {
     return !slowAt.passed();
+  }
+
+  /** Whether the follower's first answer may still be on its way. */
+  boolean isNew() {
+    return !firstAnswerDue.passed();
   }
 
   boolean isAnswering() {

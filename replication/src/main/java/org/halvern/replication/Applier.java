@@ -91,7 +91,7 @@ final class Applier {
       }
       long bytes = command.getSerializedSize() + Checksums.totalBytes(command.getAttachmentsList());
       publish(new Progress(at, history, before.configuration(), before.bytes() + bytes));
-      return new Applied(history.mark(), ByteBuffer.wrap(result));
+      return new Applied(history.mark(), ByteBuffer.wrap(result), false);
     } finally {
       stateLock.unlock();
     }

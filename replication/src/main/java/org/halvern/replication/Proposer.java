@@ -79,7 +79,8 @@ final class Proposer {
                 : forward(command, member.get(), leader.get(), deadline);
         if (reply.getTryAgain().isEmpty()) {
           Mark mark = new Mark(reply.getPosition(), reply.getHash());
-          return new Applied(mark, reply.getResult().asReadOnlyByteBuffer());
+          return new Applied(
+              mark, reply.getResult().asReadOnlyByteBuffer(), reply.getOnEveryReplica());
         }
         obstacle = reply.getTryAgain();
       }

@@ -37,7 +37,7 @@ import org.halvern.site.write.SiteLog;
 /** One running replica of a site. */
 public final class SiteNode implements AutoCloseable {
   private static final String SCRATCH_FOLDER = "scratch";
-  private static final Duration FLOOR_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration FLOOR_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration CHORE_PAUSE = Duration.ofMillis(500);
 
   private final LedgerClient ledgerClient;

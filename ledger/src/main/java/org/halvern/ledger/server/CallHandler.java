@@ -58,7 +58,10 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
       try {
         CommandQueue.Committed committed =
             outcome.get(call.timeLeft().toNanos(), TimeUnit.NANOSECONDS);
-        reply.setResult(committed.result()).setSeen(machine.seal(committed.mark()));
+        reply
+            .setResult(committed.result())
+            .setSeen(machine.seal(committed.mark()))
+            .setOnEveryNode(committed.onEveryNode());
       } catch (TimeoutException e) {
         outcome.cancel(false);
         throw new Refusal(Refusal.Kind.UNAVAILABLE, "it could not commit in time");

@@ -115,6 +115,16 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
     }
   }
 
+  /** As far as this replica has applied its log. No site ever comes back from retirement. */
+  boolean isRetired(String site) {
+    lock.lock();
+    try {
+      return state != null && state.isRetired(site);
+    } finally {
+      lock.unlock();
+    }
+  }
+
   boolean isFounded() {
     return sealer != null;
   }

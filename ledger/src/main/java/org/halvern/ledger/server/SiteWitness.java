@@ -2,7 +2,6 @@ package org.halvern.ledger.server;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,16 +19,19 @@ import org.halvern.replication.Mark;
 import org.halvern.replication.Witness;
 
 /**
- * Asks every site replica how far the ledger once got. It cannot insist on an answer from each,
- * since a dead site must not stop the ledger; one that is missed still refuses a forgetful ledger
- * with its next request. When a rollback cannot be ruled out, it insists on most replicas of every
- * site.
+ * Asks every site replica and gateway how far the ledger once got. It cannot insist on an answer
+ * from each, since a dead site must not stop the ledger; one that is missed still refuses a
+ * forgetful ledger with its next request. When a rollback cannot be ruled out, it insists on most
+ * replicas of every site that is not retired.
  */
 final class SiteWitness implements Witness {
   private static final Duration TIMEOUT = Duration.ofMillis(700);
 
   private final NodeContext node;
   private final LedgerMachine machine;
+
+  /** A mark stays true when its witness falls silent. */
+  private Seen highestHeard = Seen.getDefaultInstance();
 
   SiteWitness(NodeContext node, LedgerMachine machine) {
     this.node = node;
@@ -47,13 +49,17 @@ final class SiteWitness implements Witness {
         () -> {
           ClusterConfig cluster = node.cluster();
           Map<String, Seen> answers = poll(cluster);
-          List<String> unheard = unheardSites(cluster, answers.keySet());
+          Mark highest = highest(answers);
+          List<String> unheard =
+              unheardSites(cluster, answers.keySet()).stream()
+                  .filter(site -> !machine.isRetired(site))
+                  .toList();
           if (!unheard.isEmpty()) {
             throw new IOException(
                 "after a restart it needs every ledger node, or most replicas of the sites "
                     + unheard);
           }
-          return highest(answers);
+          return highest;
         });
   }
 
@@ -73,23 +79,26 @@ final class SiteWitness implements Witness {
   private Map<String, Seen> poll(ClusterConfig cluster) {
     Map<String, Seen> answers = new ConcurrentHashMap<>();
     List<CompletableFuture<Void>> calls =
-        cluster.nodes(Role.SITE).stream()
+        cluster.nodes().stream()
+            .filter(witness -> witness.role() != Role.LEDGER)
             .map(
-                replica ->
+                witness ->
                     node.rpcClient()
                         .callDirect(
-                            replica, LedgerMethods.SEEN, Nothing.getDefaultInstance(), TIMEOUT)
-                        .thenAccept(seen -> answers.put(replica.name(), seen))
+                            witness, LedgerMethods.SEEN, Nothing.getDefaultInstance(), TIMEOUT)
+                        .thenAccept(seen -> answers.put(witness.name(), seen))
                         .exceptionally(_ -> null))
             .toList();
     calls.forEach(CompletableFuture::join);
     return answers;
   }
 
-  private Mark highest(Map<String, Seen> answers) {
-    return answers.values().stream()
-        .map(machine::unseal)
-        .max(Comparator.comparingLong(Mark::position))
-        .orElse(Mark.START);
+  private synchronized Mark highest(Map<String, Seen> answers) {
+    for (Seen answer : answers.values()) {
+      if (machine.unseal(answer).position() > machine.unseal(highestHeard).position()) {
+        highestHeard = answer;
+      }
+    }
+    return machine.unseal(highestHeard);
   }
 }

@@ -72,6 +72,10 @@ public final class LedgerState implements AutoCloseable {
     return Optional.ofNullable(store.get(GENESIS, Genesis.parser()));
   }
 
+  public boolean isRetired(String site) {
+    return sites.isRetired(site);
+  }
+
   public long ageMillis() {
     return retention().ageMillis();
   }

@@ -33,6 +33,10 @@ final class Sites {
     return site != null && !site.retired;
   }
 
+  boolean isRetired(String name) {
+    return byName.containsKey(name) && !isActive(name);
+  }
+
   /** The site, retired or not. */
   Site named(String name) {
     Site site = byName.get(name);

@@ -9,9 +9,13 @@ public final class LedgerMethods {
   public static final RpcMethod<Request, Reply> CALL =
       RpcMethod.unary("ledger.v1/Call", Request.parser(), Reply.parser(), Role.values());
 
-  /** Served by site replicas: how far the ledger has told them that it got. */
+  /** Served by site replicas and gateways: how far the ledger has told them that it got. */
   public static final RpcMethod<Nothing, Seen> SEEN =
       RpcMethod.unary("ledger.v1/Seen", Nothing.parser(), Seen.parser(), Role.LEDGER);
+
+  /** Served by site replicas, to their siblings: they sync the mark as if they had been told it. */
+  public static final RpcMethod<Seen, Nothing> TELL_SEEN =
+      RpcMethod.unary("ledger.v1/TellSeen", Seen.parser(), Nothing.parser(), Role.SITE);
 
   /** Served by site replicas: what they have applied, and whether that includes the given point. */
   public static final RpcMethod<Point, Holdings> HOLDINGS =

@@ -78,6 +78,6 @@ class CommandQueueTest {
       throw new UncheckedIOException(e);
     }
     commits.join();
-    return new Applied(Mark.START, ByteBuffer.wrap(results.build().toByteArray()));
+    return new Applied(Mark.START, ByteBuffer.wrap(results.build().toByteArray()), false);
   }
 }

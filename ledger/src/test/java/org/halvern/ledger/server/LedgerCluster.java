@@ -34,8 +34,8 @@ import org.halvern.node.config.Role;
 import org.halvern.node.http.Json;
 
 /**
- * Three real ledger nodes, a gateway and sites of one replica, in this JVM over real sockets. Sites
- * and the gateway run only the ledger's client. Every call between two nodes passes a {@link Wire}.
+ * Three real ledger nodes, a gateway and sites, in this JVM over real sockets. Sites and the
+ * gateway run only the ledger's client. Every call between two nodes passes a {@link Wire}.
  */
 public final class LedgerCluster implements AutoCloseable {
   public static final List<String> LEDGERS = List.of("ledger-1", "ledger-2", "ledger-3");
@@ -58,13 +58,14 @@ public final class LedgerCluster implements AutoCloseable {
   private final Map<String, LedgerClient> clients = new ConcurrentHashMap<>();
 
   public LedgerCluster(Path root, List<String> sites) throws IOException {
-    this(root, sites, LedgerNode.Timing.PROMISED);
+    this(root, sites, 1, LedgerNode.Timing.PROMISED);
   }
 
-  LedgerCluster(Path root, List<String> sites, LedgerNode.Timing timing) throws IOException {
+  LedgerCluster(Path root, List<String> sites, int replicas, LedgerNode.Timing timing)
+      throws IOException {
     this.root = root;
     this.timing = timing;
-    shared = LoopbackLayout.create(root, sites, 1, LEDGERS.size(), 1);
+    shared = LoopbackLayout.create(root, sites, replicas, LEDGERS.size(), 1);
     config = shared.readConfig();
     try {
       for (NodeConfig node : config.nodes()) {
@@ -149,6 +150,11 @@ public final class LedgerCluster implements AutoCloseable {
             .method(method, HttpRequest.BodyPublishers.ofString(body))
             .build();
     return HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
+  }
+
+  /** The ledger nodes but these. */
+  static List<String> others(String... nodes) {
+    return LEDGERS.stream().filter(node -> !List.of(nodes).contains(node)).toList();
   }
 
   public static void await(BooleanSupplier condition) {

@@ -5,17 +5,14 @@ import static org.halvern.ledger.Refusals.assertRefused;
 import static org.halvern.ledger.server.LedgerCluster.GATEWAY;
 import static org.halvern.ledger.server.LedgerCluster.LEDGERS;
 import static org.halvern.ledger.server.LedgerCluster.await;
+import static org.halvern.ledger.server.LedgerCluster.others;
 import static org.halvern.model.Refusal.Kind.UNAVAILABLE;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.halvern.ledger.SiteLog;
 import org.halvern.model.SiteVersion;
 import org.halvern.model.Snapshot;
@@ -95,7 +92,7 @@ class LedgerFaultsTest {
     String restored = others(keeper).get(0);
     String lagging = others(keeper).get(1);
     cluster.stop(restored);
-    Map<Path, byte[]> files = read(cluster.dataDir(restored));
+    Map<Path, byte[]> files = Disks.read(cluster.dataDir(restored));
     cluster.restart(restored);
     a.write();
     await(() -> cluster.serves(restored));
@@ -104,7 +101,7 @@ class LedgerFaultsTest {
     Snapshot committed = cluster.newest();
     cluster.stop(keeper);
     cluster.stop(restored);
-    overwrite(cluster.dataDir(restored), files);
+    Disks.overwrite(cluster.dataDir(restored), files);
     // Restarted, the gateway remembers nothing; only the site's file tells how far the ledger got.
     for (String node : List.of(GATEWAY, "a-1")) {
       cluster.stop(node);
@@ -128,7 +125,7 @@ class LedgerFaultsTest {
     String keeper = cluster.leader();
     String emptied = others(keeper).getFirst();
     cluster.stop(emptied);
-    overwrite(cluster.dataDir(emptied), Map.of());
+    Disks.overwrite(cluster.dataDir(emptied), Map.of());
     cluster.restart(emptied);
     await(() -> cluster.serves(emptied));
     cluster.stop(keeper);
@@ -143,7 +140,7 @@ class LedgerFaultsTest {
     }
     cluster.restart(GATEWAY);
     for (String node : LEDGERS) {
-      overwrite(cluster.dataDir(node), Map.of());
+      Disks.overwrite(cluster.dataDir(node), Map.of());
       cluster.restart(node);
     }
     var snapshots = cluster.client(GATEWAY).snapshots();
@@ -155,34 +152,5 @@ class LedgerFaultsTest {
     SiteVersion version = a.write().version();
     assertThat(Duration.ofNanos(System.nanoTime() - start)).isLessThan(PROMISED_RECOVERY);
     return version;
-  }
-
-  private static List<String> others(String... nodes) {
-    return LEDGERS.stream().filter(node -> !List.of(nodes).contains(node)).toList();
-  }
-
-  private static Map<Path, byte[]> read(Path folder) throws IOException {
-    Map<Path, byte[]> files = new HashMap<>();
-    try (Stream<Path> all = Files.walk(folder)) {
-      for (Path file : all.filter(Files::isRegularFile).toList()) {
-        files.put(file, Files.readAllBytes(file));
-      }
-    }
-    return files;
-  }
-
-  /** Files that are still there are rewritten in place, as when a whole disk is rolled back. */
-  private static void overwrite(Path folder, Map<Path, byte[]> files) throws IOException {
-    try (Stream<Path> all = Files.walk(folder)) {
-      for (Path path : all.sorted(Comparator.reverseOrder()).toList()) {
-        if (files.keySet().stream().noneMatch(kept -> kept.startsWith(path))) {
-          Files.delete(path);
-        }
-      }
-    }
-    for (Map.Entry<Path, byte[]> file : files.entrySet()) {
-      Files.createDirectories(file.getKey().getParent());
-      Files.write(file.getKey(), file.getValue());
-    }
   }
 }

@@ -50,6 +50,7 @@ class LedgerServiceTest {
         new LedgerCluster(
             folder,
             List.of("x", "y", "aging", "restored", "leaving"),
+            1,
             new LedgerNode.Timing(Duration.ofMillis(100), RETENTION));
   }
 

@@ -1,0 +1,100 @@
+package org.halvern.ledger.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.halvern.ledger.Refusals.assertRefused;
+import static org.halvern.ledger.server.LedgerCluster.await;
+import static org.halvern.ledger.server.LedgerCluster.others;
+import static org.halvern.model.Refusal.Kind.UNAVAILABLE;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.halvern.ledger.SiteLog;
+import org.halvern.model.SiteVersion;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Elections among two ledger nodes, one of which may have been rolled back while it was down. */
+@Timeout(120)
+class RollbackTest {
+  @TempDir Path folder;
+
+  @Test
+  void theSiblingsOfASilentReplicaBearWitnessForIt() throws IOException {
+    try (LedgerCluster cluster =
+        new LedgerCluster(folder, List.of("a"), 3, LedgerNode.Timing.PROMISED)) {
+      SiteLog a = cluster.site("a");
+      a.write();
+      String keeper = cluster.leader();
+      String rolledBack = others(keeper).get(0);
+      String lagging = others(keeper).get(1);
+      cluster.stop(rolledBack);
+      cluster.stop(lagging);
+      Map<Path, byte[]> files = Disks.read(cluster.dataDir(rolledBack));
+      cluster.restart(rolledBack);
+      cluster.leader();
+      SiteVersion acknowledged = a.write().version();
+      // Only a-1 has talked to the ledger.
+      List.of(keeper, rolledBack, "a-1").forEach(cluster::stop);
+      Disks.rollBack(cluster.dataDir(rolledBack), files);
+
+      cluster.restart(rolledBack);
+      cluster.restart(lagging);
+
+      awaitProblem(cluster, List.of(rolledBack, lagging), "lacks acknowledged position");
+      cluster.restart(keeper);
+      cluster.leader();
+      assertThat(cluster.newest().sites().get("a")).isEqualTo(acknowledged);
+    }
+  }
+
+  @Test
+  void aReplicaWithoutItsSiblingsActsOnNothingThatALedgerNodeLacks() throws IOException {
+    try (LedgerCluster cluster =
+        new LedgerCluster(folder, List.of("a"), 3, LedgerNode.Timing.PROMISED)) {
+      SiteLog a = cluster.site("a");
+      SiteVersion acknowledged = a.write().version();
+      List.of(others(cluster.leader()).getFirst(), "a-2", "a-3").forEach(cluster::stop);
+
+      assertThat(a.ledger.floor().join()).isEqualTo(acknowledged);
+      assertRefused(UNAVAILABLE, a::write);
+      assertRefused(UNAVAILABLE, () -> a.ledger.register(List.of("p")).join());
+
+      cluster.restart("a-3");
+      await(() -> !a.ledger.register(List.of("p")).handle((_, e) -> e != null).join());
+      assertThat(a.write().version().position()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void aSilentSiteHoldsSuchAnElectionUpButARetiredOneDoesNot() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("silent", "retired"))) {
+      String leader = cluster.leader();
+      List<String> pair = others(leader);
+      cluster.http(leader, "POST", "/v1/admin/sites/retired/retire", "");
+      cluster.stop(leader);
+      cluster.leader();
+      // Both store this entry, and with it the earlier news that the retirement is committed.
+      assertThat(cluster.newest().sites()).containsOnlyKeys("silent");
+      List.of("silent-1", "retired-1", pair.get(0), pair.get(1)).forEach(cluster::stop);
+
+      cluster.restart(pair.get(0));
+      cluster.restart(pair.get(1));
+
+      awaitProblem(cluster, pair, "most replicas of the sites [silent]");
+      cluster.restart("silent-1");
+      cluster.leader();
+      assertThat(cluster.newest().sites()).containsOnlyKeys("silent");
+    }
+  }
+
+  private static void awaitProblem(LedgerCluster cluster, List<String> nodes, String problem) {
+    await(
+        () -> {
+          assertThat(nodes).noneMatch(node -> cluster.status(node).path("leader").asBoolean());
+          return nodes.stream().allMatch(node -> cluster.status(node).toString().contains(problem));
+        });
+  }
+}

@@ -39,17 +39,23 @@ public final class EventWriter {
 
   /**
    * An entry and its report cost several syncs and a dozen messages whatever their size, so small
-   * writes wait briefly for company. Around a distant ledger they would wait anyway: see {@link
-   * #commitTogether}.
+   * writes wait briefly for company. They do not wait for the entry before theirs, which takes a
+   * round trip to the ledger and would pass each of its delays on.
    */
   private static final Batcher.Limits BATCHES =
       new Batcher.Limits(
-          1, 1 << 20, 8 * REQUEST_WEIGHT_BYTES, Duration.ofMillis(60), Batcher.UNLIMITED);
+          Reporter.MAX_IN_FLIGHT - 1,
+          1 << 20,
+          8 * REQUEST_WEIGHT_BYTES,
+          Duration.ofMillis(30),
+          Batcher.UNLIMITED);
 
   /** A larger write is worth an entry of its own, and is too costly to risk logging twice. */
   private static final int MAX_FORWARDED_BYTES = 16 << 10;
 
-  /** How long the next entry waits for the ledger to cover the last. */
+  /**
+   * How long an entry keeps its place among those in flight while the ledger has yet to cover it.
+   */
   private static final Duration REPORT_PATIENCE = Duration.ofMillis(200);
 
   private static final String LATE =
@@ -60,9 +66,6 @@ public final class EventWriter {
   private final Registrar registrar;
   private final SiteLedger ledger;
   private final Batcher<Write, Logged> batcher = new Batcher<>(BATCHES, this::commitTogether);
-
-  /** Writes that have spent a round trip on registering patients do not queue behind the rest. */
-  private final Batcher<Write, Logged> delayed = new Batcher<>(BATCHES, this::commitTogether);
 
   public EventWriter(SiteLog log, Registrar registrar, SiteLedger ledger) {
     this.log = log;
@@ -149,11 +152,10 @@ public final class EventWriter {
   }
 
   private Logged logHere(Write write, Deadline deadline) {
-    Batcher<Write, Logged> lane = write.getNewPatientsCount() > 0 ? delayed : batcher;
-    return lane.call(write, REQUEST_WEIGHT_BYTES + write.getSerializedSize(), deadline, LATE);
+    return batcher.call(write, REQUEST_WEIGHT_BYTES + write.getSerializedSize(), deadline, LATE);
   }
 
-  /** Commits one entry and has it covered, so that a lane makes one entry for each round trip. */
+  /** Commits one entry and has it covered, which spares each of its requests from asking. */
   private List<Logged> commitTogether(List<Write> writes) {
     Command.Builder command =
         Command.newBuilder().setWrites(Writes.newBuilder().addAllWrites(writes));

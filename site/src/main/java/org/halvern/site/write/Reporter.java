@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * whatever it has applied is committed.
  */
 public final class Reporter {
-  /** One for each of the writer's two lanes, and one for parts and loads. */
-  private static final int MAX_IN_FLIGHT = 3;
+  /** One for each of the writer's entries in flight, and one for parts and loads. */
+  static final int MAX_IN_FLIGHT = 5;
 
   private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
   private static final Duration LAG_ALLOWANCE = Duration.ofSeconds(2);

@@ -6,8 +6,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.zip.CRC32C;
 import org.halvern.model.Event;
 
@@ -24,7 +22,7 @@ public final class EventStreamWriter implements EventSink {
   private final CodedOutputStream encoder =
       CodedOutputStream.newInstance(block, ENCODER_BUFFER_BYTES);
   private final CRC32C checksum = new CRC32C();
-  private final Map<String, Integer> wordIndexes = new HashMap<>();
+  private final WordIndexes wordIndexes = new WordIndexes();
   private int blockStart;
   private String patient = "";
   private long time;
@@ -105,15 +103,10 @@ public final class EventStreamWriter implements EventSink {
   }
 
   private void writeWord(String word) throws IOException {
-    Integer index = wordIndexes.get(word);
-    if (index != null) {
-      encoder.writeUInt32NoTag(index + 1);
-      return;
-    }
-    encoder.writeUInt32NoTag(0);
-    encoder.writeStringNoTag(word);
-    if (wordIndexes.size() < EventStream.MAX_WORDS) {
-      wordIndexes.put(word, wordIndexes.size());
+    int index = wordIndexes.findOrAdd(word);
+    encoder.writeUInt32NoTag(index + 1);
+    if (index == WordIndexes.ABSENT) {
+      encoder.writeStringNoTag(word);
     }
   }
 

@@ -5,6 +5,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
 import org.halvern.storage.codec.Bits;
+import org.halvern.storage.codec.CountingSort;
 import org.halvern.storage.codec.KeyIndex;
 import org.halvern.storage.codec.OffHeap;
 
@@ -87,11 +88,7 @@ final class RowOrder {
     for (int row = 0; row < rows.size(); row++) {
       next[rows.patient(row) - firstPatient]++;
     }
-    for (int i = 0, start = 0; i < next.length; i++) {
-      int count = next[i];
-      next[i] = start;
-      start += count;
-    }
+    CountingSort.countsToStarts(next);
     for (int row = 0; row < rows.size(); row++) {
       grouped.setLong(
           next[rows.patient(row) - firstPatient]++, KeyIndex.entry(rows.time(row) - earliest, row));

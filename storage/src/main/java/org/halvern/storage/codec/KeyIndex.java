@@ -55,39 +55,30 @@ public final class KeyIndex {
   public static void write(OffHeap keys, int rows, OffHeap scratch, SealedFileWriter out) {
     int restBits = restBits(rows);
     int rowBits = rowBits(rows);
-    int[] ends = new int[(1 << (KEY_BITS - restBits)) + 1];
-    for (int row = 0; row < rows; row++) {
-      ends[(int) (keys.getLong(row) >>> restBits) + 1]++;
-    }
-    for (int bucket = 1; bucket < ends.length; bucket++) {
-      ends[bucket] += ends[bucket - 1];
-    }
-    for (int row = 0; row < rows; row++) {
-      long key = keys.getLong(row);
-      scratch.setLong(
-          ends[(int) (key >>> restBits)]++, (key & Bits.lowMask(restBits)) << rowBits | row);
-    }
     out.putSection(rows);
     var packer = new BitPacker(out::putLong);
-    long[] sorted = new long[1 << ROWS_PER_BUCKET_BITS];
+    int[] counts = new int[1 << (KEY_BITS - restBits)];
+    KeySort.sort(
+        keys,
+        rows,
+        scratch,
+        (entries, count) -> {
+          for (int i = 0; i < count; i++) {
+            long key = keyOf(entries[i]);
+            counts[(int) (key >>> restBits)]++;
+            packer.add(
+                (key & Bits.lowMask(restBits)) << rowBits | rowOf(entries[i]), restBits + rowBits);
+          }
+        });
+    packer.finish();
+    out.endSection();
     try (var buckets = new PackedColumnWriter()) {
       int start = 0;
-      for (int end : ends) {
+      for (int count : counts) {
         buckets.add(start);
-        if (end - start > sorted.length) {
-          sorted = new long[end - start];
-        }
-        for (int i = start; i < end; i++) {
-          sorted[i - start] = scratch.getLong(i);
-        }
-        Arrays.sort(sorted, 0, end - start);
-        for (int i = 0; i < end - start; i++) {
-          packer.add(sorted[i], restBits + rowBits);
-        }
-        start = end;
+        start += count;
       }
-      packer.finish();
-      out.endSection();
+      buckets.add(start);
       buckets.writeTo(out);
     }
   }

@@ -30,13 +30,13 @@ final class PagedSection implements BitFields {
 
   @Override
   public long field(long bitOffset, long mask) {
-    long at = start + (bitOffset >>> 6) * Long.BYTES;
-    int shift = (int) bitOffset & 63;
-    long bits = wordAt(at) >>> shift;
-    if (shift > Long.numberOfLeadingZeros(mask)) {
-      bits |= wordAt(at + Long.BYTES) << -shift;
+    long at = start + (bitOffset >>> 3);
+    if ((at & (CheckedFile.PAGE_BYTES - 1)) <= CheckedFile.PAGE_BYTES - Long.BYTES) {
+      return (wordAt(at) >>> (bitOffset & 7)) & mask;
     }
-    return bits & mask;
+    long lastWord = at & -Long.BYTES;
+    int shift = (int) bitOffset & 63;
+    return (wordAt(lastWord) >>> shift | wordAt(lastWord + Long.BYTES) << -shift) & mask;
   }
 
   private long wordAt(long at) {

@@ -50,9 +50,6 @@ public final class SummaryRounds {
     if (way.equals("lossless")) {
       return new Lossless(sites, plan).run(roundTripMillis);
     }
-    if (way.equals("default")) {
-      return new Bounded(sites, roundTripMillis).run(plan, Refinement.DEFAULT);
-    }
     List<Integer> maxRuns = Stream.of((way + ",all").split(",")).map(runs -> runs.equals("all") ? Refinement.UNLIMITED : Integer.parseInt(runs)).toList();
     return new Bounded(sites, roundTripMillis).run(plan, new Refinement(maxRuns));
   }

@@ -32,6 +32,7 @@ public final class Presence {
   /** An everyday query's patient brings about this many instants to the merge. */
   private static final int USUAL_INSTANTS = 6;
 
+  /** Thrifty questions save few bytes of patients with fewer, and cost round trips. */
   private static final int SPARSE_INSTANTS = 24;
 
   /** Summaries of more instants than this are cut short. */
@@ -190,12 +191,12 @@ public final class Presence {
 
   /** Deals the patients who could match into shares, which any nodes may merge, and merge again. */
   public List<ShareRequest> shares(int count, Refinement refinement) {
-    Refinement fitted = refinement.fittedTo(plan, instantsPerPatient() <= SPARSE_INSTANTS);
+
     ShareRequest.Builder common =
         ShareRequest.newBuilder()
             .setPlan(plan.bytes())
-            .addAllMaxRuns(fitted.maxRuns())
-            .setThrifty(fitted.thrifty())
+            .addAllMaxRuns(refinement.maxRunsFor(plan))
+            .setThrifty(instantsPerPatient() > SPARSE_INSTANTS)
             .addAllMissingSites(missing)
             .addAllLeading(Leaders.choose(plan, holders));
     return new Dealer(network, feasible).deal(plan, holders, common.build(), count);

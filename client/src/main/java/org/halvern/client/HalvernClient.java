@@ -9,8 +9,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.URI;
 import java.net.URLEncoder;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,9 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import java.util.function.Predicate;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.halvern.formats.EventStream;
@@ -40,17 +35,6 @@ public final class HalvernClient implements AutoCloseable {
   public static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(60);
 
   private static final String EVENT_STREAM = EventStream.MEDIA_TYPE;
-  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
-
-  /**
-   * How long a node may ignore health checks before a request moves on. A load has more to lose.
-   */
-  private static final Duration SILENCE = Duration.ofMillis(600);
-
-  private static final Duration BULK_SILENCE = Duration.ofSeconds(15);
-
-  /** What a gateway is allowed beyond a query's own deadline, to send its answer. */
-  private static final Duration QUERY_GRACE = Duration.ofSeconds(5);
 
   /** Writes a request's body. Called again from the start for each attempt. */
   public interface BodyWriter {
@@ -74,10 +58,7 @@ public final class HalvernClient implements AutoCloseable {
     BINARY
   }
 
-  private final Executor executor = Executors.newVirtualThreadPerTaskExecutor();
-  private final HttpClient http;
-  private final String token;
-  private final Duration patience;
+  private final HttpCalls calls;
   private final Failover gateways;
   private final Failover ledger;
   private final Map<String, Failover> sites = new TreeMap<>();
@@ -92,21 +73,13 @@ public final class HalvernClient implements AutoCloseable {
    */
   public HalvernClient(
       Endpoints endpoints, String token, @Nullable SSLContext tls, Duration patience) {
-    var builder =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(CONNECT_TIMEOUT)
-            .executor(executor);
-    this.http = (tls == null ? builder : builder.sslContext(tls)).build();
-    this.token = token;
-    this.patience = patience;
-    this.gateways = new Failover("any gateway", endpoints.gateways(), http);
-    this.ledger = new Failover("any ledger node", endpoints.ledger(), http);
+    this.calls = new HttpCalls(token, tls, patience);
+    this.gateways = calls.group("any gateway", endpoints.gateways());
+    this.ledger = calls.group("any ledger node", endpoints.ledger());
     endpoints
         .sites()
         .forEach(
-            (site, replicas) ->
-                sites.put(site, new Failover("any replica of site " + site, replicas, http)));
+            (site, nodes) -> sites.put(site, calls.group("any replica of site " + site, nodes)));
   }
 
   /** A client of the cluster in this folder, which trusts that cluster's authority alone. */
@@ -129,9 +102,7 @@ public final class HalvernClient implements AutoCloseable {
 
   /** Runs a query. It is retried for as long as its own timeout. */
   public Answer query(QueryRequest query) {
-    Duration timeout = query.timeout();
-    HttpRequest.Builder request = json("POST", query.body()).timeout(timeout.plus(QUERY_GRACE));
-    Reply reply = exchange(gateways, "/v1/queries", request, timeout, Reply::isIncomplete);
+    Reply reply = calls.ask(gateways, "/v1/queries", query);
     return reply.isIncomplete()
         ? new Answer.Incomplete(reply.body())
         : new Answer.Complete(reply.body());
@@ -143,27 +114,22 @@ public final class HalvernClient implements AutoCloseable {
    * @return the answer if it is incomplete, in which case there is no cohort to write
    */
   public Optional<Answer.Incomplete> exportCohort(QueryRequest query, Path zip) {
-    Duration timeout = query.timeout();
-    HttpRequest.Builder request = json("POST", query.body()).timeout(timeout.plus(QUERY_GRACE));
-    return gateways.call(
-        timeout,
-        node -> {
-          HttpRequest addressed = request.uri(node.resolve("/v1/cohorts")).build();
-          HttpResponse<InputStream> response =
-              gateways.send(addressed, HttpResponse.BodyHandlers.ofInputStream(), SILENCE, timeout);
-          try (InputStream body = response.body()) {
-            if (response.statusCode() == 200) {
-              try (OutputStream file = Files.newOutputStream(zip)) {
-                body.transferTo(file);
-              }
-              return Optional.empty();
+    return calls.ask(
+        gateways,
+        "/v1/cohorts",
+        query,
+        (status, body) -> {
+          if (status == 200) {
+            try (OutputStream file = Files.newOutputStream(zip)) {
+              body.transferTo(file);
             }
-            Reply reply = Reply.parse(response.statusCode(), body.readAllBytes());
-            if (!reply.isIncomplete()) {
-              throw reply.refusal();
-            }
-            return Optional.of(new Answer.Incomplete(reply.body()));
+            return Optional.empty();
           }
+          Reply reply = Reply.parse(status, body.readAllBytes());
+          if (!reply.isIncomplete()) {
+            throw reply.refusal();
+          }
+          return Optional.of(new Answer.Incomplete(reply.body()));
         });
   }
 
@@ -194,7 +160,7 @@ public final class HalvernClient implements AutoCloseable {
    * saved and that exception is thrown here.
    */
   public Loaded load(String site, BodyWriter events) {
-    JsonNode reply = upload(replicas(site), "/v1/loads", EVENT_STREAM, events);
+    JsonNode reply = calls.upload(replicas(site), "/v1/loads", EVENT_STREAM, events);
     return new Loaded(
         reply.required("version").asLong(),
         reply.required("events").asLong(),
@@ -212,135 +178,56 @@ public final class HalvernClient implements AutoCloseable {
         "/v1/export"
             + (snapshotId == null ? "" : "?snapshot=" + URLEncoder.encode(snapshotId, UTF_8));
     String type = format == ExportFormat.CSV ? "text/csv" : EVENT_STREAM;
-    HttpResponse<InputStream> response = download(replicas(site), path, type);
+    HttpResponse<InputStream> response = calls.download(replicas(site), path, type);
     return new Export(
         response.headers().firstValue("Halvern-Snapshot").orElseThrow(), response.body());
   }
 
   /** Opens any body of a site, to be closed. Reading throws if the site fails before the end. */
   public InputStream downloadFromSite(String site, String path) {
-    return download(replicas(site), path, "*/*").body();
+    return calls.download(replicas(site), path, "*/*").body();
   }
 
   /** Opens any body of a gateway, likewise. */
   public InputStream downloadFromGateway(String path) {
-    return download(gateways, path, "*/*").body();
+    return calls.download(gateways, path, "*/*").body();
   }
 
   /** Opens any body of the ledger, likewise. */
   public InputStream downloadFromLedger(String path) {
-    return download(ledger, path, "*/*").body();
+    return calls.download(ledger, path, "*/*").body();
   }
 
   /** Any repeatable JSON call of a site. The body is anything that Jackson can write, or null. */
   public JsonNode callSite(String site, String method, String path, @Nullable Object body) {
-    return call(replicas(site), method, path, body);
+    return calls.call(replicas(site), method, path, body);
   }
 
   /** Any repeatable JSON call of a gateway. */
   public JsonNode callGateway(String method, String path, @Nullable Object body) {
-    return call(gateways, method, path, body);
+    return calls.call(gateways, method, path, body);
   }
 
   /** Any repeatable JSON call of the ledger. */
   public JsonNode callLedger(String method, String path, @Nullable Object body) {
-    return call(ledger, method, path, body);
+    return calls.call(ledger, method, path, body);
   }
 
   /** Posts a body of any size to a gateway. */
   public JsonNode uploadToGateway(String path, String contentType, BodyWriter body) {
-    return upload(gateways, path, contentType, body);
+    return calls.upload(gateways, path, contentType, body);
   }
 
   /** Asks one node once, and returns whatever it says. */
   public Reply callNode(
       URI node, String method, String path, @Nullable Object body, Duration timeout)
       throws IOException, InterruptedException {
-    HttpRequest request = json(method, body).uri(node.resolve(path)).timeout(timeout).build();
-    return http.send(request, Reply.HANDLER).body();
+    return calls.once(node.resolve(path), method, body, timeout);
   }
 
   @Override
   public void close() {
-    http.shutdownNow();
-  }
-
-  private JsonNode call(Failover nodes, String method, String path, @Nullable Object body) {
-    return exchange(nodes, path, json(method, body).timeout(DEFAULT_PATIENCE), patience, _ -> false)
-        .body();
-  }
-
-  private static Reply exchange(
-      Failover nodes,
-      String path,
-      HttpRequest.Builder request,
-      Duration patience,
-      Predicate<Reply> isAnswerDespiteStatus) {
-    return nodes.call(
-        patience,
-        node -> {
-          HttpRequest addressed = request.uri(node.resolve(path)).build();
-          Reply reply = nodes.send(addressed, Reply.HANDLER, SILENCE, patience).body();
-          if (!isAnswerDespiteStatus.test(reply)) {
-            reply.requireSuccess();
-          }
-          return reply;
-        });
-  }
-
-  private HttpResponse<InputStream> download(Failover nodes, String path, String type) {
-    HttpRequest.Builder request = authorized().header("Accept", type);
-    return nodes.call(
-        patience,
-        node -> {
-          HttpRequest addressed = request.uri(node.resolve(path)).build();
-          HttpResponse<InputStream> response =
-              nodes.send(addressed, HttpResponse.BodyHandlers.ofInputStream(), SILENCE, patience);
-          if (response.statusCode() != 200) {
-            try (InputStream error = response.body()) {
-              throw Reply.parse(response.statusCode(), error.readAllBytes()).refusal();
-            }
-          }
-          return response;
-        });
-  }
-
-  private JsonNode upload(Failover nodes, String path, String contentType, BodyWriter writer) {
-    var body = new StreamedBody(writer, executor);
-    // Waiting for "100 Continue" lets a refusal be read, not lost in a connection reset.
-    HttpRequest.Builder request =
-        authorized()
-            .header("Content-Type", contentType)
-            .expectContinue(true)
-            .POST(HttpRequest.BodyPublishers.fromPublisher(body));
-    return nodes.call(
-        patience,
-        node -> {
-          try {
-            HttpRequest addressed = request.uri(node.resolve(path)).build();
-            return nodes
-                .send(addressed, Reply.HANDLER, BULK_SILENCE, patience)
-                .body()
-                .requireSuccess();
-          } catch (IOException e) {
-            body.rethrowFailure();
-            throw e;
-          }
-        });
-  }
-
-  private HttpRequest.Builder json(String method, @Nullable Object body) {
-    if (body == null) {
-      return authorized().method(method, HttpRequest.BodyPublishers.noBody());
-    }
-    JsonNode tree = body instanceof JsonNode node ? node : Json.MAPPER.valueToTree(body);
-    return authorized()
-        .header("Content-Type", "application/json")
-        .method(method, HttpRequest.BodyPublishers.ofString(tree.toString()));
-  }
-
-  private HttpRequest.Builder authorized() {
-    return HttpRequest.newBuilder().header("Authorization", "Bearer " + token);
+    calls.close();
   }
 
   private Failover replicas(String site) {

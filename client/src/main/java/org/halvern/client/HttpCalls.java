@@ -1,0 +1,172 @@
+package org.halvern.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Predicate;
+import javax.net.ssl.SSLContext;
+import org.halvern.client.HalvernClient.BodyWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shapes of request that the API has, each retried over a group of nodes. It knows no route.
+ */
+final class HttpCalls implements AutoCloseable {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+
+  /**
+   * How long a node may ignore health checks before a request moves on. A load has more to lose.
+   */
+  private static final Duration SILENCE = Duration.ofMillis(600);
+
+  private static final Duration BULK_SILENCE = Duration.ofSeconds(15);
+
+  /** What a node is allowed beyond a request's own deadline, to send its answer. */
+  private static final Duration GRACE = Duration.ofSeconds(5);
+
+  /** Takes a reply of any status, whose body is closed afterwards. */
+  interface Receiver<T> {
+    T receive(int status, InputStream body) throws IOException;
+  }
+
+  private final Executor executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final HttpClient http;
+  private final String token;
+  private final Duration patience;
+
+  HttpCalls(String token, @Nullable SSLContext tls, Duration patience) {
+    var builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(CONNECT_TIMEOUT)
+            .executor(executor);
+    this.http = (tls == null ? builder : builder.sslContext(tls)).build();
+    this.token = token;
+    this.patience = patience;
+  }
+
+  Failover group(String description, List<URI> nodes) {
+    return new Failover(description, nodes, http);
+  }
+
+  JsonNode call(Failover nodes, String method, String path, @Nullable Object body) {
+    HttpRequest.Builder request = json(method, body).timeout(HalvernClient.DEFAULT_PATIENCE);
+    return exchange(nodes, path, request, patience, _ -> false).body();
+  }
+
+  /** Posts a query, for as long as its own timeout. The reply is a success, or incomplete. */
+  Reply ask(Failover nodes, String path, QueryRequest query) {
+    return exchange(nodes, path, asking(query), query.timeout(), Reply::isIncomplete);
+  }
+
+  /** Likewise, for an answer that is streamed. */
+  <T> T ask(Failover nodes, String path, QueryRequest query, Receiver<T> receiver) {
+    HttpRequest.Builder request = asking(query);
+    return nodes.call(
+        query.timeout(),
+        node -> {
+          HttpRequest addressed = request.uri(node.resolve(path)).build();
+          HttpResponse<InputStream> response =
+              nodes.send(
+                  addressed, HttpResponse.BodyHandlers.ofInputStream(), SILENCE, query.timeout());
+          try (InputStream body = response.body()) {
+            return receiver.receive(response.statusCode(), body);
+          }
+        });
+  }
+
+  Reply once(URI target, String method, @Nullable Object body, Duration timeout)
+      throws IOException, InterruptedException {
+    return http.send(json(method, body).uri(target).timeout(timeout).build(), Reply.HANDLER).body();
+  }
+
+  HttpResponse<InputStream> download(Failover nodes, String path, String type) {
+    HttpRequest.Builder request = authorized().header("Accept", type);
+    return nodes.call(
+        patience,
+        node -> {
+          HttpRequest addressed = request.uri(node.resolve(path)).build();
+          HttpResponse<InputStream> response =
+              nodes.send(addressed, HttpResponse.BodyHandlers.ofInputStream(), SILENCE, patience);
+          if (response.statusCode() != 200) {
+            try (InputStream error = response.body()) {
+              throw Reply.parse(response.statusCode(), error.readAllBytes()).refusal();
+            }
+          }
+          return response;
+        });
+  }
+
+  JsonNode upload(Failover nodes, String path, String contentType, BodyWriter writer) {
+    var body = new StreamedBody(writer, executor);
+    // Waiting for "100 Continue" lets a refusal be read, not lost in a connection reset.
+    HttpRequest.Builder request =
+        authorized()
+            .header("Content-Type", contentType)
+            .expectContinue(true)
+            .POST(HttpRequest.BodyPublishers.fromPublisher(body));
+    return nodes.call(
+        patience,
+        node -> {
+          try {
+            HttpRequest addressed = request.uri(node.resolve(path)).build();
+            return nodes
+                .send(addressed, Reply.HANDLER, BULK_SILENCE, patience)
+                .body()
+                .requireSuccess();
+          } catch (IOException e) {
+            body.rethrowFailure();
+            throw e;
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    http.shutdownNow();
+  }
+
+  private static Reply exchange(
+      Failover nodes,
+      String path,
+      HttpRequest.Builder request,
+      Duration patience,
+      Predicate<Reply> isAnswerDespiteStatus) {
+    return nodes.call(
+        patience,
+        node -> {
+          HttpRequest addressed = request.uri(node.resolve(path)).build();
+          Reply reply = nodes.send(addressed, Reply.HANDLER, SILENCE, patience).body();
+          if (!isAnswerDespiteStatus.test(reply)) {
+            reply.requireSuccess();
+          }
+          return reply;
+        });
+  }
+
+  private HttpRequest.Builder asking(QueryRequest query) {
+    return json("POST", query.body()).timeout(query.timeout().plus(GRACE));
+  }
+
+  private HttpRequest.Builder json(String method, @Nullable Object body) {
+    if (body == null) {
+      return authorized().method(method, HttpRequest.BodyPublishers.noBody());
+    }
+    JsonNode tree = body instanceof JsonNode node ? node : Json.MAPPER.valueToTree(body);
+    return authorized()
+        .header("Content-Type", "application/json")
+        .method(method, HttpRequest.BodyPublishers.ofString(tree.toString()));
+  }
+
+  private HttpRequest.Builder authorized() {
+    return HttpRequest.newBuilder().header("Authorization", "Bearer " + token);
+  }
+}

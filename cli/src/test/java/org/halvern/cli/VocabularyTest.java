@@ -1,12 +1,15 @@
 package org.halvern.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.halvern.node.config.Role;
 import org.junit.jupiter.api.Test;
@@ -39,6 +42,10 @@ class VocabularyTest {
     assertThat(search("BLEED").findValuesAsText("code"))
         .containsExactly("SNOMED:30", "SNOMED:20", "SNOMED:10");
     assertThat(search("bleed", "upp").findValuesAsText("name")).containsExactly("Upper bleed");
+
+    damageTheGatewaysCopies();
+    assertThat(CLUSTER.run("query", "--json", UNDER_BLEED).succeeded().json().path("count").asInt())
+        .isOne();
 
     assertThat(loadVocabulary("1,2\n1,3\n")).contains("version 2");
     restartGatewaysWithEmptyDisks();
@@ -77,6 +84,20 @@ class VocabularyTest {
 
   private static JsonNode search(String... words) {
     return CLUSTER.run("codes", "--json", String.join(" ", words)).succeeded().json().path("codes");
+  }
+
+  /** In place, and so that a reader who believed it would leave the one descendant out. */
+  private static void damageTheGatewaysCopies() throws IOException {
+    int damaged = 0;
+    for (var gateway : CLUSTER.config().nodes(Role.GATEWAY)) {
+      Path copies = CLUSTER.directory().dataDir(gateway).resolve("vocabularies");
+      for (Path copy : MoreFiles.listFiles(copies)) {
+        String text = Files.readString(copy, ISO_8859_1).replace("SNOMED:20", "SNOMED:21");
+        Files.writeString(copy, text, ISO_8859_1, StandardOpenOption.WRITE);
+        damaged++;
+      }
+    }
+    assertThat(damaged).isPositive();
   }
 
   private static void restartGatewaysWithEmptyDisks() throws Exception {

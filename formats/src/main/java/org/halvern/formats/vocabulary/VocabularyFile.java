@@ -1,5 +1,9 @@
 package org.halvern.formats.vocabulary;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Ints;
@@ -9,9 +13,11 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.IntBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.zip.CRC32C;
@@ -20,7 +26,7 @@ import org.halvern.model.Refusal;
 import org.halvern.model.Vocabulary;
 
 /**
- * A vocabulary, read in place from a mapped file, so that millions of codes cost no heap. Safe for
+ * A vocabulary, read from a mapped file, so that millions of codes cost hardly any heap. Safe for
  * many threads. It travels gzipped.
  *
  * <pre>
@@ -42,22 +48,33 @@ public final class VocabularyFile implements Vocabulary {
   static final int FRAME_BYTES = HEADER_BYTES + Integer.BYTES;
   public static final long MAX_BYTES = 2_000_000_000;
 
+  private static final int RECORDS_AT_ONCE = 4096;
+  private static final byte[] LOWER_CASE = new byte[256];
+
+  static {
+    for (int b = 0; b < LOWER_CASE.length; b++) {
+      LOWER_CASE[b] = (byte) Ascii.toLowerCase((char) b);
+    }
+  }
+
   /** A code, its name ("" if it has none), and how many other codes lie under it. */
   public record Concept(String code, String name, int descendants) {}
 
-  private final ByteBuffer bytes;
+  private final CheckedBytes bytes;
   private final int size;
+  private final int links;
   private final int offsetsStart;
 
-  private VocabularyFile(ByteBuffer bytes) throws IOException {
-    this.bytes = bytes;
-    int end = bytes.limit() - Integer.BYTES;
-    check(bytes.limit() >= FRAME_BYTES && bytes.getInt(0) == MAGIC, "it is not a vocabulary");
-    check(bytes.getInt(4) == FORMAT_VERSION, "this release reads only format " + FORMAT_VERSION);
+  private VocabularyFile(ByteBuffer file) throws IOException {
+    int end = file.limit() - Integer.BYTES;
+    check(file.limit() >= FRAME_BYTES && file.getInt(0) == MAGIC, "it is not a vocabulary");
+    check(file.getInt(4) == FORMAT_VERSION, "this release reads only format " + FORMAT_VERSION);
     CRC32C checksum = new CRC32C();
-    checksum.update(bytes.slice(0, end));
-    check((int) checksum.getValue() == bytes.getInt(end), "its checksum is wrong");
-    size = bytes.getInt(8);
+    bytes = new CheckedBytes(file.slice(0, end), checksum);
+    check((int) checksum.getValue() == file.getInt(end), "its checksum is wrong");
+    ByteBuffer header = bytes.read(0, HEADER_BYTES);
+    size = header.getInt(8);
+    links = header.getInt(12);
     check(size >= 0 && 4L * size + 4 <= end - HEADER_BYTES, "its count of codes is wrong");
     offsetsStart = end - 4 * (size + 1);
   }
@@ -84,12 +101,20 @@ public final class VocabularyFile implements Vocabulary {
   /** Reads every record, for a file that this program may not have written. */
   public void checkRecords() throws IOException {
     String previous = "";
-    for (int place = 0; place < size; place++) {
-      String code = record(place).readStringRequireUtf8();
-      check(code.compareTo(previous) > 0, "its codes are out of order");
-      descendantPlaces(place);
-      previous = code;
+    for (int from = 0; from < size; from += RECORDS_AT_ONCE) {
+      Records records = records(from, Math.min(size, from + RECORDS_AT_ONCE));
+      for (int number = 0; number < records.count(); number++) {
+        String code = records.open(number).readStringRequireUtf8();
+        check(code.compareTo(previous) > 0, "its codes are out of order");
+        descendantPlaces(records.open(number));
+        previous = code;
+      }
     }
+  }
+
+  /** Whether a read has found that the file changed after it was opened, and was refused. */
+  public boolean isDamaged() {
+    return bytes.isDamaged();
   }
 
   /** How many codes it has. */
@@ -99,16 +124,43 @@ public final class VocabularyFile implements Vocabulary {
 
   /** How many pairs of a code and a descendant it has. */
   public int links() {
-    return bytes.getInt(12);
+    return links;
   }
 
   public Concept concept(int place) {
+    return concepts(place, place + 1, List.of()).getFirst();
+  }
+
+  /**
+   * The concepts in a range of places, less most of those that lack one of the words in any case.
+   * Those are passed over by their bytes, which is several times quicker than decoding them.
+   */
+  public List<Concept> concepts(int from, int to, List<String> lowerCaseWords) {
+    String[] words =
+        lowerCaseWords.stream().filter(CharMatcher.ascii()::matchesAllOf).toArray(String[]::new);
     try {
-      CodedInputStream record = record(place);
-      return new Concept(record.readString(), record.readString(), record.readUInt32());
+      Records records = records(from, to);
+      String text = words.length == 0 ? "" : records.inLowerCase();
+      List<Concept> found = new ArrayList<>();
+      for (int number = 0; number < records.count(); number++) {
+        if (hasAll(words, text, records.start(number), records.start(number + 1))) {
+          CodedInputStream record = records.open(number);
+          found.add(new Concept(record.readString(), record.readString(), record.readUInt32()));
+        }
+      }
+      return found;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static boolean hasAll(String[] words, String text, int from, int to) {
+    for (String word : words) {
+      if (text.indexOf(word, from, to) < 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public Optional<Concept> find(String code) {
@@ -123,7 +175,7 @@ public final class VocabularyFile implements Vocabulary {
     try {
       return place < 0
           ? List.of()
-          : Lists.transform(Ints.asList(descendantPlaces(place)), this::code);
+          : Lists.transform(Ints.asList(descendantPlaces(record(place))), this::code);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -159,8 +211,7 @@ public final class VocabularyFile implements Vocabulary {
     }
   }
 
-  private int[] descendantPlaces(int place) throws IOException {
-    CodedInputStream record = record(place);
+  private int[] descendantPlaces(CodedInputStream record) throws IOException {
     record.skipRawBytes(record.readUInt32());
     record.skipRawBytes(record.readUInt32());
     int count = record.readUInt32();
@@ -176,10 +227,44 @@ public final class VocabularyFile implements Vocabulary {
   }
 
   private CodedInputStream record(int place) throws IOException {
-    int from = bytes.getInt(offsetsStart + 4 * place);
-    int to = bytes.getInt(offsetsStart + 4 * place + 4);
-    check(from >= 0 && from <= to && to <= offsetsStart - HEADER_BYTES, "an offset is wrong");
-    return CodedInputStream.newInstance(bytes.slice(HEADER_BYTES + from, to - from));
+    return records(place, place + 1).open(0);
+  }
+
+  private Records records(int from, int to) throws IOException {
+    IntBuffer offsets = bytes.read(offsetsStart + 4 * from, 4 * (to - from + 1)).asIntBuffer();
+    int end = 0;
+    for (int number = 0; number < offsets.limit(); number++) {
+      check(offsets.get(number) >= end, "an offset is wrong");
+      end = offsets.get(number);
+    }
+    check(end <= offsetsStart - HEADER_BYTES, "an offset is wrong");
+    return new Records(offsets, bytes.read(HEADER_BYTES + offsets.get(0), end - offsets.get(0)));
+  }
+
+  /** Copies of neighbouring records, numbered from 0. */
+  private record Records(IntBuffer offsets, ByteBuffer bytes) {
+    int count() {
+      return offsets.limit() - 1;
+    }
+
+    int start(int number) {
+      return offsets.get(number) - offsets.get(0);
+    }
+
+    CodedInputStream open(int number) {
+      int start = start(number);
+      return CodedInputStream.newInstance(bytes.slice(start, start(number + 1) - start));
+    }
+
+    /** One character for each byte. */
+    String inLowerCase() {
+      byte[] text = new byte[bytes.limit()];
+      bytes.get(0, text);
+      for (int i = 0; i < text.length; i++) {
+        text[i] = LOWER_CASE[text[i] & 0xFF];
+      }
+      return new String(text, ISO_8859_1);
+    }
   }
 
   private static void check(boolean holds, String problem) throws IOException {

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import org.halvern.formats.vocabulary.VocabularyFile;
@@ -26,6 +25,7 @@ import org.halvern.node.http.Parameters;
 import org.halvern.node.http.RequestBody;
 import org.halvern.node.work.Priority;
 import org.halvern.node.work.Scheduler;
+import org.jspecify.annotations.Nullable;
 
 /** {@code GET /v1/codes}, and loading and fetching vocabularies. */
 public final class CodeRoutes {
@@ -48,6 +48,7 @@ public final class CodeRoutes {
   private final Admission admission;
   private final Scheduler scheduler;
   private final Semaphore loading = new Semaphore(1);
+  private StoredNames lastNames = new StoredNames(null);
 
   public CodeRoutes(
       Snapshots snapshots,
@@ -84,14 +85,20 @@ public final class CodeRoutes {
       Snapshot snapshot = snapshots.newest(deadline.left()).join();
       long version = snapshot.vocabularyVersion();
       CodeCensus.Count count = census.at(snapshot, deadline);
-      Optional<VocabularyFile> vocabulary =
-          version == 0 ? Optional.empty() : Optional.of(vocabularies.at(version, deadline));
+      StoredNames names = namesIn(version == 0 ? null : vocabularies.at(version, deadline));
       Disclosure disclosure = Disclosure.to(principal);
       List<CodeSearch.Hit> hits =
-          new CodeSearch(text, limit, count.codes(), vocabulary, disclosure)
+          new CodeSearch(text, limit, count.codes(), names, disclosure)
               .run(scheduler.job(Priority.fresh(), 0, deadline::passed));
       Json.send(request, 200, new Found(hits, count.missingSites(), version, disclosure.hides()));
     }
+  }
+
+  private synchronized StoredNames namesIn(@Nullable VocabularyFile vocabulary) {
+    if (!Objects.equals(lastNames.vocabulary(), vocabulary)) {
+      lastNames = new StoredNames(vocabulary);
+    }
+    return lastNames;
   }
 
   private void load(Context request, Principal who) throws IOException {

@@ -3,16 +3,14 @@ package org.halvern.gateway.codes;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.halvern.formats.vocabulary.VocabularyFile;
 import org.halvern.formats.vocabulary.VocabularyFile.Concept;
@@ -45,7 +43,7 @@ final class CodeSearch {
   private final List<String> words;
   private final int limit;
   private final Map<String, StoredCode> stored;
-  private final Optional<VocabularyFile> vocabulary;
+  private final StoredNames names;
   private final Disclosure disclosure;
   private final Comparator<Hit> bestFirst;
 
@@ -53,7 +51,7 @@ final class CodeSearch {
       String text,
       int limit,
       Map<String, StoredCode> stored,
-      Optional<VocabularyFile> vocabulary,
+      StoredNames names,
       Disclosure disclosure) {
     this.disclosure = disclosure;
     this.text = CharMatcher.is('*').trimTrailingFrom(text.strip());
@@ -61,7 +59,7 @@ final class CodeSearch {
         Splitter.on(CharMatcher.whitespace()).omitEmptyStrings().splitToList(lower(this.text));
     this.limit = limit;
     this.stored = stored;
-    this.vocabulary = vocabulary;
+    this.names = names;
     this.bestFirst =
         Comparator.comparing((Hit hit) -> !hit.code.equals(this.text))
             .thenComparingLong(hit -> -hit.rank())
@@ -71,35 +69,34 @@ final class CodeSearch {
 
   List<Hit> run(Scheduler.Job job) {
     List<String> codes = new ArrayList<>(stored.keySet());
-    List<Hit> hits = scan(job, codes.size(), index -> describe(codes.get(index)));
-    if (vocabulary.isPresent()) {
-      VocabularyFile all = vocabulary.get();
+    List<Hit> hits =
+        scan(job, codes.size(), (from, to) -> Lists.transform(codes.subList(from, to), names::of));
+    VocabularyFile all = names.vocabulary();
+    if (all != null) {
       // With enough stored codes, only an exact match could still get in.
       Stream<Hit> others =
           hits.size() < limit
-              ? scan(job, all.size(), all::concept).stream()
+              ? scan(job, all.size(), (from, to) -> all.concepts(from, to, words)).stream()
               : all.find(text).stream().map(this::hit);
       return best(Stream.concat(hits.stream(), others).distinct());
     }
     return hits;
   }
 
-  private List<Hit> scan(Scheduler.Job job, int count, IntFunction<Concept> concepts) {
+  private interface Candidates {
+    List<Concept> between(int from, int to);
+  }
+
+  private List<Hit> scan(Scheduler.Job job, int count, Candidates candidates) {
     List<Hit> found = Collections.synchronizedList(new ArrayList<>());
     job.run(
         Math.ceilDiv(count, SLICE_CODES),
-        slice ->
-            found.addAll(
-                best(
-                    IntStream.range(slice * SLICE_CODES, Math.min(count, (slice + 1) * SLICE_CODES))
-                        .mapToObj(concepts)
-                        .filter(this::matches)
-                        .map(this::hit))));
+        slice -> {
+          int from = slice * SLICE_CODES;
+          List<Concept> concepts = candidates.between(from, Math.min(count, from + SLICE_CODES));
+          found.addAll(best(concepts.stream().filter(this::matches).map(this::hit)));
+        });
     return best(found.stream());
-  }
-
-  private Concept describe(String code) {
-    return vocabulary.flatMap(all -> all.find(code)).orElseGet(() -> new Concept(code, "", 0));
   }
 
   private boolean matches(Concept concept) {

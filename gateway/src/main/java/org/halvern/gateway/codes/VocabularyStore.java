@@ -20,8 +20,8 @@ import org.halvern.node.Deadline;
 
 /**
  * The vocabularies, which live in the ledger, and this gateway's unpacked copies of the few that
- * were used last. A copy is named by its blob's hash and checked when opened, so a stale or damaged
- * one is only fetched again.
+ * were used last. A copy is named by its blob's hash and checked when opened and read, so a stale
+ * or damaged one is only fetched again.
  */
 public final class VocabularyStore implements Vocabularies {
   private static final int VERSIONS_KEPT = 3;
@@ -93,7 +93,7 @@ public final class VocabularyStore implements Vocabularies {
 
   private synchronized CompletableFuture<VocabularyFile> fetch(long version) {
     CompletableFuture<VocabularyFile> vocabulary = open.remove(version);
-    if (vocabulary == null || vocabulary.isCompletedExceptionally()) {
+    if (vocabulary == null || (vocabulary.isDone() && !isUsable(vocabulary))) {
       vocabulary = CompletableFuture.supplyAsync(() -> openOrDownload(version), FETCHER);
     }
     open.putLast(version, vocabulary);
@@ -101,6 +101,10 @@ public final class VocabularyStore implements Vocabularies {
       open.pollFirstEntry();
     }
     return vocabulary;
+  }
+
+  private static boolean isUsable(CompletableFuture<VocabularyFile> fetched) {
+    return !fetched.isCompletedExceptionally() && !fetched.resultNow().isDamaged();
   }
 
   private VocabularyFile openOrDownload(long version) {

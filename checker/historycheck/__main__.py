@@ -1,9 +1,8 @@
 """The checker's command line. Exit code 0 means that every promise held."""
 
 import argparse
-import gzip
 import json
-import shutil
+import resource
 import signal
 import subprocess
 import sys
@@ -12,8 +11,10 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from . import evidence
 from .cluster import Cluster
-from .history import Fault, History
+from .history import History
+from .judge.outside import with_outside_faults
 from .judge.verdict import Verdict, judge, report
 from .lab.faults import KINDS
 from .lab.nodes import Layout
@@ -26,8 +27,10 @@ _CHECKOUT = Path(__file__).resolve().parents[2]
 def _run(options: argparse.Namespace) -> bool:
     options.out.mkdir(parents=True, exist_ok=True)
     layout = Layout([chr(ord("a") + number) for number in range(options.sites)], options.tls, "new" * options.acts)
-    settings = Settings(options.halvern, options.out, options.seed, options.faults, layout, options.pace, options.kinds)
-    return _conclude(run(settings), options.out)
+    settings = Settings(
+        options.halvern, options.out, options.seed, options.faults, layout, options.pace, options.kinds, options.finales
+    )
+    return _conclude(run(settings), options.out, options.keep_history)
 
 
 def _long(options: argparse.Namespace) -> bool:
@@ -36,6 +39,7 @@ def _long(options: argparse.Namespace) -> bool:
     def one(seed: int) -> bool:
         out = options.out / f"seed-{seed}"
         words = ["run", "--seed", seed, "--faults", options.faults, "--halvern", options.halvern, "--out", out]
+        words += ["--finales", 1, "--no-keep-history"]
         words += ["--tls"] * (seed % 2 == 0) + ["--acts"] * (seed // 2 % 2)
         done = subprocess.run([sys.executable, "-m", "historycheck", *map(str, words)], capture_output=True, text=True)
         outcome = done.stdout[max(done.stdout.find("VIOLATED"), 0) :] if done.returncode else f"seed {seed}: passed\n"
@@ -70,23 +74,21 @@ def _record(options: argparse.Namespace) -> bool:
 
 def _judge(options: argparse.Namespace) -> bool:
     history = History.read(options.history)
+    if options.faults:
+        history = with_outside_faults(history, options.faults.read_text())
     verdict = judge(history)
     print(report(history, verdict))
     return not verdict.findings
 
 
-def _conclude(history: History, out: Path) -> bool:
-    with (out / "history.jsonl").open("rb") as plain, gzip.open(out / "history.jsonl.gz", "wb", 2) as packed:
-        shutil.copyfileobj(plain, packed)
-    (out / "history.jsonl").unlink()
-    with (out / "faults.txt").open("w") as file:
-        for fault in sorted(history.all(Fault), key=lambda fault: fault.start):
-            times = " ".join(map(history.wall_clock, (fault.applied, fault.healing, fault.recovered)))
-            leader = "leader" * fault.hit_leader
-            print(
-                times, f"t={fault.applied:.1f}", fault.kind, *fault.nodes, leader, fault.during, fault.detail, file=file
-            )
+def _conclude(history: History, out: Path, keep_history: bool = True) -> bool:
+    evidence.write_faults(history, out / "faults.txt")
     verdict = judge(history)
+    if verdict.findings:
+        evidence.write_excerpt(history, verdict.findings, out / "excerpt.txt.gz")
+    if verdict.findings or keep_history:
+        evidence.compress(out / "history.jsonl")
+    (out / "history.jsonl").unlink()
     (out / "figures.json").write_text(json.dumps({"counts": verdict.counts, "timings": verdict.timings}))
     (out / "report.txt").write_text(text := report(history, verdict) + f" ({out})\n")
     print(text, end="")
@@ -114,6 +116,10 @@ def _parser() -> argparse.ArgumentParser:
     one.add_argument("--sites", type=int, default=3, choices=range(2, 10))
     one.add_argument(
         "--acts", action="store_true", help="also pin, expire, back up, restore, add and retire; needs 3 sites"
+    )
+    one.add_argument("--finales", type=int, default=0, help="rounds of live corruption and overload, after the faults")
+    one.add_argument(
+        "--keep-history", action=argparse.BooleanOptionalAction, default=True, help="a failed run always keeps it"
     )
     one.add_argument("--tls", action="store_true")
     one.add_argument(
@@ -143,10 +149,14 @@ def _parser() -> argparse.ArgumentParser:
 
     again = commands.add_parser("judge", help="judge a recorded history again")
     again.add_argument("history", type=Path)
+    again.add_argument("--faults", type=Path, help="the times of the faults that came from outside")
     again.set_defaults(command=_judge)
     return parser
 
 
 if __name__ == "__main__":
     arguments = _parser().parse_args()
+    # An overload opens more connections than the usual soft limit allows.
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (min(most_files, 65_536), most_files))
     sys.exit(0 if arguments.command(arguments) else 1)

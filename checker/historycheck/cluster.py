@@ -8,7 +8,7 @@ import ssl
 import subprocess
 import time
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -16,6 +16,7 @@ from urllib.parse import urlsplit
 from .history import ABANDONED, NO_ANSWER, NOT_SENT, Json
 
 _REUSE_SECONDS = 3
+_MOST_IDLE_CONNECTIONS = 100
 
 
 @dataclass
@@ -62,6 +63,10 @@ class Cluster:
     def command(self, *words: str | Path, timeout: float = 180) -> subprocess.CompletedProcess[str]:
         return run_halvern(self.halvern, *words, "--dir", self.folder, timeout=timeout)
 
+    def nodes_of(self, sites: list[str]) -> list[str]:
+        """The replicas of these sites, the ledger and the gateways."""
+        return [node for group in [*sites, "ledger", "gateway"] for node in self.groups[group]]
+
     def status(self, node: str) -> Json:
         return self.request(node, "GET", "/v1/status", timeout=2).json()
 
@@ -73,18 +78,25 @@ class Cluster:
         node: str,
         method: str,
         path: str,
-        body: Json | None = None,
+        body: Json | bytes | None = None,
         timeout: float = 15,
         hang_up_at: float | None = None,
+        token: str | None = None,
+        await_cue: Callable[[], object] = lambda: None,
     ) -> Reply:
-        """Sends once. With `hang_up_at`, sends only that share of the body and then closes the connection."""
+        """Sends once. With `hang_up_at`, sends only that share of the body and then closes the connection.
+
+        `await_cue` runs between connecting and sending, so that many clients can send at one moment.
+        """
         try:
             connection = self._connect(node, timeout)
         except OSError as error:
             return Reply(NOT_SENT, failure=repr(error))
-        content = b"" if body is None else json.dumps(body).encode()
+        finally:
+            await_cue()
+        content = json.dumps(body).encode() if isinstance(body, dict) else body or b""
         headers = {
-            "Authorization": f"Bearer {self._token}",
+            "Authorization": f"Bearer {token or self._token}",
             "Content-Type": "application/json",
             "Content-Length": str(len(content)),
         }
@@ -99,8 +111,10 @@ class Cluster:
         except (OSError, http.client.HTTPException) as error:
             connection.close()
             return Reply(NO_ANSWER, failure=repr(error))
-        if connection.sock:
+        if connection.sock and len(self._idle[node]) < _MOST_IDLE_CONNECTIONS:
             self._idle[node].append((time.monotonic(), connection))
+        else:
+            connection.close()
         return reply
 
     def _connect(self, node: str, timeout: float) -> http.client.HTTPConnection:

@@ -10,7 +10,7 @@ from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 NO_ANSWER = 0
 """The status of a request that may have arrived."""
 NOT_SENT = -1
@@ -30,6 +30,7 @@ class Event(NamedTuple):
     code: str = ""
     time: int = 0
     value: float | None = None
+    unit: str = ""
 
 
 @dataclass
@@ -40,10 +41,12 @@ class Header:
     """The nodes of each site, of `ledger` and of `gateway`."""
     began_empty: bool
     faults_known: bool
-    """False if faults came from outside, so that nothing says when the cluster had to be available."""
+    """False if faults came from outside, until their times say when the cluster had to be available."""
     epoch_seconds: float
     """The wall clock at time 0, only for finding a moment in the nodes' logs."""
     tls: bool = False
+    hosts: dict[str, str] = field(default_factory=dict)
+    """Each node's address."""
     version: int = FORMAT_VERSION
 
     @property
@@ -91,6 +94,8 @@ class Query:
     number: int
     tree: Json
     text: str
+    mixes_units: bool = False
+    """It compares a code that is stored in several units, and so has to be refused."""
 
 
 @dataclass
@@ -110,6 +115,40 @@ class Export(Call):
 
     site: str
     asked_snapshot: str | None = None
+
+
+@dataclass
+class TokenUse(Call):
+    revoked: bool
+    """True if the token's revocation had returned before this request was sent."""
+
+
+@dataclass
+class AuditTrail:
+    """The ledger's whole trail at the end: each entry's number, act and snapshot."""
+
+    time: float
+    entries: list[tuple[int, str, str]]
+
+
+@dataclass
+class Surge:
+    """The statuses of `queries` or `writes` that all reached one node at the same moment."""
+
+    what: str
+    node: str
+    time: float
+    statuses: list[int]
+
+
+@dataclass
+class Sighting:
+    """A change in what a node says of itself. It is noted only where the faults come from outside."""
+
+    node: str
+    time: float
+    serving: bool
+    leader: bool
 
 
 @dataclass
@@ -151,6 +190,8 @@ class Aftermath:
     how: str
     time: float
     cores: dict[str, float]
+    cores_before: dict[str, float] = field(default_factory=dict)
+    """Those in use just before it was given up."""
 
 
 @dataclass
@@ -186,6 +227,10 @@ Record = (
     | Query
     | Answer
     | Export
+    | TokenUse
+    | AuditTrail
+    | Surge
+    | Sighting
     | Fault
     | Act
     | Aftermath

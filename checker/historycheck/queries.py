@@ -1,13 +1,16 @@
 """Random queries as JSON trees, and their text. The judge reads the tree, so the checker needs no parser.
 
-selector = {op: code, code} | {op: under, code} | {op: any, of} | {op: above, of, value} | {op: since, of, time}
-         | {op: except, of, but}
+selector = {op: code, code} | {op: under, code} | {op: any, of} | {op: since | until, of, time}
+         | {op: compare, of, sign, value, unit} | {op: except, of, but}
 pattern  = selector | {op: first | last, of} | {op: last-above, of, value} | {op: or, of}
-         | {op: sequence, steps: [{gap, of, guards: [{of, least, most, side, range}]}], within}
+         | {op: sequence, steps: [{gap, of, guards: [guard]}], within}
+guard    = {of, least, most, side, range} | {age, sign, by_year}
 cohort   = pattern | {op: and, of, negated}
-A gap or range is [least, most] in seconds, and `most` may be null.
+query    = cohort | {op: by-day, of}
+A gap or range is [least, most] in seconds, and `most` may be null. A unit may be null, or `*` for any.
 """
 
+from collections.abc import Iterator
 from random import Random
 
 from .history import Json
@@ -16,7 +19,17 @@ from .names import DAY, FIRST_DAY, Names, iso
 PLAIN_CODES = ["A", "B", "C", "D"]
 VALUED_CODES = ["L1", "L2"]
 GROUP_CODE = "G"
+UNITS_CODE = "U"
+UNITS = ["mg", "g", ""]
+MIXED_CODE = "M"
+"""Each site stores it in one unit, and each in another."""
+TYPO_CODE = "TYPO"
+BIRTH_CODE = "PERSON:birth"
 SPAN_DAYS = 120
+
+
+def compare(of: Json, value: float, sign: str = ">", unit: str | None = None) -> Json:
+    return {"op": "compare", "of": of, "sign": sign, "value": value, "unit": unit}
 
 
 class QueryMaker:
@@ -74,13 +87,13 @@ class QueryMaker:
         one, other = (self._code(name) for name in self._random.sample(PLAIN_CODES, 2))
         if roll < 0.2:
             valued = self._code(self._random.choice([*VALUED_CODES, "L*"]))
-            return {"op": "above", "of": valued, "value": self._random.randrange(2, 7)}
+            return compare(valued, self._random.randrange(2, 7))
         if roll < 0.35:
             return {"op": "any", "of": [one, other]}
         if roll < 0.4:
             return {"op": "since", "of": one, "time": FIRST_DAY + 30 * DAY}
         if roll < 0.45:
-            return {"op": "except", "of": self._code("L*"), "but": {"op": "above", "of": self._code("L1"), "value": 3}}
+            return {"op": "except", "of": self._code("L*"), "but": compare(self._code("L1"), 3)}
         if roll < 0.52 and self._vocabulary:
             return {**self._code(GROUP_CODE), "op": "under"}
         return one
@@ -89,18 +102,58 @@ class QueryMaker:
         return {"op": "code", "code": self._names.code(name)}
 
 
+class StudyQueryMaker(QueryMaker):
+    """Mixes in ages, units, dates alone, windows that hold their own step, and a code that nobody has."""
+
+    def cohort(self) -> Json:
+        cohort = super().cohort()
+        return {"op": "by-day", "of": cohort} if self._random.random() < 0.35 else cohort
+
+    def mixed_units(self) -> Json:
+        return compare(self._code(MIXED_CODE), 0)
+
+    def _guard(self, follows_a_step: bool) -> Json:
+        roll, guard = self._random.random(), super()._guard(follows_a_step)
+        if roll < 0.45:
+            return {"age": 65, "sign": self._random.choice([">=", ">=", "<", "="]), "by_year": roll < 0.12}
+        if roll < 0.6:
+            return {**guard, "side": "AFTER", "range": [-7 * DAY, 3 * DAY]}
+        return {**guard, "range": [0, None]} if roll < 0.75 else guard
+
+    def _selector(self) -> Json:
+        roll = self._random.random()
+        if roll < 0.25:
+            sign, unit = self._random.choice(["<", "<=", "=", ">=", ">"]), self._random.choice([*UNITS, "*"])
+            return compare(self._code(UNITS_CODE), 5, sign, unit)
+        plain = self._code(self._random.choice(PLAIN_CODES))
+        if roll < 0.33:
+            return {"op": "until", "of": plain, "time": FIRST_DAY + 60 * DAY}
+        return {"op": "any", "of": [plain, self._code(TYPO_CODE)]} if roll < 0.43 else super()._selector()
+
+
+def codes_in(tree: object) -> Iterator[str]:
+    if isinstance(tree, dict) and tree.get("op") == "code":
+        yield tree["code"]
+    elif isinstance(tree, dict | list):
+        for part in tree.values() if isinstance(tree, dict) else tree:
+            yield from codes_in(part)
+
+
 def text_of(tree: Json) -> str:
     match tree["op"]:
+        case "by-day":
+            return f"BY DAY; {text_of(tree['of'])}"
         case "code":
             return f'"{tree["code"]}"'
         case "under":
             return f'UNDER "{tree["code"]}"'
         case "any" | "or":
             return " OR ".join(map(_atom, tree["of"]))
-        case "above":
-            return f"{_atom(tree['of'])} > {tree['value']}"
-        case "since":
-            return f'{_atom(tree["of"])} SINCE "{iso(tree["time"])}"'
+        case "compare":
+            unit = {None: "", "*": " ANY UNIT"}.get(tree["unit"], f' "{tree["unit"]}"')
+            return f"{_atom(tree['of'])} {tree['sign']} {tree['value']}{unit}"
+        case "since" | "until":
+            return f'{_atom(tree["of"])} {tree["op"].upper()} "{iso(tree["time"])}"'
         case "except":
             return f"({_atom(tree['of'])} EXCEPT {_atom(tree['but'])})"
         case "first" | "last":
@@ -124,11 +177,20 @@ def _step(step: Json) -> str:
     words = ["THEN", _range(*step["gap"])] if step["gap"] else []
     words.append(_atom(step["of"]))
     for guard in step["guards"]:
+        if "age" in guard:
+            words += ["AND AGE", "BY YEAR" * guard["by_year"], guard["sign"], str(guard["age"])]
+            continue
         count = f"AT LEAST {guard['least']}" if guard["most"] is None else f"AT MOST {guard['most']}"
         count = {"AT LEAST 1": "", "AT MOST 0": "NOT"}.get(count, count)
-        window = "BEFORE" if guard["side"] == "between" else f"{_range(*guard['range']) or 'EVER'} {guard['side']}"
+        window = "BEFORE" if guard["side"] == "between" else _window(guard["side"], *guard["range"])
         words += ["AND", count, _atom(guard["of"]), window, "IT"]
     return " ".join(filter(None, words))
+
+
+def _window(side: str, least: int, most: int | None) -> str:
+    if least < 0:
+        return f"FROM {-least} SECONDS BEFORE TO {most} SECONDS AFTER"
+    return f"ON OR {side}" if (least, most) == (0, None) else f"{_range(least, most) or 'EVER'} {side}"
 
 
 def _range(least: int, most: int | None) -> str:

@@ -25,6 +25,7 @@ from historycheck.queries import text_of
 
 NAMES = Names("zq")
 GROUPS = {group: [f"{group}-{number}" for number in (1, 2, 3)] for group in ("a", "b", "ledger", "gateway")}
+HOSTS = {node: f"host-{node[-1]}" for nodes in GROUPS.values() for node in nodes}
 
 
 def code(name: str) -> Json:
@@ -54,7 +55,7 @@ class Story:
     """Each call takes a hundredth of a second, unless it says otherwise, and begins when the last has ended."""
 
     def __init__(self, faults_known: bool = False) -> None:
-        self.history = History([Header(0, NAMES.tag, GROUPS, True, faults_known, 0)])
+        self.history = History([Header(0, NAMES.tag, GROUPS, True, faults_known, 0, hosts=HOSTS)])
         self.now = 0.0
 
     def broken(self) -> set[str]:
@@ -105,11 +106,11 @@ class Story:
         self.history.add(Answer("gateway-1", *self._tick(), status, {"error": "no"}, 9000, snapshot))
 
     def export(self, site: str, version: int, *events: Event, node: str = "1") -> None:
-        rows = [f"{each.id},{each.revision},{each.patient},{each.code},{iso(each.time)}," for each in events]
+        rows = [f"{each.id},{each.revision},{each.patient},{each.code},{iso(each.time)},," for each in events]
         body = {
             "snapshot": f"at-{version}",
             "version": version,
-            "csv": "\n".join(["id,revision,patient,code,time,value", *rows]),
+            "csv": "\n".join(["id,revision,patient,code,time,value,unit", *rows]),
         }
         self.history.add(Export(f"{site}-{node}", *self._tick(), 200, body, site))
 

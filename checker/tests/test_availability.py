@@ -2,7 +2,8 @@
 
 import unittest
 
-from historycheck.history import Aftermath
+from historycheck.history import Aftermath, Sighting, Surge
+from historycheck.judge.outside import with_outside_faults
 
 from .story import GROUPS, Story, plants
 
@@ -113,3 +114,21 @@ def a_site_works_on_after_the_deadline(story: Story, planted: bool) -> None:
 def a_slow_follower_stops_writes(story: Story, planted: bool) -> None:
     story.fault("slow", ["a-1"], 20, leader=not planted)
     site_a_pauses(story, 8)
+
+
+@plants(Planted, "refuses-clearly")
+def an_overloaded_gateway_drops_a_client(story: Story, planted: bool) -> None:
+    story.history.add(Surge("queries", "gateway-1", 0, [200, 503, 0 if planted else 503]))
+
+
+@plants(Planted, "writes-resume")
+def one_host_cut_off_from_outside_stops_a_site(story: Story, planted: bool) -> None:
+    site_a_pauses(story, 8)
+    story.history = with_outside_faults(story.history, f"partition {'host-1' if planted else 'host-1,a-2'} 1 1 7 7")
+
+
+@plants(Planted, "recovers")
+def a_node_comes_back_late_from_a_power_cut(story: Story, planted: bool) -> None:
+    story.history.add(Sighting("a-1", 1.2, serving=False, leader=False))
+    story.history.add(Sighting("a-1", 70 if planted else 20, serving=True, leader=False))
+    story.history = with_outside_faults(story.history, "power-cut a-1 1 1.1 3 4  # and a comment")

@@ -2,11 +2,11 @@
 
 import unittest
 
-from historycheck.history import Json
+from historycheck.history import Event, Json
 from historycheck.judge.bruteforce import Timeline, attrition_stages
-from historycheck.lab.schedule import draw
-from historycheck.names import DAY
-from historycheck.queries import text_of
+from historycheck.lab.schedule import draw, finale
+from historycheck.names import DAY, seconds_of
+from historycheck.queries import BIRTH_CODE, compare, text_of
 
 from .story import A_THEN_B, code, event, none_between, sequence, step
 
@@ -52,6 +52,35 @@ class Meaning(unittest.TestCase):
         self.assertTrue(timeline("", partial=True).may_hold(A_NEVER_D))
         self.assertFalse(timeline("D0", partial=True).may_hold(A_NEVER_D))
 
+    def test_a_window_may_lie_on_both_sides_with_its_ends(self) -> None:
+        around = {"of": code("B"), "least": 1, "most": None, "side": "AFTER", "range": [-7 * DAY, 3 * DAY]}
+        self.check(sequence(step(code("A"), None, around)), ["B0 A7", "A0 B0", "A0 B3"], ["B0 A8", "A0 B4"])
+
+    def test_a_comparison_reads_only_its_unit(self) -> None:
+        weighed = Timeline([event("", 1, "U", 0, value=5)._replace(unit="mg")])
+        passes = {unit: weighed.holds(compare(code("U"), 5, "<=", unit)) for unit in ("mg", "*", "g", "")}
+        self.assertEqual(passes, {"mg": True, "*": True, "g": False, "": False})
+
+    def test_by_day_makes_one_dates_events_simultaneous(self) -> None:
+        morning = event("", 1, "A", 0)
+        same_day = Timeline([morning, event("", 1, "B", 0)._replace(time=morning.time + 60)])
+        self.assertTrue(same_day.holds(A_THEN_B))
+        self.assertFalse(same_day.holds({"op": "by-day", "of": A_THEN_B}))
+
+    def test_age_is_completed_years_since_the_earliest_birth(self) -> None:
+        def aged(*births: str, sign: str = ">=", by_year: bool = False, partial: bool = False) -> bool:
+            events = [Event("", 1, "p", BIRTH_CODE, seconds_of(f"{birth}Z")) for birth in births]
+            guard = {"age": 65, "sign": sign, "by_year": by_year}
+            on_new_years_day_2020 = Timeline([*events, event("", 1, "A", 0)], partial=partial)
+            return on_new_years_day_2020.holds(sequence(step(code("A"), None, guard)))
+
+        self.assertTrue(aged("1960-01-01T00:00", "1955-01-01T00:00"))
+        self.assertFalse(aged("1955-01-01T00:00:01"))
+        self.assertTrue(aged("1955-12-31T00:00", by_year=True))
+        self.assertFalse(aged(sign="<"))
+        self.assertTrue(aged("1960-01-01T00:00", sign="<"))
+        self.assertFalse(aged("1960-01-01T00:00", sign="<", partial=True))
+
     def test_attrition_has_a_row_for_each_step_and_guard(self) -> None:
         expected = ['"ZQ:A"', '"ZQ:A" THEN "ZQ:B"', '"ZQ:A" THEN "ZQ:B" AND NOT "ZQ:D" BEFORE IT']
         self.assertEqual(list(map(text_of, attrition_stages(UNINTERRUPTED))), expected)
@@ -63,8 +92,8 @@ class Schedules(unittest.TestCase):
         self.assertNotEqual(draw(5, ["a", "b"], 50), draw(6, ["a", "b"], 50))
 
     def test_no_group_loses_two_disks_at_once(self) -> None:
-        for episode in draw(1, ["a", "b", "c"], 2000):
+        for episode in draw(1, ["a", "b", "c"], 2000) + finale(1, ["a", "b", "c"]):
             self.assertEqual(len({planned.group for planned in episode}), len(episode))
             for planned in episode:
-                if planned.kind in ("empty-disk", "corrupt-disk", "old-files", "old-disk-image"):
+                if planned.kind in ("empty-disk", "corrupt-disk", "live-corruption", "old-files", "old-disk-image"):
                     self.assertIn(planned.aim, ("leader", "follower"))

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 from ..history import Act, Answer, Export, Finding, History, Json, Query
 from ..names import seconds_of, writes_in
+from ..queries import TYPO_CODE, codes_in
 from .bruteforce import attrition_stages
 from .contents import Contents, SiteContents
 from .eras import was_cut_off
@@ -62,10 +63,19 @@ class AnswerJudge:
             }
             if strangers:
                 yield "exact", f"nobody wrote {sorted(strangers)[:5]}"
+        elif self._queries[answer.query].mixes_units:
+            if answer.status == 200:
+                yield "mixed-units", "the sites store that code in different units, and it was not refused"
         elif answer.status == 200:
+            yield from self._check_unmatched(answer, self._queries[answer.query].tree)
             yield from (("exact", detail) for detail in self._check_complete(answer, self._queries[answer.query].tree))
         else:
             yield from self._check_incomplete(answer, self._queries[answer.query].tree)
+
+    def _check_unmatched(self, answer: Answer, tree: Json) -> Iterator[tuple[str, str]]:
+        listed, typo = answer.body.get("unmatchedCodes", []), self._seen.names.code(TYPO_CODE)
+        if (typo in listed) != (typo in codes_in(tree)) or any(map(self._contents.has_code, listed)):
+            yield "unmatched-codes", f"it lists {listed}"
 
     def _check_complete(self, answer: Answer, tree: Json) -> Iterator[str]:
         body, exact = answer.body, self._contents.cohort(tree)

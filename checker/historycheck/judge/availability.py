@@ -1,13 +1,27 @@
 """The promises about time: what has to work, and how soon, while some of the cluster does not."""
 
 from bisect import bisect_right
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
 from math import inf
 from statistics import median
 
-from ..history import ABANDONED, Aftermath, Answer, Attempt, Call, Export, Finding, History, Withdrawal, Write
+from ..history import (
+    ABANDONED,
+    Aftermath,
+    Answer,
+    Attempt,
+    Call,
+    Export,
+    Finding,
+    History,
+    Query,
+    Surge,
+    TokenUse,
+    Withdrawal,
+    Write,
+)
 from .eras import lost_versions
 from .outages import SETTLE_SECONDS, Outages
 from .visibility import Visibility
@@ -23,11 +37,20 @@ TRANSIT_SECONDS = 1
 
 
 def check_statuses(history: History) -> Iterator[Finding]:
-    """The clients send nothing malformed, so whatever happens there are only these ways to answer."""
-    allowed = {Attempt: (200, 202, 409), Withdrawal: (200, 409), Answer: (200, 404, 410), Export: (200, 404, 410)}
+    """The clients send nothing malformed but one query, so whatever happens there are only these ways to answer."""
+    allowed = {
+        Attempt: (200, 202, 409),
+        Withdrawal: (200, 409),
+        Answer: (200, 404, 410),
+        Export: (200, 404, 410),
+        TokenUse: (200, 401),
+    }
+    mixing = {query.number for query in history.all(Query) if query.mixes_units}
     retired = history.act("retire-site")
     writes = {write.number: write for write in history.all(Write)}
     for call in history.all(Call):
+        if isinstance(call, Answer) and call.query in mixing and call.status == 400 and "error" in call.body:
+            continue
         if retired and retired.start < call.end and 400 <= call.status < 500 and not isinstance(call, Answer):
             write = writes[call.write] if isinstance(call, Attempt) else None
             if call.node in history.header.groups[retired.site] or (
@@ -42,6 +65,14 @@ def check_statuses(history: History) -> Iterator[Finding]:
         ):
             detail = f"{type(call).__name__} at {call.node or 'the command line'}: {call.status} {call.body}"
             yield Finding("refuses-clearly", call.end, detail)
+
+
+def check_surges(history: History) -> Iterator[Finding]:
+    """An overloaded node may refuse, but may not leave a client without a reply."""
+    for surge in history.all(Surge):
+        if unclear := Counter(status for status in surge.statuses if status not in (200, 503)):
+            detail = f"of {len(surge.statuses)} {surge.what} at once at {surge.node}, some got {dict(unclear)}"
+            yield Finding("refuses-clearly", surge.time, detail)
 
 
 def check_aftermath(history: History) -> Iterator[Finding]:

@@ -1,11 +1,16 @@
 """The query language's meaning, by trying every choice of events. Written from docs/language.md alone."""
 
+import operator
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from datetime import UTC, datetime
 
 from ..history import Event, Json
+from ..names import DAY
+from ..queries import BIRTH_CODE, compare
 
 Match = tuple[int, int]
+_SIGNS = {"<": operator.lt, "<=": operator.le, "=": operator.eq, ">=": operator.ge, ">": operator.gt}
 
 
 @dataclass
@@ -24,17 +29,25 @@ class Timeline:
         """A missing site could supply any pattern, but cannot take away one that is subtracted."""
         if not self.partial:
             return self.holds(cohort)
+        if cohort["op"] == "by-day":
+            return self._by_day().may_hold(cohort["of"])
         if cohort["op"] == "and":
             return not any(self.holds(each) for each, negated in _signed(cohort) if negated)
         return True
 
     def index(self, cohort: Json) -> int | None:
         """The earliest start of the leftmost pattern, or None for a patient outside the cohort."""
+        if cohort["op"] == "by-day":
+            return self._by_day().index(cohort["of"])
         if cohort["op"] == "and":
             if any(self.may_hold(each) if negated else not self.holds(each) for each, negated in _signed(cohort)):
                 return None
             return self.index(cohort["of"][0])
         return min((start for start, _ in self._matches(cohort)), default=None)
+
+    def _by_day(self) -> "Timeline":
+        dated = [event._replace(time=event.time - event.time % DAY) for event in self.events]
+        return Timeline(dated, self.descendants, self.partial)
 
     def _matches(self, pattern: Json) -> set[Match]:
         match pattern["op"]:
@@ -48,7 +61,7 @@ class Timeline:
                     return set()
                 kept = {min(instants) if pattern["op"] == "first" else max(instants)}
                 if pattern["op"] == "last-above":
-                    kept = kept & self._instants({**pattern, "op": "above"})
+                    kept = kept & self._instants(compare(pattern["of"], pattern["value"]))
             case _:
                 kept = self._instants(pattern)
         return {(instant, instant) for instant in kept}
@@ -68,6 +81,10 @@ class Timeline:
 
     def _guarded(self, step: Json, previous: int, instant: int) -> bool:
         for guard in step["guards"]:
+            if "age" in guard:
+                if not self._aged(guard, instant):
+                    return False
+                continue
             others = self._instants(guard["of"])
             if guard["side"] == "between":
                 count = sum(previous < other < instant for other in others)
@@ -77,6 +94,15 @@ class Timeline:
             if count < guard["least"] or (guard["most"] is not None and (self.partial or count > guard["most"])):
                 return False
         return True
+
+    def _aged(self, guard: Json, instant: int) -> bool:
+        """A missing site may hold an earlier birth, which can only raise the age."""
+        births = [event.time for event in self.events if event.code == BIRTH_CODE]
+        if not births or (self.partial and guard["sign"] not in (">", ">=")):
+            return False
+        born, now = (datetime.fromtimestamp(each, UTC).timetuple()[:6] for each in (min(births), instant))
+        age = now[0] - born[0] - (not guard["by_year"] and now[1:] < born[1:])
+        return bool(_SIGNS[guard["sign"]](age, guard["age"]))
 
     def _instants(self, selector: Json) -> set[int]:
         if id(selector) not in self._found:
@@ -92,12 +118,12 @@ class Timeline:
                 return event.code == selector["code"] or event.code in self.descendants.get(selector["code"], ())
             case "any":
                 return any(self._accepts(each, event) for each in selector["of"])
-            case "above":
-                return (
-                    event.value is not None and event.value > selector["value"] and self._accepts(selector["of"], event)
-                )
-            case "since":
-                return event.time >= selector["time"] and self._accepts(selector["of"], event)
+            case "compare":
+                passes = event.value is not None and _SIGNS[selector["sign"]](event.value, selector["value"])
+                return passes and selector["unit"] in (None, "*", event.unit) and self._accepts(selector["of"], event)
+            case "since" | "until":
+                passes = (event.time >= selector["time"]) == (selector["op"] == "since")
+                return passes and self._accepts(selector["of"], event)
             case "except":
                 return self._accepts(selector["of"], event) and not self._accepts(selector["but"], event)
         raise ValueError(f"{selector['op']} is no selector")
@@ -105,6 +131,8 @@ class Timeline:
 
 def attrition_stages(cohort: Json) -> list[Json]:
     """The query cut off after each top-level step, guard and AND. The last is the query itself."""
+    if cohort["op"] == "by-day":
+        return [{**cohort, "of": stage} for stage in attrition_stages(cohort["of"])]
     if cohort["op"] == "and":
         return [{**cohort, "of": cohort["of"][: kept + 1]} for kept in range(len(cohort["of"]))]
     if cohort["op"] != "sequence":

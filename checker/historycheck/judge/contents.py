@@ -1,7 +1,7 @@
 """The network's events at a snapshot, rebuilt from the writes that it holds, and the cohorts that follow from them."""
 
 import json
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from typing import Any
@@ -54,6 +54,7 @@ class Contents:
         self._changes: list[str] = []
         self._verdicts: dict[str, _Verdicts] = defaultdict(_Verdicts)
         self._sites = {site: SiteContents(seen, site, self._follower(site)) for site in list(seen.by_site)}
+        self._live_by_code: Counter[str] = Counter()
         self.descendants: dict[str, list[str]] = {}
 
     def move_to(self, versions: Mapping[str, int]) -> None:
@@ -72,9 +73,12 @@ class Contents:
 
         return self._judge_all(["bounds", tree], missing, decide)
 
+    def has_code(self, code: str) -> bool:
+        return self._live_by_code[code] > 0
+
     def describe(self, patient: str) -> str:
         events = sorted(self._timelines[patient].items(), key=lambda entry: entry[0].time)
-        return "; ".join(f"{site} {event.code} {event.time} {event.value}" for event, site in events)
+        return "; ".join(f"{site} {event.code} {event.time} {event.value} {event.unit}" for event, site in events)
 
     def _judge_all(self, key: object, missing: list[str], judge: Callable[[Timeline], Any]) -> dict[str, Any]:
         question = json.dumps([key, missing])
@@ -92,6 +96,7 @@ class Contents:
     def _follower(self, site: str) -> Callable[[Event, bool], None]:
         def follow(event: Event, live: bool) -> None:
             if event.patient and event.patient.startswith(self._queried_patients):
+                self._live_by_code[event.code] += 1 if live else -1
                 if live:
                     self._timelines[event.patient][event] = site
                 else:

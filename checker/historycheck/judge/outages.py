@@ -4,6 +4,7 @@ from math import inf
 
 from ..history import Act, Fault, History
 
+RECOVERY_SECONDS = 60
 SETTLE_SECONDS = 5
 """A node keeps its excuse this long after it serves again, while its peers reconnect and it catches up."""
 

@@ -6,9 +6,10 @@ from dataclasses import dataclass, field
 from itertools import pairwise
 from math import inf
 
-from ..history import Act, Aftermath, Export, Fault, Finding, History, MachineLoad, Mark
+from ..history import Act, Aftermath, Export, Fault, Finding, History, MachineLoad, Mark, Surge, TokenUse
+from .access import check_audit_trail, check_revocations
 from .answers import AnswerJudge
-from .availability import AvailabilityJudge, check_aftermath, check_statuses
+from .availability import AvailabilityJudge, check_aftermath, check_statuses, check_surges
 from .eras import eras, is_leaving
 from .outages import SETTLE_SECONDS
 from .snapshots import check_chain, check_snapshots
@@ -52,6 +53,9 @@ def judge(history: History) -> Verdict:
     verdict.findings += check_chain(history, seen)
     verdict.findings += check_aftermath(history)
     verdict.findings += check_statuses(history)
+    verdict.findings += check_surges(history)
+    verdict.findings += check_revocations(history)
+    verdict.findings += check_audit_trail(history)
     if history.header.faults_known:
         verdict.findings += AvailabilityJudge(history, seen, verdict.timings).check()
     _count(history, seen, verdict)
@@ -110,6 +114,17 @@ def _count(history: History, seen: Visibility, verdict: Verdict) -> None:
             counts[f"faults during {fault.during}"] += 1
     counts.update(f"acts: {act.name}" for act in history.all(Act))
     counts["rounds of heavy queries given up"] = len(history.all(Aftermath))
+    for aftermath in history.all(Aftermath):
+        for role, gateway in [("replica", False), ("gateway", True)]:
+            nodes = [node for node in aftermath.cores_before if (node in history.header.groups["gateway"]) == gateway]
+            for when, cores in [("before", aftermath.cores_before), ("after", aftermath.cores)] if nodes else []:
+                verdict.timings[f"cores of the busiest {role} {when} giving up"].append(
+                    max(map(cores.__getitem__, nodes))
+                )
+    counts["uses of a revoked token refused"] = sum(use.revoked and use.status > 200 for use in history.all(TokenUse))
+    for surge in history.all(Surge):
+        counts[f"surges: {surge.what} answered"] += surge.statuses.count(200)
+        counts[f"surges: {surge.what} refused"] += surge.statuses.count(503)
     for load in history.all(MachineLoad):
         verdict.timings["machine load a core"].append(load.runnable_per_core)
 

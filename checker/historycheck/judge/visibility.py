@@ -133,18 +133,25 @@ class Visibility:
 @cache
 def _ids_in(text: str) -> set[str]:
     """Cached, because the recorder reads the evidence again and again while its clients run."""
-    return {row["id"] for row in csv.DictReader(text.splitlines())}
+    return {event.id for event in _events_in(text)}
 
 
 def exported_events(export: Export) -> list[Event]:
-    return [
-        Event(
-            row["id"],
-            int(row["revision"]),
-            row["patient"],
-            row["code"],
-            seconds_of(row["time"]),
-            float(row["value"]) if row["value"] else None,
-        )
-        for row in csv.DictReader(export.body["csv"].splitlines())
-    ]
+    return _events_in(export.body["csv"])
+
+
+def _events_in(text: str) -> list[Event]:
+    header, *rows = text.splitlines()
+    return [_event_in(header, row) for row in rows]
+
+
+@cache
+def _event_in(header: str, line: str) -> Event:
+    """Cached, because exports repeat most of their rows. A garbled row is an event that nobody wrote."""
+    try:
+        row = next(csv.DictReader([header, line]))
+        value = float(row["value"]) if row["value"] else None
+        time = seconds_of(row["time"])
+        return Event(row["id"], int(row["revision"]), row["patient"], row["code"], time, value, row["unit"])
+    except (ValueError, TypeError, csv.Error):
+        return Event(line, 0)

@@ -50,9 +50,7 @@ class Disks:
             used = len(file.read().rstrip(b"\0")) or 1
             offset = file.seek(random.randrange(used))
             if how == "flip":
-                os.pwrite(
-                    file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1 << random.randrange(8)]), offset
-                )
+                _flip(file.fileno(), offset, random)
             elif how == "zero":
                 file.write(bytes(min(4096, used - offset)))
             elif how == "truncate":
@@ -62,6 +60,21 @@ class Disks:
             file.flush()
             os.fsync(file.fileno())
         return f"{how} {path.relative_to(self.data(node))} at {offset} of {used}"
+
+    def rot(self, node: str, random: Random) -> str:
+        """Flips bits all over the stored events, so that reads meet some. Real rot changes no file's time."""
+        stored = sorted(path for path in self.data(node).rglob("*") if path.suffix in (".segment", ".patients", ".sst"))
+        files = {path.stat().st_ino: path for path in stored}.values()
+        spacing, silent = random.choice([100, 1000, 10_000]), random.random() < 0.6
+        for path in files:
+            before = path.stat()
+            with path.open("r+b") as file:
+                for offset in random.sample(range(before.st_size), min(-(-before.st_size // spacing), 1000)):
+                    _flip(file.fileno(), offset, random)
+                os.fsync(file.fileno())
+            if silent:
+                os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+        return f"flip a bit in {spacing} bytes of {len(files)} files{', times kept' * silent}" if files else ""
 
     def has_copy(self, node: str, whole_disk: bool) -> bool:
         return self._copy(node, whole_disk).exists()
@@ -128,17 +141,26 @@ class Disks:
         return True
 
     def _mount(self, node: str) -> None:
-        tool("mount", "-o", "loop,discard", self._image(node), self._mounts / node)
+        _persist("mount", "-o", "loop,discard", self._image(node), self._mounts / node)
 
     def _unmount(self, node: str) -> None:
-        for _ in range(100):
-            if works("umount", self._mounts / node):
-                return
-            time.sleep(0.1)
-        tool("umount", self._mounts / node)
+        _persist("umount", self._mounts / node)
 
     def _image(self, node: str) -> Path:
         return self._spare / f"{node}.img"
 
     def _copy(self, node: str, whole_disk: bool) -> Path:
         return self._spare / f"{node}.{'old-img' if whole_disk else 'old-files'}"
+
+
+def _flip(descriptor: int, offset: int, random: Random) -> None:
+    os.pwrite(descriptor, bytes([os.pread(descriptor, 1, offset)[0] ^ 1 << random.randrange(8)]), offset)
+
+
+def _persist(*words: str | Path) -> None:
+    """The kernel lets go of a dead process's files, and of a loop device, in its own time."""
+    for _ in range(100):
+        if works(*words):
+            return
+        time.sleep(0.1)
+    tool(*words)

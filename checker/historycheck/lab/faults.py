@@ -10,6 +10,7 @@ from random import Random
 
 from ..history import Fault, Finding, History
 from ..names import DAY, Names
+from ..record.recorder import Recorder
 from .nodes import Nodes
 
 
@@ -17,7 +18,7 @@ from .nodes import Nodes
 class Scene:
     nodes: Nodes
     history: History
-    flood: Callable[[float, Random], None]
+    recorder: Recorder
     fault: Fault
     random: Random
 
@@ -75,6 +76,24 @@ def _corrupt_disk(scene: Scene) -> Iterator[None]:
     with _kill(scene):
         yield
         scene.fault.detail = scene.nodes.disks.corrupt(scene.victims[0], scene.random)
+
+
+@contextmanager
+def _live_corruption(scene: Scene) -> Iterator[None]:
+    """The node runs on, and has to notice. It is restarted at the end, so that no hidden damage outlasts the fault."""
+    nodes, random, (node,) = scene.nodes, scene.random, scene.victims
+    nodes.pause([node])
+    rotted = nodes.disks.rot(node, random) if random.random() < 0.65 else ""
+    scene.fault.detail = rotted or nodes.disks.corrupt(node, random)
+    nodes.resume([node])
+    if scene.group != "ledger" and random.random() < 0.5:
+        scene.recorder.readers.export(scene.group, node, None)
+    yield
+    if not nodes.await_serving([node]):
+        detail = f"{node} did not repair itself after {scene.fault.detail}: {nodes.cluster.status(node)}"
+        scene.history.add(Finding("recovers", scene.fault.applied, detail))
+    nodes.kill([node])
+    scene.restart()
 
 
 @contextmanager
@@ -170,7 +189,7 @@ def _proxied(mode: str, scene: Scene) -> Iterator[None]:
 
 @contextmanager
 def _overload(scene: Scene) -> Iterator[None]:
-    clients = threading.Thread(target=scene.flood, args=(4, scene.random))
+    clients = threading.Thread(target=scene.recorder.flood.run, args=(4, scene.random))
     clients.start()
     yield
     clients.join()
@@ -210,5 +229,7 @@ KINDS = {
     "forgotten-commit": Kind(_forgotten_commit, "gray", 2, "disk images and nftables", needs_state=True),
     "full-disk": Kind(_full_disk, "gray", 2, "disk images", needs_state=True),
     "clock-jump": Kind(_clock_jump, "none", 2, "libfaketime"),
+    # These two are never drawn for a group. The schedule places them.
+    "live-corruption": Kind(_live_corruption, "gray", 0, loses_data=True, needs_state=True),
     "overload": Kind(_overload, "gray", 0),
 }

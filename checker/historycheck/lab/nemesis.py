@@ -5,13 +5,13 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from random import Random
 
 from ..history import Fault, Finding, History
+from ..judge.outages import RECOVERY_SECONDS
 from ..record.recorder import Recorder
 from .acts import Acts
 from .faults import KINDS, Scene
 from .nodes import Nodes
 from .schedule import ACT, EVERYBODY, Planned
 
-RECOVERY_SECONDS = 60
 _CALM_SECONDS = 2.5
 _COMPACTION_WAIT_SECONDS = 1.5
 
@@ -21,7 +21,7 @@ class Nemesis:
         self._nodes = nodes
         self._cluster = nodes.cluster
         self._history = history
-        self._flood = recorder.flood
+        self._recorder = recorder
         self._acts = Acts(nodes, history, recorder)
         self._undone: list[Fault] = []
         self._available = {
@@ -92,7 +92,7 @@ class Nemesis:
         fault = Fault(name, victims, KINDS[name].effect, self._history.now(), during=during)
         fault.hit_leader = not leaders.isdisjoint(victims)
         faults.append(fault)
-        with KINDS[name].inject(Scene(self._nodes, self._history, self._flood, fault, random)):
+        with KINDS[name].inject(Scene(self._nodes, self._history, self._recorder, fault, random)):
             fault.applied = self._history.now()
             time.sleep(planned.hold_seconds)
             fault.healing = self._history.now()

@@ -73,10 +73,11 @@ class Nodes:
     def leave_out(self, site: str) -> None:
         self.names = [node for node in self.names if node not in self.cluster.groups[site]]
 
-    def await_serving(self, nodes: list[str], seconds: float = 60) -> None:
+    def await_serving(self, nodes: list[str], seconds: float = 60) -> bool:
         until = time.monotonic() + seconds
-        while not all(map(self.cluster.serves, nodes)) and time.monotonic() < until:
+        while not (serving := all(map(self.cluster.serves, nodes))) and time.monotonic() < until:
             time.sleep(0.2)
+        return serving
 
     def start(self, nodes: list[str], bootstrap: bool = False) -> list[str]:
         """Returns once they listen, with the complaints about those that do not."""
@@ -94,10 +95,13 @@ class Nodes:
             time.sleep(0.01)
 
     def pause(self, nodes: list[str]) -> None:
-        for node in nodes:
-            if pid := self._pids.get(node):
-                _send(pid, signal.SIGSTOP)
-        time.sleep(0.05)
+        """Returns once every thread has stopped, since one in a system call may still change a file."""
+        pids = [pid for node in nodes if (pid := self._pids.get(node))]
+        for pid in pids:
+            _send(pid, signal.SIGSTOP)
+        until = time.monotonic() + 10
+        while not all(map(_stopped, pids)) and time.monotonic() < until:
+            time.sleep(0.01)
 
     def resume(self, nodes: list[str]) -> None:
         for node in nodes:
@@ -178,10 +182,25 @@ def _send(pid: int, number: int) -> None:
         os.kill(pid, number)
 
 
+def _state(stat: Path) -> str:
+    """The letter of a process or thread, and X for one that has gone."""
+    try:
+        return stat.read_text().rpartition(") ")[2][:1] or "X"
+    except OSError:
+        return "X"
+
+
+def _threads(pid: int) -> list[Path]:
+    try:
+        return list(Path(f"/proc/{pid}/task").iterdir())
+    except OSError:
+        return []
+
+
+def _stopped(pid: int) -> bool:
+    return all(_state(thread / "stat") in "TZX" for thread in _threads(pid))
+
+
 def _alive(pid: int) -> bool:
     """A process keeps its files and ports until its last thread has ended."""
-    try:
-        zombie = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].startswith("Z")
-        return not zombie or len(os.listdir(f"/proc/{pid}/task")) > 1
-    except OSError:
-        return False
+    return _state(Path(f"/proc/{pid}/stat")) not in "ZX" or len(_threads(pid)) > 1

@@ -1,5 +1,6 @@
 """One seeded run on this machine, from an empty folder to a finished history."""
 
+import faulthandler
 import shutil
 import tempfile
 from dataclasses import dataclass
@@ -7,14 +8,15 @@ from pathlib import Path
 
 from ..cluster import run_halvern
 from ..history import Finding, History
+from ..judge.outages import RECOVERY_SECONDS
 from ..names import Names
 from ..record.recorder import Recorder
 from . import sandbox
 from .leaks import find_leaks
-from .nemesis import RECOVERY_SECONDS, Nemesis
+from .nemesis import Nemesis
 from .nodes import Layout, Nodes
 from .runaway import abandon_heavy_queries
-from .schedule import draw, with_acts
+from .schedule import draw, finale, with_acts
 
 
 @dataclass
@@ -26,12 +28,16 @@ class Settings:
     layout: Layout
     pace: float
     kinds: list[str] | None
+    finales: int
 
 
 def run(settings: Settings) -> History:
     # A checkout builds on first use, which may need the network that the sandbox lacks.
-    run_halvern(settings.halvern, "--version", timeout=1800)
+    if (built := run_halvern(settings.halvern, "--version", timeout=1800)).returncode:
+        raise RuntimeError(f"halvern does not run: {built.stderr}")
     sandboxed = sandbox.enter()
+    # A run that hangs ends with every thread's stack. Only the sandbox would end the nodes with it.
+    faulthandler.dump_traceback_later(900 + 30 * settings.faults + 120 * settings.finales, exit=sandboxed)
     history = History(path=settings.out / "history.jsonl")
     work = Path(tempfile.mkdtemp(prefix="cluster-", dir=settings.out))
     if sandboxed:
@@ -62,6 +68,10 @@ def _exercise(settings: Settings, nodes: Nodes, history: History) -> None:
     episodes = draw(settings.seed, settings.layout.sites, settings.faults, settings.kinds)
     if settings.layout.later_site:
         episodes = with_acts(episodes, settings.seed, settings.layout.sites, settings.layout.later_site)
+    sites = settings.layout.sites
+    last_sites = [*sites[:-1], settings.layout.later_site] if settings.layout.later_site else sites
+    for number in range(settings.finales):
+        episodes += finale(settings.seed + 1000 * number, last_sites)
     recorder.start()
     try:
         whole = all(map(nemesis.run, episodes))

@@ -15,6 +15,8 @@ def enter() -> bool:
     network = os.readlink("/proc/self/ns/net") if Path("/proc/self/ns/net").exists() else ""
     if os.environ.get(_OUTER_NETWORK, network) != network:
         tool("ip", "link", "set", "lo", "up")
+        # libfaketime names its semaphores by process id, and ids repeat from one sandbox to the next.
+        works("mount", "-t", "tmpfs", "shm", "/dev/shm")
         return True
     if os.geteuid() != 0 or not shutil.which("ip") or not works(*_UNSHARE, "true"):
         return False

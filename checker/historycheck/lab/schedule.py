@@ -59,6 +59,16 @@ def with_acts(episodes: list[list[Planned]], seed: int, sites: list[str], later_
     return result
 
 
+def finale(seed: int, sites: list[str]) -> list[list[Planned]]:
+    """Damage under a running node of every group, and then an overload."""
+    random = Random(f"finale {seed}")
+    damage = [
+        Planned("live-corruption", group, random.choice(["leader", "follower"]), 0, 6, random.getrandbits(30))
+        for group in [*sites, "ledger"]
+    ]
+    return [damage, [Planned("overload", EVERYBODY, "all", 0, 4, random.getrandbits(30))]]
+
+
 def _moved(planned: Planned, old: str, new: str) -> Planned:
     sequel = planned.sequel and _moved(planned.sequel, old, new)
     return replace(planned, group=new, sequel=sequel) if planned.group == old else planned

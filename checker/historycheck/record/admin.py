@@ -1,14 +1,18 @@
-"""The admin's commands, each repeated until it succeeds and noted as one act."""
+"""The admin's commands, each repeated until it succeeds and noted as one act; and tokens and the audit trail."""
 
+import hashlib
 import re
+import secrets
 import tempfile
 import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
 
 from ..cluster import Cluster
-from ..history import Act, Finding, History
-from ..names import Names
+from ..history import Act, AuditTrail, Finding, History, TokenUse
+from ..names import DAY, Names, iso
 from ..queries import GROUP_CODE, PLAIN_CODES
 
 _PATIENCE_SECONDS = 120
@@ -35,6 +39,41 @@ class Admin:
             act = Act("vocabulary", self._history.now())
             act.descendants = {self._names.code(GROUP_CODE): list(map(self._names.code, members))}
             self.perform(act, "vocabulary", folder)
+
+    def issue_and_revoke(self, nodes: list[str], random: Random) -> None:
+        """Shows a new token to every node, and again the moment that its revocation has returned."""
+        token, ledger = f"hv1_{secrets.token_urlsafe(32)}", self._cluster.groups["ledger"]
+        path = f"/v1/admin/tokens/checker-{secrets.token_hex(6)}"
+        # It outlasts any jump of a clock.
+        expires = iso(int(time.time()) + 2000 * DAY)
+        grant = {"hash": hashlib.sha256(token.encode()).hexdigest(), "roles": ["counts"], "expires": expires}
+
+        def show(node: str, revoked: bool) -> None:
+            start = self._history.now()
+            reply = self._cluster.request(node, "GET", "/v1/token", timeout=15 if revoked else 1, token=token)
+            self._history.add(TokenUse(node, start, self._history.now(), reply.status, reply.json(), revoked))
+
+        if self._cluster.request(random.choice(ledger), "PUT", path, grant).status != 200:
+            return
+        with ThreadPoolExecutor(len(nodes)) as clients:
+            list(clients.map(lambda node: show(node, False), nodes))
+            while self._cluster.request(random.choice(ledger), "DELETE", path).status != 200:
+                if self._give_up.wait(0.25):
+                    return
+            list(clients.map(lambda node: show(node, True), nodes))
+
+    def read_audit_trail(self) -> None:
+        start = self._history.now()
+        for node in self._cluster.groups["ledger"]:
+            entries, before = [], ""
+            while (reply := self._cluster.request(node, "GET", f"/v1/audit?limit=1000{before}")).status == 200:
+                page = reply.json()
+                entries += [(each["number"], each["act"], each.get("snapshot", "")) for each in page["entries"]]
+                if not page.get("nextBefore"):
+                    self._history.add(AuditTrail(start, entries))
+                    return
+                before = f"&before={page['nextBefore']}"
+        self._history.add(Finding("audited", start, f"no ledger node gave the trail: {reply.status} {reply.json()}"))
 
     def perform(self, act: Act, *words: str | Path) -> None:
         until = self._history.now() + _PATIENCE_SECONDS

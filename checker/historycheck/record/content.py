@@ -6,11 +6,13 @@ from collections import defaultdict
 from random import Random
 
 from ..history import Event
-from ..names import DAY, FIRST_DAY, MARKER_PATIENTS, Names
-from ..queries import PLAIN_CODES, SPAN_DAYS, VALUED_CODES
+from ..names import DAY, FIRST_DAY, MARKER_PATIENTS, Names, seconds_of
+from ..queries import BIRTH_CODE, MIXED_CODE, PLAIN_CODES, SPAN_DAYS, UNITS, UNITS_CODE, VALUED_CODES
 
 _EVENTS_PER_PATIENT = 16
 _ACTIVE_PATIENTS = 30
+_BIRTH_YEARS = [seconds_of(f"{year}-01-01T00:00:00Z") for year in (1954, 1955, 1955, 1955, 1956)]
+"""Most patients turn 65 within the span of their events."""
 
 
 class Content:
@@ -28,10 +30,11 @@ class Content:
     def mixed(self, site: str, random: Random) -> list[Event]:
         if random.random() < 0.04:
             return self._dense(site, random)
-        return [
+        events = [
             self.revision(site, random) if random.random() < 0.3 else self.new(site, random)
             for _ in range(random.randint(1, 6))
         ]
+        return [*events, self._for_studies(site, random)]
 
     def new(self, site: str, random: Random) -> Event:
         event = self.fixed(site, random)
@@ -76,7 +79,17 @@ class Content:
         ]
 
     def first_load(self, site: str, random: Random) -> list[Event]:
-        return self.filler(site, MARKER_PATIENTS) + [self.new(site, random) for _ in range(300)]
+        mixed = self.fixed(site, random)._replace(code=self._names.code(MIXED_CODE), value=1, unit=f"unit-{site}")
+        return [*self.filler(site, MARKER_PATIENTS), *(self.new(site, random) for _ in range(300)), mixed]
+
+    def _for_studies(self, site: str, random: Random) -> Event:
+        """A birth, on which sites often disagree, or a value in one of several units."""
+        event = self.new(site, random)
+        if random.random() < 0.35:
+            return event._replace(code=BIRTH_CODE, time=event.time - FIRST_DAY + random.choice(_BIRTH_YEARS))
+        return event._replace(
+            code=self._names.code(UNITS_CODE), value=random.randrange(3, 8), unit=random.choice(UNITS)
+        )
 
     def _dense(self, site: str, random: Random) -> list[Event]:
         """Many instants of one code, which a site cannot summarize in one round."""

@@ -1,14 +1,16 @@
 """The reading clients: queries on the newest and on earlier snapshots, censuses and exports."""
 
+from collections.abc import Callable
 from random import Random
 
 from ..cluster import Cluster
 from ..history import Answer, Export, History, Json, Query
 from ..names import Names, censuses_for
-from ..queries import QueryMaker, text_of
+from ..queries import QueryMaker, StudyQueryMaker, text_of
 from .writers import Writers
 
 _QUERIES = 40
+_STUDY_QUERIES = 20
 _CENSUS_REACH = 400
 DEFAULT_TIMEOUT_MS = 9000
 
@@ -27,12 +29,16 @@ class Readers:
         self.queries: list[Query] = []
         maker = QueryMaker(self._names, Random(history.header.seed), vocabulary=history.header.began_empty)
         for _ in range(_QUERIES):
-            self.add_query(maker.cohort())
+            self.queries.append(self.note(maker.cohort()))
+        study = StudyQueryMaker(self._names, Random(f"study {history.header.seed}"), history.header.began_empty)
+        self.queries += [self.note(study.cohort()) for _ in range(_STUDY_QUERIES)]
+        if len(writers.sites) > 1:
+            self.queries.append(self.note(study.mixed_units(), mixes_units=True))
 
-    def add_query(self, tree: Json) -> None:
-        query = Query(len(self.queries), tree, text_of(tree))
+    def note(self, tree: Json, mixes_units: bool = False) -> Query:
+        query = Query(len(self._history.all(Query)), tree, text_of(tree), mixes_units)
         self._history.add(query)
-        self.queries.append(query)
+        return query
 
     def query(self, random: Random) -> None:
         query = random.choice(self.queries)
@@ -81,6 +87,9 @@ class Readers:
         timeout_ms = random.choice([4000, DEFAULT_TIMEOUT_MS])
         return self._post(self.gateway(random), query.text, timeout_ms, snapshot, options, query.number, [])
 
+    def ask_on_cue(self, query: Query, gateway: str, await_cue: Callable[[], object]) -> Answer:
+        return self._post(gateway, query.text, 4000, None, [], query.number, [], await_cue)
+
     def census(self, snapshot: str | None, buckets: list[int], gateway: str) -> Answer:
         text = self._names.census_text(buckets)
         return self._post(gateway, text, DEFAULT_TIMEOUT_MS, snapshot, ["members"], None, buckets)
@@ -92,11 +101,11 @@ class Readers:
         )
         end = self._history.now()
         if reply.status == 200:
-            header, *rows = reply.content.decode().splitlines()
+            header, *rows = reply.content.decode(errors="replace").splitlines()
             body = {
                 "snapshot": reply.headers["halvern-snapshot"],
                 "version": int(reply.headers["halvern-version"]),
-                "csv": "\n".join([header, *(row for row in rows if self._names.tag in row)]),
+                "csv": "\n".join([header, *(row for row in rows if self._names.any_event_id in row)]),
             }
         else:
             body = reply.json()
@@ -115,12 +124,13 @@ class Readers:
         options: list[str],
         query: int | None,
         buckets: list[int],
+        await_cue: Callable[[], object] = lambda: None,
     ) -> Answer:
         request: Json = {"query": text, "timeoutMs": timeout_ms, **dict.fromkeys(options, True)}
         if snapshot:
             request["snapshot"] = snapshot
         start = self._history.now()
-        reply = self._cluster.request(node, "POST", "/v1/queries", request, timeout_ms / 1000 + 4)
+        reply = self._cluster.request(node, "POST", "/v1/queries", request, timeout_ms / 1000 + 4, await_cue=await_cue)
         end, body = self._history.now(), reply.json()
         body.pop("reading", None)
         answer = Answer(node, start, end, reply.status, body, timeout_ms, snapshot, query, buckets, options)

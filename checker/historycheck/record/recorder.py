@@ -1,5 +1,6 @@
 """Runs the clients at steady rates, and afterwards asks the cluster whatever the judge will need to know."""
 
+import gc
 import os
 import secrets
 import threading
@@ -7,14 +8,17 @@ import time
 import traceback
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from random import Random
+from urllib.parse import urlsplit
 
 from ..cluster import Cluster
-from ..history import Finding, Header, History, MachineLoad
+from ..history import Finding, Header, History, MachineLoad, Sighting
 from ..judge.eras import eras, was_cut_off
 from ..judge.visibility import Visibility
 from ..names import censuses_for
 from .admin import Admin
+from .flood import Flood
 from .readers import Readers
 from .writers import Writers
 
@@ -34,13 +38,15 @@ class Recorder:
         self._pace = pace
         self._stopping = threading.Event()
         self._clients: list[threading.Thread] = []
-        everything = cluster.request(cluster.groups["gateway"][0], "POST", "/v1/queries", {"query": '"*"'}).json()
-        empty = everything.get("count") == 0
+        empty = self._is_empty()
         tag = "zq" + ("" if empty else secrets.token_hex(3))
-        history.add(Header(seed, tag, cluster.groups, empty, faults_known, time.time() - history.now(), cluster.tls))
+        hosts = {node: urlsplit(url).hostname or "" for node, url in cluster.urls.items()}
+        epoch_seconds = time.time() - history.now()
+        history.add(Header(seed, tag, cluster.groups, empty, faults_known, epoch_seconds, cluster.tls, hosts))
         self.writers = Writers(cluster, history, [site for site in history.header.sites if site != later_site])
         self.readers = Readers(cluster, history, self.writers)
         self.admin = Admin(cluster, history, self.writers.give_up)
+        self.flood = Flood(cluster, history, self.writers, self.readers)
 
     def start(self) -> None:
         writers, readers = self.writers, self.readers
@@ -66,10 +72,14 @@ class Recorder:
             (readers.query_again, 3, 30),
             (readers.walk_away, 0.5, 2),
             (readers.export_any, 0.15, 2),
+            (lambda random: self.admin.issue_and_revoke(self._cluster.nodes_of(writers.sites), random), 0.12, 2),
         ]:
             if per_second:
                 self.every(turn, per_second * self._pace, at_once)
         self._spawn(self._watch_machine)
+        if not self._history.header.faults_known:
+            for node in self._cluster.nodes_of(writers.sites):
+                self._spawn(partial(self._watch_node, node))
 
     def every(self, turn: Turn, per_second: float, at_once: int) -> None:
         """Starts turns on time even while earlier ones hang, so that one dead node does not silence a client."""
@@ -91,18 +101,6 @@ class Recorder:
                         clients.submit(take, own)
 
         self._spawn(keep_time)
-
-    def flood(self, seconds: float, random: Random) -> None:
-        """Hundreds of clients with no pause between their requests."""
-        until = time.monotonic() + seconds
-
-        def hammer(own: Random) -> None:
-            for _ in range(8):
-                if time.monotonic() < until:
-                    own.choice([self.writers.probe, self.writers.write, self.readers.query])(own)
-
-        with ThreadPoolExecutor(200) as clients:
-            list(clients.map(hammer, [Random(random.random()) for _ in range(200)]))
 
     def abort(self) -> None:
         self._stopping.set()
@@ -127,6 +125,7 @@ class Recorder:
             replicas = [(site, node) for site in self.writers.sites for node in self._cluster.groups[site]]
             list(clients.map(lambda replica: self.readers.export(replica[0], replica[1], None), replicas))
         self.settle_doubts()
+        self.admin.read_audit_trail()
 
     def settle_doubts(self, strides: tuple[int, ...] = (8, 1, 1)) -> None:
         """Takes a full census, then asks each snapshot about the writes that it may or may not hold."""
@@ -157,13 +156,31 @@ class Recorder:
 
     def _await_serving(self, patience_seconds: float) -> list[str]:
         until = time.monotonic() + patience_seconds
-        nodes = [node for group in [*self.writers.sites, "ledger", "gateway"] for node in self._cluster.groups[group]]
+        nodes = self._cluster.nodes_of(self.writers.sites)
         while (late := [node for node in nodes if not self._cluster.serves(node)]) and time.monotonic() < until:
             time.sleep(0.5)
         return late
 
+    def _is_empty(self) -> bool:
+        for _ in range(20):
+            reply = self._cluster.request(self._cluster.groups["gateway"][0], "POST", "/v1/queries", {"query": '"*"'})
+            if reply.status == 200:
+                return bool(reply.json()["count"] == 0)
+            time.sleep(0.5)
+        return False
+
+    def _watch_node(self, node: str) -> None:
+        last = None
+        while not self._stopping.wait(0.25):
+            status = self._cluster.status(node)
+            if (seen := (status.get("state") == "serving", bool(status.get("leader")))) != last:
+                self._history.add(Sighting(node, self._history.now(), *seen))
+                last = seen
+
     def _watch_machine(self) -> None:
         while True:
+            # A full collection over the growing record would stop every client, and make the answers seem late.
+            gc.freeze()
             before = self._history.now()
             if self._stopping.wait(1):
                 return

@@ -112,7 +112,7 @@ class Writers:
             write = self._note(site, "load", _highest(events) + self._content.filler(site, random.choice([50, 3000])))
             self._loads.append(write)
         with tempfile.NamedTemporaryFile("w", suffix=".csv", newline="") as file:
-            rows = csv.DictWriter(file, ["id", "revision", "deleted", "patient", "code", "time", "value"])
+            rows = csv.DictWriter(file, ["id", "revision", "deleted", "patient", "code", "time", "value", "unit"])
             rows.writeheader()
             rows.writerows({**_fields(event), "deleted": "" if event.patient else "true"} for event in write.events)
             file.flush()
@@ -188,4 +188,8 @@ def _fields(event: Event) -> Json:
     if event.patient is None:
         return {**fields, "deleted": True}
     fields.update(patient=event.patient, code=event.code, time=iso(event.time))
-    return fields if event.value is None else {**fields, "value": event.value}
+    return (
+        fields
+        if event.value is None
+        else {**fields, "value": event.value, **({"unit": event.unit} if event.unit else {})}
+    )

@@ -26,11 +26,12 @@ class NewLeaderTest {
     try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
       Mark floor = leaveOnlyAWithTheLastWrites(group);
       group.floor.set(Mark.START);
-      onceACandidateAsksForVotes(group, () -> group.floor.set(floor));
+      onceOneHasWon(group, () -> group.floor.set(floor));
 
       group.start("b", "c");
 
       assertTheWinnerDoesNothing(group);
+      group.floor.set(floor);
       group.start("a");
       group.write(1);
       group.awaitAgreement();
@@ -43,7 +44,7 @@ class NewLeaderTest {
     try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
       Mark floor = leaveOnlyAWithTheLastWrites(group);
       group.floor.set(Mark.START);
-      onceACandidateAsksForVotes(group, () -> group.witnessCutOff = true);
+      onceOneHasWon(group, () -> group.witnessCutOff = true);
 
       group.start("b", "c");
       await("one of them wins", elected::get);
@@ -69,13 +70,17 @@ class NewLeaderTest {
     return floor;
   }
 
-  /** A request for a vote shows that its sender has had an answer from the witness. */
-  private void onceACandidateAsksForVotes(TestGroup group, Runnable then) {
+  /** Runs after the answers that let the winner campaign, and before any that it gets as leader. */
+  private void onceOneHasWon(TestGroup group, Runnable then) {
+    group.beforeWitnessAnswers =
+        asker -> {
+          if (group.network.standingOf(asker).getLeader()) {
+            then.run();
+          }
+        };
     group.network.lost =
         packet -> {
-          if (packet.request().hasRaftVote()) {
-            then.run();
-          } else if (packet.request().hasAppend() && !packet.from().equals("a")) {
+          if (packet.request().hasAppend() && !packet.from().equals("a")) {
             elected.set(true);
             sentEntries.compareAndSet(false, entriesIn(packet) > 0);
           }
@@ -88,7 +93,7 @@ class NewLeaderTest {
     never(
         "b or c takes writes or sends entries",
         () -> group.replica("b").isLeader() || group.replica("c").isLeader() || sentEntries.get());
-    group.network.heal();
+    group.beforeWitnessAnswers = _ -> {};
   }
 
   private static int entriesIn(Packet append) {

@@ -18,6 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.halvern.node.Deadline;
@@ -43,6 +44,9 @@ final class TestGroup implements AutoCloseable {
 
   /** Then the witness's best effort knows nothing, and its thorough answer fails. */
   volatile boolean witnessCutOff;
+
+  /** Given the node that asks. */
+  volatile Consumer<String> beforeWitnessAnswers = _ -> {};
 
   /** Runs on whichever thread asks how full a disk is, as a leader does for each proposal. */
   volatile Runnable beforeDiskCheck = () -> {};
@@ -135,7 +139,7 @@ final class TestGroup implements AutoCloseable {
               });
       Peers peers = network.peersOf(node);
       Replica replica =
-          new RatisReplica(Parts.of(dataDir, peers, notebook, witness(), tuning, space));
+          new RatisReplica(Parts.of(dataDir, peers, notebook, witness(node), tuning, space));
       running.put(node, new Running(replica, notebook));
       replica.start();
     }
@@ -230,10 +234,11 @@ final class TestGroup implements AutoCloseable {
     kill(runningNodes());
   }
 
-  private Witness witness() {
+  private Witness witness(String asker) {
     return new Witness() {
       @Override
       public Mark floor() {
+        beforeWitnessAnswers.accept(asker);
         return witnessCutOff ? Mark.START : floor.get();
       }
 
@@ -241,6 +246,7 @@ final class TestGroup implements AutoCloseable {
       public Optional<Witness> thorough() {
         return Optional.of(
             () -> {
+              beforeWitnessAnswers.accept(asker);
               if (witnessCutOff) {
                 throw new IOException("too few witnesses answer");
               }

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.halvern.replication.wire.PeerReply;
 import org.halvern.replication.wire.PeerRequest;
+import org.halvern.replication.wire.Standing;
 
 /** Joins replicas in one process, and loses what a test tells it to. */
 final class TestNetwork {
@@ -43,6 +44,11 @@ final class TestNetwork {
   /** From now on the node's process neither sends nor receives, as after a kill. */
   void unplug(String node) {
     handlers.remove(node);
+  }
+
+  Standing standingOf(String node) {
+    PeerRequest survey = PeerRequest.newBuilder().setSurvey(true).build();
+    return handlers.get(node).handle(node, survey).join().getStanding();
   }
 
   Peers peersOf(String node) {

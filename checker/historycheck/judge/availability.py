@@ -131,8 +131,10 @@ class AvailabilityJudge:
             # Acknowledgments that were already on their way may still arrive just after the fault.
             resumed = times[min(bisect_right(times, fault.applied + 0.25), len(times) - 1)]
             if fault.hit_leader and fault.effect == "down" and owed(fault.applied, resumed):
-                role = "a site's" if fault.nodes[0] in outages.groups[site] else "the ledger's"
-                self._timings[f"writes resume after losing {role} leader"].append(resumed - fault.applied)
+                lost = "several groups' nodes at once"
+                for group, name in [(site, "a site's leader"), ("ledger", "the ledger's leader")]:
+                    lost = name if set(fault.nodes) <= set(outages.groups[group]) else lost
+                self._timings[f"writes resume after losing {lost}"].append(resumed - fault.applied)
 
     def _check_attempts(self) -> Iterator[Finding]:
         outages = self._outages
@@ -237,7 +239,7 @@ class AvailabilityJudge:
                 active = [
                     number
                     for number, fault in enumerate(outages.faults)
-                    if fault.applied <= answer.start <= fault.healing and fault.nodes[0] not in outages.groups["ledger"]
+                    if fault.applied <= answer.start <= fault.healing and set(fault.nodes) - {*outages.groups["ledger"]}
                 ]
                 self._timings["query with a faulty node" if active else "query with no fault"].append(
                     window[1] - window[0]

@@ -150,9 +150,11 @@ class HedgingTest {
     assertThat(calls("silence") + calls("straggler") + calls("retry")).isZero();
 
     busy.linkMillis = FakeReplica.FOREVER_MILLIS;
-    request.tick(now + step, noStraggler, 0);
+    long pinged = now + step;
+    request.tick(pinged, noStraggler, 0);
+    request.tick(pinged + Duration.ofMillis(LINK_MILLIS + 40).toNanos(), noStraggler, 0);
     assertThat(calls("silence")).isZero();
-    request.tick(now + 2 * step, noStraggler, 0);
+    request.tick(pinged + Duration.ofMillis(4 * LINK_MILLIS).toNanos(), noStraggler, 0);
     assertThat(calls("silence")).isOne();
   }
 

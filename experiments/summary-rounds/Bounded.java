@@ -56,8 +56,9 @@ final class Bounded implements Sites {
 
   @Override
   public List<MatchReply> ask(List<Ask> asks) {
-    var account = asks.getFirst().request().getTasks(0).hasSummary() ? cost.summaryNanos : cost.presenceNanos;
-    if (account == cost.summaryNanos) {
+    boolean forSummaries = asks.getFirst().request().getTasks(0).hasSummary();
+    var account = forSummaries ? cost.summaryNanos : cost.presenceNanos;
+    if (forSummaries) {
       cost.asked.add(asks.stream().flatMap(ask -> ask.request().getTasksList().stream()).mapToLong(task -> task.getSummary().getPatientCount()).sum());
     }
     SiteWork[] works = new SiteWork[asks.size()];

@@ -59,6 +59,19 @@ Reports could not overlap, because each is a compare-and-set from the last one's
 either order of arrival takes one call each. Writes that registered a patient have a batcher of their own. Overlapping all batches was rejected on paper: it would bring back nearly an entry for
 each request, to speed up writes that are already within the target. The lane's gain was not measured apart from the other two changes.
 
+## Overlapping after all
+
+That rejection looked at the median. A write that waits for the entry before it also inherits each of that entry's delays, so the tail is drawn twice. We measured both, side by side: two sites of three replicas and
+a ledger in one JVM each, 40 ms from site to ledger and none to the client, Poisson writes of five events for 60 s, 4% with a new patient. Other work kept the 32 cores at a load average of about 160,
+so only the comparison means anything. One run.
+
+| | acknowledged p50, p90, p99 (ms) | the same, with a new patient | entries a second, at 17 and 68 requests |
+| --- | --- | --- | --- |
+| Two lanes of one entry, 60 ms apart | 178, 317, 510 | 221, 344, 531 | 9, 13 |
+| One lane of four entries, 30 ms apart | 134, 253, 374 | 212, 354, 492 | 15, 27 |
+
+We took the second, at up to twice the entries. The round trip for registering stays: removing it needs sites to number their own patients, which changes the stored formats.
+
 ## Two traps
 
 **A refused write could come back.** A proposal may be committed twice. If one copy meets a conflict and

@@ -19,6 +19,18 @@ A seed fixes the schedule but not the timing. "Replay" gives the command, and sa
 | `accept-loss` took effect but exited with 1, and every repeat was refused. | `admin`, on a8c847c | `--seed 202 --tls --acts`; a race | Fixed: a repeat succeeds. Not replayed. |
 | A JVM warning went to standard output, and broke `status --json`. | The checker's own start, with two process namespaces sharing `/tmp` | | Fixed in the launcher. |
 
+## A leader checked against an old floor
+
+This one came from a module's own test. `aLeaderThatLearnsLateThatItLacksTheFloorGivesWay` lost an acknowledged write once in CI, after passing everywhere else. With four copies
+sharing two cores it failed 4 times in 35, and the logs were alike: the misled leader stepped down, and 2 s later the *other* misled replica led. Its answer from the witness dated from before the floor rose,
+and the 4 s for which an election may reuse an answer also covered the check of the winner. The write that it acknowledged went when the holder of the floor formed the group again.
+
+Following that through showed two more faults of the kind. Ratis's leader sends entries as soon as it has won, so an unchecked one could cut the holder's log. And the entry that opens its term made it
+look more advanced than the holder, which "ruled out" a rollback. A winner now asks afresh, sends only heartbeats until it has passed, and such entries are not compared. `NewLeaderTest` fails on the old code, without load.
+
+We got two things wrong on the way. Checking the winner at once also started its count of silent followers at once, so with a round trip of a second it stepped down before the first answer came; a test on two cores
+caught that. And the new test first raised the floor at the first vote, which stopped both candidates whenever that round failed.
+
 ## In the checker
 
 When a run failed we first asked whether the promise says what the judge demanded. Each change below was read by someone other than its author, where the last column says so.

@@ -40,3 +40,22 @@ agree on everything before it. Term numbers would not do, because a restored dis
   All of them was too strict: a power cut that kills one machine of each group would never end. It asks for a majority of every site, and the docs state the gap that leaves.
 - In the same run, the misled leader learned of the floor and tried for good to hand over to a follower that lacked it too. While it led, the good
   copy could not form the group again. It now simply steps down.
+- A candidate's answer from the witness was kept for 4 s, because an election asks several times, and we let the same answer verify the winner. See
+  [fault-bugs.md](fault-bugs.md#a-leader-checked-against-an-old-floor).
+- "A majority of every site" promised more than it gave. Only the replica that made a call kept the ledger's mark, usually the leader alone, so a majority could answer without it.
+
+## How much a rolled-back ledger can be told from a healthy one
+
+Take ledger nodes A, B and C, and sites S and T. A and B must be able to serve S while C and T are cut off. Now A and S go down, and B restarts. If B's volume was
+rolled back, nothing that B, C and T hold differs from a run in which S wrote nothing. So one must either wait for A or S, or risk giving S's versions and patient numbers out twice.
+Each way around that, all weighed on paper only, moves the cost somewhere more common:
+
+| Option | Cost |
+| --- | --- |
+| Tell most *sites* of every entry that C lacks, before answering | A further 40 ms for every write and query while a ledger node is down, and a split that leaves the ledger with a minority of sites stops it. |
+| Let B and C agree, while A is away, that neither will commit with A unannounced | It helps only if C has not restarted, so not after a power cut, and adds a stall when A returns as C fails. |
+| Keep B's position outside its volume, in shared memory | It is gone after a reboot or with a container, which is when volumes are rolled back. |
+| Elect, and fence S | When S returns with the lost mark, both histories have acknowledged writes. |
+
+We kept the wait. It takes two ledger nodes down at about the same time and a whole site too, and five ledger nodes avoid it. What could be had cheaply, we took: a site tells most of its own replicas
+before it uses an answer, but only if some ledger node lacks the entry; gateways are asked too; and a retired site, which would have been down for good, no longer counts.

@@ -31,6 +31,7 @@ public final class SiteWork {
   private final List<Task> tasks;
   private final Timelines timelines;
   private final List<Supplier<Timelines.Selection>> selections;
+  private final List<Supplier<Long>> estimates;
 
   SiteWork(Plan plan, List<Task> tasks, Timelines timelines) {
     this.plan = plan;
@@ -40,6 +41,11 @@ public final class SiteWork {
         plan.selectors().stream()
             .<Supplier<Timelines.Selection>>map(
                 selector -> Suppliers.memoize(() -> timelines.select(selector)))
+            .toList();
+    estimates =
+        selections.stream()
+            .<Supplier<Long>>map(
+                selection -> Suppliers.memoize(() -> selection.get().estimatedEvents()))
             .toList();
   }
 
@@ -101,7 +107,7 @@ public final class SiteWork {
     long positiveHolders = 0;
     for (int selector : task.getSelectorsList()) {
       Timelines.Selection selection = selections.get(selector).get();
-      long events = selection.estimatedEvents();
+      long events = estimates.get(selector).get();
       RoaringBitmap holders = among;
       if (!isHeldByNearlyAll(selector, events, task)) {
         long[] words = Bitmaps.wordsFor(task.getToPatient());

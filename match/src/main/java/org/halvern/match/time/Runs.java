@@ -110,21 +110,26 @@ public final class Runs {
     int rightEnd = 2 * right.size;
     int next = 2 * size;
     long reached = -NEVER;
-    for (int l = 0, r = 0; l < leftEnd || r < rightEnd; ) {
-      long from;
-      long to;
-      if (r == rightEnd || (l < leftEnd && lefts[l] <= rights[r])) {
-        from = lefts[l++];
-        to = lefts[l++];
-      } else {
-        from = rights[r++];
-        to = rights[r++];
-      }
-      if (from > reached) {
-        out[next] = from;
-        next += 2;
-      }
+    int l = 0;
+    int r = 0;
+    // Which side is next, and whether it overlaps, are coin tosses: masks, so nothing is
+    // mispredicted.
+    while (l < leftEnd && r < rightEnd) {
+      long takeRight = (rights[r] - lefts[l]) >> 63;
+      long from = Math.min(lefts[l], rights[r]);
+      long to = lefts[l + 1] ^ ((lefts[l + 1] ^ rights[r + 1]) & takeRight);
+      r += (int) takeRight & 2;
+      l += ~(int) takeRight & 2;
+      out[next] = from;
+      next += (int) ((reached - from) >> 63) & 2;
       reached = Math.max(reached, to);
+      out[next - 1] = reached;
+    }
+    long[] rest = l < leftEnd ? lefts : rights;
+    for (int at = l < leftEnd ? l : r, end = l < leftEnd ? leftEnd : rightEnd; at < end; at += 2) {
+      out[next] = rest[at];
+      next += (int) ((reached - rest[at]) >> 63) & 2;
+      reached = Math.max(reached, rest[at + 1]);
       out[next - 1] = reached;
     }
     size = next / 2;
@@ -136,6 +141,40 @@ public final class Runs {
    * heart of THEN and of every window. With 0 and 0 it is a plain intersection.
    */
   Runs setNear(Runs set, Runs anchors, long min, long max, int maxRuns) {
+    int fewer = Math.min(set.size, anchors.size);
+    return maxRuns > 1 && Math.max(set.size, anchors.size) <= SCANNED_RUNS * (fewer + 1)
+        ? scanNear(set, anchors, min, max)
+        : seekNear(set, anchors, min, max, maxRuns);
+  }
+
+  /** For sets of like size, where each choice is a coin toss. With masks, none is mispredicted. */
+  private Runs scanNear(Runs set, Runs anchors, long min, long max) {
+    reserve(set.size + anchors.size + 1);
+    long[] out = ends;
+    long[] own = set.ends;
+    long[] near = anchors.ends;
+    int ownEnd = 2 * set.size;
+    int nearEnd = 2 * anchors.size;
+    int next = 0;
+    long reached = -NEVER;
+    for (int run = 0, anchor = 0; run < ownEnd && anchor < nearEnd; ) {
+      long closing = near[anchor + 1] + max;
+      long from = Math.max(own[run], near[anchor] + min);
+      long to = Math.min(own[run + 1], closing);
+      long meets = ~((to - from) >> 63);
+      int anchorEndsFirst = (int) ((closing - own[run + 1]) >> 63);
+      anchor += anchorEndsFirst & 2;
+      run += ~anchorEndsFirst & 2;
+      out[next] = from;
+      next += (int) (meets & ((reached - from) >> 63)) & 2;
+      reached += (to - reached) & meets;
+      out[Math.max(1, next - 1)] = reached;
+    }
+    size = next / 2;
+    return this;
+  }
+
+  private Runs seekNear(Runs set, Runs anchors, long min, long max, int maxRuns) {
     size = 0;
     long[] own = set.ends;
     long[] near = anchors.ends;

@@ -21,7 +21,7 @@ A seed fixes the schedule but not the timing. "Replay" gives the command, and sa
 
 ## A leader checked against an old floor
 
-This one came from a module's own test. `aLeaderThatLearnsLateThatItLacksTheFloorGivesWay` lost an acknowledged write once in CI, after passing everywhere else. With four copies
+This one came from a module's own test. `aLeaderThatLearnsLateThatItLacksTheFloorGivesWay` lost an acknowledged write once in CI. With four copies
 sharing two cores it failed 4 times in 35, and the logs were alike: the misled leader stepped down, and 2 s later the *other* misled replica led. Its answer from the witness dated from before the floor rose,
 and the 4 s for which an election may reuse an answer also covered the check of the winner. The write that it acknowledged went when the holder of the floor formed the group again.
 

@@ -58,6 +58,20 @@ class NewLeaderTest {
     }
   }
 
+  @Test
+  void fiveReplicasNeedNoWitnessesWhileOneIsDownAndAnotherRestarts() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 5, Tuning.DEFAULT)) {
+      String restarted = group.followers().getFirst();
+      group.witnessCutOff = true;
+      group.kill(group.leader(), restarted);
+
+      group.start(restarted);
+
+      group.write(1);
+      group.awaitAgreement();
+    }
+  }
+
   /** Stops all three, with B rolled back unseen and C behind. */
   private Mark leaveOnlyAWithTheLastWrites(TestGroup group) throws IOException {
     String oldId = group.memberId("b");
@@ -76,6 +90,7 @@ class NewLeaderTest {
         asker -> {
           if (group.network.standingOf(asker).getLeader()) {
             then.run();
+            elected.set(true); // It may resign before its first heartbeat.
           }
         };
     group.network.lost =

@@ -23,18 +23,21 @@ final class MomentRanges {
     }
     int count = 0;
     int index = first;
-    for (int total = 0; index < end && total < maxMoments; index++) {
-      int patient = patients[index];
-      if (patient > moments.lastPatient) {
-        break;
-      }
-      slot = moments.slotAtOrAfter(patient, slot);
-      if (moments.patientOf(slot) == patient) {
-        indexes[count] = index;
+    for (int total = 0;
+        index < end && total < maxMoments && patients[index] <= moments.lastPatient; ) {
+      slot = moments.slotAtOrAfter(patients[index], slot);
+      int present = moments.patientOf(slot);
+      if (present == patients[index]) {
+        indexes[count] = index++;
         from[count] = moments.firstOf(slot);
         to[count] = moments.firstOf(slot + 1);
         total += to[count] - from[count];
         count++;
+      } else {
+        // A small segment has few of the site's patients, so most of the list is passed over here.
+        while (index < end && patients[index] < present) {
+          index++;
+        }
       }
     }
     size = count;

@@ -2,6 +2,7 @@ package org.halvern.storage;
 
 import com.carrotsearch.hppc.IntArrayList;
 import org.halvern.storage.codec.Bits;
+import org.halvern.storage.codec.FlatColumn;
 import org.halvern.storage.codec.PackedColumn;
 import org.halvern.storage.codec.PackedColumnWriter;
 import org.halvern.storage.codec.Region;
@@ -40,7 +41,7 @@ final class Moments {
   private final Region firstMomentOfSlot;
   private final Region slotStarts;
   private final PackedColumn rowsOfSlot;
-  private final PackedColumn times;
+  private final FlatColumn times;
 
   Moments(Sections sections) {
     long[] header = sections.nextNumbers();
@@ -54,7 +55,7 @@ final class Moments {
     firstMomentOfSlot = sections.next();
     slotStarts = sections.next();
     rowsOfSlot = new PackedColumn(sections.next());
-    times = new PackedColumn(sections.next());
+    times = sections.nextFlattened();
     dense = patientOfSlot.size() == 0;
     origin = originOf(firstPatient);
   }
@@ -108,8 +109,8 @@ final class Moments {
   }
 
   /** Writes the times of the first {@code size} moments to {@code out}. */
-  void times(int[] moments, int size, long[] out, long[] scratch) {
-    times.gather(moments, size, out, scratch);
+  void times(int[] moments, int size, long[] out) {
+    times.gather(moments, size, out);
     for (int i = 0; i < size; i++) {
       out[i] = timeOrigin + out[i] * timeStep;
     }

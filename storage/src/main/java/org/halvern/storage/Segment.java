@@ -62,15 +62,17 @@ final class Segment extends RowSource {
     this.file = file;
     ref = file.ref;
     Sections sections = file.sections();
+    diskBytes = sections.bytesLeft();
     ids = new IdColumn(sections);
     idIndex = new KeyIndex(sections);
     revisions = new PackedColumn(sections.next());
-    diskBytes = sections.bodyBytes();
-    queryBytes = sections.copyRest();
+
+    queryBytes = sections.bytesLeft();
     stampRange = sections.nextNumbers();
     births = new PackedColumn(sections.next());
     foldedKills = new FoldedKills(sections);
     moments = new Moments(sections);
+    sections.copyRest();
     series = new SeriesTable(sections);
     postings = new PackedColumn(sections.next());
     values = new ValueColumn(sections);

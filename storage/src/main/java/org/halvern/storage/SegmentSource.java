@@ -16,7 +16,6 @@ final class SegmentSource extends InstantSource {
   private final MomentList found = new MomentList();
   private int[] ends = new int[0];
   private long[] times = new long[0];
-  private long[] scratch = new long[0];
 
   /** The first index of the list that the batch does not cover. */
   private int batchEnd;
@@ -41,11 +40,21 @@ final class SegmentSource extends InstantSource {
     }
     if (next < batch.size && batch.indexes[next] == index) {
       int start = next == 0 ? 0 : ends[next - 1];
-      instants.add(times, start, ends[next++] - start);
+      copyTimes(start, ends[next++], instants);
     }
     int following = next < batch.size ? batch.indexes[next] : batchEnd;
     boolean more = following < patients.length && patients[following] <= moments.lastPatient;
     nextPatient = more ? patients[following] : EXHAUSTED;
+  }
+
+  /** Most patients have an instant or two, for which a bulk copy takes longer to set up. */
+  private void copyTimes(int start, int end, LongArrayList instants) {
+    if (end - start > 2) {
+      instants.add(times, start, end - start);
+    } else {
+      instants.add(times[start], times[end - 1]);
+      instants.elementsCount -= 2 - (end - start);
+    }
   }
 
   private void readBatch(int index, int readAhead) {
@@ -58,11 +67,23 @@ final class SegmentSource extends InstantSource {
     ends = ends.length < batch.size ? new int[batch.indexes.length] : ends;
     found.size = 0;
     finder.find(batch, extent, found, ends);
+    dropEmpty();
     times = times.length < found.size ? new long[found.size + found.size / 2] : times;
-    if (extent == Extent.EXISTENCE) {
-      return;
+    if (extent != Extent.EXISTENCE) {
+      moments.times(found.moments, found.size, times);
     }
-    scratch = scratch.length < found.size ? new long[times.length] : scratch;
-    moments.times(found.moments, found.size, times, scratch);
+  }
+
+  /** Keeps in the batch only the patients who have instants, so that the cursor skips the rest. */
+  private void dropEmpty() {
+    int kept = 0;
+    for (int i = 0, start = 0; i < batch.size; i++) {
+      int end = ends[i];
+      batch.indexes[kept] = batch.indexes[i];
+      ends[kept] = end;
+      kept += (start - end) >>> 31;
+      start = end;
+    }
+    batch.size = kept;
   }
 }

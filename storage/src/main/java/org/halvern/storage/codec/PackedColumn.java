@@ -70,6 +70,10 @@ public final class PackedColumn {
       return lanes;
     }
     long span = highest - base - from;
+    if (width <= NarrowFields.MAX_WIDTH) {
+      long to = Long.compareUnsigned(highest - base, mask) < 0 ? highest - base : mask;
+      return lanes & NarrowFields.between(memory, bitOf(layout, 0), width, lanes, from, to);
+    }
     int firstLane = Long.numberOfTrailingZeros(lanes);
     long bit = bitOf(layout, firstLane);
     long inside = 0;
@@ -99,19 +103,14 @@ public final class PackedColumn {
     return at;
   }
 
-  /**
-   * Reads the numbers at many scattered indexes. One loop finds where each lies and another fetches
-   * it. Both are so short that the processor has many cache misses under way at once.
-   */
-  public void gather(int[] indexes, int count, long[] out, long[] scratch) {
-    for (int i = 0; i < count; i++) {
-      int entry = entry(indexes[i] >>> BLOCK_SHIFT);
-      int layout = layout(entry);
-      out[i] = memory.longAt(entry);
-      scratch[i] = bitOf(layout, indexes[i] & (BLOCK - 1)) << WIDTH_BITS | width(layout);
-    }
-    for (int i = 0; i < count; i++) {
-      out[i] += memory.field(scratch[i] >>> WIDTH_BITS, Bits.lowMask(width((int) scratch[i])));
+  /** Writes all 64 numbers of a block to {@code out}. */
+  void unpack(int block, long[] out) {
+    int entry = entry(block);
+    long base = memory.longAt(entry);
+    int layout = layout(entry);
+    long mask = Bits.lowMask(width(layout));
+    for (int lane = 0; lane < BLOCK; lane++) {
+      out[lane] = base + memory.field(bitOf(layout, lane), mask);
     }
   }
 

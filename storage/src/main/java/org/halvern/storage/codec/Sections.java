@@ -32,18 +32,26 @@ public final class Sections {
     ends = copy(countAt - tableBytes, tableBytes).toArray(Bits.LONG);
   }
 
-  public long bodyBytes() {
-    return bodyBytes;
+  /** The size of the sections that have not been handed out. */
+  public long bytesLeft() {
+    return bodyBytes - nextStart;
   }
 
-  /** Copies all further sections in one piece, which suits huge pages, and returns its size. */
-  public long copyRest() {
-    rest = copy(nextStart, bodyBytes - nextStart);
-    return rest.byteSize();
+  /** Copies all further sections in one piece, which suits huge pages. */
+  public void copyRest() {
+    rest = copy(nextStart, bytesLeft());
   }
 
   public Region next() {
     return new Region(nextInMemory());
+  }
+
+  /** The next section, a {@link PackedColumn} of numbers less than 2^56 apart, repacked. */
+  public FlatColumn nextFlattened() {
+    try (Arena brief = Arena.ofConfined()) {
+      long bytes = ends[next] - nextStart;
+      return new FlatColumn(new PackedColumn(new Region(copy(advance(), bytes, brief))), arena);
+    }
   }
 
   public long[] nextNumbers() {
@@ -71,7 +79,11 @@ public final class Sections {
   }
 
   private MemorySegment copy(long start, long bytes) {
-    MemorySegment copy = HugePages.allocate(arena, bytes);
+    return copy(start, bytes, arena);
+  }
+
+  private MemorySegment copy(long start, long bytes, Arena into) {
+    MemorySegment copy = HugePages.allocate(into, bytes);
     file.copyTo(SealedFile.HEADER_BYTES + start, copy);
     return copy;
   }

@@ -66,9 +66,32 @@ final class ColumnsTest {
       PackedColumn column = packed(numbers);
       int[] indexes = IntStream.range(0, numbers.length).toArray();
       assertThat(Arrays.stream(indexes).mapToLong(column::get).toArray()).isEqualTo(numbers);
-      long[] gathered = new long[numbers.length];
-      column.gather(indexes, indexes.length, gathered, new long[numbers.length]);
-      assertThat(gathered).isEqualTo(numbers);
+      if (width < 56) {
+        long[] gathered = new long[numbers.length];
+        new FlatColumn(column, arena).gather(indexes, indexes.length, gathered);
+        assertThat(gathered).isEqualTo(numbers);
+      }
+    }
+  }
+
+  @Test
+  void numbersOfEveryWidthAreComparedWithARange() throws IOException {
+    for (int width = 0; width <= 60; width++) {
+      long[] numbers = random.longs(64, -5, Bits.lowMask(width) - 4).toArray();
+      PackedColumn column = packed(numbers);
+      for (int trial = 0; trial < 200; trial++) {
+        long lowest =
+            trial % 5 == 0 ? Long.MIN_VALUE : numbers[random.nextInt(64)] + random.nextInt(-1, 2);
+        long highest =
+            trial % 7 == 0 ? Long.MAX_VALUE : numbers[random.nextInt(64)] + random.nextInt(-1, 2);
+        long lanes =
+            trial % 2 == 0 ? -1L : random.nextLong() << random.nextInt(64) >>> random.nextInt(64);
+        long expected = 0;
+        for (int lane = 0; lane < 64; lane++) {
+          expected |= (lowest <= numbers[lane] && numbers[lane] <= highest ? 1L : 0L) << lane;
+        }
+        assertThat(column.lanesBetween(0, lanes, lowest, highest)).isEqualTo(expected & lanes);
+      }
     }
   }
 
@@ -165,11 +188,12 @@ final class ColumnsTest {
                 writer.finish();
               }
             });
+    long bytes = sections.bytesLeft();
     var column = new IdColumn(sections);
     for (int i = 0; i < ids.size(); i++) {
       assertThat(column.get(i)).isEqualTo(ids.get(i));
     }
-    return (double) sections.bodyBytes() / ids.size();
+    return (double) bytes / ids.size();
   }
 
   @Test

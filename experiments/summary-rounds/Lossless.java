@@ -132,15 +132,5 @@ final class Lossless {
     public boolean isExact() {
       return true;
     }
-
-    @Override
-    public Runs chainPiece(int piece) {
-      return Runs.NONE;
-    }
-
-    @Override
-    public boolean hasChainPieces() {
-      return false;
-    }
   }
 }

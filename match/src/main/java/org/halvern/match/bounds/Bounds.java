@@ -14,7 +14,16 @@ public interface Bounds {
   boolean isExact();
 
   /** Single instants at which a prefix surely ends or a suffix surely starts. */
-  Runs chainPiece(int piece);
+  default Runs chainPiece(int piece) {
+    return Runs.NONE;
+  }
 
-  boolean hasChainPieces();
+  default boolean hasChainPieces() {
+    return false;
+  }
+
+  /** The earliest index instant that a site has found alone, or {@link Runs#NEVER}. */
+  default long reportedIndex() {
+    return Runs.NEVER;
+  }
 }

@@ -42,11 +42,11 @@ public final class Judge {
   public boolean judge() {
     sweeps.release(0);
     Arrays.fill(findings, UNKNOWN);
-    sureDepth = depth(0, true);
+    sureIndex = bounds.reportedIndex();
+    sureDepth = depth(sureIndex == Runs.NEVER ? 0 : plan.stages().size(), true);
     possibleDepth = bounds.isExact() ? sureDepth : depth(sureDepth, false);
-    sureIndex = Runs.NEVER;
     if (isSureMember() && plan.wantsIndex()) {
-      sureIndex = sureIndex(plan.query());
+      sureIndex = Math.min(sureIndex, sureIndex(plan.query()));
       return bounds.isExact() || !mayStartBefore(plan.query(), sureIndex);
     }
     return sureDepth == possibleDepth;

@@ -153,4 +153,9 @@ final class Knowledge implements Bounds {
   public boolean hasChainPieces() {
     return hasChainPieces;
   }
+
+  @Override
+  public long reportedIndex() {
+    return plan.wantsIndex() ? sure[plan.indexPiece()].earliest() : Runs.NEVER;
+  }
 }

@@ -203,7 +203,12 @@ public final class Plan {
     return chainPieceCount;
   }
 
-  public int pieceCount() {
+  /** The piece for where a whole match surely starts. Only a plan that wants the index has it. */
+  public int indexPiece() {
     return selectors.size() + chainPieceCount;
+  }
+
+  public int pieceCount() {
+    return indexPiece() + (wantsIndex ? 1 : 0);
   }
 }

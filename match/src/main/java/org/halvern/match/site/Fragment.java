@@ -61,16 +61,6 @@ final class Fragment implements Bounds {
     return heldElsewhere == 0;
   }
 
-  @Override
-  public Runs chainPiece(int piece) {
-    return Runs.NONE;
-  }
-
-  @Override
-  public boolean hasChainPieces() {
-    return false;
-  }
-
   private void read(int selector) {
     if (cursors[selector] == null) {
       cursors[selector] = opener.apply(selector);

@@ -99,9 +99,12 @@ final class Summarizer {
     for (int selector : leading) {
       lossy |= !writeSelector(selector, fragment.sure(selector));
     }
-    // Exact selectors imply every prefix and suffix, and a witness is a whole match but for one
-    // check.
-    if (lossy && !(plan.hasNegation() && writeWitnesses())) {
+    // Exact selectors imply every other piece. A member's summary need only bound the index, and a
+    // witness is a whole match but for one check.
+    if (lossy && judge.isSureMember()) {
+      Runs start = sweeps.fresh().add(judge.sureIndex(), judge.sureIndex());
+      summaryCodec.write(summary, plan.indexPiece(), start);
+    } else if (lossy && !(plan.hasNegation() && writeWitnesses())) {
       chainPieces.find(chainPieceWriter);
     }
     return finishSummary();

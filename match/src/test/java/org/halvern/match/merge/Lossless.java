@@ -59,15 +59,5 @@ record Lossless(Set<String> certain, long undetermined) {
     public boolean isExact() {
       return false;
     }
-
-    @Override
-    public Runs chainPiece(int piece) {
-      return Runs.NONE;
-    }
-
-    @Override
-    public boolean hasChainPieces() {
-      return false;
-    }
   }
 }

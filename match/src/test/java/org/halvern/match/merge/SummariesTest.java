@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
@@ -116,6 +117,22 @@ class SummariesTest {
     Verdicts verdicts = run(CHAIN);
     assertThat(verdicts.memberCount()).isOne();
     assertThat(verdicts.instantsRevealed()).isZero();
+  }
+
+  @Test
+  void aMatchAtOneSiteLeavesOnlyEarlierOnesToAskAbout() {
+    add("north", "A", 0, 100, 200, 300, 400);
+    add("north", "B", 90, 102, 202, 302, 410);
+    add("south", "A", 150, 250, 350, 450);
+    Plan plan =
+        MemoryNetwork.plan(ParsedQuery.parse("\"A\" THEN WITHIN 5 DAYS \"B\""), false, true);
+    MemoryNetwork network = new MemoryNetwork(events);
+    Verdicts verdicts = network.run(plan, Refinement.DEFAULT, 1, Set.of());
+    assertThat(network.members(verdicts))
+        .containsExactly(Map.entry("p", 100 * Times.SECONDS_PER_DAY));
+    assertThat(verdicts.instantsRevealed())
+        .as("three runs, the index, and A and B up to day 105")
+        .isLessThanOrEqualTo(11);
   }
 
   @Test

@@ -34,13 +34,14 @@ class Layout:
 
 
 class Nodes:
-    def __init__(self, halvern: Path, folder: Path, layout: Layout, sandboxed: bool) -> None:
+    def __init__(self, halvern: Path, folder: Path, layout: Layout, sandboxed: bool, clocks_jump: bool) -> None:
         self._halvern = halvern
         self._folder = folder
         self._pids: dict[str, int] = {}
         self._lock = threading.Lock()
-        self._faketime = _find_faketime()
-        self.can_move_clocks = self._faketime is not None
+        self.can_move_clocks = _find_faketime() is not None
+        # The library takes a lock at every reading of a clock, so only a run that needs it pays for it.
+        self._faketime = _find_faketime() if clocks_jump else None
         self._must(
             "layout",
             "--sites",

@@ -16,7 +16,7 @@ from .leaks import find_leaks
 from .nemesis import Nemesis
 from .nodes import Layout, Nodes
 from .runaway import abandon_heavy_queries
-from .schedule import draw, finale, with_acts
+from .schedule import Planned, draw, finale, with_acts
 
 
 @dataclass
@@ -42,9 +42,11 @@ def run(settings: Settings) -> History:
     work = Path(tempfile.mkdtemp(prefix="cluster-", dir=settings.out))
     if sandboxed:
         sandbox.tool("mount", "-t", "tmpfs", "cluster", work)
-    nodes = Nodes(settings.halvern, work, settings.layout, sandboxed)
+    episodes = _plan(settings)
+    clocks_jump = any(planned.kind == "clock-jump" for episode in episodes for planned in episode)
+    nodes = Nodes(settings.halvern, work, settings.layout, sandboxed, clocks_jump)
     try:
-        _exercise(settings, nodes, history)
+        _exercise(settings, episodes, nodes, history)
     finally:
         nodes.kill(list(nodes.network.rpc_ports))
         shutil.copytree(work / "logs", settings.out / "logs", dirs_exist_ok=True)
@@ -56,7 +58,18 @@ def run(settings: Settings) -> History:
     return history
 
 
-def _exercise(settings: Settings, nodes: Nodes, history: History) -> None:
+def _plan(settings: Settings) -> list[list[Planned]]:
+    episodes = draw(settings.seed, settings.layout.sites, settings.faults, settings.kinds)
+    if settings.layout.later_site:
+        episodes = with_acts(episodes, settings.seed, settings.layout.sites, settings.layout.later_site)
+    sites = settings.layout.sites
+    last_sites = [*sites[:-1], settings.layout.later_site] if settings.layout.later_site else sites
+    for number in range(settings.finales):
+        episodes += finale(settings.seed + 1000 * number, last_sites)
+    return episodes
+
+
+def _exercise(settings: Settings, episodes: list[list[Planned]], nodes: Nodes, history: History) -> None:
     cluster = nodes.cluster
     complaints = nodes.start(nodes.names, bootstrap=True)
     if complaints or cluster.command("status", "--wait", "120").returncode:
@@ -65,13 +78,6 @@ def _exercise(settings: Settings, nodes: Nodes, history: History) -> None:
         cluster, history, settings.seed, faults_known=True, pace=settings.pace, later_site=settings.layout.later_site
     )
     nemesis = Nemesis(nodes, history, recorder)
-    episodes = draw(settings.seed, settings.layout.sites, settings.faults, settings.kinds)
-    if settings.layout.later_site:
-        episodes = with_acts(episodes, settings.seed, settings.layout.sites, settings.layout.later_site)
-    sites = settings.layout.sites
-    last_sites = [*sites[:-1], settings.layout.later_site] if settings.layout.later_site else sites
-    for number in range(settings.finales):
-        episodes += finale(settings.seed + 1000 * number, last_sites)
     recorder.start()
     try:
         whole = all(map(nemesis.run, episodes))

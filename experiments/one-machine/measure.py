@@ -32,13 +32,14 @@ FIRST_STEPS = {
 }
 
 
-def call(node, path, body=None):
+def call(node, path, body=None, method=None):
     """Returns the milliseconds until the last byte, and the bytes."""
     line = re.search(rf"name: {node},.*http: (\d+)", (FOLDER / "cluster.yaml").read_text())
     request = urllib.request.Request(
         f"http://127.0.0.1:{line[1]}{path}",
         json.dumps(body).encode() if body else None,
         {"Authorization": "Bearer " + (FOLDER / "admin.token").read_text().strip()},
+        method=method,
     )
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     start = time.perf_counter()
@@ -60,8 +61,9 @@ def median_millis(ask):
 
 
 def node_cpu_seconds():
-    pids = [file.read_text().split()[0] for file in FOLDER.glob("run/*.pid")]
-    fields = [Path(f"/proc/{pid}/stat").read_text().split() for pid in pids]
+    pids = [pid for file in FOLDER.glob("run/*.pid") for pid in file.read_text().split()[:1]]
+    files = [Path(f"/proc/{pid}/stat") for pid in pids]
+    fields = [file.read_text().split() for file in files if file.exists()]
     return sum(int(stat[13]) + int(stat[14]) for stat in fields) / os.sysconf("SC_CLK_TCK")
 
 
@@ -123,18 +125,5 @@ def forms():
     print()
 
 
-def endpoints():
-    def write(size, number):
-        event = {"patient": "timing", "code": "TIMING:1", "time": "2024-01-01"}
-        events = [{"id": f"timing-{size}-{number}-{i}", **event} for i in range(size)]
-        return call("site-02-1", "/v1/events", {"events": events})
-
-    for path in ("/v1/status", "/metrics", "/v1/sites", "/v1/codes?search=LOINC:17"):
-        print(path, median_millis(lambda _: call("gateway-1", path)), end="; ")
-    print("query", median_millis(lambda days: query(COHORTS["statin"] % days)), end="; ")
-    for size in (100, 1000):
-        print("write", size, median_millis(lambda number: write(size, number)), end="; ")
-    print()
-
-
-globals()[sys.argv[2]](*sys.argv[3:])
+if __name__ == "__main__":
+    globals()[sys.argv[2]](*sys.argv[3:])

@@ -8,6 +8,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -27,35 +28,36 @@ import picocli.CommandLine.Command;
       "1:failed or refused, or verify found a difference",
       "2:bad usage, query or file",
       "3:incomplete: some sites are missing"
-    },
-    subcommands = {
-      DemoCommand.class,
-      UpCommand.class,
-      DownCommand.class,
-      StatusCommand.class,
-      LoadCommand.class,
-      QueryCommand.class,
-      CohortCommand.class,
-      ExportCommand.class,
-      VerifyCommand.class,
-      VocabularyCommand.class,
-      CodesCommand.class,
-      LayoutCommand.class,
-      BundleCommand.class,
-      RestartCommand.class,
-      AddSiteCommand.class,
-      RetireSiteCommand.class,
-      AcceptLossCommand.class,
-      SnapshotsCommand.class,
-      TokenCommand.class,
-      AuditCommand.class,
-      BackupCommand.class,
-      RestoreCommand.class,
-      GenerateCommand.class,
-      BenchCommand.class,
-      CommandLine.HelpCommand.class,
     })
 public final class Halvern {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          UpCommand.class,
+          DownCommand.class,
+          StatusCommand.class,
+          LoadCommand.class,
+          QueryCommand.class,
+          CohortCommand.class,
+          ExportCommand.class,
+          VerifyCommand.class,
+          VocabularyCommand.class,
+          CodesCommand.class,
+          LayoutCommand.class,
+          BundleCommand.class,
+          RestartCommand.class,
+          AddSiteCommand.class,
+          RetireSiteCommand.class,
+          AcceptLossCommand.class,
+          SnapshotsCommand.class,
+          TokenCommand.class,
+          AuditCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          GenerateCommand.class,
+          BenchCommand.class,
+          CommandLine.HelpCommand.class);
+
   private Halvern() {}
 
   public static void main(String[] args) {
@@ -67,7 +69,7 @@ public final class Halvern {
   /** Runs one command, and returns its exit code. */
   public static int run(PrintWriter out, PrintWriter err, String... args) {
     int exitCode =
-        new CommandLine(new Halvern())
+        commandLine(args)
             .setOut(out)
             .setErr(err)
             .setExpandAtFiles(false)
@@ -81,6 +83,19 @@ public final class Halvern {
     }
     err.flush();
     return exitCode;
+  }
+
+  /** Has only the command that is named, if one is: reading them all was a third of a short run. */
+  private static CommandLine commandLine(String... args) {
+    String first = args.length == 0 ? "" : args[0];
+    List<Class<?>> named =
+        COMMANDS.stream()
+            .filter(type -> type != CommandLine.HelpCommand.class)
+            .filter(type -> type.getAnnotation(Command.class).name().equals(first))
+            .toList();
+    var line = new CommandLine(new Halvern());
+    (named.isEmpty() ? COMMANDS : named).forEach(line::addSubcommand);
+    return line;
   }
 
   /** Unlike {@code System.out}, does not hide a full disk from {@link PrintWriter#checkError}. */

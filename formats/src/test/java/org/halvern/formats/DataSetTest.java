@@ -186,6 +186,18 @@ class DataSetTest {
   }
 
   @Test
+  void onlySyntheasTextResultsLoseTheirValue() throws IOException {
+    write("patients.csv", "Id,BIRTHDATE,GENDER\n");
+    write(
+        "observations.csv",
+        "DATE,PATIENT,CODE,VALUE,TYPE\n2020-01-01,p,1-1,5,number\n2020-01-01,p,2-2,Never,text\n");
+    assertThat(Imported.from(folder).lines())
+        .containsExactly("LOINC:1-1 2020-01-01T00:00:00Z 5.0 ", "LOINC:2-2 2020-01-01T00:00:00Z");
+    write("observations.csv", "");
+    assertThatThrownBy(() -> Imported.from(folder)).hasMessageContaining("the file is empty");
+  }
+
+  @Test
   void refusesFoldersThatItCannotReadRightly() throws IOException {
     assertThatThrownBy(() -> Imported.from(folder)).hasMessageContaining("has no OMOP table");
     byte[] person = Files.readAllBytes(SAMPLES.resolve("omop-parquet/person.parquet"));

@@ -111,8 +111,7 @@ public final class SyntheaImport {
     } else if (SNOMED_CODE.matcher(code).matches()) {
       system = "SNOMED";
     }
-    boolean text =
-        !row.text("type").isEmpty() && !Ascii.equalsIgnoreCase(row.text("type"), "numeric");
+    boolean text = Ascii.equalsIgnoreCase(row.text("type"), "text");
     if (text) {
       entry.note(Entry.TEXT_VALUE);
     }

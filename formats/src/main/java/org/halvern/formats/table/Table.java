@@ -64,6 +64,10 @@ public record Table(String name, Path path, Notation notation) {
         // OHDSI's Athena writes the vocabulary with tabs, and leaves the quotes in names bare.
         var rows =
             DelimitedRows.open(bytes, part.toString(), notation, required, name.equals("concept"));
+        if (rows.columns().isEmpty()) {
+          throw rows.bad(
+              0, "the file is empty; export it again, or remove it if the table has no rows");
+        }
         rows.require(required);
         while (rows.next()) {
           sink.accept(rows);

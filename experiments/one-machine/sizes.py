@@ -13,13 +13,22 @@ import statistics
 import subprocess
 import sys
 import time
+from urllib.error import HTTPError
 
 from measure import COHORTS, FOLDER, call, node_cpu_seconds, settle
 
 SIZES = {
     # Large is ten times what one site loads, one request holds, or the design's network has.
-    "small": dict(patients=200, file_patients=20, events=1, codes=1, tokens=1, audit=1, sites=3),
-    "large": dict(patients=200_000, file_patients=20_000, events=10_000, codes=1000, tokens=500, audit=10_000, sites=600),
+    "small": {"patients": 200, "file_patients": 20, "events": 1, "codes": 1, "tokens": 1, "audit": 1, "sites": 3},
+    "large": {
+        "patients": 200_000,
+        "file_patients": 20_000,
+        "events": 10_000,
+        "codes": 1000,
+        "tokens": 500,
+        "audit": 10_000,
+        "sites": 600,
+    },
 }
 SIZE = SIZES[sys.argv[2]]
 VOCABULARY = sys.argv[3]
@@ -42,7 +51,7 @@ def command(words, *more, label=None, folder=FOLDER):
     before, start = cpu_seconds(), time.perf_counter()
     done = subprocess.run(map(str, line), stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
     seconds = time.perf_counter() - start
-    own, nodes = (now - then for now, then in zip(cpu_seconds(), before))
+    own, nodes = (now - then for now, then in zip(cpu_seconds(), before, strict=True))
     failure = f" EXIT {done.returncode}: {done.stderr[-300:]}" if done.returncode else ""
     if label != "" or failure:
         print(f"| `{label or words}` | {seconds:.1f} ({own:.1f} + {max(0, nodes):.1f}) |{failure}", flush=True)
@@ -54,8 +63,8 @@ def endpoint(node, request, body=lambda: None, label="", runs=7):
     try:
         times = [call(node, path.format(next(serial)), body(), method)[0] for _ in range(runs + 1)][1:]
         print(f"| `{request}` {label} | {statistics.median(times):.0f} |", flush=True)
-    except OSError as failure:
-        print(f"| `{request}` {label} | FAILED: {failure} |", flush=True)
+    except HTTPError as failure:
+        print(f"| `{request}` {label} | FAILED: {failure.code} {failure.read()} |", flush=True)
 
 
 def new_token():
@@ -73,8 +82,19 @@ def fill():
     command("generate", "--patients", SIZE["patients"], "--threads", 4)
     command("bench", "--mode", "serial", "--queries", 50, "--warm-up", 0, "--checks-per-shape", 0)
     first = SIZE["patients"]
-    command("generate", "--out", FILES, "--sites", "a", "--from-patient", first, "--patients", first + SIZE["file_patients"],
-            label="generate --out", folder=None)
+    command(
+        "generate",
+        "--out",
+        FILES,
+        "--sites",
+        "a",
+        "--from-patient",
+        first,
+        "--patients",
+        first + SIZE["file_patients"],
+        label="generate --out",
+        folder=None,
+    )
     command("load", "--site", "site-05", FILES / "a.csv")
     command("load", "--site", "site-05", FILES / "a.csv", label="load, again")
     (FILES / "a.csv").unlink()

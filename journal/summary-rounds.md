@@ -48,5 +48,14 @@ Summary kB on the same data, before and after one change that added the first th
 | | the statin query | 641 | 1,087 |
 | **Dense selectors wait** until sparse ones have given a focus. We expected this to halve readmission queries. It did nothing for them: discharges are common among patients but few for each. It stays for steps like `"LOINC:*"`, where K = 1 can settle next to nothing; its share of the gain there was not measured apart. | washout | 1,156 | 1,130 |
 
+**Thrift only where it pays.** Witnesses gave everyday queries with a negation up to five rounds (washout 4.7 on average, drug-switch 4.7, complication 4.0), which at 40 ms each is a fifth of the target.
+Asking for the whole focus at once, and going straight from K = 1 to 256, brought all of them to 3.0 for under 2% more bytes. The second half had to be undone: a test showed that a dense patient in a sparse network
+then cost 2.1 times the bytes for ten times the events, over the limit of 2. With K = 8 kept, and thrift only for plans with over 24 instants a patient, the same shapes take 3.2 to 3.5 rounds.
+
+**Index dates** cost 3.6 times the count on a cohort of most patients. We had blamed the JSON, and that was a part. The rest was 2.9 million instants against 168,000: a site that had a match could say so only through
+its runs' ends, so the merge asked about the whole history again. The site now sends the start of its earliest match as one more piece.
+
+**Sweeps without branches.** Which of two sets of like size advances is a coin toss. Writing the union and the window sweep with masks took 5 to 11% off four dense shapes (two alternating runs, on a busy machine).
+
 The first profile of everyday queries was a surprise: 21% of all CPU was one load instruction, a cache miss on a patient's times, and the algebra hardly showed.
 Cursors now get the whole list of patients and read ahead. Uniting 40 sites' summaries one after another was 18% of adversarial CPU, and is now pairwise.

@@ -11,9 +11,9 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /**
- * Carries out one merge. A rewrite needs as much free disk as its inputs take, so a large merge is
- * halved first: the segments that cross its middle patient are cut there, one at a time, and the
- * two sides are merged in turn.
+ * Carries out one merge. A rewrite needs as much free disk and memory as its inputs take, so a
+ * large merge is halved first: the segments that cross its middle patient are cut there, one at a
+ * time, and the two sides are merged in turn.
  */
 final class Compactor {
   /**
@@ -49,7 +49,9 @@ final class Compactor {
   /** Merges segments of the store, which only the calling thread may replace meanwhile. */
   void merge(List<Layer> job) {
     long rows = CompactionPolicy.rowsOf(job);
-    boolean fits = disk.hasRoomFor(bytesOf(job));
+    long queryBytes = job.stream().mapToLong(layer -> layer.segment().queryBytes).sum();
+    boolean fits =
+        disk.hasRoomFor(bytesOf(job)) && MemoryLimit.ofThisMachine().allowsMerging(queryBytes);
     if (job.size() > 1 && rows > 2L * segmentRows && (!fits || rows > stepRows())) {
       int[] cuts = cutsOf(job, Math.ceilDiv(rows, 2));
       int middle = cuts[Math.max(1, (cuts.length - 1) / 2)];

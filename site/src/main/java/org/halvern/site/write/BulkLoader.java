@@ -19,8 +19,10 @@ import org.halvern.site.proto.Logged;
 import org.halvern.site.proto.StagedLoad;
 import org.halvern.site.state.Commands;
 import org.halvern.site.state.Folders;
+import org.halvern.site.state.SiteState;
 import org.halvern.storage.BulkWriter;
 import org.halvern.storage.CorruptStoreException;
+import org.halvern.storage.MemoryLimit;
 import org.halvern.storage.StoreOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +33,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class BulkLoader {
   private static final Logger LOG = LoggerFactory.getLogger(BulkLoader.class);
-  private static final int EVENTS_BETWEEN_DISK_CHECKS = 1 << 18;
+  private static final int EVENTS_BETWEEN_ROOM_CHECKS = 1 << 18;
   private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(60);
 
   /** The slowest link between replicas on which a load should still succeed. */
@@ -43,14 +45,21 @@ public final class BulkLoader {
   public record Loaded(Receipt.Saved saved, long events) {}
 
   private final SiteLog log;
+  private final SiteState state;
   private final EventWriter writer;
   private final Registrar registrar;
   private final Path scratch;
   private final StoreOptions options;
 
   public BulkLoader(
-      SiteLog log, EventWriter writer, Registrar registrar, Path scratch, StoreOptions options) {
+      SiteLog log,
+      SiteState state,
+      EventWriter writer,
+      Registrar registrar,
+      Path scratch,
+      StoreOptions options) {
     this.log = log;
+    this.state = state;
     this.writer = writer;
     this.registrar = registrar;
     this.scratch = scratch;
@@ -72,7 +81,8 @@ public final class BulkLoader {
     try {
       long events = build(folder, head, source);
       List<Path> files = Folders.list(folder);
-      Logged logged = log.accepted(() -> stageAndAdopt(files));
+      Logged logged =
+          log.accepted(() -> stageAndAdopt(files), () -> Deadline.after(EventWriter.TIMEOUT));
       return new Loaded(log.acknowledge(logged, Deadline.after(COMMIT_TIMEOUT)), events);
     } catch (UncheckedIOException | CorruptStoreException e) {
       LOG.warn("A bulk load failed", e);
@@ -87,15 +97,21 @@ public final class BulkLoader {
     try (BulkWriter bulk = new BulkWriter(folder, registrar::numbersOf, options)) {
       head.forEach(bulk::add);
       long events = head.size();
+      requireRoom(events);
       for (Event event = rest.next(); event != null; event = rest.next()) {
         bulk.add(event);
-        if (++events % EVENTS_BETWEEN_DISK_CHECKS == 0) {
-          log.replica().requireRoom();
+        if (++events % EVENTS_BETWEEN_ROOM_CHECKS == 0) {
+          requireRoom(events);
         }
       }
       bulk.finish();
       return events;
     }
+  }
+
+  private void requireRoom(long events) {
+    log.replica().requireRoom();
+    MemoryLimit.ofThisMachine().requireRoom(state.contents().store().stats(), events);
   }
 
   /** If this fails half-way, the leader's {@link Housekeeper} drops what was staged. */

@@ -82,7 +82,7 @@ public final class EventWriter {
   public Receipt.Saved write(List<Event> events) {
     Deadline deadline = Deadline.after(TIMEOUT);
     Write.Builder write = encode(events, deadline);
-    Logged logged = log.accepted(() -> logAnywhere(withNewNonce(write), deadline));
+    Logged logged = log.accepted(() -> logAnywhere(withNewNonce(write), deadline), () -> deadline);
     return log.acknowledge(logged, deadline);
   }
 
@@ -96,7 +96,8 @@ public final class EventWriter {
           log.accepted(
               () ->
                   log.commit(
-                      Command.newBuilder().setPart(part.setWrite(withNewNonce(write))), deadline));
+                      Command.newBuilder().setPart(part.setWrite(withNewNonce(write))), deadline),
+              () -> deadline);
       Covered covered = log.coverWithParts(logged, deadline);
       PartStatus status = covered.getPartsMap().get(logged.getVerdict().getPartStamp());
       if (status != null) {

@@ -42,13 +42,15 @@ public record SiteLog(Replica replica, Siblings siblings) {
    * <p>A waiting part reserves its revisions until this site's log settles it, which is some time
    * after the ledger dropped it. A client who has seen the withdrawal must not meet that stale
    * reservation, so a conflict stands only if it recurs after the ledger's decisions are logged.
+   *
+   * @param nextStep gives the deadline of each step after an attempt
    */
-  Logged accepted(Supplier<Logged> attempt) {
-    Logged logged = untilJudged(attempt);
+  Logged accepted(Supplier<Logged> attempt, Supplier<Deadline> nextStep) {
+    Logged logged = untilJudged(attempt, nextStep.get());
     if (logged.getVerdict().hasConflict() && logged.getVerdict().getPartsWaiting()) {
-      Deadline deadline = Deadline.after(EventWriter.TIMEOUT);
+      Deadline deadline = nextStep.get();
       settle(coverWithParts(logged, deadline), deadline);
-      logged = untilJudged(attempt);
+      logged = untilJudged(attempt, deadline);
     }
     Verdict verdict = logged.getVerdict();
     if (verdict.hasConflict()) {
@@ -64,8 +66,7 @@ public record SiteLog(Replica replica, Siblings siblings) {
    * An attempt that was passed to a slow leader and then proposed here too is logged twice. If the
    * first copy was refused, the second learns nothing, so the request is judged again.
    */
-  private static Logged untilJudged(Supplier<Logged> attempt) {
-    Deadline deadline = Deadline.after(EventWriter.TIMEOUT);
+  private static Logged untilJudged(Supplier<Logged> attempt, Deadline deadline) {
     Logged logged = attempt.get();
     while (logged.getVerdict().getTryAgain().equals(Contents.LOGGED_TWICE) && !deadline.passed()) {
       logged = attempt.get();

@@ -2,8 +2,10 @@ package org.halvern.site.write;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.util.stream.Stream;
 import org.halvern.model.Refusal;
+import org.halvern.node.Deadline;
 import org.halvern.site.proto.Logged;
 import org.halvern.site.proto.Verdict;
 import org.halvern.site.state.Contents;
@@ -19,8 +21,23 @@ class SiteLogTest {
             .map(verdict -> Logged.newBuilder().setVerdict(verdict).build())
             .iterator();
 
-    assertThatThrownBy(() -> new SiteLog(null, null).accepted(attempts::next))
+    assertThatThrownBy(
+            () ->
+                new SiteLog(null, null)
+                    .accepted(attempts::next, () -> Deadline.after(Duration.ofMinutes(1))))
         .hasMessage("other content")
         .hasFieldOrPropertyWithValue("kind", Refusal.Kind.CONFLICT);
+  }
+
+  @Test
+  void aRequestThatIsOutOfTimeGetsNoMoreForAnotherAttempt() {
+    Logged twice =
+        Logged.newBuilder()
+            .setVerdict(Verdict.newBuilder().setTryAgain(Contents.LOGGED_TWICE))
+            .build();
+    var onlyAttempt = Stream.of(twice).iterator();
+
+    assertThatThrownBy(() -> new SiteLog(null, null).accepted(onlyAttempt::next, Deadline::now))
+        .hasFieldOrPropertyWithValue("kind", Refusal.Kind.UNAVAILABLE);
   }
 }

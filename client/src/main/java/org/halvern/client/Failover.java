@@ -16,6 +16,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.halvern.model.Refusal;
 
 /**
@@ -60,15 +61,21 @@ final class Failover {
    * {@code patience} has passed since the first failure.
    */
   <T> T call(Duration patience, Attempt<T> attempt) {
+    return call(patience, () -> true, attempt);
+  }
+
+  /** Likewise, but a node's refusal is final unless {@code retriesRefusal} says otherwise. */
+  <T> T call(Duration patience, BooleanSupplier retriesRefusal, Attempt<T> attempt) {
     try {
-      return repeat(patience, attempt);
+      return repeat(patience, retriesRefusal, attempt);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "interrupted while waiting for " + description);
     }
   }
 
-  private <T> T repeat(Duration patience, Attempt<T> attempt) throws InterruptedException {
+  private <T> T repeat(Duration patience, BooleanSupplier retriesRefusal, Attempt<T> attempt)
+      throws InterruptedException {
     if (nodes.isEmpty()) {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "no address is known for " + description);
     }
@@ -84,7 +91,7 @@ final class Failover {
         failedAtNanos.remove(node);
         return result;
       } catch (Refusal refusal) {
-        if (refusal.kind() != Refusal.Kind.UNAVAILABLE) {
+        if (refusal.kind() != Refusal.Kind.UNAVAILABLE || !retriesRefusal.getAsBoolean()) {
           throw refusal;
         }
         reason = refusal;

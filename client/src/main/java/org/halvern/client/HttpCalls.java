@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.function.Predicate;
 import javax.net.ssl.SSLContext;
 import org.halvern.client.HalvernClient.BodyWriter;
 import org.jspecify.annotations.Nullable;
@@ -59,21 +58,38 @@ final class HttpCalls implements AutoCloseable {
 
   JsonNode call(Failover nodes, String method, String path, @Nullable Object body) {
     HttpRequest.Builder request = json(method, body).timeout(HalvernClient.DEFAULT_PATIENCE);
-    return exchange(nodes, path, request, patience, _ -> false).body();
+    return nodes.call(
+        patience,
+        node -> {
+          HttpRequest addressed = request.uri(node.resolve(path)).build();
+          return nodes.send(addressed, Reply.HANDLER, SILENCE, patience).body().requireSuccess();
+        });
   }
 
   /** Posts a query, for as long as its own timeout. The reply is a success, or incomplete. */
   Reply ask(Failover nodes, String path, QueryRequest query) {
-    return exchange(nodes, path, asking(query), query.timeout(), Reply::isIncomplete);
+    QueryAttempts attempts = new QueryAttempts(query);
+    return nodes.call(
+        query.timeout(),
+        attempts::retriesRefusal,
+        node -> {
+          HttpRequest addressed = asking(attempts.next()).uri(node.resolve(path)).build();
+          Reply reply = nodes.send(addressed, Reply.HANDLER, SILENCE, query.timeout()).body();
+          if (!reply.isIncomplete()) {
+            reply.requireSuccess();
+          }
+          return reply;
+        });
   }
 
   /** Likewise, for an answer that is streamed. */
   <T> T ask(Failover nodes, String path, QueryRequest query, Receiver<T> receiver) {
-    HttpRequest.Builder request = asking(query);
+    QueryAttempts attempts = new QueryAttempts(query);
     return nodes.call(
         query.timeout(),
+        attempts::retriesRefusal,
         node -> {
-          HttpRequest addressed = request.uri(node.resolve(path)).build();
+          HttpRequest addressed = asking(attempts.next()).uri(node.resolve(path)).build();
           HttpResponse<InputStream> response =
               nodes.send(
                   addressed, HttpResponse.BodyHandlers.ofInputStream(), SILENCE, query.timeout());
@@ -132,24 +148,6 @@ final class HttpCalls implements AutoCloseable {
   @Override
   public void close() {
     http.shutdownNow();
-  }
-
-  private static Reply exchange(
-      Failover nodes,
-      String path,
-      HttpRequest.Builder request,
-      Duration patience,
-      Predicate<Reply> isAnswerDespiteStatus) {
-    return nodes.call(
-        patience,
-        node -> {
-          HttpRequest addressed = request.uri(node.resolve(path)).build();
-          Reply reply = nodes.send(addressed, Reply.HANDLER, SILENCE, patience).body();
-          if (!isAnswerDespiteStatus.test(reply)) {
-            reply.requireSuccess();
-          }
-          return reply;
-        });
   }
 
   private HttpRequest.Builder asking(QueryRequest query) {

@@ -162,10 +162,28 @@ class HalvernClientTest {
   void patienceEndsWithTheLastReason() throws IOException {
     URI node = node(answering(503, "{\"error\":\"the ledger has no majority\"}"));
     try (var client = client(node)) {
-      var query = QueryRequest.of("x").withTimeout(Duration.ofMillis(300));
+      var query = QueryRequest.of("x").withTimeout(Duration.ofSeconds(4));
       assertThatThrownBy(() -> client.query(query)).hasMessage("the ledger has no majority");
     }
-    assertThat(bodies).hasSizeGreaterThan(1);
+    assertThat(bodies).hasSizeGreaterThan(1).filteredOn(body -> body.contains(":4000")).hasSize(1);
+  }
+
+  @Test
+  void aQueryThatIsRefusedLateIsNotTakenToTheOtherGateways() throws IOException {
+    var queries = new AtomicInteger();
+    HttpHandler overloaded =
+        exchange -> {
+          if (exchange.getRequestMethod().equals("POST")) {
+            queries.incrementAndGet();
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(250));
+          }
+          reply(exchange, 503, "{\"error\":\"overloaded\"}");
+        };
+    try (var client = client(node(overloaded), node(overloaded))) {
+      var query = QueryRequest.of("x").withTimeout(Duration.ofMillis(300));
+      assertThatThrownBy(() -> client.query(query)).hasMessage("overloaded");
+    }
+    assertThat(queries).hasValue(1);
   }
 
   @Test

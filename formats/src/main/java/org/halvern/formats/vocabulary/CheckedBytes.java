@@ -1,5 +1,6 @@
 package org.halvern.formats.vocabulary;
 
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import java.util.zip.Checksum;
@@ -10,7 +11,7 @@ import org.halvern.model.Refusal;
  * the same copy that feeds the whole file's. A read copies its blocks and checks the copy.
  */
 final class CheckedBytes {
-  private static final int BLOCK_BYTES = 512;
+  static final int BLOCK_BYTES = 512;
 
   private final ByteBuffer mapped;
   private final int[] checksums;
@@ -46,6 +47,28 @@ final class CheckedBytes {
       }
     }
     return ByteBuffer.wrap(copy, from - start, length).slice();
+  }
+
+  /** A range that is copied only as far as it is read. */
+  InputStream stream(int from, int length) {
+    return new InputStream() {
+      private int at = from;
+
+      @Override
+      public int read() {
+        byte[] one = new byte[1];
+        return read(one, 0, 1) < 0 ? -1 : one[0] & 0xFF;
+      }
+
+      @Override
+      public int read(byte[] target, int offset, int wanted) {
+        int left = from + length - at;
+        int count = Math.min(Math.min(wanted, left), BLOCK_BYTES - at % BLOCK_BYTES);
+        CheckedBytes.this.read(at, count).get(target, offset, count);
+        at += count;
+        return left == 0 ? -1 : count;
+      }
+    };
   }
 
   boolean isDamaged() {

@@ -128,7 +128,11 @@ public final class VocabularyFile implements Vocabulary {
   }
 
   public Concept concept(int place) {
-    return concepts(place, place + 1, List.of()).getFirst();
+    try {
+      return concept(record(place));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /**
@@ -144,8 +148,7 @@ public final class VocabularyFile implements Vocabulary {
       List<Concept> found = new ArrayList<>();
       for (int number = 0; number < records.count(); number++) {
         if (hasAll(words, text, records.start(number), records.start(number + 1))) {
-          CodedInputStream record = records.open(number);
-          found.add(new Concept(record.readString(), record.readString(), record.readUInt32()));
+          found.add(concept(records.open(number)));
         }
       }
       return found;
@@ -226,11 +229,22 @@ public final class VocabularyFile implements Vocabulary {
     return places;
   }
 
+  /** Read lazily: a broad concept's record has megabytes, and a search passes it for its code. */
   private CodedInputStream record(int place) throws IOException {
-    return records(place, place + 1).open(0);
+    IntBuffer offsets = offsets(place, place + 1);
+    return CodedInputStream.newInstance(
+        bytes.stream(HEADER_BYTES + offsets.get(0), offsets.get(1) - offsets.get(0)),
+        CheckedBytes.BLOCK_BYTES);
   }
 
   private Records records(int from, int to) throws IOException {
+    IntBuffer offsets = offsets(from, to);
+    int length = offsets.get(to - from) - offsets.get(0);
+    return new Records(offsets, bytes.read(HEADER_BYTES + offsets.get(0), length));
+  }
+
+  /** Where the records from one place up to another start, and where the last ends. */
+  private IntBuffer offsets(int from, int to) throws IOException {
     IntBuffer offsets = bytes.read(offsetsStart + 4 * from, 4 * (to - from + 1)).asIntBuffer();
     int end = 0;
     for (int number = 0; number < offsets.limit(); number++) {
@@ -238,7 +252,11 @@ public final class VocabularyFile implements Vocabulary {
       end = offsets.get(number);
     }
     check(end <= offsetsStart - HEADER_BYTES, "an offset is wrong");
-    return new Records(offsets, bytes.read(HEADER_BYTES + offsets.get(0), end - offsets.get(0)));
+    return offsets;
+  }
+
+  private static Concept concept(CodedInputStream record) throws IOException {
+    return new Concept(record.readString(), record.readString(), record.readUInt32());
   }
 
   /** Copies of neighbouring records, numbered from 0. */

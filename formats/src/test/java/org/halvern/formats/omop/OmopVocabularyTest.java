@@ -1,5 +1,6 @@
 package org.halvern.formats.omop;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,8 +9,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.halvern.formats.Notation;
 import org.halvern.formats.vocabulary.VocabularyBuilder;
@@ -61,6 +64,23 @@ class OmopVocabularyTest {
     assertThat(vocabulary.descendants("SNOMED:1")).isEmpty();
     assertThat(vocabulary.find("RXNORM:a7")).contains(new Concept("RXNORM:a7", "Ménière", 0));
     assertThat(vocabulary.links()).isEqualTo(3);
+  }
+
+  @Test
+  void lookingACodeUpReadsNoDescendantsOfAnother() throws IOException {
+    var links = new StringBuilder(ANCESTORS);
+    IntStream.range(1000, 11_000).forEach(id -> links.append("1,").append(id).append('\n'));
+    byte[] bytes = build(CONCEPTS, links.toString());
+    Path file = Files.write(folder.resolve("v"), bytes);
+    VocabularyFile vocabulary = VocabularyFile.open(file);
+    assertThat(vocabulary.descendants("SNOMED:10")).hasSize(10_002);
+
+    bytes[new String(bytes, ISO_8859_1).indexOf("SNOMED:10") + 5000]++;
+    Files.write(file, bytes, StandardOpenOption.WRITE);
+    assertThat(vocabulary.find("SNOMED:10")).contains(new Concept("SNOMED:10", "Bleed", 10_002));
+    assertThat(vocabulary.isDamaged()).isFalse();
+    assertThatThrownBy(() -> vocabulary.descendants("SNOMED:10")).hasMessageContaining("damaged");
+    assertThat(vocabulary.isDamaged()).isTrue();
   }
 
   @Test

@@ -63,9 +63,7 @@ final class BundleCommand extends HalvernCommand {
     if (revoke) {
       out().println("Revoked " + counted(bundles.revokeReplaced(nodes), "certificate") + ".");
     }
-    for (HostConfig host : config.hosts()) {
-      bundles.write(host, bundleOf(host));
-    }
+    bundles.write(this::bundleOf);
     out()
         .printf(
             "Wrote %s in %s. Copy each to its host, and run there:%n"

@@ -1,14 +1,20 @@
 package org.halvern.cli.install;
 
+import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Function;
 import org.halvern.node.auth.Principal;
 import org.halvern.node.auth.TokenFiles;
 import org.halvern.node.auth.Trust;
@@ -23,6 +29,8 @@ import org.halvern.node.config.NodeConfig;
  * so writing a bundle again changes only what the configuration changed.
  */
 public final class Bundles {
+  private static final int HOSTS_AT_ONCE = 16;
+
   private final ClusterDirectory source;
   private final ClusterConfig config;
   private final CertificateAuthority authority;
@@ -39,12 +47,16 @@ public final class Bundles {
     this.config = config;
     this.authority = CertificateAuthority.openOrCreate(source, config.id());
     source.createSecrets();
+    forEachHost(
+        host -> {
+          if (!Files.exists(statusTokenOf(host))) {
+            ClusterDirectory.writePrivately(
+                statusTokenOf(host), ClusterDirectory.newSecret() + "\n");
+          }
+        });
     Map<Principal, String> tokens = new LinkedHashMap<>();
     tokens.put(TokenFiles.ADMIN, source.readAdminToken());
     for (HostConfig host : config.hosts()) {
-      if (!Files.exists(statusTokenOf(host))) {
-        ClusterDirectory.writePrivately(statusTokenOf(host), ClusterDirectory.newSecret() + "\n");
-      }
       tokens.put(TokenFiles.host(host.name()), Files.readString(statusTokenOf(host)).strip());
     }
     this.tokenHashes = TokenFiles.render(tokens);
@@ -55,12 +67,17 @@ public final class Bundles {
     return bundle.root().resolve("status.token");
   }
 
-  /**
-   * Writes or updates one bundle. Each file is replaced in one step, so its nodes may be running.
-   */
-  public void write(HostConfig host, ClusterDirectory bundle)
+  /** Writes or updates every bundle. Each file is replaced in one step, so nodes may be running. */
+  public void write(Function<HostConfig, ClusterDirectory> bundleOf)
       throws IOException, GeneralSecurityException {
-    if (Files.exists(bundle.configFile()) && !bundle.readConfig().id().equals(config.id())) {
+    forEachHost(host -> write(host, bundleOf.apply(host)));
+  }
+
+  private void write(HostConfig host, ClusterDirectory bundle)
+      throws IOException, GeneralSecurityException {
+    if (Files.exists(bundle.configFile())
+        && Files.mismatch(source.configFile(), bundle.configFile()) >= 0
+        && !bundle.readConfig().id().equals(config.id())) {
       throw new ConfigException(bundle.root() + " belongs to another cluster");
     }
     copyTlsFile("ca.crt", bundle);
@@ -101,6 +118,33 @@ public final class Bundles {
   /** See {@link CertificateAuthority#revokeReplaced}. */
   public int revokeReplaced(List<NodeConfig> nodes) throws IOException, GeneralSecurityException {
     return authority.revokeReplaced(nodes);
+  }
+
+  private interface HostWork {
+    void run(HostConfig host) throws IOException, GeneralSecurityException;
+  }
+
+  /** Side by side, since nearly all of the time is spent waiting for the disk to sync. */
+  private void forEachHost(HostWork work) throws IOException, GeneralSecurityException {
+    List<Future<?>> outcomes = new ArrayList<>();
+    try (ExecutorService writers = Executors.newFixedThreadPool(HOSTS_AT_ONCE)) {
+      for (HostConfig host : config.hosts()) {
+        outcomes.add(
+            writers.submit(
+                () -> {
+                  work.run(host);
+                  return host;
+                }));
+      }
+    }
+    for (Future<?> outcome : outcomes) {
+      if (outcome.state() == Future.State.FAILED) {
+        Throwable failure = outcome.exceptionNow();
+        Throwables.throwIfInstanceOf(failure, IOException.class);
+        Throwables.throwIfUnchecked(failure);
+        throw new GeneralSecurityException(failure);
+      }
+    }
   }
 
   private Path statusTokenOf(HostConfig host) {

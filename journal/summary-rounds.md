@@ -57,5 +57,8 @@ its runs' ends, so the merge asked about the whole history again. The site now s
 
 **Sweeps without branches.** Which of two sets of like size advances is a coin toss. Writing the union and the window sweep with masks took 5 to 11% off four dense shapes (two alternating runs, on a busy machine).
 
+**Sweeping the first four starts alone first**, for a match or a witness, should have spared most of a dense member's work. It saved 9% on `list-to-list`, 2 to 6% on `three-systems` and nothing on three other shapes,
+because the instants must be read either way. It was not kept.
+
 The first profile of everyday queries was a surprise: 21% of all CPU was one load instruction, a cache miss on a patient's times, and the algebra hardly showed.
 Cursors now get the whole list of patients and read ahead. Uniting 40 sites' summaries one after another was 18% of adversarial CPU, and is now pairwise.

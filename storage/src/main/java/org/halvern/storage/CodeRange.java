@@ -11,6 +11,8 @@ final class CodeRange {
   /** Above every code, since UTF-8 has no such byte. */
   private static final byte ABOVE_ALL = (byte) 0xFF;
 
+  static final CodeRange EVERY_CODE = of(new Selector.Prefix(""));
+
   final byte[] from;
   final byte[] to;
   final EventFilter filter;

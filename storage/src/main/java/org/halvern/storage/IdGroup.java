@@ -1,7 +1,6 @@
 package org.halvern.storage;
 
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.halvern.storage.codec.KeyIndex;
 import org.halvern.storage.codec.KeyLocator;
@@ -12,7 +11,7 @@ final class IdGroup {
   record Place(IdGroup group, int member) {}
 
   final KeyLocator locator;
-  private final AtomicInteger users = new AtomicInteger(1);
+  private final Users users = new Users();
   private final AtomicLong goneRows = new AtomicLong();
   private long addedRows;
   private volatile boolean retired;
@@ -57,11 +56,11 @@ final class IdGroup {
 
   /** Adds a user, unless the last one has already gone. */
   boolean tryRetain() {
-    return users.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+    return users.tryAdd();
   }
 
   void release() {
-    if (users.decrementAndGet() == 0) {
+    if (users.remove()) {
       locator.close();
     }
   }

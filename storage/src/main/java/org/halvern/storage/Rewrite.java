@@ -6,9 +6,8 @@ import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.predicates.LongPredicate;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
@@ -149,59 +148,23 @@ final class Rewrite implements AutoCloseable {
     return outputs.stream().map(segment -> Layer.of(segment, Kills.NONE)).toList();
   }
 
-  /**
-   * Swaps the outputs in, carrying over the kills that the inputs suffered meanwhile. It gives up
-   * if a bulk load killed some of them, as there may be too many to carry while writes wait.
-   * Returns the segments that it added.
-   */
+  /** Makes the {@link Swap}, unless that gives up, and returns the segments that it added. */
   List<Segment> install(StoreHead head) {
     List<Segment> installed = List.copyOf(outputs);
+    var swap = new Swap(inputs, installed, retention);
     List<Layer> replaced;
     synchronized (head) {
       StoreState state = head.state();
-      Map<RowSource, Kills> copiedKills = new HashMap<>();
-      inputs.forEach(layer -> copiedKills.put(layer.source(), layer.kills()));
-      var carried = new Admission(state.withLayers(List.of(), List.of())); // It judges nothing.
-      for (Layer layer : state.layers()) {
-        Kills copied = copiedKills.get(layer.source());
-        if (copied != null) {
-          if (copied.masses().size() != layer.kills().masses().size()) {
-            return List.of();
-          }
-          layer.kills().forEachSince(copied, (row, kill) -> carry(layer, row, kill, carried));
-        }
+      Optional<StoreState> swapped = swap.applyTo(state);
+      if (swapped.isEmpty()) {
+        return List.of();
       }
-      replaced =
-          state.segments().stream().filter(l -> copiedKills.containsKey(l.source())).toList();
-      head.publish(
-          state
-              .withLayers(
-                  state.segments().stream().filter(l -> !replaced.contains(l)).toList(),
-                  state.tails().stream().filter(l -> !copiedKills.containsKey(l.source())).toList())
-              .plusSegments(
-                  outputs.stream().map(s -> carried.addKills(Layer.of(s, Kills.NONE))).toList()));
+      replaced = state.segments().stream().filter(swap::replaces).toList();
+      head.publish(swapped.get());
       outputs.clear();
     }
     StoreHead.release(replaced);
     return installed;
-  }
-
-  private void carry(Layer from, int row, long kill, Admission carried) {
-    RowSource source = from.source();
-    var id = new EventId(source.id(row));
-    int patient = source.patient(row);
-    long born = retention.simplify(source.born(row));
-    for (Segment output : outputs) {
-      if (output.moments.firstPatient <= patient && patient <= output.moments.lastPatient) {
-        output.find(
-            id,
-            copy -> {
-              if (output.revision(copy) == source.revision(row) && output.born(copy) == born) {
-                carried.kill(output, copy, kill);
-              }
-            });
-      }
-    }
   }
 
   @Override

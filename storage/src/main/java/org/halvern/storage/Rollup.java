@@ -111,11 +111,16 @@ final class Rollup {
     out.putSection(Arrays.stream(seriesBounds.toArray()).asLongStream().toArray());
     int[] rowsOfMoment = new int[rowBounds.isEmpty() ? 0 : moments];
     for (int i = 0; i < rowBounds.size(); i += 2) {
-      Arrays.fill(rowsOfMoment, 0);
-      for (int row = rowBounds.get(i); row < rowBounds.get(i + 1); row++) {
-        rowsOfMoment[momentOfRow.applyAsInt(row)]++;
-      }
+      countRows(rowBounds.get(i), rowBounds.get(i + 1), momentOfRow, rowsOfMoment);
       write(rowsOfMoment, out);
+    }
+  }
+
+  private static void countRows(
+      int from, int to, IntUnaryOperator momentOfRow, int[] rowsOfMoment) {
+    Arrays.fill(rowsOfMoment, 0);
+    for (int row = from; row < to; row++) {
+      rowsOfMoment[momentOfRow.applyAsInt(row)]++;
     }
   }
 

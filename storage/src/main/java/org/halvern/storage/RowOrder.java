@@ -84,16 +84,21 @@ final class RowOrder {
 
   /** Writes each row's time and number, grouped by patient, and returns where each group ends. */
   private int[] groupByPatient(OffHeap grouped) {
-    int[] next = new int[lastPatient - firstPatient + 1];
-    for (int row = 0; row < rows.size(); row++) {
-      next[rows.patient(row) - firstPatient]++;
-    }
+    int[] next = rowsOfEachPatient();
     CountingSort.countsToStarts(next);
     for (int row = 0; row < rows.size(); row++) {
       grouped.setLong(
           next[rows.patient(row) - firstPatient]++, KeyIndex.entry(rows.time(row) - earliest, row));
     }
     return next;
+  }
+
+  private int[] rowsOfEachPatient() {
+    int[] counts = new int[lastPatient - firstPatient + 1];
+    for (int row = 0; row < rows.size(); row++) {
+      counts[rows.patient(row) - firstPatient]++;
+    }
+    return counts;
   }
 
   private void deal(long[] timeline, int count, int slot, Moments.Writer moments, Dealer dealer) {

@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import org.halvern.storage.codec.IdColumn;
 import org.halvern.storage.codec.KeyIndex;
@@ -44,7 +43,7 @@ final class Segment extends RowSource {
 
   private final PackedColumn revisions;
   private final long[] stampRange;
-  private final AtomicInteger users = new AtomicInteger(1);
+  private final Users users = new Users();
 
   /** Added to every birth. A bulk load's rows are all born at 0 until it is adopted. */
   private long adoptedAt;
@@ -127,11 +126,11 @@ final class Segment extends RowSource {
 
   /** Adds a user, unless the last one has already gone. */
   boolean tryRetain() {
-    return users.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+    return users.tryAdd();
   }
 
   void release() {
-    if (users.decrementAndGet() == 0) {
+    if (users.remove()) {
       IdGroup.Place last = place;
       if (last != null) {
         last.group().noteGone(rows);

@@ -15,10 +15,10 @@ final class SeriesDrafts {
   private final List<SeriesTable.Draft> all = new ArrayList<>();
 
   /** The latest series for each hash, found in two cache misses where the map takes five. */
-  private final SeriesTable.@Nullable Draft[] recent = new SeriesTable.Draft[1 << 15];
+  private final SeriesTable.@Nullable Draft[] recent = new SeriesTable.Draft[1 << 17];
 
   SeriesTable.Draft of(String code, String unit) {
-    int slot = (code.hashCode() * 0x9E3779B9 + unit.hashCode()) >>> 8 & (recent.length - 1);
+    int slot = ((code.hashCode() + 31 * unit.hashCode()) * 0x9E3779B9) >>> 12 & (recent.length - 1);
     SeriesTable.Draft draft = recent[slot];
     if (draft == null || !draft.code.equals(code) || !draft.unit.equals(unit)) {
       draft = byName.computeIfAbsent(new Name(code, unit), this::add);

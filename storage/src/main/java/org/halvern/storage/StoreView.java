@@ -1,13 +1,9 @@
 package org.halvern.storage;
 
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.halvern.model.Event;
 import org.halvern.model.Timelines;
@@ -19,8 +15,6 @@ import org.halvern.storage.codec.PackedColumn;
  * it nor its selections and cursors may be used.
  */
 public final class StoreView implements Timelines, AutoCloseable {
-  private static final CodeRange EVERY_CODE = CodeRange.of(new Selector.Prefix(""));
-
   private final StoreHead.Pin pin;
   private final PatientTable patients;
   private final ReadCache cache;
@@ -51,45 +45,21 @@ public final class StoreView implements Timelines, AutoCloseable {
 
   @Override
   public boolean hasEvents(Selector.Named code) {
-    CodeRange range = CodeRange.of(code);
-    for (SegmentView view : segments) {
-      int first = view.segment.series.firstIn(range, 0);
-      if (view.hasLiveRow(first, view.segment.series.endOf(range, first), false)) {
-        return true;
-      }
-    }
-    boolean[] found = {false};
-    forEachInTails(range, row -> found[0] = true);
-    return found[0];
+    return catalog().hasEvents(code);
   }
 
   @Override
   public Map<String, Set<String>> units(Selector.Named code) {
-    CodeRange range = CodeRange.of(code);
-    Map<String, Set<String>> units = new HashMap<>();
-    for (SegmentView view : segments) {
-      SeriesTable table = view.segment.series;
-      int first = table.firstIn(range, 0);
-      int end = table.endOf(range, first);
-      for (int series = first; series < end; series++) {
-        if (table.hasValues(series)
-            && (view.allLive || view.hasLiveRow(series, series + 1, true))) {
-          addUnit(units, table.codes.get(series), table.unit(series));
-        }
-      }
-    }
-    forEachInTails(
-        range,
-        row -> {
-          if (!Double.isNaN(row.content.value())) {
-            addUnit(units, row.content.code(), row.content.unit());
-          }
-        });
-    return units;
+    return catalog().units(code);
   }
 
-  private static void addUnit(Map<String, Set<String>> units, String code, String unit) {
-    units.computeIfAbsent(code, _ -> new TreeSet<>()).add(unit);
+  /** Every code that has a live event, in order. */
+  public List<CodeUsage> codes() {
+    return catalog().codes();
+  }
+
+  private CodeCatalog catalog() {
+    return new CodeCatalog(segments, tails);
   }
 
   /** Streams every live event, in no set order. */
@@ -99,7 +69,10 @@ public final class StoreView implements Timelines, AutoCloseable {
         exportSeries(view, series, sink);
       }
     }
-    forEachInTails(EVERY_CODE, row -> sink.accept(eventOf(row.id, row.revision, row.content)));
+    for (TailView tail : tails) {
+      tail.forEachLive(
+          CodeRange.EVERY_CODE, row -> sink.accept(eventOf(row.id, row.revision, row.content)));
+    }
   }
 
   private void exportSeries(SegmentView view, int series, Consumer<Event> sink) {
@@ -132,41 +105,6 @@ public final class StoreView implements Timelines, AutoCloseable {
         content.time(),
         content.value(),
         content.unit());
-  }
-
-  /** Every code that has a live event, in order. */
-  public List<CodeUsage> codes() {
-    Map<String, CodeUsage> usage = new HashMap<>();
-    for (SegmentView view : segments) {
-      SeriesTable table = view.segment.series;
-      for (int series = 0; series < table.size(); series++) {
-        String code = table.codes.get(series);
-        if (!code.isEmpty() && view.hasLiveRow(series, series + 1, false)) {
-          int rows = table.firstRow(series + 1) - table.firstRow(series);
-          addUsage(usage, code, table.unit(series), rows, table.patients(series));
-        }
-      }
-    }
-    forEachInTails(
-        EVERY_CODE, row -> addUsage(usage, row.content.code(), row.content.unit(), 1, 1));
-    return List.copyOf(new TreeMap<>(usage).values());
-  }
-
-  private static void addUsage(
-      Map<String, CodeUsage> usage, String code, String unit, long events, long patients) {
-    CodeUsage known = usage.getOrDefault(code, new CodeUsage(code, new TreeSet<>(), 0, 0));
-    SortedSet<String> units = known.units();
-    if (!unit.isEmpty()) {
-      units.add(unit);
-    }
-    usage.put(
-        code, new CodeUsage(code, units, known.events() + events, known.patients() + patients));
-  }
-
-  private void forEachInTails(CodeRange range, Consumer<Tail.Row> action) {
-    for (TailView tail : tails) {
-      tail.forEachLive(range, action);
-    }
   }
 
   @Override

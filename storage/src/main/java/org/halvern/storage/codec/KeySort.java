@@ -36,16 +36,21 @@ final class KeySort {
 
   /** Returns where each pile ends. */
   private int[] deal(OffHeap keys, int rows) {
-    int[] next = new int[1 << (ENTRY_BITS - pileShift)];
-    for (int row = 0; row < rows; row++) {
-      next[(int) (KeyIndex.entry(keys.getLong(row), 0) >>> pileShift)]++;
-    }
+    int[] next = rowsOfEachPile(keys, rows);
     CountingSort.countsToStarts(next);
     for (int row = 0; row < rows; row++) {
       long entry = KeyIndex.entry(keys.getLong(row), row);
       piles.setLong(next[(int) (entry >>> pileShift)]++, entry);
     }
     return next;
+  }
+
+  private int[] rowsOfEachPile(OffHeap keys, int rows) {
+    int[] counts = new int[1 << (ENTRY_BITS - pileShift)];
+    for (int row = 0; row < rows; row++) {
+      counts[(int) (KeyIndex.entry(keys.getLong(row), 0) >>> pileShift)]++;
+    }
+    return counts;
   }
 
   private long[] sortPile(int start, int end) {

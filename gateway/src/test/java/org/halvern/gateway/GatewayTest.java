@@ -41,7 +41,11 @@ class GatewayTest {
 
   @BeforeEach
   void start(@TempDir Path folder) throws IOException {
-    GatewaySettings settings = new GatewaySettings(8, 2, 1024, 64 << 20, 10, Refinement.DEFAULT);
+    start(folder, /* sharePatients= */ 10);
+  }
+
+  private void start(Path folder, int sharePatients) throws IOException {
+    var settings = new GatewaySettings(8, 2, 1024, 64 << 20, sharePatients, Refinement.DEFAULT);
     cluster = new FakeCluster(folder, new MemorySites(EVENTS), settings);
     metrics = cluster.gateway("gateway-1").metrics();
   }
@@ -236,7 +240,11 @@ class GatewayTest {
   }
 
   @Test
-  void fourHundredAtOnceAreAllAnswered() throws IOException {
+  void fourHundredAtOnceAreAllAnswered(@TempDir Path folder) throws IOException {
+    // A share for each gateway. Dozens of tiny ones would only measure this machine's speed.
+    cluster.close();
+    start(folder, /* sharePatients= */ 200);
+    awaitSecondGateway();
     List<CompletableFuture<Reply>> replies = new ArrayList<>();
     for (int i = 0; i < 400; i++) {
       replies.add(cluster.submit(Map.of("query", QUERY, "timeoutMs", 60_000)));

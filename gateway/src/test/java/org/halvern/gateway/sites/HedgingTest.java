@@ -171,6 +171,7 @@ class HedgingTest {
 
   @Test
   void aReplicaThatAnswersPingsButLagsItsRoundIsHedged() {
+    replicas.values().forEach(replica -> replica.linkMillis = 0); // The wait is thrice the pace.
     replicas.get("b-1").workMillis = FakeReplica.FOREVER_MILLIS;
     assertThat(repliers(whole("a", "b", "c"))).containsExactly("a-1", "b-2", "c-1");
     assertThat(tookMillis).isLessThan(1000);

@@ -40,3 +40,19 @@ at once, and waits briefly for them.
 We also made failover slower ourselves. A leaderless replica surveys its peers on the same thread that verifies a new leader, and a paused peer
 kept that survey waiting 1.5 s. With the leader paused, writes stopped for 3.0 and 4.0 s. The survey now ends when the replica is elected, and the
 floor is fetched as soon as the leader falls silent: 1.1 to 2.2 s in eight pauses. The machine was less busy the second time (load 60 to 120 against 100 to 150).
+
+## Two more, from running the tests on two starved cores
+
+**A heartbeat committed an entry that it had not checked.** A replica of a new group stayed one entry behind for good. With no previous entry in a request, Ratis takes the previous index for 0 and not -1,
+so a bare heartbeat commits entry 0. A founder that had won term 1 and lost it before sending anything thus committed its own first entry, and could never take its successor's. We lower the commit index of such requests
+before Ratis sees them. `NewLeaderTest.aHeartbeatDoesNotCommitTheFirstEntryOfADeposedFounder` shows the same stuck state without that.
+
+**Two candidates pass each other's pre-vote, and then split the vote.** With a round trip of a second that is common, and one run found no leader in 30 s. Now the candidate whose name sorts first
+turns the other's pre-vote down, once, and an answer that comes after its round was given up also lengthens the timeout. From killing the leader of three to the next one, 100 times each, with 500 ms added to every message:
+
+| | median | 90th percentile | slowest |
+| --- | --- | --- | --- |
+| before | 8.1 s | 14.1 s | over 30 s |
+| after | 5.2 s | 7.4 s | 12.1 s |
+
+The first version turned a rival down while *any* request for a vote was open. One to a paused leader stays open for the whole round, so that would have slowed the commonest failover; only a request to the rival counts.

@@ -14,7 +14,7 @@ import org.halvern.node.Deadline;
  */
 final class ElectionPatience {
   private static final Duration SLOW_VOTE = RaftSettings.HEARTBEAT.multipliedBy(2);
-  private static final Duration LONGER_TIMEOUT = Duration.ofSeconds(3);
+  static final Duration LONGER_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration LASTS = Duration.ofSeconds(20);
 
   private final Member member;

@@ -50,6 +50,7 @@ final class Member implements AutoCloseable {
   private final RaftServer.Division division;
   private final FloorGate floorGate = new FloorGate(this);
   private final ElectionPatience patience = new ElectionPatience(this);
+  private final Candidacy candidacy = new Candidacy(this);
   private final Map<String, Appender> appenders = new ConcurrentHashMap<>();
   private final RaftInbox inbox;
   private final Leadership leadership;
@@ -109,6 +110,10 @@ final class Member implements AutoCloseable {
 
   ElectionPatience patience() {
     return patience;
+  }
+
+  Candidacy candidacy() {
+    return candidacy;
   }
 
   DivisionProperties timeouts() {

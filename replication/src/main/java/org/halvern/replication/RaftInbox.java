@@ -44,6 +44,9 @@ final class RaftInbox {
     RequestVoteRequestProto request =
         RequestVoteRequestProto.parseFrom(message.asReadOnlyByteBuffer());
     admit(caller, request.getServerRequest());
+    if (member.candidacy().goesBefore(caller, request)) {
+      throw Waits.unavailable(parts.peers().self() + " is a candidate too");
+    }
     RequestVoteReplyProto reply = member.server().requestVote(request);
     if (!request.getPreVote()) {
       parts.raftFolder().sync();
@@ -156,7 +159,7 @@ final class RaftInbox {
   }
 
   private PeerReply pass(AppendEntriesRequestProto request, boolean stalled) throws IOException {
-    AppendEntriesReplyProto raft = member.server().appendEntries(request);
+    AppendEntriesReplyProto raft = member.server().appendEntries(withCheckedCommit(request));
     parts.raftFolder().syncIfChanged(raft.getTerm());
     Mark applied = parts.applier().progress().history().mark();
     boolean checked =
@@ -174,6 +177,18 @@ final class RaftInbox {
             .setStalled(stalled)
             .setLowOnDisk(parts.space().isLow());
     return reply(raft.toByteArray()).setAppend(state).build();
+  }
+
+  /**
+   * Without a previous entry, Ratis 3.3.0 commits one entry more than the request shows to be the
+   * leader's. A bare heartbeat would commit a rival founder's first entry, for good.
+   */
+  private static AppendEntriesRequestProto withCheckedCommit(AppendEntriesRequestProto request) {
+    return request.hasPreviousLog()
+        ? request
+        : request.toBuilder()
+            .setLeaderCommit(Math.min(request.getLeaderCommit(), request.getEntriesCount() - 1))
+            .build();
   }
 
   private void admit(String caller, RaftRpcRequestProto header) {

@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -71,10 +72,19 @@ public final class RaftTransport implements ServerFactory, RaftServerRpc {
     }
     ByteString message = UnsafeByteOperations.unsafeWrap(request.toByteArray());
     long startNanos = System.nanoTime();
-    ByteBuffer reply =
-        call(request.getServerRequest(), PeerRequest.newBuilder().setRaftVote(message));
-    member.patience().noteVote(Duration.ofNanos(System.nanoTime() - startNanos));
-    return RequestVoteReplyProto.parseFrom(reply);
+    CompletableFuture<PeerReply> reply =
+        send(request.getServerRequest(), PeerRequest.newBuilder().setRaftVote(message));
+    // An answer that comes after Ratis gave the round up is the surest sign of a slow link.
+    var _ =
+        reply.thenRun(
+            () -> member.patience().noteVote(Duration.ofNanos(System.nanoTime() - startNanos)));
+    String voter = recipient(request.getServerRequest());
+    member.candidacy().beginAsking(voter);
+    try {
+      return RequestVoteReplyProto.parseFrom(await(reply));
+    } finally {
+      member.candidacy().endAsking(voter);
+    }
   }
 
   @Override
@@ -82,7 +92,7 @@ public final class RaftTransport implements ServerFactory, RaftServerRpc {
       throws IOException {
     ByteString message = UnsafeByteOperations.unsafeWrap(request.toByteArray());
     ByteBuffer reply =
-        call(request.getServerRequest(), PeerRequest.newBuilder().setRaftCampaign(message));
+        await(send(request.getServerRequest(), PeerRequest.newBuilder().setRaftCampaign(message)));
     member.leadership().onSuccessorCalled();
     return StartLeaderElectionReplyProto.parseFrom(reply);
   }
@@ -131,12 +141,21 @@ public final class RaftTransport implements ServerFactory, RaftServerRpc {
   @Override
   public void close() {}
 
-  private ByteBuffer call(RaftRpcRequestProto header, PeerRequest.Builder request)
-      throws IOException {
-    String node = MemberIds.node(header.getReplyId().toStringUtf8());
+  private CompletableFuture<PeerReply> send(
+      RaftRpcRequestProto header, PeerRequest.Builder request) {
+    return member
+        .parts()
+        .peers()
+        .send(recipient(header), request.build(), ElectionPatience.LONGER_TIMEOUT);
+  }
+
+  private static String recipient(RaftRpcRequestProto header) {
+    return MemberIds.node(header.getReplyId().toStringUtf8());
+  }
+
+  private static ByteBuffer await(CompletableFuture<PeerReply> reply) throws IOException {
     try {
-      PeerReply reply = member.parts().peers().call(node, request, RaftSettings.ELECTION_TIMEOUT);
-      return reply.getRaft().asReadOnlyByteBuffer();
+      return Waits.get(reply, ElectionPatience.LONGER_TIMEOUT).getRaft().asReadOnlyByteBuffer();
     } catch (Refusal e) {
       throw new IOException(e.getMessage(), e);
     }

@@ -1,5 +1,6 @@
 package org.halvern.replication;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.halvern.replication.TestGroup.await;
 import static org.halvern.replication.TestGroup.never;
 
@@ -7,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.halvern.replication.TestNetwork.Packet;
 import org.junit.jupiter.api.Test;
@@ -69,6 +71,54 @@ class NewLeaderTest {
 
       group.write(1);
       group.awaitAgreement();
+    }
+  }
+
+  @Test
+  void aHeartbeatDoesNotCommitTheFirstEntryOfADeposedFounder() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3, Tuning.DEFAULT)) {
+      AtomicReference<String> first = new AtomicReference<>();
+      group.network.lost =
+          packet -> {
+            if (packet.request().hasAppend()) {
+              first.compareAndSet(null, packet.from());
+            }
+            return packet.from().equals(first.get()) || packet.to().equals(first.get());
+          };
+      for (String node : group.nodes) {
+        Replicas.bootstrap(group.dataDir(node));
+      }
+      group.start(group.nodes);
+      group.write(1);
+
+      String deposed = first.get();
+      group.network.lost = packet -> packet.to().equals(deposed) && entriesIn(packet) > 0;
+      await(
+          "it hears a heartbeat",
+          () ->
+              group
+                  .replica(deposed)
+                  .status()
+                  .leaderNode()
+                  .filter(node -> !node.equals(deposed))
+                  .isPresent());
+      group.network.heal();
+
+      group.awaitAgreement();
+    }
+  }
+
+  /** A goes before B whenever both ask for votes, but A's requests are lost. */
+  @Test
+  void aCandidateThatNobodyHearsDoesNotKeepAnotherFromWinning() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3, Tuning.DEFAULT)) {
+      group.network.lost = packet -> packet.from().equals("a") && packet.request().hasRaftVote();
+      Replicas.bootstrap(group.dataDir("a"));
+      Replicas.bootstrap(group.dataDir("b"));
+
+      group.start("a", "b");
+
+      assertThat(group.leader()).isEqualTo("b");
     }
   }
 

@@ -33,3 +33,21 @@ several rows of one visit. So a rollup keeps each set moment's exact count.
 
 **Left on the table.** Fetching times is still a quarter to a third of the profile. Storing times beside the postings of mid-frequency codes would remove those misses, but only
 1 byte an event is left of the 20.
+
+## Times without a directory
+
+Once segments were [copied into memory](damage-under-a-running-node.md), their layout there no longer had to be the one on disk. A profile showed that fetching times was still 30% of storage's work,
+and a third of that was finding each time's block in the column's directory: a second cache miss. Times are now repacked at one width when a segment is opened. In the same change, values of up to
+18 bits are compared several to a word, and cursors pass over the patients for whom a segment has nothing.
+
+`Reads 600000 moments live`, 400 queries, mean ms, each pair of JVMs running at the same time at a load average of about 100:
+
+| | Everyday | Heavy | Adversarial |
+| --- | --- | --- | --- |
+| Before | 2.13 | 30.9 | 27.5 |
+| After | 1.85 | 24.5 | 21.3 |
+| Before, with live writes | 2.76 | 44.7 | 33.5 |
+| After | 2.40 | 38.5 | 26.0 |
+
+**What did not help.** Handing a cursor's buffers from segment to segment, decoding two postings a load, listing a bitset's bits eight at a time, and scaling times in the loop that fetches them,
+tried together: 1.80, 23.4 and 20.5 ms became 1.81, 25.3 and 21.2. All four were dropped. The largest cost left is one miss for each time, 18% of the profile.

@@ -91,7 +91,7 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
   }
 
   /**
-   * Half of the memory is divided among the heaps, and the rest is left to mapped segments. The
+   * Half of the memory is divided among the heaps, and the rest is left to the timelines. The
    * floors may add up to more: they are ceilings that only the few large sites come near.
    */
   long heapMiB(NodeConfig node) {

@@ -1,0 +1,48 @@
+# Damage under a running node
+
+**Problem.** Segments were verified once and then mapped. A mapping shows whatever the file holds now, so bytes that changed later went straight into answers until a background
+check reached them: four minutes for timelines on the largest site, an hour for ids. A file that was cut short made reads fault. The fault checker's `live-corruption` got wrong answers this way.
+
+**Options**, compared on paper.
+
+| | Why not, or why |
+| --- | --- |
+| Check faster in the background | Any interval leaves a window. |
+| Compare size and modification time before each reply | A failing disk changes neither, and a page that the system evicts and reads again is never seen. |
+| Check, before a reply leaves, the blocks that it read | A change can come and go between the read and the check, and garbage can crash or hang a reader first. A query fetches 4 bytes from each of many scattered places, so it would check nearly every page of the times. |
+| Copy and check a page for each read | Sound, but a read of 20 ns becomes one of microseconds. |
+| Copy everything into memory | Sound, but 19 bytes an event: 21 GB of a full-size node's 24. |
+| **Copy what queries read, and check pages of the rest** | Chosen. Queries read 5 of the 19 bytes. The other 14 are two columns, ids and their index, which are read rarely or in order. |
+
+The pages' checksums are taken in the pass that verifies the whole file, and kept in memory. So no format changed, and stored folders open as they are.
+
+Pages are read with `RandomAccessFile`. Copying them from a mapping would save a system call, but a short file or a bad sector then raises a signal. A `FileChannel` is closed for all
+threads when one is interrupted.
+
+**What it cost queries: nothing, and they got faster.** Anonymous memory can be asked for in huge pages, which the mapped files were not getting. `experiments/summary-rounds`, 300,000 patients at 60 sites,
+300 queries, CPU ms a query, one run each, both JVMs running at the same time on a 32-core AMD EPYC at a load average of 50 to 60:
+
+| | Sites, mapped (a410f5c) | Sites, copied | Merge, mapped | Merge, copied |
+| --- | --- | --- | --- | --- |
+| Everyday | 35.5 | 28.2 | 11.8 | 11.6 |
+| Heavy | 613 | 495 | 149 | 144 |
+| Adversarial | 458 | 347 | 186 | 179 |
+
+The merge reads no segment, so it is the control. A first comparison ran one JVM after the other while the machine's load was rising, and showed the copy 13 to 26% *slower*.
+We did not separate the huge pages' share of the gain from the rest.
+
+**What it cost writes.** `experiments/storage-layouts/run Writes 48 500000` and `Loads 300000 4`, side by side in the same way:
+
+| | Mapped | Checked pages |
+| --- | --- | --- |
+| A live event, with locators | 2.4 to 4.6 µs | 4.3 to 5.5 µs |
+| The same before they are built, asking 48 segments | 33 µs | 125 µs |
+| A load's id check, an event | 12 to 76 ns | 30 to 111 ns |
+| The same for a file loaded again | 1.3 µs | 1.4 µs |
+
+So a lookup on disk costs about 2 µs more. Locators used to start at eight large segments, and now start at one. The index of a small segment, which has no locator, is copied into memory.
+
+**What it cost operators.** A store no longer degrades when it outgrows memory: the process would be killed. So a load that would not fit is refused, and a merge is halved until it fits.
+
+**A second hole, found on the way.** A replica takes its own checksum of each file when a checkpoint first holds it, and a backup was verified against that. A segment damaged before then passed,
+and the backup would have failed only on restore. Backups now check each store file's own checksum on the bytes as they are sent.

@@ -108,7 +108,7 @@ class OmopVocabularyTest {
         .hasMessageEndingWith("line 5, column 1: concept 1 is both SNOMED:10 and SNOMED:11");
     assertThatThrownBy(() -> build(CONCEPTS + "4,Cut\n", ANCESTORS))
         .hasMessageContaining("line 5, column 3: the row has 2 fields");
-    assertThatThrownBy(() -> build("", ANCESTORS)).hasMessageEndingWith("has no concept_id");
+    assertThatThrownBy(() -> build("", ANCESTORS)).hasMessageContaining("the file is empty");
   }
 
   @Test

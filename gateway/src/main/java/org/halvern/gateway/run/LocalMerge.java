@@ -1,7 +1,6 @@
 package org.halvern.gateway.run;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +20,7 @@ import org.halvern.match.wire.ShareRequest;
 import org.halvern.match.wire.SitePresence;
 import org.halvern.match.wire.Task;
 import org.halvern.model.query.Selector;
+import org.halvern.node.rpc.Codec;
 import org.halvern.node.summaries.SiteCalls;
 import org.halvern.node.work.Scheduler;
 import org.slf4j.Logger;
@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 
 /** Runs the match module's rounds on this gateway's connections, cores and memory. */
 final class LocalMerge implements Sites, AutoCloseable {
-  /** A reply is held as it came, parsed, and indexed by patient. */
+  /** A reply is held as it came, unpacked, and indexed by patient. */
   private static final int HEAP_PER_REPLY_BYTE = 3;
 
   /** A patient's row at a site, with its questions and its places in the answers. */
@@ -125,10 +125,6 @@ final class LocalMerge implements Sites, AutoCloseable {
   }
 
   private static MatchReply parse(ByteString reply) {
-    try {
-      return MatchReply.parseFrom(reply);
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("a site sent a malformed reply", e);
-    }
+    return Codec.parseSharing(MatchReply.parser(), reply);
   }
 }

@@ -16,6 +16,7 @@ import org.halvern.model.Directory;
 import org.halvern.model.SiteVersion;
 import org.halvern.model.Snapshot;
 import org.halvern.node.config.Role;
+import org.halvern.node.rpc.Codec;
 import org.halvern.node.rpc.RpcCall;
 import org.halvern.node.rpc.RpcMethod;
 import org.halvern.node.rpc.RpcServer;
@@ -26,7 +27,11 @@ import org.halvern.node.work.Priority;
 /** Merges shares of other gateways' queries. */
 public final class ShareService {
   static final RpcMethod<ShareCall, ShareNews> MERGE =
-      RpcMethod.streaming("gateway.v1/Merge", ShareCall.parser(), ShareNews.parser(), Role.GATEWAY);
+      RpcMethod.streaming(
+          "gateway.v1/Merge",
+          Codec.sharing(ShareCall.parser()),
+          Codec.sharing(ShareNews.parser()),
+          Role.GATEWAY);
   static final Duration NEWS_INTERVAL = Duration.ofMillis(150);
 
   /**
@@ -86,7 +91,7 @@ public final class ShareService {
     Directory directory = directories.covering(snapshot, DIRECTORY_PATIENCE).join();
     Setting setting = new Setting(snapshot, directory, priority, endNanos);
     try (LocalMerge merge = new LocalMerge(resources, setting, call::isCancelled)) {
-      ShareRequest share = ShareRequest.parseFrom(request.getShare());
+      ShareRequest share = Codec.parseSharing(ShareRequest.parser(), request.getShare());
       CompletableFuture<ShareReply> reply =
           Background.compute(() -> merge.merge(Plan.fromBytes(share.getPlan()), share));
       while (!Background.await(reply, NEWS_INTERVAL.toNanos())) {

@@ -11,7 +11,10 @@ public final class SiteCalls {
   /** One round of a query, on one version of the site. */
   public static final RpcMethod<SummaryCall, SummaryReply> SUMMARIZE =
       RpcMethod.unary(
-          "summaries.v1/Summarize", SummaryCall.parser(), SummaryReply.parser(), Role.GATEWAY);
+          "summaries.v1/Summarize",
+          Codec.sharing(SummaryCall.parser()),
+          Codec.sharing(SummaryReply.parser()),
+          Role.GATEWAY);
 
   /**
    * Answered ahead of all work, so it tells a busy replica from a stopped one. The request is

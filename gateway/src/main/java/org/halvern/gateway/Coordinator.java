@@ -28,6 +28,7 @@ import org.halvern.node.work.Priority;
 /** Takes one query from its text to its answer: parse, wait for a place, get a snapshot, run. */
 record Coordinator(
     Admission admission,
+    Costs costs,
     Snapshots snapshots,
     Directories directories,
     Vocabularies vocabularies,
@@ -54,7 +55,7 @@ record Coordinator(
         new Deadline(startNanos + timeoutNanos - Math.min(DELIVERY_NANOS, timeoutNanos / 10));
     ParsedQuery written = parse(request.text());
     Priority guess = Priority.fresh();
-    guess.expect(Costs.guessNanos(written));
+    guess.expect(costs.guessNanos(written));
     try (Admission.Ticket ticket = admission.enter(token, guess.isHeavy(), deadline, abandoned)) {
       long admitted = System.nanoTime();
       // From now, not from its arrival: queries of a burst then finish in the order they started.
@@ -68,13 +69,13 @@ record Coordinator(
       ParsedQuery query = written;
       if (written.usesVocabulary()) {
         query = written.expand(vocabularies.hierarchy(snapshot.vocabularyVersion(), deadline));
-        reclassify(ticket, priority, Costs.guessNanos(query));
+        reclassify(ticket, priority, costs.guessNanos(query));
       }
       Question question = Question.of(query, request.attrition(), request.index());
       Setting setting =
           new Setting(snapshot, directory, priority, deadline.endNanos() + RUN_OVERTIME_NANOS);
       QueryRun.Weighing weighing =
-          weight -> reclassify(ticket, priority, Costs.measuredNanos(weight));
+          weight -> reclassify(ticket, priority, costs.measure(question.query(), weight));
       Supervisor.Outcome<Findings> outcome =
           Supervisor.answer(
               sites,

@@ -1,6 +1,7 @@
 package org.halvern.gateway;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.halvern.language.ParsedQuery;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Selectors;
@@ -11,25 +12,38 @@ final class Costs {
   private static final int HEAVY_CODES = 300;
   private static final int HEAVY_STEPS = 10;
 
-  /** Within a factor of four over the benchmark's shapes at full size. */
+  /**
+   * A typical everyday query at full size has a weight of a million, and takes a core-second or
+   * two.
+   */
   private static final long NANOS_PER_WEIGHTED_PATIENT = 1000;
 
-  private Costs() {}
+  /** The guess follows about this many of the latest measurements. */
+  private static final int MEASUREMENTS_AVERAGED = 8;
+
+  /** What queries that look heavy have lately cost. On a small network, that is next to nothing. */
+  private final AtomicLong heavyLookNanos = new AtomicLong(Priority.HEAVY_COST_NANOS);
 
   /** All that there is to go by until the sites have been asked. Expand any UNDER first. */
-  static long guessNanos(ParsedQuery query) {
-    List<Selector.Named> codes =
-        query.writtenCodes().values().stream().flatMap(List::stream).toList();
-    boolean looksHeavy =
-        codes.size() >= HEAVY_CODES
-            || Selectors.of(query.query().cohort()).size() > HEAVY_STEPS
-            || codes.stream().anyMatch(Costs::isWholeCodeSystem);
-    return looksHeavy ? Priority.HEAVY_COST_NANOS : 0;
+  long guessNanos(ParsedQuery query) {
+    return looksHeavy(query) ? heavyLookNanos.get() : 0;
   }
 
   /** From the first round: the patients who may match, each weighted by its instants. */
-  static long measuredNanos(long weightedPatients) {
-    return NANOS_PER_WEIGHTED_PATIENT * weightedPatients;
+  long measure(ParsedQuery query, long weightedPatients) {
+    long nanos = NANOS_PER_WEIGHTED_PATIENT * weightedPatients;
+    if (looksHeavy(query)) {
+      heavyLookNanos.updateAndGet(old -> old + (nanos - old) / MEASUREMENTS_AVERAGED);
+    }
+    return nanos;
+  }
+
+  private static boolean looksHeavy(ParsedQuery query) {
+    List<Selector.Named> codes =
+        query.writtenCodes().values().stream().flatMap(List::stream).toList();
+    return codes.size() >= HEAVY_CODES
+        || Selectors.of(query.query().cohort()).size() > HEAVY_STEPS
+        || codes.stream().anyMatch(Costs::isWholeCodeSystem);
   }
 
   private static boolean isWholeCodeSystem(Selector.Named code) {

@@ -92,6 +92,7 @@ public final class GatewayNode implements AutoCloseable {
     Coordinator coordinator =
         new Coordinator(
             admission,
+            new Costs(),
             snapshots,
             directories,
             vocabularies,

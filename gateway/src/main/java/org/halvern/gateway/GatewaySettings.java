@@ -33,7 +33,7 @@ record GatewaySettings(
 
   /** A light query keeps a core or more busy, and a heavy one all that there are. */
   Admission.Limits light(int cores) {
-    return new Admission.Limits(Math.max(4, cores), lightPlaces, queueLength);
+    return new Admission.Limits(Math.max(8, cores), lightPlaces, queueLength);
   }
 
   Admission.Limits heavy() {

@@ -211,10 +211,10 @@ public final class Admission {
       }
     }
 
-    /** A slow site can make the typical run as long as the time limit, hence the half. */
+    /** A slow site can make the typical run as long as the time limit, hence the cap. */
     private long patienceNanos() {
       synchronized (Admission.this) {
-        return deadline.left().toNanos() - Math.min(lane.typicalRunNanos(), allowedNanos / 2);
+        return deadline.left().toNanos() - Math.min(lane.typicalRunNanos(), allowedNanos / 4);
       }
     }
 

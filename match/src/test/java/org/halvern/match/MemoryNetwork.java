@@ -21,6 +21,7 @@ import org.halvern.match.merge.Sites;
 import org.halvern.match.merge.Verdicts;
 import org.halvern.match.plan.Plan;
 import org.halvern.match.site.SiteMatcher;
+import org.halvern.match.time.Scratch;
 import org.halvern.match.wire.MatchReply;
 import org.halvern.testkit.MemorySites;
 import org.halvern.testkit.SiteEvent;
@@ -28,11 +29,18 @@ import org.halvern.testkit.SiteEvent;
 /** Sites and a merge in one process. Slices run in a shuffled order. */
 public final class MemoryNetwork implements Sites {
   private final MemorySites sites;
+  private final Scratch scratch;
   private final Map<String, SiteMatcher> matchers = new HashMap<>();
   private final Bands bands = new Bands(Runnable::run);
   private final Random random = new Random(1);
 
   public MemoryNetwork(List<SiteEvent> events) {
+    this(events, Scratch.quarterOfHeap());
+  }
+
+  /** All sites draw on the one budget. */
+  public MemoryNetwork(List<SiteEvent> events, Scratch scratch) {
+    this.scratch = scratch;
     sites = new MemorySites(events);
   }
 
@@ -86,7 +94,7 @@ public final class MemoryNetwork implements Sites {
   private MatchReply reply(Ask ask) {
     MatchReply.Builder reply = MatchReply.newBuilder();
     matchers
-        .computeIfAbsent(ask.site(), _ -> new SiteMatcher())
+        .computeIfAbsent(ask.site(), _ -> new SiteMatcher(scratch))
         .prepare(ask.request(), sites.timelines(ask.site()))
         .ifPresentOrElse(
             work ->

@@ -38,6 +38,9 @@ public final class ChainPieces {
 
   /** Gives the instants of each piece, with its number, for the patient just judged. */
   public void find(ObjIntConsumer<Runs> found) {
+    if (!judge.canTraceSteps(/* overSureBound= */ true)) {
+      return;
+    }
     for (Condition.Matches matches : chains) {
       Node.Chain chain = (Node.Chain) matches.pattern();
       prefixes(matches, chain, found);

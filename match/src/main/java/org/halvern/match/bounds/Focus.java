@@ -65,6 +65,12 @@ public final class Focus {
   }
 
   private void find(Aim aim) {
+    // With a site missing, doubt outlasts the last round, and the whole focus must not widen then.
+    // It does not, since it goes by the possible bound alone, which stays one run.
+    if (!judge.canTraceSteps(/* overSureBound= */ aim != Aim.EVERYTHING)) {
+      findNoLimit();
+      return;
+    }
     this.aim = aim;
     Arrays.fill(bySelector, Runs.NONE);
     for (int stage = judge.sureDepth(); stage < judge.possibleDepth(); stage++) {

@@ -34,6 +34,7 @@ final class Forward {
 
   /** Whether a chain surely matches, given also the prefixes and suffixes that sites matched. */
   boolean stitches(Condition.Matches matches, Node.Chain chain) {
+    int mark = sweeps.mark();
     Runs ends = Runs.NONE;
     for (int part = 0; part < chain.parts().size(); part++) {
       if (part > 0 && chain.parts().get(part) instanceof Node.Step step) {
@@ -44,6 +45,7 @@ final class Forward {
         }
       }
       ends = sweeps.union(advance(chain, part, ends), bounds.chainPiece(matches.prefix(part)));
+      ends = sweeps.keepOnly(ends, mark);
     }
     return !ends.isEmpty();
   }
@@ -82,11 +84,12 @@ final class Forward {
   /** Without a gap there is no step before, and {@code previous} is ignored. */
   private void enter(Node node, Runs previous, @Nullable Range gap) {
     if (node instanceof Node.Step step) {
+      int mark = sweeps.mark();
       Runs instants = rules.instants(step);
       if (gap != null && !instants.isEmpty()) {
         instants = rules.follow(step, instants, previous, gap);
       }
-      entered[step.id()] = rules.guard(step, instants);
+      entered[step.id()] = sweeps.keepOnly(rules.guard(step, instants), mark);
     } else if (node instanceof Node.Chain chain) {
       enter(chain.parts().getFirst(), previous, gap);
     } else if (node instanceof Node.Span span) {
@@ -109,6 +112,7 @@ final class Forward {
           ? sweeps.clip(entered[step.id()], from, Math.min(to, deadline))
           : Runs.NONE;
     }
+    int mark = sweeps.mark();
     if (node instanceof Node.Chain chain) {
       Runs ends = run(chain.parts().getFirst(), head, from, to, deadline, false);
       for (int part = 1; part < chain.parts().size() && !ends.isEmpty(); part++) {
@@ -123,7 +127,7 @@ final class Forward {
               deadline);
         }
         enter(chain.parts().get(part), ends, gap);
-        ends = ends(chain.parts().get(part), deadline);
+        ends = sweeps.keepOnly(ends(chain.parts().get(part), deadline), mark);
       }
       return ends;
     }
@@ -133,6 +137,7 @@ final class Forward {
     Runs ends = Runs.NONE;
     for (Node branch : ((Node.Choice) node).branches()) {
       ends = sweeps.union(ends, run(branch, head, from, to, deadline, anyWillDo));
+      ends = sweeps.keepOnly(ends, mark);
     }
     return ends;
   }

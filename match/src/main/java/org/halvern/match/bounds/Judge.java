@@ -14,6 +14,12 @@ public final class Judge {
   private static final byte MATCHES = 1;
   private static final byte FAILS = 2;
 
+  /** At 16 bytes a run, and a few sets for each step, this is some tens of MiB. */
+  private static final long MOST_TRACED_RUNS = 500_000;
+
+  /** Up to this many steps and guards, even the densest patient's sets fit. */
+  private static final int ALWAYS_TRACED = 8;
+
   final Plan plan;
   final Bounds bounds;
   final Sweeps sweeps = new Sweeps();
@@ -72,6 +78,24 @@ public final class Judge {
   /** The latest that a sure member's index instant can be, or {@link Runs#NEVER}. */
   public long sureIndex() {
     return sureIndex;
+  }
+
+  /**
+   * Whether there is room to keep every step's instants at once, as a focus, a witness and a suffix
+   * need. They only hasten a verdict, so a long pattern over a dense patient does without.
+   */
+  boolean canTraceSteps(boolean overSureBound) {
+    long sets = (long) plan.stepCount() + plan.guardCount();
+    if (sets <= ALWAYS_TRACED) {
+      return true;
+    }
+    for (int selector : plan.positives()) {
+      int sureRuns = overSureBound ? bounds.sure(selector).size() : 0;
+      if (sets * Math.max(sureRuns, bounds.possible(selector).size()) > MOST_TRACED_RUNS) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Stages are nested, so one that holds vouches for all before it. */

@@ -53,6 +53,7 @@ final class StepRules {
 
   /** Those of the step's {@code instants} at which its windows and ages hold. */
   Runs guard(Node.Step step, Runs instants) {
+    int mark = sweeps.mark();
     Runs left = instants;
     for (int i = 0; i < step.windows().size() && !left.isEmpty(); i++) {
       Node.Window window = step.windows().get(i);
@@ -68,7 +69,7 @@ final class StepRules {
             sweeps.intersect(
                 left, sweeps.seeing(term, window.tally().count(), offsets.min(), offsets.max()));
       }
-      left = window.required() ? seeing : sweeps.subtract(left, seeing);
+      left = sweeps.keepOnly(window.required() ? seeing : sweeps.subtract(left, seeing), mark);
     }
     for (int i = 0; i < step.ages().size() && !left.isEmpty(); i++) {
       left =

@@ -25,6 +25,7 @@ final class Compiler {
   boolean hasSpan;
   long widestWindow = -1;
   int stepCount;
+  int guardCount;
   int patternCount;
   int chainPieceCount;
 
@@ -93,6 +94,7 @@ final class Compiler {
   }
 
   private Node.Step step(Pick pick, Selector selector, Selector kept, List<Guard> guards) {
+    guardCount += guards.size();
     int selectorNumber = number(selector);
     int keptNumber = number(kept);
     List<Node.Window> windows = new ArrayList<>();

@@ -40,6 +40,7 @@ public final class Plan {
   private final double[] breadths;
   private final int[] trackingBits;
   private final int stepCount;
+  private final int guardCount;
   private final int patternCount;
   private final int chainPieceCount;
 
@@ -60,6 +61,7 @@ public final class Plan {
     hasSpan = compiler.hasSpan;
     widestWindow = compiler.widestWindow;
     stepCount = compiler.stepCount;
+    guardCount = compiler.guardCount;
     patternCount = compiler.patternCount;
     chainPieceCount = compiler.chainPieceCount;
     usages = UsageAnalysis.of(stages, selectors.size(), wantsIndex);
@@ -192,6 +194,11 @@ public final class Plan {
 
   public int stepCount() {
     return stepCount;
+  }
+
+  /** A guard on an OR counts once for each branch. */
+  public int guardCount() {
+    return guardCount;
   }
 
   public int patternCount() {

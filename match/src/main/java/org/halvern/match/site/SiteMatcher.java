@@ -5,6 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import java.util.Optional;
 import org.halvern.match.plan.Plan;
+import org.halvern.match.time.Scratch;
 import org.halvern.match.wire.MatchRequest;
 import org.halvern.model.Timelines;
 
@@ -20,6 +21,16 @@ public final class SiteMatcher {
           .<ByteString, Plan>weigher((_, plan) -> PLAN_OVERHEAD_BYTES + plan.bytes().size())
           .build();
 
+  private final Scratch scratch;
+
+  public SiteMatcher() {
+    this(Scratch.quarterOfHeap());
+  }
+
+  public SiteMatcher(Scratch scratch) {
+    this.scratch = scratch;
+  }
+
   /** Empty if the request names an unknown plan: then reply with {@code plan_unknown}. */
   public Optional<SiteWork> prepare(MatchRequest request, Timelines timelines) {
     Plan plan = plans.getIfPresent(request.getPlanDigest());
@@ -30,6 +41,6 @@ public final class SiteMatcher {
       plan = Plan.fromBytes(request.getPlan());
       plans.put(plan.digest(), plan);
     }
-    return Optional.of(new SiteWork(plan, request.getTasksList(), timelines));
+    return Optional.of(new SiteWork(plan, request.getTasksList(), timelines, scratch));
   }
 }

@@ -9,11 +9,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.halvern.match.plan.Plan;
+import org.halvern.match.time.Scratch;
 import org.halvern.match.wire.Bitmaps;
 import org.halvern.match.wire.CatalogTask;
 import org.halvern.match.wire.CodeUnits;
 import org.halvern.match.wire.PresenceTask;
 import org.halvern.match.wire.Result;
+import org.halvern.match.wire.SummaryTask;
 import org.halvern.match.wire.Task;
 import org.halvern.model.Timelines;
 import org.halvern.model.query.Selector;
@@ -30,10 +32,12 @@ public final class SiteWork {
   private final Plan plan;
   private final List<Task> tasks;
   private final Timelines timelines;
+  private final Scratch scratch;
   private final List<Supplier<Timelines.Selection>> selections;
   private final List<Supplier<Long>> estimates;
 
-  SiteWork(Plan plan, List<Task> tasks, Timelines timelines) {
+  SiteWork(Plan plan, List<Task> tasks, Timelines timelines, Scratch scratch) {
+    this.scratch = scratch;
     this.plan = plan;
     this.tasks = tasks;
     this.timelines = timelines;
@@ -59,10 +63,13 @@ public final class SiteWork {
     return switch (task.getKindCase()) {
       case CATALOG -> catalog(task.getCatalog());
       case PRESENCE -> presence(task.getPresence());
-      case SUMMARY ->
-          new Summarizer(plan, task.getSummary(), selector -> selections.get(selector).get()).run();
+      case SUMMARY -> scratch.call(() -> summarize(task.getSummary()));
       case KIND_NOT_SET -> throw new IllegalArgumentException("a task of an unknown kind");
     };
+  }
+
+  private Result summarize(SummaryTask task) {
+    return new Summarizer(plan, task, selector -> selections.get(selector).get()).run();
   }
 
   private Result catalog(CatalogTask task) {

@@ -18,7 +18,7 @@ public final class Ranks {
     cursor = 0;
     if (rank > 1) {
       if (instantsBefore.length <= runs.size()) {
-        instantsBefore = new long[2 * runs.size()];
+        instantsBefore = Scratch.grow(instantsBefore, 2 * runs.size());
       }
       for (int run = 0; run < runs.size(); run++) {
         instantsBefore[run + 1] = instantsBefore[run] + runs.to(run) - runs.from(run) + 1;

@@ -1,6 +1,5 @@
 package org.halvern.match.time;
 
-import java.util.Arrays;
 import org.halvern.model.Times;
 
 /**
@@ -65,7 +64,7 @@ public final class Runs {
       return this;
     }
     if (next == ends.length) {
-      ends = Arrays.copyOf(ends, 2 * next);
+      ends = Scratch.grow(ends, 2 * next);
     }
     ends[next] = from;
     ends[next + 1] = to;
@@ -204,7 +203,7 @@ public final class Runs {
   /** Makes room, keeping the contents. */
   private void reserve(int runs) {
     if (ends.length < 2 * runs) {
-      ends = Arrays.copyOf(ends, Math.max(2 * runs, 2 * ends.length));
+      ends = Scratch.grow(ends, Math.max(2 * runs, 2 * ends.length));
     }
   }
 

@@ -33,6 +33,20 @@ public final class Sweeps {
     used = mark;
   }
 
+  /** Takes back all but one of them, so that a long pattern needs no more sets than a short one. */
+  public Runs keepOnly(Runs kept, int mark) {
+    int handedOut = used;
+    used = mark;
+    for (int i = handedOut - 1; i >= mark; i--) {
+      if (pool[i] == kept) {
+        pool[i] = pool[mark];
+        pool[used++] = kept;
+        break;
+      }
+    }
+    return kept;
+  }
+
   /** Adds {@code other} to a set that the caller got from {@link #fresh}. */
   public Runs uniteInto(Runs target, Runs other) {
     return target.unite(other, spare);
@@ -183,7 +197,7 @@ public final class Sweeps {
     }
     int gapCount = set.size() - 1;
     if (gaps.length < gapCount) {
-      gaps = new long[2 * gapCount];
+      gaps = Scratch.grow(gaps, 2 * gapCount);
     }
     for (int run = 0; run < gapCount; run++) {
       gaps[run] = set.from(run + 1) - set.to(run);

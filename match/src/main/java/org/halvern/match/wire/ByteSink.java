@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import java.util.Arrays;
+import org.halvern.match.time.Scratch;
 
 /** A reusable buffer of varints. Protobuf's own writer can be neither cleared nor grown. */
 public final class ByteSink {
@@ -80,7 +81,7 @@ public final class ByteSink {
 
   private void reserve(int more) {
     if (size + more > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(size + more, 2 * bytes.length));
+      bytes = Scratch.grow(bytes, Math.max(size + more, 2 * bytes.length));
     }
   }
 }

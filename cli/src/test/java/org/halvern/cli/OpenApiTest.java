@@ -21,19 +21,18 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.zip.GZIPOutputStream;
+import org.halvern.cli.cluster.Bootstrap;
+import org.halvern.cli.cluster.NodeMain;
 import org.halvern.client.HalvernClient;
 import org.halvern.formats.EventStreamWriter;
 import org.halvern.formats.vocabulary.VocabularyBuilder;
-import org.halvern.gateway.GatewayNode;
 import org.halvern.ledger.IssuedTokens;
-import org.halvern.ledger.server.LedgerNode;
 import org.halvern.model.Event;
 import org.halvern.node.LoopbackLayout;
 import org.halvern.node.Node;
 import org.halvern.node.auth.Authenticator;
 import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.http.Json;
-import org.halvern.site.SiteNode;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -65,10 +64,11 @@ class OpenApiTest {
   @BeforeAll
   static void start() throws Exception {
     directory = LoopbackLayout.create(folder, List.of("a", "b"), 1, 1, 1);
-    NODES.put("ledger", Node.start(directory, "ledger-1", true, LedgerNode::start));
-    NODES.put("gateway", Node.start(directory, "gateway-1", true, GatewayNode::start));
-    NODES.put("site", Node.start(directory, "a-1", true, SiteNode::start));
-    NODES.put("other", Node.start(directory, "b-1", true, SiteNode::start));
+    Bootstrap.found(directory, directory.readConfig().nodes());
+    NODES.put("ledger", NodeMain.start(directory, "ledger-1"));
+    NODES.put("gateway", NodeMain.start(directory, "gateway-1"));
+    NODES.put("site", NodeMain.start(directory, "a-1"));
+    NODES.put("other", NodeMain.start(directory, "b-1"));
     try (var client =
         HalvernClient.forCluster(directory, directory.readConfig(), directory.readAdminToken())) {
       // A write is retried until its site and the ledger serve.

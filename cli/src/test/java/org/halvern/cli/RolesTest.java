@@ -14,17 +14,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.halvern.cli.cluster.Bootstrap;
+import org.halvern.cli.cluster.NodeMain;
 import org.halvern.client.HalvernClient;
-import org.halvern.gateway.GatewayNode;
 import org.halvern.ledger.IssuedTokens;
-import org.halvern.ledger.server.LedgerNode;
 import org.halvern.node.LoopbackLayout;
 import org.halvern.node.Node;
 import org.halvern.node.auth.Authenticator;
 import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.config.Role;
 import org.halvern.node.http.HttpServer.Endpoint;
-import org.halvern.site.SiteNode;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -77,9 +76,10 @@ class RolesTest {
   @BeforeAll
   static void start(@TempDir Path folder) throws IOException {
     ClusterDirectory directory = LoopbackLayout.create(folder, List.of("a", "b"), 1, 1, 1);
-    NODES.put("ledger-1", Node.start(directory, "ledger-1", true, LedgerNode::start));
-    NODES.put("gateway-1", Node.start(directory, "gateway-1", true, GatewayNode::start));
-    NODES.put("a-1", Node.start(directory, "a-1", true, SiteNode::start));
+    Bootstrap.found(directory, directory.readConfig().nodes());
+    NODES.put("ledger-1", NodeMain.start(directory, "ledger-1"));
+    NODES.put("gateway-1", NodeMain.start(directory, "gateway-1"));
+    NODES.put("a-1", NodeMain.start(directory, "a-1"));
     try (var admin =
         HalvernClient.forCluster(directory, directory.readConfig(), directory.readAdminToken())) {
       for (String role : ROLES) {

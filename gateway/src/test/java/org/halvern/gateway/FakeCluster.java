@@ -94,7 +94,6 @@ final class FakeCluster implements Snapshots, AutoCloseable {
           Node.start(
               directory,
               name,
-              false,
               node ->
                   new GatewayNode(
                       node, this, directories, (_, _) -> TinyDomain.VOCABULARY, settings)));

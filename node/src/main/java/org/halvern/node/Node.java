@@ -33,7 +33,6 @@ public final class Node implements NodeContext, AutoCloseable {
   private final ClusterDirectory directory;
   private final LiveConfig config;
   private final NodeConfig self;
-  private final boolean firstBootstrap;
   private final Optional<LiveTls> tls;
   private final Transport transport;
   private final RpcServer rpcServer;
@@ -48,10 +47,9 @@ public final class Node implements NodeContext, AutoCloseable {
       () -> NodeStatus.of(NodeStatus.State.STARTING, false);
   private @Nullable AutoCloseable role;
 
-  private Node(ClusterDirectory directory, String name, boolean firstBootstrap) throws IOException {
+  private Node(ClusterDirectory directory, String name) throws IOException {
     metrics.config().meterFilter(new LatencyBuckets());
     this.directory = directory;
-    this.firstBootstrap = firstBootstrap;
     this.config = new LiveConfig(directory.configFile());
     this.self =
         config
@@ -73,15 +71,10 @@ public final class Node implements NodeContext, AutoCloseable {
     timer.setRemoveOnCancelPolicy(true);
   }
 
-  /**
-   * Starts the named node of a cluster, and returns once its ports are open.
-   *
-   * @param firstBootstrap see {@link NodeContext#firstBootstrap}
-   */
-  public static Node start(
-      ClusterDirectory directory, String name, boolean firstBootstrap, NodeRole role)
+  /** Starts the named node of a cluster, and returns once its ports are open. */
+  public static Node start(ClusterDirectory directory, String name, NodeRole role)
       throws IOException {
-    Node node = new Node(directory, name, firstBootstrap);
+    Node node = new Node(directory, name);
     try {
       node.run(role);
       return node;
@@ -129,11 +122,6 @@ public final class Node implements NodeContext, AutoCloseable {
   @Override
   public Path dataDir() {
     return directory.dataDir(self);
-  }
-
-  @Override
-  public boolean firstBootstrap() {
-    return firstBootstrap;
   }
 
   @Override

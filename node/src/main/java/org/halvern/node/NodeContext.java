@@ -31,12 +31,6 @@ public interface NodeContext {
   /** The folder for all of this node's state. It exists. */
   Path dataDir();
 
-  /**
-   * Whether the operator is creating this node's group now. An empty data folder alone never means
-   * that: the node may have lost its disk.
-   */
-  boolean firstBootstrap();
-
   RpcServer rpcServer();
 
   RpcClient rpcClient();

@@ -31,7 +31,7 @@ class HttpTest {
   static void start(@TempDir Path folder) throws IOException {
     ClusterDirectory directory = LoopbackLayout.create(folder, List.of("a"), 1, 1, 1);
     token = directory.readAdminToken();
-    node = Node.start(directory, "a-1", true, HttpTest::addRoutes);
+    node = Node.start(directory, "a-1", HttpTest::addRoutes);
   }
 
   private static AutoCloseable addRoutes(NodeContext context) {

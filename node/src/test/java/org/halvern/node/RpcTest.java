@@ -69,8 +69,8 @@ class RpcTest {
   @BeforeEach
   void start() throws IOException {
     directory = LoopbackLayout.create(folder, List.of("a"), 1, 1, 2);
-    server = Node.start(directory, "a-1", true, GREETER);
-    gateway = Node.start(directory, "gateway-1", true, IDLE);
+    server = Node.start(directory, "a-1", GREETER);
+    gateway = Node.start(directory, "gateway-1", IDLE);
   }
 
   @AfterEach
@@ -122,7 +122,7 @@ class RpcTest {
 
   @Test
   void anotherRoleIsDenied() throws IOException {
-    try (Node ledger = Node.start(directory, "ledger-1", true, IDLE)) {
+    try (Node ledger = Node.start(directory, "ledger-1", IDLE)) {
       assertFails(call(ledger, GREET), RpcException.Kind.DENIED);
     }
   }
@@ -130,7 +130,7 @@ class RpcTest {
   @Test
   void aNodeWithAnotherSecretIsDenied() throws IOException {
     Files.writeString(directory.clusterSecretFile(), "from another cluster");
-    try (Node stranger = Node.start(directory, "gateway-2", true, IDLE)) {
+    try (Node stranger = Node.start(directory, "gateway-2", IDLE)) {
       assertFails(call(stranger, GREET), RpcException.Kind.DENIED);
     }
   }
@@ -186,7 +186,7 @@ class RpcTest {
       assertFails(call(gateway, GREET), RpcException.Kind.UNREACHABLE);
       Thread.sleep(50);
     }
-    server = Node.start(directory, "a-1", false, GREETER);
+    server = Node.start(directory, "a-1", GREETER);
     Thread.sleep(110);
     assertThat(call(gateway, GREET).join()).isEqualTo("hello gateway-1");
   }

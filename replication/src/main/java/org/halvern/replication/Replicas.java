@@ -25,9 +25,6 @@ public final class Replicas {
       NodeContext node, ReplicatedState state, Witness witness, DiskSpace space)
       throws IOException {
     Path dataDir = node.dataDir();
-    if (node.firstBootstrap()) {
-      bootstrap(dataDir);
-    }
     Replica replica =
         new RatisReplica(
             Parts.of(dataDir, new RpcPeers(node), state, witness, Tuning.DEFAULT, space));

@@ -114,8 +114,10 @@ class ReplicasTest {
         Node.start(
             directory,
             name,
-            firstBootstrap,
             context -> {
+              if (firstBootstrap) {
+                Replicas.bootstrap(context.dataDir());
+              }
               Notebook notebook = new Notebook(context.dataDir().resolve("scratch"));
               Replica replica = Replicas.create(context, notebook, Witness.NONE);
               notebooks.put(name, notebook);

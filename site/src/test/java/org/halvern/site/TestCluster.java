@@ -80,7 +80,7 @@ final class TestCluster implements AutoCloseable {
               ? LedgerNode::start
               : context ->
                   sites.merge(name, new SiteNode(context, settings, disk), (_, next) -> next);
-      running.put(name, Node.start(directory, name, false, role));
+      running.put(name, Node.start(directory, name, role));
     }
   }
 

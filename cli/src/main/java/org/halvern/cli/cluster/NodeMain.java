@@ -52,8 +52,7 @@ public final class NodeMain {
 
   /** Starts a node inside this process. */
   public static Node start(ClusterDirectory directory, String name) throws IOException {
-    return Node.start(
-        directory, name, false, context -> role(context.self().role()).start(context));
+    return Node.start(directory, name, context -> role(context.self().role()).start(context));
   }
 
   private static NodeRole role(Role role) {

@@ -32,6 +32,7 @@ import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
 import org.halvern.node.http.Json;
+import org.halvern.replication.Replicas;
 
 /**
  * Three real ledger nodes, a gateway and sites, in this JVM over real sockets. Sites and the
@@ -179,12 +180,17 @@ public final class LedgerCluster implements AutoCloseable {
   private void start(String name, boolean first) throws IOException {
     NodeRole role =
         LEDGERS.contains(name)
-            ? node -> LedgerNode.start(node, timing)
+            ? node -> {
+              if (first) {
+                Replicas.bootstrap(node.dataDir());
+              }
+              return LedgerNode.start(node, timing);
+            }
             : node -> {
               clients.put(name, new LedgerClient(node));
               return clients.get(name);
             };
-    nodes.put(name, Node.start(viewOf(name), name, first, role));
+    nodes.put(name, Node.start(viewOf(name), name, role));
   }
 
   private ClusterDirectory viewOf(String name) {

@@ -172,6 +172,7 @@ class HedgingTest {
   @Test
   void aReplicaThatAnswersPingsButLagsItsRoundIsHedged() {
     replicas.values().forEach(replica -> replica.linkMillis = 0); // The wait is thrice the pace.
+    repliers(whole("a", "b", "c")); // Loading classes is no part of that pace.
     replicas.get("b-1").workMillis = FakeReplica.FOREVER_MILLIS;
     assertThat(repliers(whole("a", "b", "c"))).containsExactly("a-1", "b-2", "c-1");
     assertThat(tookMillis).isLessThan(1000);

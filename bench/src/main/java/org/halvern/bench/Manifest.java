@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import org.halvern.model.Fsync;
 import org.halvern.model.Refusal;
 import org.halvern.synthetic.LiveWrites;
 import org.halvern.synthetic.Population;
@@ -79,6 +80,7 @@ public record Manifest(
   public void save(Path folder) throws IOException {
     Path draft = Files.createTempFile(folder, FILE_NAME, ".tmp");
     JSON.writeValue(draft.toFile(), this);
+    Fsync.of(draft);
     Files.move(draft, folder.resolve(FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
   }
 

@@ -26,10 +26,6 @@ public final class Bitmaps {
     return words;
   }
 
-  public static boolean get(long[] words, int bit) {
-    return ((words[bit >>> 6] >>> bit) & 1) != 0;
-  }
-
   public static void set(long[] words, int bit) {
     words[bit >>> 6] |= 1L << bit;
   }

@@ -26,7 +26,7 @@ import org.halvern.storage.codec.ValueColumn;
  * A site's events as plain arrays, from which the rival layouts are built with the store's codecs.
  */
 final class Rows {
-  /** Rows in some order, mapped. {@code key} is the patient or the code, whichever is not first. */
+  /** Rows in some order. {@code key} is the patient or the code, whichever is not first. */
   record Columns(PackedColumn key, PackedColumn times, ValueColumn values, long bytes) {}
 
   /** The codes in [from, to) with a value in a range; if not {@code valued}, with any or none. */

@@ -34,6 +34,11 @@ final class LocalMerge implements Sites, AutoCloseable {
   /** A patient's row at a site, with its questions and its places in the answers. */
   private static final int HEAP_PER_SHARE_ROW = 40;
 
+  /** A patient's rows in the shares that wait, and an index instant in their replies. */
+  private static final long HEAP_PER_DEALT_PATIENT = 8;
+
+  private static final int HEAP_PER_INDEX = 16;
+
   /** Bitmaps over the whole network that a merge needs besides one for each selector. */
   private static final int WORKING_BITMAPS = 4;
 
@@ -64,7 +69,10 @@ final class LocalMerge implements Sites, AutoCloseable {
 
   Presence gather(Plan plan, Set<Selector.Named> unitsOf, Set<String> missingSites) {
     chargeBitmaps(plan.positives().size());
-    return Presence.gather(plan, unitsOf, network, missingSites);
+    Presence presence = Presence.gather(plan, unitsOf, network, missingSites);
+    long each = HEAP_PER_DEALT_PATIENT + (plan.wantsIndex() ? HEAP_PER_INDEX : 0);
+    memory.charge(each * presence.feasibleCount());
+    return presence;
   }
 
   ShareReply merge(Plan plan, ShareRequest share) {
@@ -91,6 +99,8 @@ final class LocalMerge implements Sites, AutoCloseable {
       requests.add(
           new SiteRequest(ask.site(), ask.lane(), patients(ask), ask.request().toByteString()));
     }
+    // The questions are held twice, and a focus until the share is merged.
+    memory.charge(2 * requests.stream().mapToLong(request -> request.body().size()).sum());
     long asked = System.nanoTime();
     List<ByteString> replies = conversation.ask(requests);
     if (LOG.isDebugEnabled()) {

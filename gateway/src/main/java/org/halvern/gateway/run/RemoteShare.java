@@ -15,6 +15,7 @@ import java.util.function.LongSupplier;
 import org.halvern.match.plan.Plan;
 import org.halvern.match.wire.ShareReply;
 import org.halvern.match.wire.ShareRequest;
+import org.halvern.model.Refusal;
 import org.halvern.node.config.NodeConfig;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +60,7 @@ final class RemoteShare {
   /**
    * Blocks until the share is merged.
    *
-   * @param ownShareNanos how long the asker's own share took; negative until it is done
+   * @param ownShareNanos how long the asker's own longest share took; negative until one is done
    */
   ShareReply merge(Plan plan, LongSupplier ownShareNanos, BooleanSupplier cancelled)
       throws InterruptedException {
@@ -98,12 +99,17 @@ final class RemoteShare {
   }
 
   private ShareReply takeOver(
-      Plan plan, CompletableFuture<ShareReply> remote, BooleanSupplier cancelled) {
+      Plan plan, CompletableFuture<ShareReply> remote, BooleanSupplier cancelled)
+      throws InterruptedException {
     BooleanSupplier needless = () -> cancelled.getAsBoolean() || succeeded(remote);
     try (LocalMerge local = new LocalMerge(resources, setting, needless)) {
       takenOver = local;
       return local.merge(plan, share);
-    } catch (CancellationException e) {
+    } catch (CancellationException | Refusal e) {
+      // This gateway may lack the memory, while the other is only slow.
+      while (e instanceof Refusal && !remote.isDone() && !cancelled.getAsBoolean()) {
+        var _ = Background.await(remote, TICK_NANOS);
+      }
       if (succeeded(remote)) {
         return remote.resultNow();
       }

@@ -10,6 +10,7 @@ import org.halvern.match.plan.Plan;
 import org.halvern.match.wire.MatchReply;
 import org.halvern.match.wire.MatchRequest;
 import org.halvern.match.wire.Result;
+import org.halvern.match.wire.SummaryTask;
 import org.halvern.match.wire.Task;
 
 /** Sends rounds of tasks to the sites, and counts what they cost. */
@@ -22,6 +23,9 @@ final class Scatter {
 
   /** Keeps a request, and the reply to it, well inside a message's limit. */
   private static final int MAX_REQUEST_PATIENTS = 1 << 17;
+
+  /** Where K is over 8, a patient counts for more, and at most for this many. */
+  private static final int MOST_PATIENT_WEIGHT = 16;
 
   record Job(String site, int lane, Task task) {}
 
@@ -70,7 +74,9 @@ final class Scatter {
       int first = 0;
       int patients = 0;
       for (int next = 1; next <= all.size(); next++) {
-        patients += jobs.get(all.get(next - 1)).task().getSummary().getPatientCount();
+        SummaryTask task = jobs.get(all.get(next - 1)).task().getSummary();
+        patients +=
+            task.getPatientCount() * Math.clamp(task.getMaxRuns() / 8, 1, MOST_PATIENT_WEIGHT);
         if (patients >= MAX_REQUEST_PATIENTS || next == all.size()) {
           groups.add(all.subList(first, next));
           first = next;

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.halvern.match.plan.Plan;
+import org.halvern.match.time.Scratch;
 import org.halvern.match.wire.Bitmaps;
 import org.halvern.match.wire.Result;
 import org.halvern.match.wire.ShareReply;
@@ -23,6 +24,7 @@ import org.halvern.model.Cancellation;
 public final class ShareMerge {
   private static final int SLICE_PATIENTS = 4096;
   private static final int READ_AHEAD_PATIENTS = 64;
+  private static final Scratch SCRATCH = Scratch.quarterOfHeap();
 
   private final Plan plan;
   private final ShareRequest request;
@@ -196,17 +198,21 @@ public final class ShareMerge {
         .run(
             Math.ceilDiv(open.length, slicePatients),
             slice -> {
-              Stitcher stitcher = new Stitcher(plan, request, rounds, slots);
-              int end = Math.min(open.length, (slice + 1) * slicePatients);
-              for (int i = slice * slicePatients; i < end; i++) {
-                if (i % READ_AHEAD_PATIENTS == 0) {
-                  Cancellation.check();
-                  stitcher.readAhead(open, i, Math.min(end, i + READ_AHEAD_PATIENTS));
-                }
-                stitcher.stitch(
-                    open[i], heldOnce[open[i]], knownToMissingSite.get(open[i]), doubts);
-              }
+              int from = slice * slicePatients;
+              SCRATCH.run(
+                  () -> stitch(open, from, Math.min(open.length, from + slicePatients), doubts));
             });
     return Arrays.stream(open).filter(slots::isOpen).toArray();
+  }
+
+  private void stitch(int[] open, int from, int end, Stitcher.Doubts doubts) {
+    Stitcher stitcher = new Stitcher(plan, request, rounds, slots);
+    for (int i = from; i < end; i++) {
+      if (i % READ_AHEAD_PATIENTS == 0) {
+        Cancellation.check();
+        stitcher.readAhead(open, i, Math.min(end, i + READ_AHEAD_PATIENTS));
+      }
+      stitcher.stitch(open[i], heldOnce[open[i]], knownToMissingSite.get(open[i]), doubts);
+    }
   }
 }

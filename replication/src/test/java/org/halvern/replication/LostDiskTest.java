@@ -225,8 +225,14 @@ class LostDiskTest {
       group.kill("a", "b");
       Mishaps.rollBack(root.resolve("old"), group.dataDir("b"), oldId);
       group.start("b", "c");
-      Mark pair = group.replica("b").propose("pair".getBytes(UTF_8), PATIENCE).mark();
-      assertThat(pair.position()).isEqualTo(lone.position());
+      // A change of leader may have logged either proposal twice.
+      Mark reached;
+      do {
+        reached = group.replica("b").propose("pair".getBytes(UTF_8), PATIENCE).mark();
+      } while (reached.position() < lone.position());
+      group.replica("b").await(reached, PATIENCE);
+      Mark pair =
+          new Mark(lone.position(), group.replica("b").hashAt(lone.position()).orElseThrow());
       assertThat(pair.hash()).isNotEqualTo(lone.hash());
 
       group.floor.set(lonesBranchWins ? lone : pair);

@@ -85,13 +85,6 @@ public final class EventStore implements AutoCloseable {
     return patients;
   }
 
-  /** What {@link #apply} would do now. Patients need not be registered. */
-  public Outcome check(List<Event> events) {
-    try (StoreHead.Pin pin = head.pin()) {
-      return new LiveBatch(pin.state, patients, events).outcome();
-    }
-  }
-
   /** Stores a batch, whose patients are registered, whole or not at all. Stamps may be shared. */
   public Outcome apply(long stamp, List<Event> events) {
     return store(stamp, events, false);

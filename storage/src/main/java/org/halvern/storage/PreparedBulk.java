@@ -18,7 +18,7 @@ public final class PreparedBulk implements AutoCloseable {
   private final PendingSegments pending;
   private final long comparedAt;
   private final Set<RowSource> comparedWith;
-  private final Optional<Outcome.Conflict> conflict;
+
   private boolean spent;
 
   PreparedBulk(
@@ -39,7 +39,8 @@ public final class PreparedBulk implements AutoCloseable {
         for (PreparedChunk chunk : chunks) {
           chunk.compareWith(pin.state, earlier, groups);
         }
-        conflict = judge(new Admission(pin.state), comparedAt);
+        // Only adoption decides, but the rows that are found stale now need no judging then.
+        var _ = judge(new Admission(pin.state), comparedAt);
       }
     } catch (RuntimeException e) {
       close();
@@ -47,11 +48,6 @@ public final class PreparedBulk implements AutoCloseable {
     } finally {
       earlier.forEach(Segment::release);
     }
-  }
-
-  /** A conflict with the store as it was, for refusing early. Only adoption decides. */
-  public Optional<Outcome.Conflict> conflict() {
-    return conflict;
   }
 
   /** Makes the load part of the store. The caller holds the head's monitor. */

@@ -43,7 +43,8 @@ final class IdGroupsTest {
       }
     }
     assertThat(asked).hasSizeLessThan(100);
-    assertThat(store.check(events(0, EVENTS, 1))).isEqualTo(new Outcome.Applied(0));
+    assertThat(store.apply(store.head().state().stamp() + 1, events(0, EVENTS, 1)))
+        .isEqualTo(new Outcome.Applied(0));
   }
 
   @Test
@@ -57,7 +58,8 @@ final class IdGroupsTest {
       assertThat(asked).contains(pin.state.segmentFiles().getFirst());
     }
     assertThat(store.head().state().segmentFiles()).allMatch(Segment::isGrouped);
-    assertThat(store.check(events(0, EVENTS, 1))).isEqualTo(new Outcome.Applied(0));
+    assertThat(store.apply(store.head().state().stamp() + 1, events(0, EVENTS, 1)))
+        .isEqualTo(new Outcome.Applied(0));
   }
 
   @Test

@@ -90,13 +90,11 @@ final class StoreModelTest {
 
   private void write(boolean isPart) {
     List<Event> events = data.batch(data.pick(List.of(3, 30, 200)));
-    Outcome checked = store.check(events);
     Fixtures.register(store, events);
     // One more write would flush the tails that this test is itself in the middle of flushing.
     if (running == null || running.pin != null || store.head().state().fullTails().size() < 4) {
       stamp++;
       Outcome outcome = isPart ? store.applyPart(stamp, events) : store.apply(stamp, events);
-      assertThat(outcome).isEqualTo(checked);
       assertThat(storedBy(outcome)).isEqualTo(model.apply(stamp, events, isPart));
     }
   }

@@ -60,3 +60,21 @@ One file of 12.1 million events into one site of three replicas, all JVMs new an
 
 The goal was 500,000, and is missed. The builder's profile is flat: gathering rows into segment order is 13% of its Java samples, liveness checks of off-heap memory 12%, and finding each
 row's series 9%. In the client the CSV library is 38%. Nothing was changed for this: no single cost is large enough to close the gap.
+
+### A second pass
+
+A profile of 10 million events into one replica, on a machine at a load average of 50, gave the command 11.6 s of CPU and the replica 16.7 s. Over a quarter of that was the two JVMs' compilers, which is a fixed cost. Much of
+the rest was cache misses.
+
+| Change | Outcome |
+| --- | --- |
+| A buffered row is one record of about 24 bytes, with its sort keys in columns, in place of 48 bytes and an id elsewhere | Kept |
+| Working memory is in huge pages, and grows eightfold where untouched pages are free | Kept |
+| The id index is sorted in piles that fit the cache | Kept |
+| The command's table of codes holds short ones in their slots | Kept |
+| A CSV handler that reuses the string above an equal cell, and a remembered last time | Dropped: 9.7 and 7.6 s became 7.7 and 8.1 |
+| Touching 128 events' series together, so that their misses overlap | Dropped: 9.3 and 10.3 s became 9.6 and 10.5 |
+| Less inlining and no loop unrolling in both JVMs | Dropped: 34.9 s became 34.1, and nodes would have run queries that way too |
+
+The four that were kept, with the [checked reads](damage-under-a-running-node.md) that came at the same time, took all processes from 38.5 s of CPU to 34.9, side by side at a load average of 95.
+We had expected more than twice that gain. The older code had measured 27.4 s when the machine was less busy, so the machine's other work moves this figure more than the changes did.

@@ -1,7 +1,7 @@
 # Damage under a running node
 
 **Problem.** Segments were verified once and then mapped. A mapping shows whatever the file holds now, so bytes that changed later went straight into answers until a background
-check reached them: four minutes for timelines on the largest site, an hour for ids. A file that was cut short made reads fault. The fault checker's `live-corruption` got wrong answers this way.
+check reached them: four minutes for timelines on the largest site, an hour for ids. A file that was cut short made reads fault. The fault checker's `live-corruption` got wrong answers from that code.
 
 **Options**, compared on paper.
 
@@ -19,7 +19,7 @@ The pages' checksums are taken in the pass that verifies the whole file, and kep
 Pages are read with `RandomAccessFile`. Copying them from a mapping would save a system call, but a short file or a bad sector then raises a signal. A `FileChannel` is closed for all
 threads when one is interrupted.
 
-**What it cost queries: nothing, and they got faster.** Anonymous memory can be asked for in huge pages, which the mapped files were not getting. `experiments/summary-rounds`, 300,000 patients at 60 sites,
+**What it cost queries.** Anonymous memory can be asked for in huge pages, which the mapped files were not getting in this run. `experiments/summary-rounds`, 300,000 patients at 60 sites,
 300 queries, CPU ms a query, one run each, both JVMs running at the same time on a 32-core AMD EPYC at a load average of 50 to 60:
 
 | | Sites, mapped (a410f5c) | Sites, copied | Merge, mapped | Merge, copied |
@@ -29,7 +29,8 @@ threads when one is interrupted.
 | Adversarial | 458 | 347 | 186 | 179 |
 
 The merge reads no segment, so it is the control. A first comparison ran one JVM after the other while the machine's load was rising, and showed the copy 13 to 26% *slower*.
-We did not separate the huge pages' share of the gain from the rest.
+A third, side by side at a load average near 200, had the copy together with the [later work on reads](storage-layout.md#times-without-a-directory) (03c70b4), and gave only
+28.9 to 25.4, 474 to 425 and 357 to 309 ms. So the copy costs queries nothing that we could measure, but the 20% above did not repeat.
 
 **What it cost writes.** `experiments/storage-layouts/run Writes 48 500000` and `Loads 300000 4`, side by side in the same way:
 

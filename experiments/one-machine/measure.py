@@ -115,11 +115,21 @@ def vocabulary(folder):
             print(f"{code[:2]},{number}", file=links)
 
 
+def millis_and_cpu(text, fields):
+    before = node_cpu_seconds()
+    return query(text, **fields)[0], 1000 * (node_cpu_seconds() - before)
+
+
 def forms():
     for name, text in COHORTS.items():
+        # The forms take turns, so that a change in the machine's load falls on all of them.
         extras = ({}, {"attrition": True}, {"index": True})
-        times = [median_millis(lambda days: query(text % days, **extra)) for extra in extras]
-        print(name, "plain/attrition/index ms:", *times, "count", json.loads(query(text % 35)[1])["count"])
+        rounds = [[millis_and_cpu(text % days, extra) for extra in extras] for days in range(30, 55)][10:]
+        cells = [
+            f"{statistics.median(ms for ms, _ in runs):.0f} ({statistics.mean(used for _, used in runs):.0f})"
+            for runs in zip(*rounds, strict=True)
+        ]
+        print(name, "plain/attrition/index ms (CPU ms):", *cells, "count", json.loads(query(text % 35)[1])["count"])
     for name, step in FIRST_STEPS.items():
         print(name, median_millis(lambda days: query(f"{step} THEN WITHIN {days} DAYS {ALT}")), end="; ")
     print()

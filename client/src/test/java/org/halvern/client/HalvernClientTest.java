@@ -103,6 +103,20 @@ class HalvernClientTest {
   }
 
   @Test
+  void aWithdrawalNamesItsCorrectionInOnePathSegment() throws IOException {
+    URI node =
+        node(
+            exchange -> {
+              bodies.add(exchange.getRequestMethod() + " " + exchange.getRequestURI().getRawPath());
+              reply(exchange, 409, "{\"error\":\"it has taken effect\"}");
+            });
+    try (var client = client(node)) {
+      assertThatThrownBy(() -> client.withdraw("a", "../c 1?")).hasMessage("it has taken effect");
+    }
+    assertThat(bodies).containsExactly("DELETE /v1/corrections/..%2Fc%201%3F");
+  }
+
+  @Test
   void slowRequestsShareTheirHealthChecks() throws IOException {
     var checks = new AtomicInteger();
     URI slow =

@@ -100,7 +100,7 @@ class WorkbenchTest {
   @Test
   void theKeyboardAloneCompletesACodeByNameAndLeavesTheEditor() throws Exception {
     browser.press(Keys.chord(Keys.CONTROL, "a"), Keys.DELETE, "\"celec");
-    browser.sees(".cm-tooltip-autocomplete li", "Celecoxib", "RXNORM:1", "about 40 patients");
+    browser.sees(".cm-tooltip-autocomplete li", "Celecoxib", "RXNORM:1", "up to about 40 patients");
     browser.photograph("completion");
     Thread.sleep(100); // The editor ignores Enter for 75 ms after its list opens.
     browser.press(Keys.ENTER);

@@ -40,7 +40,7 @@ function facts({ patients, units, descendants }) {
     typeof patients === "number"
       ? patients === 0
         ? "at no site"
-        : `about ${counted(patients, "patient")}`
+        : `up to about ${counted(patients, "patient")}`
       : `patients: ${patients}`;
   const below = descendants > 0 && counted(descendants, "descendant");
   return [stored, units.join(", "), below].filter(Boolean).join(" · ");

@@ -63,7 +63,14 @@ public final class Halvern {
   public static void main(String[] args) {
     var out = new OutputStreamWriter(new StandardOutput(), UTF_8);
     var err = new PrintWriter(System.err, true, UTF_8);
-    System.exit(run(new PrintWriter(new BufferedWriter(out, 1 << 16), true), err, args));
+    try {
+      System.exit(run(new PrintWriter(new BufferedWriter(out, 1 << 16), true), err, args));
+    } catch (OutOfMemoryError e) {
+      err.printf(
+          "halvern: this needs more than the command's %d MiB of heap; allow more, as in HALVERN_OPTS=-Xmx4g%n",
+          Runtime.getRuntime().maxMemory() >> 20);
+      System.exit(Exit.FAILED);
+    }
   }
 
   /** Runs one command, and returns its exit code. */

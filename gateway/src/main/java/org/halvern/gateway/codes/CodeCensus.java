@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CodeCensus {
   private static final long REUSE_NANOS_PER_ROW = MICROSECONDS.toNanos(100);
+  private static final long RETRY_NANOS = SECONDS.toNanos(3);
   private static final long SITE_PATIENCE_NANOS = SECONDS.toNanos(6);
 
   /** Bounds the replies in memory at once. */
@@ -45,7 +46,8 @@ public final class CodeCensus {
       Map<String, StoredCode> codes,
       Set<String> missingSites,
       Snapshot snapshot,
-      long staleNanos) {}
+      long endedNanos,
+      long reuseNanos) {}
 
   private final SiteCaller caller;
   private final SiteWatch watch;
@@ -73,10 +75,12 @@ public final class CodeCensus {
       return false;
     }
     Count count = done.resultNow();
-    boolean unchanged =
-        count.snapshot.sites().equals(snapshot.sites())
-            && watch.downAmong(count.missingSites).equals(count.missingSites);
-    return unchanged || System.nanoTime() - count.staleNanos < 0;
+    long ageNanos = System.nanoTime() - count.endedNanos;
+    if (!watch.downAmong(count.missingSites).equals(count.missingSites)) {
+      // A site that was missed may answer now, and should not stay missing for minutes.
+      return ageNanos < Math.min(count.reuseNanos, RETRY_NANOS);
+    }
+    return count.snapshot.sites().equals(snapshot.sites()) || ageNanos < count.reuseNanos;
   }
 
   private Count count(Snapshot snapshot) {
@@ -98,7 +102,7 @@ public final class CodeCensus {
         missing.add(site.getKey());
       }
     }
-    return new Count(codes, missing, snapshot, System.nanoTime() + rows * REUSE_NANOS_PER_ROW);
+    return new Count(codes, missing, snapshot, System.nanoTime(), rows * REUSE_NANOS_PER_ROW);
   }
 
   /**

@@ -46,3 +46,19 @@ Reading a clean file of 10 million rows, in million rows for each second of the 
 We blamed the new checks, and the third step, which a first profile pointed at, gained nothing. A profile with `-XX:+DebugNonSafepoints` showed instead that `checkText`, which had
 not changed, took nine times as many samples. Guava's `CharMatcher.whitespace().precomputed()` makes 65,536 calls to `charAt` on a UTF-16 string at start-up. The likely cause,
 not confirmed in the compiled code, is that the JIT then compiles `charAt` for both kinds of string in every loop. Removing that call closed most of the gap; about 7% remains.
+
+## FHIR is cut between resources, not between lines
+
+At 3 to 5 million rows on a busy machine, FHIR took 12 µs a row and the tables 4.5 to 6. Half was JSON, and 17% was times with an offset, which missed the quick path for
+ISO times. Handing lines to other threads would have refused pretty-printed files, which the reader took. But a closing brace, a line break and an opening brace never stand
+inside one JSON value, so batches are cut there without parsing. The same 3 million rows then took 19 s for 37, with the same ids, and no less CPU. The price is a limit on
+one resource's length, where attachments used to stream past.
+
+The tables stayed on one thread. Their profile is flat, and the first number of a file settles the decimal mark of the rest. A quicker map from column names, which the
+profile charged with 17 to 21%, moved those samples elsewhere and left the time as it was.
+
+## Concept ids from memory
+
+The visit concepts were first written from memory. Public code that lists them (All of Us's visit tree, N3C's and FinnGen's pipelines, OHDSI's MIMIC mappings) agreed with
+those that it named, and showed eight that were missing. 763903, the trauma unit, was not confirmed. OHDSI's own scripts also showed many concepts with the code `OMOP generated`,
+which would all have become one code.

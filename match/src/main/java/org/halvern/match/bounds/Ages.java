@@ -18,14 +18,22 @@ final class Ages {
     }
     long earliestBirth = possible.earliest();
     long latestBirth = sure.isEmpty() ? possible.latest() : sure.earliest();
-    // A birth late on 29 February has its birthdays after one early on 1 March.
-    long slack = earliestBirth == latestBirth || age.byYear() ? 0 : Times.SECONDS_PER_DAY;
-    long first = surely ? latestBirth : earliestBirth;
-    long last = surely ? earliestBirth : latestBirth;
-    long inwards = surely ? slack : -slack;
     return allowed.add(
-        turning(first, age.minYears(), age.byYear()) + inwards,
-        turning(last, age.maxYears() + 1, age.byYear()) - 1 - inwards);
+        turning(earliestBirth, latestBirth, surely, age.minYears(), age.byYear()),
+        turning(earliestBirth, latestBirth, !surely, age.maxYears() + 1, age.byYear()) - 1);
+  }
+
+  /**
+   * The latest or earliest that someone born between two instants can turn that old. A birth late
+   * on 29 February has its birthdays after one early on 1 March, so the day beside an end counts.
+   */
+  private static long turning(long from, long to, boolean latest, int years, boolean byYear) {
+    if (latest) {
+      long dayBefore = Math.max(from, Times.startOfDay(to) - 1);
+      return Math.max(turning(to, years, byYear), turning(dayBefore, years, byYear));
+    }
+    long dayAfter = Math.min(to, Times.startOfDay(from) + Times.SECONDS_PER_DAY);
+    return Math.min(turning(from, years, byYear), turning(dayAfter, years, byYear));
   }
 
   private static long turning(long birth, int years, boolean byYear) {

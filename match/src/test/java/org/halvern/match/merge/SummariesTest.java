@@ -3,6 +3,7 @@ package org.halvern.match.merge;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -26,6 +27,8 @@ import org.halvern.model.Times;
 import org.halvern.testkit.SiteEvent;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What summaries hold, what they cost, and how they merge. */
 class SummariesTest {
@@ -133,6 +136,27 @@ class SummariesTest {
     assertThat(verdicts.instantsRevealed())
         .as("three runs, the index, and A and B up to day 105")
         .isLessThanOrEqualTo(11);
+  }
+
+  /**
+   * The missing site may hold an earlier birth, which makes the patient older, but for one case.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "1955-01-01T00:00:00Z, 2020-01-01T00:00:00Z, 1",
+    "1955-01-01T00:00:00Z, 2019-12-31T23:59:59Z, 0",
+    "1956-03-01T01:00:00Z, 2021-03-01T23:59:58Z, 0",
+    "1956-03-01T01:00:00Z, 2021-03-01T23:59:59Z, 1",
+  })
+  void withASiteMissingAnAgeIsSureFromTheLatestPossibleBirthday(
+      Instant birth, Instant event, int certain) {
+    addAt("north", "PERSON:birth", birth.getEpochSecond());
+    addAt("north", "A", event.getEpochSecond());
+    add("south", "X", 1);
+    Plan plan = MemoryNetwork.plan(ParsedQuery.parse("\"A\" AND AGE >= 65"), false, false);
+    Verdicts verdicts = new MemoryNetwork(events).run(plan, Refinement.DEFAULT, 1, Set.of("south"));
+    assertThat(verdicts.memberCount()).isEqualTo(certain);
+    assertThat(verdicts.undeterminedCount()).isEqualTo(1 - certain);
   }
 
   @Test

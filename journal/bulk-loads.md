@@ -78,3 +78,12 @@ the rest was cache misses.
 
 The four that were kept, with the [checked reads](damage-under-a-running-node.md) that came at the same time, took all processes from 38.5 s of CPU to 34.9, side by side at a load average of 95.
 We had expected more than twice that gain. The older code had measured 27.4 s when the machine was less busy, so the machine's other work moves this figure more than the changes did.
+
+`experiments/one-machine/run load 2000 20000 80000`, in events a second for each core, counting the command and all nodes:
+
+| Load average | 10 million events | Then 40 million |
+| --- | --- | --- |
+| 31 to 34 (ac1d892) | 410,000 | 753,000 |
+| 120 to 130 (f0dbc8f) | 371,000 | 494,000 |
+
+So the goal is met for a large file into warm nodes, and missed for 10 million events, where starting and compiling weigh more.

@@ -18,6 +18,12 @@ A slow site must be awaited to the deadline, but the answer without it needs rou
 would need time held back, which a merely slow site may have needed. So a run's set of missing sites is fixed, and a second run starts beside the first once a site has stalled it. The second's result is given only if the first has none at the deadline.
 That costs the other sites a second evaluation, and keeps every change of health out of the matching code.
 
+At first there were two named runs, and a change of health or a new stall replaced one of them. Three fault fixes each added a case in which the replaced run must be kept,
+and under overload a query still met its deadline with no answer. Replacing was the mistake: a run that is held up costs only memory, and may be about to finish.
+Now a query has one set of runs, keyed by their missing sites, of which at most three are going. A run is dropped only for a fuller answer, or to keep to that number.
+
+A gateway so starved that no run finishes still refuses. It could always answer at once by calling every site missing, but that would blame healthy sites.
+
 ## What we got wrong: "down" is more than unreachable
 
 At first a site was down only if its replicas refused connections or were silent. The fault checker showed that a site restored from an old backup, whose replicas run and answer pings but decline every read,
@@ -28,3 +34,4 @@ holds another history than the snapshot's. A replica that only lags is still awa
 
 A query's cost is not known beforehand, so the scheduler ranks by what it has used: its start time plus ten times its core time. Light queries overtake heavy ones, and a heavy one is
 not starved, since newcomers rank ever later. The gateway sends a query's age and earlier core time with each round, so sites keep nothing between calls.
+That alone fails in a [burst](bursts-and-priorities.md), so the rank now also counts an estimate of the cost.

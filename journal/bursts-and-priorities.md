@@ -41,4 +41,5 @@ With that, on 6 cores of a busy machine, each query of two bursts was answered o
 There are now at least 8, and a text that looks heavy is expected to cost what such texts lately have.
 
 **Heavy is an absolute cost, and a small network has none.** In those two bursts 70 of 120 queries of the heavy shapes were answered, while 188 of 641 everyday ones were refused:
-all shared one queue, in order of arrival.
+all shared one queue, in order of arrival. Now the cheapest-looking query of a lane starts first. The same two bursts then had all 641 answered, within 6.9 s,
+but the machine's load had fallen from 50 to under 31 in between, so the gain is not all this change's.

@@ -54,12 +54,12 @@ record Coordinator(
     Deadline deadline =
         new Deadline(startNanos + timeoutNanos - Math.min(DELIVERY_NANOS, timeoutNanos / 10));
     ParsedQuery written = parse(request.text());
-    Priority guess = Priority.fresh();
-    guess.expect(costs.guessNanos(written));
-    try (Admission.Ticket ticket = admission.enter(token, guess.isHeavy(), deadline, abandoned)) {
+    long guessNanos = costs.guessNanos(written);
+    try (Admission.Ticket ticket = admission.enter(token, guessNanos, deadline, abandoned)) {
       long admitted = System.nanoTime();
       // From now, not from its arrival: queries of a burst then finish in the order they started.
-      Priority priority = Priority.of(0, guess.costMicros());
+      Priority priority = Priority.fresh();
+      priority.expect(guessNanos);
       Act act = Act.query(token, request.text(), request.options());
       Snapshots.Found found = snapshots.take(request.snapshot(), act, deadline.left()).join();
       Snapshot snapshot = found.snapshot();

@@ -13,6 +13,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
+import org.halvern.node.work.Priority;
 
 /**
  * Decides when queries start. There is a {@link Lane} for light queries and one for heavy ones.
@@ -64,13 +65,14 @@ public final class Admission {
   /**
    * Waits for a place.
    *
+   * @param costNanos the core time that it is expected to take
    * @param deadline when the answer is due
    * @param abandoned asked now and then, on this thread
    * @throws Refusal if the queue is full, or no place comes in time
    */
-  public Ticket enter(String token, boolean isHeavy, Deadline deadline, BooleanSupplier abandoned)
+  public Ticket enter(String token, long costNanos, Deadline deadline, BooleanSupplier abandoned)
       throws InterruptedException {
-    Ticket ticket = new Ticket(token, deadline, isHeavy ? heavy : light);
+    Ticket ticket = new Ticket(token, costNanos, deadline);
     boolean entered = false;
     try {
       synchronized (this) {
@@ -119,6 +121,7 @@ public final class Admission {
   /** A place in a queue, and then in its lane. {@link Admission}'s lock guards it. */
   public final class Ticket implements AutoCloseable {
     final String token;
+    final long costNanos;
     private final Deadline deadline;
     private final long allowedNanos;
     private Lane lane;
@@ -127,11 +130,12 @@ public final class Admission {
     private long startNanos;
     private volatile CountDownLatch turn = new CountDownLatch(1);
 
-    private Ticket(String token, Deadline deadline, Lane lane) {
+    private Ticket(String token, long costNanos, Deadline deadline) {
+      this.costNanos = costNanos;
       this.token = token;
       this.deadline = deadline;
       this.allowedNanos = deadline.left().toNanos();
-      this.lane = lane;
+      this.lane = costNanos >= Priority.HEAVY_COST_NANOS ? heavy : light;
     }
 
     /**

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * The running and the waiting queries of one kind. {@link Admission}'s lock guards it.
  *
  * <p>A free place goes to the token with the fewest queries running, and among its queries to the
- * oldest. No token holds more than three quarters of the places or of the queue, so a newcomer need
- * not wait for another's long query to end.
+ * cheapest, and then the oldest. No token holds more than three quarters of the places or of the
+ * queue, so a newcomer need not wait for another's long query to end.
  */
 final class Lane {
   /** Time for a query to reach the cores, so that the next decision sees its load. */
@@ -71,8 +71,10 @@ final class Lane {
     Admission.Ticket next = null;
     int fewest = share(limits.places());
     for (Admission.Ticket ticket : waiting) {
-      if (running.count(ticket.token) < fewest) {
-        fewest = running.count(ticket.token);
+      int count = running.count(ticket.token);
+      if (count < fewest
+          || (next != null && count == fewest && ticket.costNanos < next.costNanos)) {
+        fewest = count;
         next = ticket;
       }
     }

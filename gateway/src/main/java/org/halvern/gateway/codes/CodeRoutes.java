@@ -81,7 +81,7 @@ public final class CodeRoutes {
     int limit = wanted == null ? DEFAULT_HITS : (int) Parameters.number("limit", wanted, MOST_HITS);
     Deadline deadline = Deadline.after(SEARCH_TIMEOUT);
     try (Admission.Ticket _ =
-        admission.enter(principal.name(), /* isHeavy= */ false, deadline, () -> false)) {
+        admission.enter(principal.name(), /* costNanos= */ 0, deadline, () -> false)) {
       Snapshot snapshot = snapshots.newest(deadline.left()).join();
       long version = snapshot.vocabularyVersion();
       CodeCensus.Count count = census.at(snapshot, deadline);

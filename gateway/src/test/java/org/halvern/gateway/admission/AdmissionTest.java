@@ -15,6 +15,7 @@ import java.util.concurrent.FutureTask;
 import org.halvern.gateway.admission.Admission.Limits;
 import org.halvern.gateway.admission.Admission.Ticket;
 import org.halvern.node.Deadline;
+import org.halvern.node.work.Priority;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -37,7 +38,8 @@ class AdmissionTest {
   }
 
   private Ticket enter(String token, boolean heavy, long millis) throws InterruptedException {
-    return admission.enter(token, heavy, Deadline.after(Duration.ofMillis(millis)), () -> false);
+    long cost = heavy ? Priority.HEAVY_COST_NANOS : 0;
+    return admission.enter(token, cost, Deadline.after(Duration.ofMillis(millis)), () -> false);
   }
 
   private Ticket heavy(String token) throws InterruptedException {
@@ -98,7 +100,7 @@ class AdmissionTest {
   void aClientThatLeavesGivesUpItsPlaceInTheQueue() throws InterruptedException {
     fillWith("greedy");
     Deadline far = Deadline.after(Duration.ofMinutes(1));
-    assertThatThrownBy(() -> admission.enter("greedy", true, far, () -> true))
+    assertThatThrownBy(() -> admission.enter("greedy", Priority.HEAVY_COST_NANOS, far, () -> true))
         .isInstanceOf(CancellationException.class);
     assertThat(count("waiting", "heavy")).isZero();
   }
@@ -111,6 +113,19 @@ class AdmissionTest {
     coresFree = true;
     second.get();
     assertThat(count("running", "light")).isEqualTo(2);
+  }
+
+  @Test
+  void withinALaneTheCheaperQueryGoesFirst() throws Exception {
+    Ticket first = light("a");
+    Deadline far = Deadline.after(Duration.ofMinutes(1));
+    Future<Ticket> dearer = queued("light", () -> admission.enter("a", 1000, far, () -> false));
+    Future<Ticket> cheaper = queued("light", () -> light("a"));
+    first.close();
+    Ticket second = cheaper.get();
+    assertThat(dearer).isNotDone();
+    second.close();
+    dearer.get();
   }
 
   @Test

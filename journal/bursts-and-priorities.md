@@ -40,6 +40,9 @@ With that, on 6 cores of a busy machine, each query of two bursts was answered o
 **Four sure places were too few, and a wide text is not always heavy.** In a fault run on two starved cores, queries waited 1 to 2.7 s before they started, and one with a 4 s limit ran out of time.
 There are now at least 8, and a text that looks heavy is expected to cost what such texts lately have.
 
+**A query held its place while it gave a cut-off site 0.7 s to come back.** With few places that made a standing queue of a second, and fault seed 722 had 16 incomplete answers
+later than 2 s. The site is now pinged when the query arrives, and time in the queue counts towards the 0.7 s.
+
 **Heavy is an absolute cost, and a small network has none.** In those two bursts 70 of 120 queries of the heavy shapes were answered, while 188 of 641 everyday ones were refused:
 all shared one queue, in order of arrival. Now the cheapest-looking query of a lane starts first. The same two bursts then had all 641 answered, within 6.9 s,
 but the machine's load had fallen from 50 to under 31 in between, so the gain is not all this change's.

@@ -53,6 +53,9 @@ record Coordinator(
     long timeoutNanos = request.timeout().toNanos();
     Deadline deadline =
         new Deadline(startNanos + timeoutNanos - Math.min(DELIVERY_NANOS, timeoutNanos / 10));
+    // Down sites get their chance while the query queues, so that it holds no place for that.
+    long recheckedNanos = System.nanoTime();
+    sites.recheckDown();
     ParsedQuery written = parse(request.text());
     long guessNanos = costs.guessNanos(written);
     try (Admission.Ticket ticket = admission.enter(token, guessNanos, deadline, abandoned)) {
@@ -81,6 +84,7 @@ record Coordinator(
               sites,
               snapshot.sites().keySet(),
               found.retiredSites(),
+              recheckedNanos,
               deadline.endNanos(),
               missing -> runs.start(question, setting, missing, weighing),
               abandoned);

@@ -56,20 +56,30 @@ public final class Supervisor<R> {
   private final long shortestStallNanos;
   private final Runs<R> runs;
 
+  /** The part of the grace that passed before any run began. */
+  private final long graceGivenNanos;
+
   private Supervisor(
-      SiteWatch watch, Set<String> sites, Set<String> retired, long deadlineNanos, Runs<R> runs) {
+      SiteWatch watch,
+      Set<String> sites,
+      Set<String> retired,
+      long recheckedNanos,
+      long deadlineNanos,
+      Runs<R> runs) {
     this.watch = watch;
     this.sites = sites;
     this.gone = new TreeSet<>(retired);
     this.deadlineNanos = deadlineNanos;
     this.shortestStallNanos = (deadlineNanos - System.nanoTime()) / 6;
     this.runs = runs;
+    this.graceGivenNanos = System.nanoTime() - recheckedNanos;
   }
 
   /**
    * Blocks until there is an answer, and leaves no run going.
    *
    * @param retired those of the sites that are missing for good
+   * @param recheckedNanos when the down sites were first rechecked for this query
    * @param starter starts a run that does without the given sites
    * @param abandoned whether the client has left; asked now and then, on this thread
    */
@@ -77,13 +87,15 @@ public final class Supervisor<R> {
       SiteWatch watch,
       Set<String> sites,
       Set<String> retired,
+      long recheckedNanos,
       long deadlineNanos,
       Function<Set<String>, Run<R>> starter,
       BooleanSupplier abandoned)
       throws InterruptedException {
     Runs<R> runs = new Runs<>(starter);
     try {
-      return new Supervisor<>(watch, sites, retired, deadlineNanos, runs).supervise(abandoned);
+      return new Supervisor<>(watch, sites, retired, recheckedNanos, deadlineNanos, runs)
+          .supervise(abandoned);
     } finally {
       runs.cancelAll();
     }
@@ -147,7 +159,7 @@ public final class Supervisor<R> {
   }
 
   private boolean areStillDown(Set<String> doubted, long sinceNanos, long now) {
-    return now - sinceNanos > GRACE_NANOS
+    return now - sinceNanos + graceGivenNanos > GRACE_NANOS
         || watch.unreachableSince(doubted, sinceNanos + REDIAL_NANOS);
   }
 

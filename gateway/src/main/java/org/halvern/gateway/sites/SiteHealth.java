@@ -84,6 +84,11 @@ public final class SiteHealth implements SiteWatch {
   }
 
   @Override
+  public void recheckDown() {
+    recheck(downAmong(replicasBySite.keySet()));
+  }
+
+  @Override
   public boolean unreachableSince(Collection<String> sites, long sinceNanos) {
     return sites.stream()
         .flatMap(site -> replicas(site).stream())

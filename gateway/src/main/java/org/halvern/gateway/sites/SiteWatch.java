@@ -10,6 +10,9 @@ public interface SiteWatch {
   /** Asks the sites' replicas now, in case one has just come back. */
   void recheck(Collection<String> sites);
 
+  /** Likewise, for every site that is down. */
+  void recheckDown();
+
   /** Whether every replica of the sites has failed a call that was sent at or after that time. */
   boolean unreachableSince(Collection<String> sites, long sinceNanos);
 }

@@ -33,6 +33,8 @@ class SupervisorTest {
   private Set<String> retired = Set.of();
   private boolean backOnRecheck;
   private boolean clientLeft;
+  private Runnable onRecheck = () -> {};
+  private long queuedMillis;
   private Consumer<FakeRun> onStart = _ -> {};
   private long tookMillis;
 
@@ -45,9 +47,15 @@ class SupervisorTest {
 
         @Override
         public void recheck(Collection<String> sites) {
+          onRecheck.run();
           if (backOnRecheck) {
             down.removeAll(sites);
           }
+        }
+
+        @Override
+        public void recheckDown() {
+          recheck(Set.copyOf(down));
         }
 
         @Override
@@ -107,7 +115,14 @@ class SupervisorTest {
     long start = System.nanoTime();
     long deadline = start + MILLISECONDS.toNanos(timeoutMillis);
     var outcome =
-        Supervisor.answer(watch, SITES, retired, deadline, FakeRun::new, () -> clientLeft);
+        Supervisor.answer(
+            watch,
+            SITES,
+            retired,
+            start - MILLISECONDS.toNanos(queuedMillis),
+            deadline,
+            FakeRun::new,
+            () -> clientLeft);
     tookMillis = (System.nanoTime() - start) / 1_000_000;
     assertThat(outcome.result()).isEqualTo(SITES.size() - outcome.missingSites().size());
     return outcome.missingSites();
@@ -130,6 +145,16 @@ class SupervisorTest {
     down.add("b");
     assertThat(missingAfter(9000)).containsExactly("b");
     assertThat(tookMillis).isLessThan(2000);
+  }
+
+  @Test
+  void timeInTheQueueCountsTowardsADownSitesChanceToComeBack() throws InterruptedException {
+    down.add("b");
+    queuedMillis = 1000;
+    // Had the query waited and asked again, the site would have been found.
+    CompletableFuture<Boolean> askedAgain = new CompletableFuture<>();
+    onRecheck = () -> backOnRecheck = !askedAgain.complete(true);
+    assertThat(missingAfter(9000)).containsExactly("b");
   }
 
   @Test

@@ -28,7 +28,8 @@ class Scene:
 
     @property
     def others(self) -> list[str]:
-        return [node for node in self.nodes.names if node not in self.victims]
+        """Those of a site that is being added or retired too, or it would stay in reach of both sides."""
+        return [node for node in self.nodes.network.rpc_ports if node not in self.victims]
 
     @property
     def group(self) -> str:

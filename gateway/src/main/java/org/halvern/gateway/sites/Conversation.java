@@ -47,7 +47,7 @@ public final class Conversation {
   final RpcMethod<SummaryCall, SummaryReply> method;
   final Terms terms;
   private final Map<Lane, History> histories = new HashMap<>();
-  private final Set<String> splitSites = new HashSet<>();
+  
   private volatile @Nullable Round current;
   private @Nullable Round last;
 
@@ -74,7 +74,7 @@ public final class Conversation {
     if (requests.isEmpty()) {
       return List.of();
     }
-    requests.stream().filter(each -> each.lane() > 0).forEach(each -> splitSites.add(each.site()));
+    
     Round round = new Round(this, requests);
     current = round;
     last = round;
@@ -114,7 +114,7 @@ public final class Conversation {
     return Routing.first(
         caller.health.replicas(request.site()),
         request.lane(),
-        splitSites.contains(request.site()),
+        
         history == null ? null : history.servedBy);
   }
 

@@ -1,5 +1,6 @@
 package org.halvern.gateway.sites;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
@@ -33,7 +34,10 @@ final class HedgedRequest {
   private static final long FIRST_PAUSE_NANOS = MILLISECONDS.toNanos(20);
   private static final long LONGEST_PAUSE_NANOS = MILLISECONDS.toNanos(400);
 
-  /** Told, on a network thread, that a call has ended. */
+  /** Only a call with less work than this shows how long its replica keeps calls waiting. */
+private static final long SMALL_CALL_MICROS = 10_000;
+
+/** Told, on a network thread, that a call has ended. */
   interface Listener {
     void ended(Call call, boolean replied);
   }
@@ -55,6 +59,7 @@ final class HedgedRequest {
   private long pauseEnd;
   private volatile @Nullable ByteString reply;
   private long tookNanos;
+private long travelNanos;
   private long spentMicros;
   private int attempts;
 
@@ -88,6 +93,11 @@ final class HedgedRequest {
 
   long tookNanos() {
     return tookNanos;
+  }
+
+  /** How long it took beyond the round trip. */
+  long busyNanos() {
+    return Math.max(0, tookNanos - travelNanos);
   }
 
   String describe() {
@@ -133,7 +143,7 @@ final class HedgedRequest {
     }
     if (allSilent) {
       send(spare(), Reason.SILENCE);
-    } else if (now - running.getLast().sent > transferNanos + stragglerNanos * running.size()) {
+    } else if (now - running.getLast().sent - running.getLast().replica.fastestNanos() > transferNanos + stragglerNanos * running.size()) {
       Replica spare = spare();
       if (spare != null && !spare.isDown() && caller.hedgeBudget.trySpend()) {
         send(spare, Reason.STRAGGLER);
@@ -217,12 +227,17 @@ final class HedgedRequest {
       replica.served(ended);
       for (Call overtaken : running) {
         if (overtaken.sent - sent < 0) {
-          overtaken.replica.lapsed(ended);
+          overtaken.replica.overtaken(overtaken.sent, ended);
+caller.health.pingIfQuiet(overtaken.replica, ended, 0);
         }
       }
       cancelCalls();
       tookNanos = ended - sent;
+travelNanos = replica.fastestNanos();
       spentMicros = answer.getSpentMicros();
+      if (spentMicros < SMALL_CALL_MICROS && !conversation.terms.priority().isHeavy()) {
+        replica.waited(tookNanos - MICROSECONDS.toNanos(spentMicros));
+      }
       conversation.served(request, replica, answer.getSpentMicros(), answer.getReply().size());
       reply = answer.getReply();
       return true;

@@ -20,9 +20,17 @@ final class Replica {
   private static final long LONGEST_AVOIDANCE_NANOS = SECONDS.toNanos(16);
   private static final long UNMEASURED_ROUND_TRIP_NANOS = MILLISECONDS.toNanos(100);
 
+  /** The lag is an average over about this many samples, each of which is capped. */
+  private static final int LAG_SAMPLES = 32;
+
+  private static final long LONGEST_LAG_NANOS = MILLISECONDS.toNanos(250);
+
   private final NodeConfig node;
   private long roundTripNanos = UNMEASURED_ROUND_TRIP_NANOS;
   private boolean measured;
+private long fastestNanos;
+private long lagNanos;
+private boolean overtaken;
   private long lastHeard;
   private int silentBeats;
 
@@ -51,7 +59,8 @@ final class Replica {
     lastHeard = now;
     silentBeats = 0;
     pingOutstanding = false;
-    unreachable = false;
+unreachable = false;
+overtaken = false;
   }
 
   /** Falls at once and rises slowly, so one hiccup does not pass for a slow link. */
@@ -59,8 +68,37 @@ final class Replica {
     serving = nowServing;
     long sample = now - sent;
     roundTripNanos = !measured || sample < roundTripNanos ? sample : (roundTripNanos + sample) / 2;
+    // It creeps up, so that a route which has grown longer is learnt in the end.
+    fastestNanos = measured ? Math.min(sample, fastestNanos + fastestNanos / 64) : sample;
     measured = true;
+    waited(sample);
     heard(now);
+  }
+
+  /** A small call or a ping took that long, apart from any work. */
+  synchronized void waited(long nanos) {
+    if (measured) {
+      lagNanos += (Math.clamp(nanos - fastestNanos, 0, LONGEST_LAG_NANOS) - lagNanos) / LAG_SAMPLES;
+    }
+  }
+
+  /** What its machine has lately added to a round trip, by being busy or by pausing. */
+  synchronized long lagNanos() {
+    return lagNanos;
+  }
+
+  /** The round trip of an idle link, or 0 until it is known. */
+  synchronized long fastestNanos() {
+    return fastestNanos;
+  }
+
+  /** A sibling answered first. After a short wait that is held against it only until it is heard. */
+  synchronized void overtaken(long sent, long now) {
+    overtaken = true;
+    waited(now - sent);
+    if (now - sent - 2 * fastestNanos > LONGEST_LAG_NANOS) {
+      lapsed(now);
+    }
   }
 
   /** A call that was sent at that time found no connection, or lost it. */
@@ -74,7 +112,7 @@ final class Replica {
   }
 
   /**
-   * It declined a call, or another replica overtook it. Each lapse in a row costs twice as much.
+   * It declined a call, or kept one waiting for long. Each lapse in a row costs twice as much.
    */
   synchronized void lapsed(long now) {
     if (now - avoidUntil >= 0) {
@@ -145,7 +183,7 @@ final class Replica {
       return Standing.SILENT;
     }
     boolean far = measured && roundTripNanos > patienceNanos;
-    return far || now - avoidUntil < 0 ? Standing.AVOIDED : Standing.GOOD;
+    return far || overtaken || now - avoidUntil < 0 ? Standing.AVOIDED : Standing.GOOD;
   }
 
   /** Best first. */

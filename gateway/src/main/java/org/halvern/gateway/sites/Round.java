@@ -24,20 +24,27 @@ final class Round {
   /** A straggler has taken this many times what the round's finished requests predict for it... */
   private static final int STRAGGLER_FACTOR = 3;
 
-  /** ...and this much more, which is about a young collection. */
-  private static final long STRAGGLER_MARGIN_NANOS = MILLISECONDS.toNanos(100);
+  /** ...beyond the round trip, and this much more. Some replica is always collecting garbage. */
+  private static final long LIGHT_MARGIN_NANOS = MILLISECONDS.toNanos(25);
+
+  /** A heavy query's calls queue behind each other, and cost more to repeat. */
+  private static final long HEAVY_MARGIN_NANOS = MILLISECONDS.toNanos(200);
+
+  
+  private static final int MARGINS_FOR_A_LARGE_REQUEST = 6;
 
   /** The limit while too few requests have finished to compare with. */
   private static final long LONE_STRAGGLER_NANOS = MILLISECONDS.toNanos(1500);
 
   /**
    * A large round fills this gateway's own links, which delays every reply and pong alike. Second
-   * calls would only add to that, so they wait for the round's bytes, and ten times as many in
+   * calls would only add to that, so they wait for the round's bytes, and several times as many in
    * reply.
    */
-  private static final long NANOS_PER_REQUEST_BYTE = 60;
+  private static final long NANOS_PER_REQUEST_BYTE = 20;
 
   private final long transferNanos;
+private final long marginNanos;
   private final Conversation conversation;
   private final List<HedgedRequest> requests = new ArrayList<>();
   private final ConcurrentLinkedQueue<HedgedRequest.Call> ended = new ConcurrentLinkedQueue<>();
@@ -49,7 +56,8 @@ final class Round {
     this.conversation = conversation;
     this.transferNanos =
         NANOS_PER_REQUEST_BYTE * toSend.stream().mapToLong(each -> each.body().size()).sum();
-    this.repliesAwaited = new AtomicInteger(toSend.size());
+    this.marginNanos = conversation.terms.priority().isHeavy() ? HEAVY_MARGIN_NANOS : LIGHT_MARGIN_NANOS;
+this.repliesAwaited = new AtomicInteger(toSend.size());
     toSend.forEach(each -> requests.add(new HedgedRequest(conversation, each, this::onEnded)));
   }
 
@@ -127,10 +135,10 @@ final class Round {
   }
 
   private void tick(long now) {
-    Pace pace = now - start < STRAGGLER_MARGIN_NANOS ? Pace.UNKNOWN : pace();
+    Pace pace = now - start < marginNanos ? Pace.UNKNOWN : pace();
     for (HedgedRequest request : requests) {
       if (!request.isAnswered()) {
-        request.tick(now, pace.stragglerNanos(request.weight()), transferNanos);
+        request.tick(now, pace.stragglerNanos(request.weight(), marginNanos), transferNanos);
       }
     }
   }
@@ -141,7 +149,7 @@ final class Round {
       return Pace.UNKNOWN;
     }
     return new Pace(
-        median(done.stream().mapToLong(HedgedRequest::tookNanos).sorted().toArray()),
+        median(done.stream().mapToLong(HedgedRequest::busyNanos).sorted().toArray()),
         median(done.stream().mapToLong(HedgedRequest::weight).sorted().toArray()));
   }
 
@@ -153,14 +161,14 @@ final class Round {
   private record Pace(long nanos, long weight) {
     static final Pace UNKNOWN = new Pace(-1, 0);
 
-    long stragglerNanos(long requestWeight) {
+    long stragglerNanos(long requestWeight, long marginNanos) {
       if (nanos < 0) {
         return LONE_STRAGGLER_NANOS;
       }
       double scale = Math.max(1, (double) requestWeight / Math.max(1, weight));
-      long predicted = (long) (STRAGGLER_FACTOR * nanos * scale) + STRAGGLER_MARGIN_NANOS;
-      // The scale overstates a large request whose time is mostly the round trip.
-      return Math.min(predicted, Math.max(LONE_STRAGGLER_NANOS, 2 * STRAGGLER_FACTOR * nanos));
+      long predicted = (long) (STRAGGLER_FACTOR * nanos * scale) + marginNanos;
+      // The scale overstates a large request whose time is mostly a wait.
+      return Math.min(predicted, MARGINS_FOR_A_LARGE_REQUEST * marginNanos + 2 * STRAGGLER_FACTOR * nanos);
     }
   }
 }

@@ -15,7 +15,9 @@ final class Dealer {
   /** The bands are cut into shares by the patients in about this many words of the bitmap. */
   private static final int SAMPLED_WORDS = 4096;
 
-  private final Network network;
+  private static final int BATCH_ROWS = 1024;
+
+private final Network network;
   private final long[] wanted;
 
   Dealer(Network network, RoaringBitmap wanted) {
@@ -101,15 +103,26 @@ final class Dealer {
     }
     keepWanted(site, locals);
     int[] numbers = network.directory().networkNumbers(site);
-    for (int word = 0; word < locals.length; word++) {
-      for (long left = locals[word]; left != 0; left &= left - 1) {
-        int bit = Long.numberOfTrailingZeros(left);
+    int[] batch = new int[BATCH_ROWS + Long.SIZE];
+    int[] shareOfRow = new int[batch.length];
+    for (int word = 0; word < locals.length; ) {
+      int count = 0;
+      for (; word < locals.length && count < BATCH_ROWS; word++) {
+        for (long left = locals[word]; left != 0; left &= left - 1) {
+          batch[count++] = word * Long.SIZE + Long.numberOfTrailingZeros(left);
+        }
+      }
+      // Each lookup misses the cache. In a loop of their own, the misses overlap.
+      for (int row = 0; shares.length > 1 && row < count; row++) {
+        shareOfRow[row] = shareOfBand[bands.of(numbers[batch[row]])];
+      }
+      for (int row = 0; row < count; row++) {
+        int local = batch[row];
         int held = holdsAny ? Plan.UNTRACKED : 0;
         for (int selector = 0; selector < tracked.length; selector++) {
-          held |= (int) ((tracked[selector][word] >>> bit) & 1) << selector;
+          held |= (int) ((tracked[selector][local >>> 6] >>> local) & 1) << selector;
         }
-        int local = word * Long.SIZE + bit;
-        shares[shares.length == 1 ? 0 : shareOfBand[bands.of(numbers[local])]].add(local, held);
+        shares[shareOfRow[row]].add(local, held);
       }
     }
   }

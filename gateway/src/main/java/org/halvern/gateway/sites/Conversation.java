@@ -2,11 +2,9 @@ package org.halvern.gateway.sites;
 
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.halvern.model.Snapshot;
@@ -47,7 +45,7 @@ public final class Conversation {
   final RpcMethod<SummaryCall, SummaryReply> method;
   final Terms terms;
   private final Map<Lane, History> histories = new HashMap<>();
-  
+
   private volatile @Nullable Round current;
   private @Nullable Round last;
 
@@ -74,7 +72,7 @@ public final class Conversation {
     if (requests.isEmpty()) {
       return List.of();
     }
-    
+
     Round round = new Round(this, requests);
     current = round;
     last = round;
@@ -114,7 +112,6 @@ public final class Conversation {
     return Routing.first(
         caller.health.replicas(request.site()),
         request.lane(),
-        
         history == null ? null : history.servedBy);
   }
 

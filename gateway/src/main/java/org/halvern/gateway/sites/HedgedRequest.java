@@ -35,9 +35,9 @@ final class HedgedRequest {
   private static final long LONGEST_PAUSE_NANOS = MILLISECONDS.toNanos(400);
 
   /** Only a call with less work than this shows how long its replica keeps calls waiting. */
-private static final long SMALL_CALL_MICROS = 10_000;
+  private static final long SMALL_CALL_MICROS = 10_000;
 
-/** Told, on a network thread, that a call has ended. */
+  /** Told, on a network thread, that a call has ended. */
   interface Listener {
     void ended(Call call, boolean replied);
   }
@@ -59,7 +59,7 @@ private static final long SMALL_CALL_MICROS = 10_000;
   private long pauseEnd;
   private volatile @Nullable ByteString reply;
   private long tookNanos;
-private long travelNanos;
+  private long travelNanos;
   private long spentMicros;
   private int attempts;
 
@@ -143,7 +143,8 @@ private long travelNanos;
     }
     if (allSilent) {
       send(spare(), Reason.SILENCE);
-    } else if (now - running.getLast().sent - running.getLast().replica.fastestNanos() > transferNanos + stragglerNanos * running.size()) {
+    } else if (now - running.getLast().sent - running.getLast().replica.fastestNanos()
+        > transferNanos + stragglerNanos * running.size()) {
       Replica spare = spare();
       if (spare != null && !spare.isDown() && caller.hedgeBudget.trySpend()) {
         send(spare, Reason.STRAGGLER);
@@ -228,12 +229,12 @@ private long travelNanos;
       for (Call overtaken : running) {
         if (overtaken.sent - sent < 0) {
           overtaken.replica.overtaken(overtaken.sent, ended);
-caller.health.pingIfQuiet(overtaken.replica, ended, 0);
+          caller.health.pingIfQuiet(overtaken.replica, ended, 0);
         }
       }
       cancelCalls();
       tookNanos = ended - sent;
-travelNanos = replica.fastestNanos();
+      travelNanos = replica.fastestNanos();
       spentMicros = answer.getSpentMicros();
       if (spentMicros < SMALL_CALL_MICROS && !conversation.terms.priority().isHeavy()) {
         replica.waited(tookNanos - MICROSECONDS.toNanos(spentMicros));

@@ -28,9 +28,9 @@ final class Replica {
   private final NodeConfig node;
   private long roundTripNanos = UNMEASURED_ROUND_TRIP_NANOS;
   private boolean measured;
-private long fastestNanos;
-private long lagNanos;
-private boolean overtaken;
+  private long fastestNanos;
+  private long lagNanos;
+  private boolean overtaken;
   private long lastHeard;
   private int silentBeats;
 
@@ -59,8 +59,8 @@ private boolean overtaken;
     lastHeard = now;
     silentBeats = 0;
     pingOutstanding = false;
-unreachable = false;
-overtaken = false;
+    unreachable = false;
+    overtaken = false;
   }
 
   /** Falls at once and rises slowly, so one hiccup does not pass for a slow link. */
@@ -92,7 +92,9 @@ overtaken = false;
     return fastestNanos;
   }
 
-  /** A sibling answered first. After a short wait that is held against it only until it is heard. */
+  /**
+   * A sibling answered first. After a short wait that is held against it only until it is heard.
+   */
   synchronized void overtaken(long sent, long now) {
     overtaken = true;
     waited(now - sent);
@@ -111,9 +113,7 @@ overtaken = false;
     }
   }
 
-  /**
-   * It declined a call, or kept one waiting for long. Each lapse in a row costs twice as much.
-   */
+  /** It declined a call, or kept one waiting for long. Each lapse in a row costs twice as much. */
   synchronized void lapsed(long now) {
     if (now - avoidUntil >= 0) {
       avoidanceNanos =

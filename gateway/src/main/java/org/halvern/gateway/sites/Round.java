@@ -30,7 +30,6 @@ final class Round {
   /** A heavy query's calls queue behind each other, and cost more to repeat. */
   private static final long HEAVY_MARGIN_NANOS = MILLISECONDS.toNanos(200);
 
-  
   private static final int MARGINS_FOR_A_LARGE_REQUEST = 6;
 
   /** The limit while too few requests have finished to compare with. */
@@ -44,7 +43,7 @@ final class Round {
   private static final long NANOS_PER_REQUEST_BYTE = 20;
 
   private final long transferNanos;
-private final long marginNanos;
+  private final long marginNanos;
   private final Conversation conversation;
   private final List<HedgedRequest> requests = new ArrayList<>();
   private final ConcurrentLinkedQueue<HedgedRequest.Call> ended = new ConcurrentLinkedQueue<>();
@@ -56,8 +55,9 @@ private final long marginNanos;
     this.conversation = conversation;
     this.transferNanos =
         NANOS_PER_REQUEST_BYTE * toSend.stream().mapToLong(each -> each.body().size()).sum();
-    this.marginNanos = conversation.terms.priority().isHeavy() ? HEAVY_MARGIN_NANOS : LIGHT_MARGIN_NANOS;
-this.repliesAwaited = new AtomicInteger(toSend.size());
+    this.marginNanos =
+        conversation.terms.priority().isHeavy() ? HEAVY_MARGIN_NANOS : LIGHT_MARGIN_NANOS;
+    this.repliesAwaited = new AtomicInteger(toSend.size());
     toSend.forEach(each -> requests.add(new HedgedRequest(conversation, each, this::onEnded)));
   }
 
@@ -168,7 +168,8 @@ this.repliesAwaited = new AtomicInteger(toSend.size());
       double scale = Math.max(1, (double) requestWeight / Math.max(1, weight));
       long predicted = (long) (STRAGGLER_FACTOR * nanos * scale) + marginNanos;
       // The scale overstates a large request whose time is mostly a wait.
-      return Math.min(predicted, MARGINS_FOR_A_LARGE_REQUEST * marginNanos + 2 * STRAGGLER_FACTOR * nanos);
+      return Math.min(
+          predicted, MARGINS_FOR_A_LARGE_REQUEST * marginNanos + 2 * STRAGGLER_FACTOR * nanos);
     }
   }
 }

@@ -17,9 +17,9 @@ final class Routing {
   private Routing() {}
 
   /**
-   * The replica for a request's first call. Each lane has a usual one, so that a lightly loaded site
-   * keeps one replica's caches and compiled code warm instead of three cool. It is left when its
-   * machine lags, which moves work off slow machines until they keep up.
+   * The replica for a request's first call. Each lane has a usual one, so that a lightly loaded
+   * site keeps one replica's caches and compiled code warm instead of three cool. It is left when
+   * its machine lags, which moves work off slow machines until they keep up.
    */
   static @Nullable Replica first(List<Replica> replicas, int lane, @Nullable Replica lastUsed) {
     List<Replica> best = best(replicas, _ -> true);

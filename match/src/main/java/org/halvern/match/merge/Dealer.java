@@ -17,7 +17,7 @@ final class Dealer {
 
   private static final int BATCH_ROWS = 1024;
 
-private final Network network;
+  private final Network network;
   private final long[] wanted;
 
   Dealer(Network network, RoaringBitmap wanted) {

@@ -30,6 +30,14 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
   private static final boolean HAS_HUGE_PAGES =
       Files.isDirectory(Path.of("/sys/kernel/mm/transparent_hugepage"));
 
+  /** Otherwise Java ignores priorities. Only the lowest, of heavy queries, is to differ. */
+  private static final List<String> LINUX_PRIORITIES =
+      List.of(
+          "-XX:ThreadPriorityPolicy=1",
+          "-XX:JavaPriority1_To_OSPriority=10",
+          "-XX:JavaPriority9_To_OSPriority=0",
+          "-XX:JavaPriority10_To_OSPriority=0");
+
   static JvmOptions onThisMachine(List<NodeConfig> nodes) {
     var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     int cores = Runtime.getRuntime().availableProcessors();
@@ -50,6 +58,9 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
     }
     if (HAS_HUGE_PAGES) {
       options.add("-XX:+UseTransparentHugePages");
+    }
+    if (System.getProperty("os.name").equals("Linux")) {
+      options.addAll(LINUX_PRIORITIES);
     }
     if (2 * nodesOnMachine.size() > machineCores) {
       options.addAll(CHEAPER_COMPILATION);

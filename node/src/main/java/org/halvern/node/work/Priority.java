@@ -10,7 +10,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  */
 public final class Priority {
   /** A query that is expected to cost this much core time, over all nodes, is heavy. */
-  public static final long HEAVY_COST_NANOS = SECONDS.toNanos(8);
+  public static final long HEAVY_COST_NANOS = SECONDS.toNanos(18);
 
   /** So that even the costliest query outranks newcomers in the end. */
   private static final long MOST_COUNTED_COST_NANOS = SECONDS.toNanos(120);

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * query overtakes costly ones; equals finish in order of arrival instead of all finishing late
  * together; and a costly one is never starved, since newcomers rank ever later.
  *
- * <p>A slice cannot be interrupted, and a heavy query's may be long. So they do not count against
- * light work, which gets threads beside them until they end.
+ * <p>A slice cannot be interrupted, and other nodes may share the machine. So heavy queries have
+ * threads of their own, at the lowest priority, and the operating system puts all else before them.
  *
  * <p>Slices run on platform threads. Virtual threads are not preempted, and replication and HTTP
  * need their carriers.
@@ -38,14 +38,9 @@ public final class Scheduler implements AutoCloseable {
   private static final int MOST_INLINE_SLICES = 2;
 
   private final int cores;
-  private final ExecutorService threads =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("slice-", 1).daemon().factory());
+  private final Lane light = new Lane("slice-", Thread.NORM_PRIORITY);
+  private final Lane heavy = new Lane("heavy-slice-", Thread.MIN_PRIORITY);
   private final AtomicBoolean inlineBusy = new AtomicBoolean();
-
-  // Guarded by this, like the mutable fields of every Batch.
-  private final List<Batch> runnable = new ArrayList<>();
-  private int busyCores;
-  private int heavyCores;
 
   public Scheduler(int cores) {
     this.cores = cores;
@@ -63,12 +58,13 @@ public final class Scheduler implements AutoCloseable {
 
   /** Whether a slice of a light job, or of a heavy one, would start at once. */
   public synchronized boolean hasFreeCore(boolean forHeavy) {
-    return fits(forHeavy, busyCores + 1);
+    return light.busyCores + (forHeavy ? heavy.busyCores : 0) < cores;
   }
 
   @Override
   public void close() {
-    threads.shutdown();
+    light.threads.shutdown();
+    heavy.threads.shutdown();
   }
 
   /** One query's work on this node. */
@@ -102,7 +98,7 @@ public final class Scheduler implements AutoCloseable {
       if (done == count) {
         return;
       }
-      Batch batch = new Batch(this, done, count, slice);
+      Batch batch = new Batch(this, isHeavy() ? heavy : light, done, count, slice);
       submit(batch);
       batch.ended.join();
       switch (batch.failure) {
@@ -129,8 +125,23 @@ public final class Scheduler implements AutoCloseable {
     }
   }
 
+  /** Its list and count are guarded by the scheduler, like the mutable fields of every batch. */
+  private static final class Lane {
+    final ExecutorService threads;
+    final List<Batch> runnable = new ArrayList<>();
+    int busyCores;
+
+    @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
+    Lane(String name, int priority) {
+      threads =
+          Executors.newCachedThreadPool(
+              Thread.ofPlatform().name(name, 1).priority(priority).daemon().factory());
+    }
+  }
+
   private static final class Batch {
     final Job job;
+    final Lane lane;
     final int count;
     final IntConsumer slice;
     final CompletableFuture<Boolean> ended = new CompletableFuture<>();
@@ -138,7 +149,8 @@ public final class Scheduler implements AutoCloseable {
     int running;
     @Nullable Throwable failure;
 
-    Batch(Job job, int first, int count, IntConsumer slice) {
+    Batch(Job job, Lane lane, int first, int count, IntConsumer slice) {
+      this.lane = lane;
       this.next = first;
       this.job = job;
       this.count = count;
@@ -146,7 +158,7 @@ public final class Scheduler implements AutoCloseable {
     }
   }
 
-  private record Claim(Batch batch, int index, boolean heavy) {
+  private record Claim(Batch batch, int index) {
     void run() {
       Cancellation.run(batch.job.cancelled, () -> batch.slice.accept(index));
     }
@@ -155,7 +167,7 @@ public final class Scheduler implements AutoCloseable {
   /** Saves two thread wake-ups, which cost as much as a light request, when nothing else waits. */
   private boolean runInline(Job job, IntConsumer slice, int index) {
     synchronized (this) {
-      if (busyCores > 0
+      if (light.busyCores > 0
           || job.isHeavy()
           || job.spentNanos > INLINE_LIMIT_NANOS
           || inlineBusy.getAndSet(true)) {
@@ -175,31 +187,23 @@ public final class Scheduler implements AutoCloseable {
   }
 
   private synchronized void submit(Batch batch) {
-    if (threads.isShutdown()) {
+    if (batch.lane.threads.isShutdown()) {
       throw new CancellationException("the node is stopping");
     }
-    runnable.add(batch);
-    startCoreIfUseful();
+    batch.lane.runnable.add(batch);
+    startCoreIfUseful(batch.lane);
   }
 
-  private void startCoreIfUseful() {
-    for (Batch batch : runnable) {
-      if (fits(batch.job.isHeavy(), busyCores + 1) && !threads.isShutdown()) {
-        threads.execute(this::work);
-        busyCores++;
-        return;
-      }
+  private void startCoreIfUseful(Lane lane) {
+    if (!lane.runnable.isEmpty() && lane.busyCores < cores && !lane.threads.isShutdown()) {
+      lane.threads.execute(() -> work(lane));
+      lane.busyCores++;
     }
   }
 
-  /** Whether such a slice may start if that many threads, its own included, are then at work. */
-  private boolean fits(boolean heavy, int threadCount) {
-    return threadCount - (heavy ? 0 : heavyCores) <= cores;
-  }
-
-  private void work() {
+  private void work(Lane lane) {
     Claim claim;
-    while ((claim = claim()) != null) {
+    while ((claim = claim(lane)) != null) {
       Throwable failure = null;
       long start = System.nanoTime();
       try {
@@ -215,19 +219,19 @@ public final class Scheduler implements AutoCloseable {
    * The next slice to run, or null after giving the core up. Each core wakes at most one more, so a
    * batch that is over in microseconds does not wake them all.
    */
-  private synchronized @Nullable Claim claim() {
+  private synchronized @Nullable Claim claim(Lane lane) {
+    List<Batch> runnable = lane.runnable;
     Batch best = null;
     for (int i = runnable.size() - 1; i >= 0; i--) {
       Batch batch = runnable.get(i);
       if (batch.job.cancelled.getAsBoolean()) {
         stop(batch, new CancellationException());
-      } else if (fits(batch.job.isHeavy(), busyCores)
-          && (best == null || batch.job.rank() - best.job.rank() <= 0)) {
+      } else if (best == null || batch.job.rank() - best.job.rank() <= 0) {
         best = batch;
       }
     }
     if (best == null) {
-      busyCores--;
+      lane.busyCores--;
       return null;
     }
     best.running++;
@@ -235,15 +239,13 @@ public final class Scheduler implements AutoCloseable {
     if (best.next == best.count) {
       runnable.remove(best);
     }
-    boolean heavy = best.job.isHeavy() && heavyCores < cores;
-    heavyCores += heavy ? 1 : 0;
-    startCoreIfUseful();
-    return new Claim(best, index, heavy);
+    startCoreIfUseful(lane);
+    return new Claim(best, index);
   }
 
   private synchronized void finish(Claim claim, long nanos, @Nullable Throwable failure) {
     Batch batch = claim.batch;
-    heavyCores -= claim.heavy ? 1 : 0;
+
     batch.job.spentNanos += nanos;
     batch.running--;
     if (failure != null) {
@@ -258,7 +260,7 @@ public final class Scheduler implements AutoCloseable {
       batch.failure = failure;
     }
     batch.next = batch.count;
-    runnable.remove(batch);
+    batch.lane.runnable.remove(batch);
     if (batch.running == 0) {
       batch.ended.complete(true);
     }

@@ -18,6 +18,10 @@ A seed fixes the schedule but not the timing. "Replay" gives the command, and sa
 | `halvern vocabulary`, started while the ledger had no majority, took effect but hung for two minutes and failed with "HTTP status 100". | `admin`, on a8c847c and a86f5a6 | `--seed 23 --faults 40 --acts`, `--seed 201 --faults 38`; a load must start during the outage | Fixed in the client, with a unit test. The one later replay passed, but started no load during an outage. |
 | `accept-loss` took effect but exited with 1, and every repeat was refused. | `admin`, on a8c847c | `--seed 202 --tls --acts`; a race | Fixed: a repeat succeeds. Not replayed. |
 | A JVM warning went to standard output, and broke `status --json`. | The checker's own start, with two process namespaces sharing `/tmp` | | Fixed in the launcher. |
+| **Bits flipped in a running replica's segments gave wrong cohorts**, eight times in one short run. The gap was known and documented, but no fault had tried it. | `exact`, on a410f5c | `checker/check run --seed 900 --faults 1 --finales 2`; the damage must meet a query | Fixed in 15fc2a4: queries read a verified copy. No wrong answer in 100 such faults on 4b081cc. |
+| With a site missing, `AGE >= 65` left a patient undetermined whose event fell exactly on the birthday. No member was wrong. It showed as soon as queries used `AGE`, and 11 of the next 30 seeds failed on such queries. | `incomplete-tight`, on 8d16bb0 | `checker/check long --first-seed 608 --seeds 1 --faults 36` | Fixed in 7701016. None of the next 25 seeds showed it. |
+| A write that conflicted while parts waited was refused after 14.2 s, when its neighbours took 10.1 to 10.5 s. It got a second budget of 10 s. | `refuses-clearly`, on 8c240d4 | CI's seed on starved cores; a race | Fixed: one deadline for each request. |
+| Answers without a site known to be down took over 2 s. They queued for a second, and only then gave the site its 0.7 s to return. | `incomplete-soon`, on 51b01c4 | `checker/check long --first-seed 722 --seeds 1 --faults 36` | Fixed in d6420fd: that time runs from arrival. The seed then passed, on a larger machine. |
 
 ## A leader checked against an old floor
 
@@ -45,6 +49,8 @@ When a run failed we first asked whether the promise says what the judge demande
 | A partition let through calls that a proxy had taken, so a site that was held to be cut off acknowledged writes (seed 25). | The rules match the port that was dialled. | |
 | The checker crashed on a folder that a node removed during the search for leaks (seed 203, whose history was judged afterwards). | It passes over such folders. | |
 | Around an accepted loss, other sites' exports were left out of the earlier half of the history, so one snapshot could not be rebuilt. | They are split by time. Snapshots on both sides must also form one chain. | Sound; the chain was its addition. |
+| `stops-work` had been skipping itself ever since the engine got faster, and the flood filled no queue. | Its queries nest `ALL WITHIN`, the report shows the cores in use before they are given up, and a query that is too light fails the run. Surges outnumber the queues. | |
+| A partition left out a site that was being retired. It still reached the ledger's majority, and its acknowledgments were taken for ones without a majority (seed 738). | It is cut off like any other site. The judge is unchanged. | |
 
 ## Not explained
 

@@ -18,6 +18,9 @@ import org.halvern.node.summaries.SummaryReply;
 final class FakeReplica implements AutoCloseable {
   static final long FOREVER_MILLIS = 3_600_000;
 
+  /** Too much work for the call to be taken as a sample of this machine's lag. */
+  private static final long SPENT_MICROS = 10_000;
+
   final AtomicInteger calls = new AtomicInteger();
   final AtomicInteger cancellations = new AtomicInteger();
 
@@ -33,7 +36,10 @@ final class FakeReplica implements AutoCloseable {
     server = new RpcServer(transport, self, () -> cluster);
     server.handle(SiteCalls.PING, (_, _) -> after(linkMillis, serving));
     SummaryReply reply =
-        SummaryReply.newBuilder().setReply(ByteString.copyFromUtf8(self.name())).build();
+        SummaryReply.newBuilder()
+            .setReply(ByteString.copyFromUtf8(self.name()))
+            .setSpentMicros(SPENT_MICROS)
+            .build();
     server.handle(
         SiteCalls.SUMMARIZE,
         (_, _) -> {

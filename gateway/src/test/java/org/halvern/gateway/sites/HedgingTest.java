@@ -162,19 +162,20 @@ class HedgingTest {
   void aPausedReplicaIsHedgedCancelledAndThenAvoided() throws InterruptedException {
     FakeReplica paused = replicas.get("a-1");
     paused.linkMillis = FakeReplica.FOREVER_MILLIS;
-    assertThat(repliers(whole("a"))).containsExactly("a-2");
+    assertThat(repliers(whole("a"))).singleElement().isIn("a-2", "a-3");
     assertThat(tookMillis).isLessThan(1000);
     await(() -> paused.cancellations.get() == 1);
-    assertThat(repliers(whole("a"))).containsExactly("a-2");
+    assertThat(repliers(whole("a"))).singleElement().isIn("a-2", "a-3");
     assertThat(paused.calls).hasValue(1);
   }
 
   @Test
   void aReplicaThatAnswersPingsButLagsItsRoundIsHedged() {
-    replicas.values().forEach(replica -> replica.linkMillis = 0); // The wait is thrice the pace.
-    repliers(whole("a", "b", "c")); // Loading classes is no part of that pace.
+    repliers(whole("a")); // Loading classes must not count towards the round's pace.
     replicas.get("b-1").workMillis = FakeReplica.FOREVER_MILLIS;
-    assertThat(repliers(whole("a", "b", "c"))).containsExactly("a-1", "b-2", "c-1");
+    assertThat(repliers(whole("a", "b", "c")))
+        .isIn(List.of("a-1", "b-2", "c-1"), List.of("a-1", "b-3", "c-1"));
+    assertThat(replicas.get("b-1").calls).hasValue(1);
     assertThat(tookMillis).isLessThan(1000);
   }
 
@@ -189,7 +190,9 @@ class HedgingTest {
   @Test
   void aSiteThatIsSlowThroughoutIsAwaitedAndIsNotDown() {
     replicasOf("a").forEach(replica -> replica.linkMillis = 1000);
-    assertThat(repliers(whole("a", "b"))).containsExactly("a-1", "b-1");
+    assertThat(repliers(whole("a", "b")))
+        .satisfiesExactly(
+            a -> assertThat(a).isIn("a-1", "a-2", "a-3"), b -> assertThat(b).isEqualTo("b-1"));
     assertThat(health.downAmong(SITES)).isEmpty();
   }
 
@@ -200,6 +203,7 @@ class HedgingTest {
         .isInstanceOf(Refusal.class)
         .hasMessage("expired");
     assertThat(replicas.get("a-2").calls).hasValue(0);
+    assertThat(replicas.get("a-3").calls).hasValue(0);
   }
 
   @Test
@@ -241,6 +245,7 @@ class HedgingTest {
 
   @Test
   void aLargeSiteIsSplitOverItsHealthyReplicas() {
+    replicasOf("a").forEach(replica -> replica.workMillis = 200);
     List<SiteRequest> thirds =
         IntStream.range(0, 3).mapToObj(i -> new SiteRequest("a", i, 1, ByteString.EMPTY)).toList();
     assertThat(repliers(thirds)).containsExactly("a-1", "a-2", "a-3");

@@ -1,6 +1,6 @@
 # Slow replicas, slow sites and the deadline
 
-These decisions were reasoned out and then tested against fake replicas on real sockets (`HedgingTest`, `SupervisorTest`, `GatewayTest`). The alternatives were not built, and the constants are not tuned by measurement.
+These decisions were reasoned out and then tested against fake replicas on real sockets (`HedgingTest`, `SupervisorTest`, `GatewayTest`). The alternatives were not built. The margins were later corrected [at full size](merge-at-full-size.md).
 
 ## When to call a second replica
 
@@ -10,7 +10,7 @@ and the queries that cost most would run twice. The gateway asks two other quest
 1. *Is the replica there?* A call that outlasts the site's round trip by a margin is followed by a ping, which the replica answers ahead of all work. If the ping is late too, a second replica is called at once.
 2. *Is it far behind its round?* Once half of a round's calls are back, one that has taken three times what they predict for its size is doubled. These hedges are limited to a tenth of all calls, because under overload everything is late.
 
-A replica that is overtaken is avoided for a time that doubles with each lapse. Silence is counted in the gateway's own beats, so a gateway that was paused does not wake to find every site down.
+A replica that is overtaken is avoided until it is next heard, or, if it kept the call for over 250 ms, for a time that doubles with each lapse. Silence is counted in the gateway's own beats, so a gateway that was paused does not wake to find every site down.
 
 ## Waiting to the deadline, and answering by it
 

@@ -34,7 +34,54 @@ For chains of 12 to 60 common codes we tried summarizing only the first 4 or 8 s
 and 8.9 to 10.8 MB in those four ways, so none was kept. Windows of years rule out almost nobody early. These shapes, and three whole code systems with a negation,
 cost the gateways 40 to 150 core-seconds at full size, and remain the worst.
 
+## A queue of shares
+
+One share for each gateway meant that a huge query was all in memory and on the links at once, that its phases never overlapped, and that it waited for the slowest machine.
+We had also missed a cost at the sites. Shares were blocks of network numbers, which scatter over every site's list, so each share made a site open and scan all of its segments.
+In one process at 600,000 patients (four queries of each shape, on a busy machine), the sites' CPU in ms was:
+
+| shape | 1 share | 11 blocks of network numbers | 11 ranges of bands |
+| --- | --- | --- | --- |
+| `drug-then-outcome` | 39 | 90 | 75 |
+| `readmission` | 139 | 249 | 217 |
+| `steps-12` | 1,673 | 2,453 | 1,930 |
+| `dense-chain` | 2,222 | 3,068 | 2,235 |
+
+So a share is now a range of [bands](../docs/summaries.md#shares), and a large query is up to 64 of them in a queue. Dealing all shares in one pass over the directory made the reverse directory
+pointless, and it was deleted: the 200 to 450 ms that it had cured came from scanning once for each share.
+
+The queue has a price. A gateway's shares follow one another, so a far site's round trip is paid several times over. And on one machine, where two gateways keep only four shares going on 32 cores,
+the slowest heavy query of 46 went from 1.7-1.8 s to 2.0-2.1 s (three alternating runs; other changes were in between, so the queue is a suspect and not proved).
+
+## The second time at full size
+
+This time the gateways had 72 of 216 cores, and the traffic was the whole mix. Runs of 60 to 90 s, unchecked, so each p99 is the third or fourth slowest query. From the third row on the queries were the same.
+
+| step | everyday p50 / p99 ms | heavy queries refused | acknowledgment p99 ms |
+| --- | --- | --- | --- |
+| the queue, priorities, and fewer rounds for sparse plans | 529 / 1,395 | 2 of 50 | 337 |
+| again | 548 / 1,296 | 4 of 75 | 319 |
+| hedging after 25 ms instead of 100, counted beyond the round trip; routing by lag | 423 / 1,156 | 0 of 62 | 286 |
+| heavy slices at the lowest priority, and "heavy" from 18 core-seconds instead of 8; just after a restart | 468 / 1,503 | 3 of 62 | 327 |
+| again | 422 / 1,159 | 0 of 62 | 274 |
+| again, with the kernel's grouping of processes left on | 413 / 1,220 | 0 of 62 | 280 |
+
+The bottleneck had moved to the sites. A round whose slowest call did under 2 ms of work still took 82 ms at the median and 283 at the 90th percentile, against a round trip of 40. There were two causes.
+A small replica pauses for garbage about 2% of the time, so among 60 to 130 calls one nearly always does. And two slow machines of the 23 caused over half of the slow rounds, because a lane always went to the same replica.
+Earlier hedges and routing by lag brought those figures to 59 and 171 ms, with under 0.5% more calls.
+
+We expected the most from thread priorities, since nine replicas shared each machine's six cores. They changed nothing that we could measure, with or without the kernel's grouping, which would have hidden them.
+We do not know why; shared physical cores and memory are a guess. They stayed, because two plain sets of threads are simpler than the accounting that they replaced.
+
+## What is left
+
+Profiles under the mix. At a gateway, stitching is 70% of the time, and 42 of those points are decoding and uniting summaries; dealing is 10%. At a replica, reading timelines is 42%, most of it cache misses,
+and the sweeps are most of the rest. Matching used 35 of the sites' 138 cores and 14 of the gateways' 72 on average, but a giant query (1 to 3 GB of summaries) wants all of them for several seconds.
+The everyday queries over 1 s were the widest ones (50 to 130 MB), or began while two or three giants ran. The slowest calls then came from sites whose three replicas all sat on slow machines, where no routing helps.
+
 ## Not tried
 
 - Sites could decide their single-site patients in the first round, if they followed the directory. Those are about half of all patients, and would never reach a gateway.
+- For windows of seconds, a site could first send only coarse times at which any selector held. Patients whose sites never overlap would then be decided alone, for perhaps a fifth of the bytes.
+- Exact presence would spare a round for the tenth of everyday queries that ask only whether events exist.
 - A shared patient's main site could do the merge, which would move it to where the idle cores are. It would also show one hospital another's instants, which the threat model rules out.

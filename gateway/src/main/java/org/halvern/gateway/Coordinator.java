@@ -1,5 +1,6 @@
 package org.halvern.gateway;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -88,7 +89,7 @@ record Coordinator(
               deadline.endNanos(),
               missing -> runs.start(question, setting, missing, weighing),
               abandoned);
-      ticket.finished();
+      ticket.finished(MICROSECONDS.toNanos(priority.costMicros()));
       return new Answer(
           query,
           snapshot,

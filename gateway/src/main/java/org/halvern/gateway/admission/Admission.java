@@ -161,10 +161,10 @@ public final class Admission {
       await(() -> false);
     }
 
-    /** Tells the lane how long its queries take now, so that it refuses those that would not. */
-    public void finished() {
+    /** Tells the lane what its queries take now, by which it paces and refuses later ones. */
+    public void finished(long measuredCostNanos) {
       synchronized (Admission.this) {
-        lane.noteRun(System.nanoTime() - startNanos);
+        lane.noteRun(System.nanoTime() - startNanos, measuredCostNanos);
       }
     }
 

@@ -20,6 +20,14 @@ final class Lane {
   /** Time for a query to reach the cores, so that the next decision sees its load. */
   private static final long GROWTH_GAP_NANOS = MILLISECONDS.toNanos(40);
 
+  /**
+   * Idle cores here may only mean that the sites are the limit. So where queries are costly, the
+   * gap is this part of one's cost, and more start no faster than the network could finish them.
+   */
+  private static final int GAPS_PER_COST = 3;
+
+  private static final long LONGEST_GROWTH_GAP_NANOS = MILLISECONDS.toNanos(800);
+
   /** The typical run follows about this many of the latest. */
   private static final int RUNS_AVERAGED = 8;
 
@@ -29,6 +37,7 @@ final class Lane {
   private final List<Admission.Ticket> waiting = new ArrayList<>();
   private long lastStartNanos = System.nanoTime();
   private long typicalRunNanos = SECONDS.toNanos(1);
+  private long typicalCostNanos;
 
   Lane(String kind, Admission.Limits limits) {
     this.kind = kind;
@@ -61,9 +70,10 @@ final class Lane {
 
   /** Beyond the sure places, queries start one at a time, and only while cores are idle. */
   boolean hasPlace(long now, boolean coresIdle) {
+    long gapNanos =
+        Math.clamp(typicalCostNanos / GAPS_PER_COST, GROWTH_GAP_NANOS, LONGEST_GROWTH_GAP_NANOS);
     return running() < limits.places()
-        && (running() < limits.surePlaces()
-            || (coresIdle && nanosSinceLastStart(now) >= GROWTH_GAP_NANOS));
+        && (running() < limits.surePlaces() || (coresIdle && nanosSinceLastStart(now) >= gapNanos));
   }
 
   /** The query whose turn it is, if any. */
@@ -94,7 +104,8 @@ final class Lane {
     }
   }
 
-  void noteRun(long nanos) {
+  void noteRun(long nanos, long costNanos) {
+    typicalCostNanos += (costNanos - typicalCostNanos) / RUNS_AVERAGED;
     typicalRunNanos += (nanos - typicalRunNanos) / RUNS_AVERAGED;
   }
 

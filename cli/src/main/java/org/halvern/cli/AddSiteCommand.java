@@ -71,7 +71,11 @@ final class AddSiteCommand extends LedgerCommand {
       }
       return Exit.DONE;
     }
-    int exitCode = Halvern.run(out(), err(), "up", "--dir", cluster.directory().root().toString());
+    // Only its own nodes: any other that is stopped may be meant to stay so.
+    String nodes =
+        String.join(",", cluster.config().replicas(site).stream().map(NodeConfig::name).toList());
+    String folder = cluster.directory().root().toString();
+    int exitCode = Halvern.run(out(), err(), "up", "--dir", folder, "--node", nodes);
     if (exitCode == Exit.DONE) {
       awaitFirstReport();
       out().println("Site " + site + " is in every snapshot from now on.");

@@ -73,6 +73,15 @@ Earlier hedges and routing by lag brought those figures to 59 and 171 ms, with u
 We expected the most from thread priorities, since nine replicas shared each machine's six cores. They changed nothing that we could measure, with or without the kernel's grouping, which would have hidden them.
 We do not know why; shared physical cores and memory are a guess. They stayed, because two plain sets of threads are simpler than the accounting that they replaced.
 
+## A burst, and a far site
+
+400 queries at once, which had gone well on a small cluster, collapsed: 4 of 319 everyday ones were answered, for 1,300 core-seconds. A gateway let one more query start every 40 ms while its own cores were idle.
+Here the sites were the limit, so all were soon running, and all met the deadline together. The gap is now a third of a typical query's cost, and the same burst had 126 answered.
+115 queries still started and did not finish, so the sure places (8 at each of 9 gateways) are probably too many as well. The limit should follow the sites' queues, which gateways do not yet see.
+
+With the largest site 500 ms away, every everyday query finished, and 15 of 67 wider ones did not. We take that for the queue's price, since three or four waves of shares each pay four or five round trips.
+A gateway should take on more shares at once while they only wait. That was not tried.
+
 ## What is left
 
 Profiles under the mix. At a gateway, stitching is 70% of the time, and 42 of those points are decoding and uniting summaries; dealing is 10%. At a replica, reading timelines is 42%, most of it cache misses,

@@ -22,7 +22,7 @@ A seed fixes the schedule but not the timing. "Replay" gives the command, and sa
 | With a site missing, `AGE >= 65` left a patient undetermined whose event fell exactly on the birthday. No member was wrong. It showed as soon as queries used `AGE`, and 11 of the next 30 seeds failed on such queries. | `incomplete-tight`, on 8d16bb0 | `checker/check long --first-seed 608 --seeds 1 --faults 36` | Fixed in 7701016. None of the next 25 seeds showed it. |
 | A write that conflicted while parts waited was refused after 14.2 s, when its neighbours took 10.1 to 10.5 s. It got a second budget of 10 s. | `refuses-clearly`, on 8c240d4 | CI's seed on starved cores; a race | Fixed: one deadline for each request. |
 | Answers without a site known to be down took over 2 s. They queued for a second, and only then gave the site its 0.7 s to return. | `incomplete-soon`, on 51b01c4 | `checker/check long --first-seed 722 --seeds 1 --faults 36` | Fixed in d6420fd: that time runs from arrival. The seed then passed, on a larger machine. |
-| On one machine, `add-site` starts every stopped node, not only the new site's. It revived two replicas that had just been killed, outside the reach of later partitions, and the judge took their site's acknowledgments for ones without a majority. | `needs-majority`, seed 971 on 7899259 | `down --node a-1`, then `add-site` | The site had its majority, and no other rule was broken. The seed counts as failed. |
+| On one machine, `add-site` starts every stopped node, not only the new site's. It revived two replicas that had just been killed, outside the reach of later partitions, and the judge took their site's acknowledgments for ones without a majority. | `needs-majority`, seed 971 on 7899259 | `down --node a-1`, then `add-site` | Fixed in 3794ee8, with a test. The site had its majority and no other rule was broken, but the seed counts as failed. |
 
 ## A leader checked against an old floor
 

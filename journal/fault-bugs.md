@@ -62,6 +62,10 @@ The seed passed on b54c92c, at a lower load.
 Seed 204 on a8c847c had eight answers 1 to 2 s past their deadline, at 7 threads a core. Seed 303 on a8e4d6d had six, all within 2 s in which the recorder itself
 stood still, so there the lateness is probably the checker's. Both stand as failures; no limit was changed.
 
+On 3794ee8, seeds 1016 and 1030 had three late or refused answers between them ([docs/promises.md](../docs/promises.md#figures)), at about 2 threads a core and with no stall of the recorder.
+Load may explain 1016. It does not explain 1030: one query waited 8.9 s and named two missing sites, while others on that gateway named the same two within 0.2 s, so we suspect a race in the gateway.
+Neither was replayed. Before that, on one larger machine, 25 of 25 seeds had passed on 4b081cc (1,159 faults), and 24 of 25 on 7899259.
+
 ## How snapshots are rebuilt, and why
 
 The obvious way is to trust each acknowledgment's version. It fails twice: a retry's version can be higher than the one in which the write appeared, and a write with no answer has none.

@@ -80,16 +80,17 @@ public final class QueryRun implements Run<Findings> {
     try (local) {
       Presence presence = local.gather(question.plan(), question.comparedCodes(), missingSites);
       question.query().checkUnits(presence.catalog().units());
-      weighing.weighed(presence.weightedPatients());
-      List<ShareReply> replies = mergeShares(presence);
+      long weight = presence.weightedPatients();
+      weighing.weighed(weight);
+      List<ShareReply> replies = mergeShares(presence, weight);
       return new Findings(new Verdicts(presence, replies), presence.catalog(), replies.size());
     } finally {
       cancel(); // If one share has failed, the others are of no use.
     }
   }
 
-  private List<ShareReply> mergeShares(Presence presence) {
-    long smallestShares = presence.weightedPatients() / starter.sharePatients;
+  private List<ShareReply> mergeShares(Presence presence, long weight) {
+    long smallestShares = weight / starter.sharePatients;
     List<NodeConfig> helpers = starter.peers.pick(smallestShares - 1);
     int count = ShareQueue.shareCount(smallestShares, helpers.size() + 1);
     List<ShareRequest> dealt = presence.shares(count, starter.refinement);

@@ -1,7 +1,6 @@
 """Keeps one site replica dead, paused or slow at all times, for `halvern bench` to run against.
 
 On several hosts, run it on each with its own --turn. They take turns by the clock.
-With --stall it holds up all replicas of one site instead.
 """
 
 import argparse
@@ -27,13 +26,9 @@ def sleep_until(moment):
     time.sleep(max(0, moment - time.time()))
 
 
-def replicas_here():
-    nodes = json.loads(halvern("status", "--json"))["nodes"]
-    return [n for n in nodes if n["role"] == "site" and n["pid"] and os.path.isdir(n["dataDir"])]
-
-
 def choose(leader):
-    here = replicas_here()
+    nodes = json.loads(halvern("status", "--json"))["nodes"]
+    here = [n for n in nodes if n["role"] == "site" and n["pid"] and os.path.isdir(n["dataDir"])]
     return random.choice([n for n in here if n["leader"] == leader] or here)
 
 
@@ -43,28 +38,19 @@ def dead(node, end):
     halvern("up", "--node", node["name"])
 
 
-def pause(nodes, end):
-    for node in nodes:
-        os.kill(node["pid"], signal.SIGSTOP)
+def paused(node, end):
+    os.kill(node["pid"], signal.SIGSTOP)
     try:
         sleep_until(end)
     finally:
-        for node in nodes:
-            os.kill(node["pid"], signal.SIGCONT)
-
-
-def stutter(nodes, end, stopped_seconds, running_seconds):
-    while time.time() < end:
-        pause(nodes, time.time() + stopped_seconds)
-        time.sleep(running_seconds)
-
-
-def paused(node, end):
-    pause([node], end)
+        os.kill(node["pid"], signal.SIGCONT)
 
 
 def slow(node, end):
-    stutter([node], end, 0.18, 0.02)
+    """It runs for a tenth of every 200 ms."""
+    while time.time() < end:
+        paused(node, time.time() + 0.18)
+        time.sleep(0.02)
 
 
 def take_turns():
@@ -87,13 +73,8 @@ parser.add_argument("--dir", required=True, help="the cluster's folder, or this 
 parser.add_argument("--seconds", type=int, required=True)
 parser.add_argument("--hosts", type=int, default=1)
 parser.add_argument("--turn", type=int, default=0, help="from 0")
-parser.add_argument("--stall", metavar="SITE", help="stops its replicas for 500 ms of every 600")
 options = parser.parse_args()
 # So that no replica is left stopped.
 signal.signal(signal.SIGTERM, lambda *_: sys.exit())
 
-if options.stall:
-    stalled = [node for node in replicas_here() if node["site"] == options.stall]
-    stutter(stalled, time.time() + options.seconds, 0.5, 0.1)
-else:
-    take_turns()
+take_turns()

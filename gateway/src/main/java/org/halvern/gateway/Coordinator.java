@@ -84,7 +84,7 @@ record Coordinator(
           Supervisor.answer(
               sites,
               snapshot.sites().keySet(),
-              found.retiredSites(),
+              found.goneSites(),
               recheckedNanos,
               deadline.endNanos(),
               missing -> runs.start(question, setting, missing, weighing),

@@ -90,7 +90,7 @@ final class SnapshotCalls implements Snapshots {
     return Ledger.inBackground(
         () -> {
           Cut cut = ask(Command.newBuilder().setFindSnapshot(bounded).addAllAudit(audit), timeout);
-          return new Found(Messages.snapshot(cut), ImmutableSet.copyOf(cut.getRetiredSitesList()));
+          return new Found(Messages.snapshot(cut), ImmutableSet.copyOf(cut.getGoneSitesList()));
         });
   }
 

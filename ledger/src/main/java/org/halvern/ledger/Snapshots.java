@@ -11,9 +11,10 @@ public interface Snapshots {
   /**
    * A snapshot asked for by id.
    *
-   * @param retiredSites those of its sites that were retired later; they count as missing
+   * @param goneSites those of its sites that were retired later, or are known to have lost its
+   *     version; they count as missing
    */
-  record Found(Snapshot snapshot, ImmutableSet<String> retiredSites) {}
+  record Found(Snapshot snapshot, ImmutableSet<String> goneSites) {}
 
   /**
    * A snapshot that holds every write acknowledged before this call. Concurrent callers share a

@@ -126,6 +126,27 @@ class ReportsTest extends ThreeSites {
   }
 
   @Test
+  void aLostVersionIsMarkedWhileItsSiteIsShortOfIt() {
+    a.write();
+    Snapshot kept = ledger.newest();
+    SiteLog restored = a.fork(new SiteCalls(ledger, "a"));
+    a.write();
+    long lostVersion = a.write().version().version();
+    Snapshot lost = ledger.newest();
+    assertThat(goneIn(lost)).isEmpty();
+
+    ledger.admin.acceptLoss("admin", "a", lostVersion, left(restored));
+    restored.write();
+    assertThat(goneIn(lost)).containsExactly("a");
+    assertThat(goneIn(kept)).isEmpty();
+    assertThat(goneIn(ledger.newest())).isEmpty();
+  }
+
+  private List<String> goneIn(Snapshot snapshot) {
+    return ledger.snapshots.find(snapshot.id(), Ledger.TIMEOUT).join().goneSites().asList();
+  }
+
+  @Test
   void aCorrectionWaitsAgainForAPartThatWasLost() {
     a.write();
     SiteLog restored = a.fork(a.ledger);
@@ -143,7 +164,7 @@ class ReportsTest extends ThreeSites {
     assertThat(ledger.newest().sites()).containsOnlyKeys("a", "b");
     Snapshots.Found found = ledger.snapshots.find(old.id(), Ledger.TIMEOUT).join();
     assertThat(found.snapshot()).isEqualTo(old);
-    assertThat(found.retiredSites()).containsExactly("c");
+    assertThat(found.goneSites()).containsExactly("c");
     assertRefused(FORBIDDEN, c::write);
     assertRefused(CONFLICT, () -> ledger.admin.addSite("admin", "c"));
     assertThat(ledger.audit.read("c", ReadAudit.newBuilder().setLimit(9).build()).getEntriesList())

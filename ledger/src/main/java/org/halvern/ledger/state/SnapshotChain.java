@@ -77,11 +77,19 @@ final class SnapshotChain {
     Cut cut = retained(id);
     Cut.Builder found = cut.toBuilder().setId(id);
     for (Version version : cut.getVersionsList()) {
-      if (!sites.isActive(version.getSite())) {
-        found.addRetiredSites(version.getSite());
+      if (!sites.isActive(version.getSite()) || isAheadOfItsSite(version)) {
+        found.addGoneSites(version.getSite());
       }
     }
     return found.build();
+  }
+
+  /**
+   * Only an accepted loss moves a site back. Its replicas would take such a version for one that
+   * they lag behind, and can tell that it is lost only once their new history has passed it.
+   */
+  private boolean isAheadOfItsSite(Version version) {
+    return version.getPoint().getPosition() > sites.active(version.getSite()).point.getPosition();
   }
 
   void pin(Pin pin) {

@@ -2,6 +2,7 @@ package org.halvern.gateway;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableSet;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.halvern.ledger.Act;
 import org.halvern.ledger.Directories;
@@ -26,6 +28,7 @@ import org.halvern.match.site.SiteMatcher;
 import org.halvern.match.site.SiteWork;
 import org.halvern.match.wire.MatchReply;
 import org.halvern.match.wire.MatchRequest;
+import org.halvern.match.wire.Task;
 import org.halvern.model.Directory;
 import org.halvern.model.Refusal;
 import org.halvern.model.Snapshot;
@@ -55,6 +58,9 @@ final class FakeCluster implements Snapshots, AutoCloseable {
   /** Sites that hold their calls, though they answer pings. */
   final Set<String> stalledSites = ConcurrentHashMap.newKeySet();
 
+  /** Sites whose pongs are late, and which hold every call but those of a query's first round. */
+  final Set<String> farSites = ConcurrentHashMap.newKeySet();
+
   /** Gateways whose calls every site holds. */
   final Set<String> stalledGateways = ConcurrentHashMap.newKeySet();
 
@@ -64,8 +70,11 @@ final class FakeCluster implements Snapshots, AutoCloseable {
   /** Sites that hold another history. */
   final Set<String> rewoundSites = ConcurrentHashMap.newKeySet();
 
+  /** The distinct requests that far sites have held. */
+  final Set<ByteString> waitingShares = ConcurrentHashMap.newKeySet();
+
   final AtomicInteger heldCalls = new AtomicInteger();
-  volatile ImmutableSet<String> retiredSites = ImmutableSet.of();
+  volatile ImmutableSet<String> goneSites = ImmutableSet.of();
 
   private final MemorySites data;
   private final ClusterDirectory directory;
@@ -104,7 +113,7 @@ final class FakeCluster implements Snapshots, AutoCloseable {
     for (NodeConfig node : config.replicas(site)) {
       RpcServer server = new RpcServer(transport, node, () -> config);
       SiteMatcher matcher = new SiteMatcher();
-      server.handle(SiteCalls.PING, (_, _) -> CompletableFuture.completedFuture(true));
+      server.handle(SiteCalls.PING, (_, _) -> pong(site));
       server.handleBlocking(SiteCalls.SUMMARIZE, (asked, call) -> summarize(matcher, asked, call));
       server.start();
       replicas.put(node.name(), server);
@@ -119,19 +128,29 @@ final class FakeCluster implements Snapshots, AutoCloseable {
     return gateways.get(name);
   }
 
+  private CompletableFuture<Boolean> pong(String site) {
+    return new CompletableFuture<Boolean>()
+        .completeOnTimeout(true, farSites.contains(site) ? 400 : 0, TimeUnit.MILLISECONDS);
+  }
+
   private SummaryReply summarize(SiteMatcher matcher, SummaryCall asked, RpcCall call)
       throws InvalidProtocolBufferException, InterruptedException {
     if (rewoundSites.contains(asked.getSite())) {
       throw new Refusal(SiteCalls.NEVER_HERE, "another history");
     }
+    MatchRequest request = MatchRequest.parseFrom(asked.getRequest());
+    boolean ofAShare = request.getTasksList().stream().anyMatch(Task::hasSummary);
+    if (ofAShare && farSites.contains(asked.getSite())) {
+      waitingShares.add(asked.getRequest());
+    }
     while (!call.isCancelled()
         && (stalledSites.contains(asked.getSite())
+            || (ofAShare && farSites.contains(asked.getSite()))
             || stalledGateways.contains(call.caller().name()))) {
       heldCalls.incrementAndGet();
       Thread.sleep(20);
       heldCalls.decrementAndGet();
     }
-    MatchRequest request = MatchRequest.parseFrom(asked.getRequest());
     SiteWork work = matcher.prepare(request, data.timelines(asked.getSite())).orElse(null);
     MatchReply.Builder reply = MatchReply.newBuilder().setPlanUnknown(work == null);
     for (int slice = 0; work != null && slice < work.sliceCount(); slice++) {
@@ -148,7 +167,7 @@ final class FakeCluster implements Snapshots, AutoCloseable {
   @Override
   public CompletableFuture<Found> find(String id, Duration timeout) {
     return id.equals(data.snapshot().id())
-        ? CompletableFuture.completedFuture(new Found(data.snapshot(), retiredSites))
+        ? CompletableFuture.completedFuture(new Found(data.snapshot(), goneSites))
         : CompletableFuture.failedFuture(new Refusal(Refusal.Kind.NOT_FOUND, "no such snapshot"));
   }
 

@@ -200,7 +200,7 @@ class GatewayTest {
   @Test
   void aSiteRetiredSinceTheSnapshotIsMissing() throws IOException {
     String id = members().body().at("/snapshot/id").asText();
-    cluster.retiredSites = ImmutableSet.of("a");
+    cluster.goneSites = ImmutableSet.of("a");
     assertIncomplete(cluster.query(Map.of("query", QUERY, "members", true, "snapshot", id)), "a");
   }
 
@@ -209,7 +209,7 @@ class GatewayTest {
     awaitSecondGateway();
     cluster.frozenGateways.add("gateway-2");
     assertExact(members());
-    assertThat(shares("reassigned")).as("the two that it was given at once").isEqualTo(2);
+    assertThat(shares("reassigned")).as("all that it was given").isGreaterThanOrEqualTo(2);
   }
 
   @Test
@@ -217,7 +217,7 @@ class GatewayTest {
     awaitSecondGateway();
     cluster.stalledGateways.add("gateway-2");
     assertExact(members());
-    assertThat(shares("reassigned")).as("the two that it was given at once").isEqualTo(2);
+    assertThat(shares("reassigned")).as("all that it was given").isGreaterThanOrEqualTo(2);
   }
 
   @Test
@@ -227,6 +227,22 @@ class GatewayTest {
     CompletableFuture<Reply> reply = cluster.submit(Map.of("query", QUERY, "members", true));
     await(() -> cluster.heldCalls.get() > 0);
     cluster.gateway("gateway-2").close();
+    assertExact(reply.join());
+  }
+
+  @Test
+  void sharesThatWaitForAFarSiteDoNotHoldBackTheRest(@TempDir Path folder) throws Exception {
+    cluster.close();
+    start(folder, /* sharePatients= */ 1);
+    awaitSecondGateway();
+    cluster.farSites.add("c");
+    CompletableFuture<Reply> reply =
+        cluster.submit(Map.of("query", QUERY, "members", true, "timeoutMs", 600_000));
+    // More than the two gateways would work on, however many cores they have.
+    while (cluster.waitingShares.size() <= 16) {
+      Thread.sleep(10);
+    }
+    cluster.farSites.clear();
     assertExact(reply.join());
   }
 

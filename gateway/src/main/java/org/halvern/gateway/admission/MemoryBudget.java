@@ -38,6 +38,11 @@ public final class MemoryBudget {
     return usedBytes.get();
   }
 
+  /** Whether under a quarter is in use, so that running queries may spend some to save time. */
+  public boolean hasPlenty() {
+    return usedBytes.get() < limitBytes / 4;
+  }
+
   /** Whether more than half is in use, so that heavy work had better wait. */
   boolean isTight() {
     return usedBytes.get() > limitBytes / 2;

@@ -3,7 +3,13 @@ package org.halvern.gateway.run;
 import org.halvern.gateway.admission.MemoryBudget;
 import org.halvern.gateway.sites.SiteCaller;
 import org.halvern.match.merge.Bands;
+import org.halvern.node.work.Priority;
 import org.halvern.node.work.Scheduler;
 
 /** What every merge on a gateway draws on. */
-public record Resources(SiteCaller sites, Scheduler scheduler, MemoryBudget memory, Bands bands) {}
+public record Resources(SiteCaller sites, Scheduler scheduler, MemoryBudget memory, Bands bands) {
+  /** Whether a further share of that query would find a core, and leave memory for others. */
+  boolean hasRoomFor(Priority priority) {
+    return memory.hasPlenty() && scheduler.hasFreeCore(priority.isHeavy());
+  }
+}

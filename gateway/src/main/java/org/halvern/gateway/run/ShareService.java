@@ -32,7 +32,9 @@ public final class ShareService {
           Codec.sharing(ShareCall.parser()),
           Codec.sharing(ShareNews.parser()),
           Role.GATEWAY);
-  static final Duration NEWS_INTERVAL = Duration.ofMillis(150);
+
+  /** The asker hands out further shares by the news, so it should not be stale. */
+  private static final Duration NEWS_INTERVAL = Duration.ofMillis(50);
 
   /**
    * A gateway that is still copying the directory declines, and the asker does the share itself.
@@ -95,13 +97,17 @@ public final class ShareService {
       CompletableFuture<ShareReply> reply =
           Background.compute(() -> merge.merge(Plan.fromBytes(share.getPlan()), share));
       while (!Background.await(reply, NEWS_INTERVAL.toNanos())) {
-        news.accept(ShareNews.newBuilder().putAllWaitNanos(merge.waits()).build());
+        news.accept(newsOf(priority).putAllWaitNanos(merge.waits()).build());
       }
       ByteString bytes = reply.join().toByteString();
       for (int from = 0; from < bytes.size(); from += PIECE_BYTES) {
         ByteString piece = bytes.substring(from, Math.min(bytes.size(), from + PIECE_BYTES));
-        news.accept(ShareNews.newBuilder().setReplyPiece(piece).build());
+        news.accept(newsOf(priority).setReplyPiece(piece).build());
       }
     }
+  }
+
+  private ShareNews.Builder newsOf(Priority priority) {
+    return ShareNews.newBuilder().setHasRoom(resources.hasRoomFor(priority));
   }
 }

@@ -62,13 +62,13 @@ public final class Supervisor<R> {
   private Supervisor(
       SiteWatch watch,
       Set<String> sites,
-      Set<String> retired,
+      Set<String> gone,
       long recheckedNanos,
       long deadlineNanos,
       Runs<R> runs) {
     this.watch = watch;
     this.sites = sites;
-    this.gone = new TreeSet<>(retired);
+    this.gone = new TreeSet<>(gone);
     this.deadlineNanos = deadlineNanos;
     this.shortestStallNanos = (deadlineNanos - System.nanoTime()) / 6;
     this.runs = runs;
@@ -78,7 +78,7 @@ public final class Supervisor<R> {
   /**
    * Blocks until there is an answer, and leaves no run going.
    *
-   * @param retired those of the sites that are missing for good
+   * @param gone those of the sites that are missing for good
    * @param recheckedNanos when the down sites were first rechecked for this query
    * @param starter starts a run that does without the given sites
    * @param abandoned whether the client has left; asked now and then, on this thread
@@ -86,7 +86,7 @@ public final class Supervisor<R> {
   public static <R> Outcome<R> answer(
       SiteWatch watch,
       Set<String> sites,
-      Set<String> retired,
+      Set<String> gone,
       long recheckedNanos,
       long deadlineNanos,
       Function<Set<String>, Run<R>> starter,
@@ -94,7 +94,7 @@ public final class Supervisor<R> {
       throws InterruptedException {
     Runs<R> runs = new Runs<>(starter);
     try {
-      return new Supervisor<>(watch, sites, retired, recheckedNanos, deadlineNanos, runs)
+      return new Supervisor<>(watch, sites, gone, recheckedNanos, deadlineNanos, runs)
           .supervise(abandoned);
     } finally {
       runs.cancelAll();
@@ -193,10 +193,15 @@ public final class Supervisor<R> {
    * A site has stalled a run once it has been awaited for two thirds as long as is left. With 9 s
    * in all, that is after 3.6 s in the first round, and sooner in later ones, but never so soon
    * that a healthy site would be blamed for a call that is merely under way.
+   *
+   * <p>A site that answers no pings stalls it at once. Otherwise all the queries that it holds up
+   * would begin their runs without it together, at the moment when it is found to be down.
    */
   private Set<String> stalling(Entry<R> entry, long now) {
     long limitNanos = Math.max(shortestStallNanos, (deadlineNanos - now) * 2 / 3);
-    return Maps.filterValues(entry.waits, nanos -> nanos > limitNanos).keySet();
+    return Sets.union(
+        Maps.filterValues(entry.waits, nanos -> nanos > limitNanos).keySet(),
+        watch.quietAmong(entry.waits.keySet()));
   }
 
   private void pause(Entry<R> hopeful) throws InterruptedException {

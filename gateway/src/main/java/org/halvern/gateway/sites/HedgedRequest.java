@@ -82,7 +82,7 @@ final class HedgedRequest {
     return reply != null;
   }
 
-  /** Whether every replica that is up has said that it will never have the version. */
+  /** Whether most replicas, or all that are up, have said that they will never have the version. */
   boolean isHopeless() {
     return hopeless;
   }
@@ -119,8 +119,9 @@ final class HedgedRequest {
   void tick(long now, long stragglerNanos, long transferNanos) {
     hopeless =
         !lacking.isEmpty()
-            && replicas().stream()
-                .allMatch(replica -> lacking.contains(replica) || replica.isDown());
+            && (2 * lacking.size() > replicas().size()
+                || replicas().stream()
+                    .allMatch(replica -> lacking.contains(replica) || replica.isDown()));
     if (now - pauseEnd >= 0 && !failed.isEmpty()) {
       failed.clear();
     }

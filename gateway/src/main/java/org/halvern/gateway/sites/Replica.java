@@ -16,6 +16,9 @@ final class Replica {
    */
   static final int SILENT_BEATS_WHEN_DOWN = 5;
 
+  /** Every query that misses a site asks after it, and dozens may do so at once. */
+  private static final long RECHECK_GAP_NANOS = MILLISECONDS.toNanos(20);
+
   private static final long FIRST_AVOIDANCE_NANOS = SECONDS.toNanos(1);
   private static final long LONGEST_AVOIDANCE_NANOS = SECONDS.toNanos(16);
   private static final long UNMEASURED_ROUND_TRIP_NANOS = MILLISECONDS.toNanos(100);
@@ -36,6 +39,7 @@ final class Replica {
 
   private boolean pingOutstanding;
   private long pingSent;
+  private long nextRecheck;
 
   private boolean serving = true;
   private boolean unreachable;
@@ -49,6 +53,7 @@ final class Replica {
     this.node = node;
     this.lastHeard = now;
     this.avoidUntil = now;
+    this.nextRecheck = now;
   }
 
   NodeConfig node() {
@@ -149,6 +154,15 @@ final class Replica {
     return true;
   }
 
+  /** Whether to ping it for a query, which is needless if that was just done for another. */
+  synchronized boolean claimRecheck(long now) {
+    if (now - nextRecheck < 0) {
+      return false;
+    }
+    nextRecheck = now + RECHECK_GAP_NANOS;
+    return true;
+  }
+
   synchronized void addCallsInFlight(int change) {
     callsInFlight += change;
   }
@@ -163,6 +177,11 @@ final class Replica {
 
   synchronized boolean isDown() {
     return unreachable || !serving || silentBeats > SILENT_BEATS_WHEN_DOWN;
+  }
+
+  /** Whether it is down, or has said nothing from one beat to the next. */
+  synchronized boolean isQuiet() {
+    return isDown() || silentBeats > 1;
   }
 
   synchronized boolean wasUnreachableSince(long since) {

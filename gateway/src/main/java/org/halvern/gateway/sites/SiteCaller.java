@@ -35,6 +35,11 @@ public final class SiteCaller {
     }
   }
 
+  /** The round trip to the site's nearest replica that is up. */
+  public long roundTripNanos(String site) {
+    return SiteHealth.nearestNanos(health.replicas(site));
+  }
+
   void count(Reason reason) {
     Objects.requireNonNull(calls.get(reason)).increment();
   }

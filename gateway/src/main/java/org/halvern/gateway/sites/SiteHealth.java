@@ -3,6 +3,7 @@ package org.halvern.gateway.sites;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -11,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.halvern.node.config.ClusterConfig;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.node.rpc.RpcClient;
@@ -69,18 +71,20 @@ public final class SiteHealth implements SiteWatch {
   /** A site that the configuration does not name is down. */
   @Override
   public ImmutableSortedSet<String> downAmong(Collection<String> sites) {
-    ImmutableSortedSet.Builder<String> down = ImmutableSortedSet.naturalOrder();
-    for (String site : sites) {
-      if (allDown(replicas(site))) {
-        down.add(site);
-      }
-    }
-    return down.build();
+    return whereEveryReplica(Replica::isDown, sites);
+  }
+
+  @Override
+  public ImmutableSortedSet<String> quietAmong(Collection<String> sites) {
+    return whereEveryReplica(Replica::isQuiet, sites);
   }
 
   @Override
   public void recheck(Collection<String> sites) {
-    sites.forEach(site -> replicas(site).forEach(this::ping));
+    long now = System.nanoTime();
+    for (String site : sites) {
+      replicas(site).stream().filter(replica -> replica.claimRecheck(now)).forEach(this::ping);
+    }
   }
 
   @Override
@@ -125,13 +129,19 @@ public final class SiteHealth implements SiteWatch {
 
   /** How long a healthy one of these replicas may take to answer a ping, going by the nearest. */
   static long patienceNanos(List<Replica> siblings) {
+    long nearest = nearestNanos(siblings);
+    return nearest + nearest / 2 + PATIENCE_MARGIN_NANOS;
+  }
+
+  /** The shortest round trip to any of them that is up. */
+  static long nearestNanos(List<Replica> siblings) {
     long nearest = PING_TIMEOUT.toNanos();
     for (Replica replica : siblings) {
       if (!replica.isDown()) {
         nearest = Math.min(nearest, replica.roundTripNanos());
       }
     }
-    return nearest + nearest / 2 + PATIENCE_MARGIN_NANOS;
+    return nearest;
   }
 
   void pingIfQuiet(Replica replica, long now, long quietNanos) {
@@ -156,12 +166,14 @@ public final class SiteHealth implements SiteWatch {
                 });
   }
 
-  private static boolean allDown(List<Replica> replicas) {
-    for (Replica replica : replicas) {
-      if (!replica.isDown()) {
-        return false;
+  private ImmutableSortedSet<String> whereEveryReplica(
+      Predicate<Replica> test, Collection<String> sites) {
+    ImmutableSortedSet.Builder<String> found = ImmutableSortedSet.naturalOrder();
+    for (String site : sites) {
+      if (Iterables.all(replicas(site), test::test)) {
+        found.add(site);
       }
     }
-    return true;
+    return found.build();
   }
 }

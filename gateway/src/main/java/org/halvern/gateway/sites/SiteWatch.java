@@ -7,6 +7,11 @@ import java.util.Set;
 public interface SiteWatch {
   Set<String> downAmong(Collection<String> sites);
 
+  /**
+   * Those that are down, or soon may be: no replica that could serve has been heard for a second.
+   */
+  Set<String> quietAmong(Collection<String> sites);
+
   /** Asks the sites' replicas now, in case one has just come back. */
   void recheck(Collection<String> sites);
 

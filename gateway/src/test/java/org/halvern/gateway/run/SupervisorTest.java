@@ -29,6 +29,7 @@ class SupervisorTest {
   private final Map<String, CompletableFuture<Boolean>> replies =
       new ConcurrentHashMap<>(Map.of("a", replied(), "b", replied(), "c", replied()));
   private final Set<String> down = ConcurrentHashMap.newKeySet();
+  private final Set<String> quiet = ConcurrentHashMap.newKeySet();
   private final List<FakeRun> runs = new CopyOnWriteArrayList<>();
   private Set<String> retired = Set.of();
   private boolean backOnRecheck;
@@ -43,6 +44,11 @@ class SupervisorTest {
         @Override
         public Set<String> downAmong(Collection<String> sites) {
           return Sets.intersection(down, Set.copyOf(sites)).immutableCopy();
+        }
+
+        @Override
+        public Set<String> quietAmong(Collection<String> sites) {
+          return Sets.intersection(quiet, Set.copyOf(sites)).immutableCopy();
         }
 
         @Override
@@ -186,6 +192,22 @@ class SupervisorTest {
   void aSlowSiteIsAwaitedEvenWithAFallbackInHand() throws InterruptedException {
     replies.put("c", new CompletableFuture<Boolean>().completeOnTimeout(true, 1300, MILLISECONDS));
     assertThat(missingAfter(2000)).isEmpty();
+    assertThat(runs).extracting(FakeRun::missingSites).containsExactly(Set.of(), Set.of("c"));
+  }
+
+  @Test
+  void aSiteThatAnswersNoPingsHasAFallbackAtOnceAndIsStillAwaited() throws InterruptedException {
+    CompletableFuture<Boolean> late = new CompletableFuture<>();
+    replies.put("c", late);
+    quiet.add("c");
+    onStart =
+        run -> {
+          if (!run.missing.isEmpty()) {
+            late.completeOnTimeout(true, 200, MILLISECONDS);
+          }
+        };
+    // By its own wait alone, the run would count as stalled only after minutes.
+    assertThat(missingAfter(600_000)).isEmpty();
     assertThat(runs).extracting(FakeRun::missingSites).containsExactly(Set.of(), Set.of("c"));
   }
 

@@ -238,9 +238,22 @@ class HedgingTest {
     replicasOf("a").forEach(replica -> replica.linkMillis = FakeReplica.FOREVER_MILLIS);
     for (int beat = 0; beat <= Replica.SILENT_BEATS_WHEN_DOWN; beat++) {
       assertThat(health.downAmong(List.of("a"))).isEmpty();
+      assertThat(health.quietAmong(List.of("a"))).hasSize(beat < 2 ? 0 : 1);
       health.beat();
     }
     assertThat(health.downAmong(List.of("a"))).containsExactly("a");
+  }
+
+  @Test
+  void aVersionThatMostReplicasHaveLostIsNotAwaitedFromAPausedOne() throws InterruptedException {
+    replicasOf("a").forEach(one -> one.refusal = new Refusal(SiteCalls.NEVER_HERE, "lost"));
+    replicas.get("a-3").refusal = null;
+    replicas.get("a-3").linkMillis = FakeReplica.FOREVER_MILLIS;
+    Conversation conversation = conversation();
+    var _ = Executors.newVirtualThreadPerTaskExecutor().submit(() -> conversation.ask(whole("a")));
+    await(() -> conversation.waits().equals(Map.of("a", Conversation.IN_VAIN)));
+    assertThat(health.downAmong(SITES)).isEmpty();
+    cancelled = true;
   }
 
   @Test

@@ -52,6 +52,13 @@ class RoutingTest {
   }
 
   @Test
+  void queriesThatAskAfterAReplicaTogetherShareAPing() {
+    assertThat(usual.claimRecheck(start)).isTrue();
+    assertThat(usual.claimRecheck(start + MILLISECONDS.toNanos(5))).isFalse();
+    assertThat(usual.claimRecheck(start + MILLISECONDS.toNanos(40))).isTrue();
+  }
+
+  @Test
   void aFurtherCallGoesToTheSiblingThatLagsLeast() {
     lag(replicas.get(1), 10, 20);
     assertThat(Routing.another(replicas, replica -> replica != usual)).isSameAs(replicas.get(2));

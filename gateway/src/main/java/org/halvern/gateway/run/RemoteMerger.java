@@ -1,0 +1,123 @@
+package org.halvern.gateway.run;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.halvern.match.wire.ShareReply;
+import org.halvern.match.wire.ShareRequest;
+import org.halvern.node.config.NodeConfig;
+
+/** Has shares merged by another gateway's {@link ShareService}, and follows their news. */
+final class RemoteMerger implements Merger.Helper {
+  private static final long SILENCE_NANOS = MILLISECONDS.toNanos(600);
+
+  /** A large share takes long to arrive, and then crowds the links that its news must cross. */
+  private static final long NANOS_PER_SHARE_BYTE = 100;
+
+  /** Shares are dealt evenly, so one that takes this many times the asker's own is straggling. */
+  private static final int STRAGGLER_FACTOR = 2;
+
+  private final Resources resources;
+  private final Peers peers;
+  private final Setting setting;
+  private final NodeConfig peer;
+
+  /** Presumed until the first news. A share that it has no memory for comes back. */
+  private volatile boolean hasRoom = true;
+
+  RemoteMerger(Resources resources, Peers peers, Setting setting, NodeConfig peer) {
+    this.resources = resources;
+    this.peers = peers;
+    this.setting = setting;
+    this.peer = peer;
+  }
+
+  @Override
+  public boolean isResponsive() {
+    return peers.isResponsive(peer);
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return hasRoom;
+  }
+
+  @Override
+  public RemoteAttempt start(ShareRequest share) {
+    return new RemoteShare(share);
+  }
+
+  private final class RemoteShare implements RemoteAttempt {
+    private final long startNanos = System.nanoTime();
+    private final long slackNanos;
+    private final Background<ShareReply> call;
+    private volatile long lastNewsNanos = startNanos;
+    private volatile Map<String, Long> waits = Map.of();
+    private volatile boolean givenUp;
+
+    RemoteShare(ShareRequest share) {
+      slackNanos = SILENCE_NANOS + NANOS_PER_SHARE_BYTE * share.getSerializedSize();
+      call = Background.start(() -> call(share));
+    }
+
+    @Override
+    public CompletableFuture<ShareReply> reply() {
+      return call.result();
+    }
+
+    @Override
+    public Map<String, Long> waits() {
+      return waits;
+    }
+
+    @Override
+    public boolean isLate(long ownShareNanos) {
+      long now = System.nanoTime();
+      return now - lastNewsNanos > slackNanos
+          || (ownShareNanos >= 0
+              && now - startNanos > STRAGGLER_FACTOR * ownShareNanos + slackNanos
+              && hasSpareCores());
+    }
+
+    @Override
+    public void giveUp() {
+      givenUp = true;
+      peers.countShare("reassigned");
+      peers.lost(peer);
+    }
+
+    @Override
+    public void cancel() {
+      call.thread().interrupt();
+    }
+
+    /** When every gateway is busy, shares are late because of that, and doubling one is no help. */
+    private boolean hasSpareCores() {
+      return resources.scheduler().hasFreeCore(setting.priority().isHeavy());
+    }
+
+    private ShareReply call(ShareRequest share) throws IOException {
+      List<ByteString> pieces = new ArrayList<>();
+      peers.rpc().stream(
+          peer,
+          ShareService.MERGE,
+          ShareService.encode(setting, share),
+          setting.timeLeft(),
+          news -> {
+            lastNewsNanos = System.nanoTime();
+            waits = news.getWaitNanosMap();
+            hasRoom = news.getHasRoom();
+            pieces.add(news.getReplyPiece());
+          });
+      if (!givenUp) {
+        peers.countShare("merged");
+      }
+      return ShareReply.parseFrom(ByteString.copyFrom(pieces));
+    }
+  }
+}

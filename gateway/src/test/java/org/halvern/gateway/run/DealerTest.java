@@ -1,0 +1,251 @@
+package org.halvern.gateway.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.halvern.match.wire.ShareReply;
+import org.halvern.match.wire.ShareRequest;
+import org.halvern.model.Refusal;
+import org.junit.jupiter.api.Test;
+
+/** The test takes every step itself, so nothing here depends on time. */
+class DealerTest {
+  private static final int WORKING_SHARES = 3;
+  private final Refusal noMemory = new Refusal(Refusal.Kind.UNAVAILABLE, "no memory");
+
+  private static final class FakeAttempt implements Merger.RemoteAttempt {
+    final ShareRequest share;
+    final CompletableFuture<ShareReply> reply = new CompletableFuture<>();
+    Map<String, Long> waits = Map.of();
+    boolean late;
+    int timesGivenUp;
+
+    FakeAttempt(ShareRequest share) {
+      this.share = share;
+    }
+
+    void succeed() {
+      reply.complete(ShareReply.getDefaultInstance());
+    }
+
+    @Override
+    public CompletableFuture<ShareReply> reply() {
+      return reply;
+    }
+
+    @Override
+    public Map<String, Long> waits() {
+      return waits;
+    }
+
+    @Override
+    public void cancel() {
+      reply.cancel(false);
+    }
+
+    @Override
+    public boolean isLate(long ownShareNanos) {
+      return late;
+    }
+
+    @Override
+    public void giveUp() {
+      timesGivenUp++;
+    }
+  }
+
+  private static final class FakeGateway implements Merger.Helper {
+    final List<FakeAttempt> started = new ArrayList<>();
+    boolean responsive = true;
+    boolean room = true;
+
+    List<FakeAttempt> going() {
+      return started.stream().filter(attempt -> !attempt.reply.isDone()).toList();
+    }
+
+    void allWaitFor(String... sites) {
+      for (FakeAttempt attempt : going()) {
+        attempt.waits =
+            sites.length == 1 ? Map.of(sites[0], 1L) : Map.of(sites[0], 1L, sites[1], 1L);
+      }
+    }
+
+    @Override
+    public boolean isResponsive() {
+      return responsive;
+    }
+
+    @Override
+    public boolean hasRoom() {
+      return room;
+    }
+
+    @Override
+    public FakeAttempt start(ShareRequest share) {
+      started.add(new FakeAttempt(share));
+      return started.getLast();
+    }
+  }
+
+  private final FakeGateway own = new FakeGateway();
+  private final FakeGateway helper = new FakeGateway();
+  private Dealer dealer;
+
+  private void deal(int shares) {
+    dealer =
+        new Dealer(
+            IntStream.range(0, shares)
+                .mapToObj(
+                    i -> ShareRequest.newBuilder().setPlan(ByteString.copyFromUtf8("" + i)).build())
+                .toList(),
+            own,
+            List.of(helper),
+            new Desk.Rule(WORKING_SHARES, Set.of("far")::containsAll),
+            () -> {});
+    assertThat(dealer.step()).isFalse();
+  }
+
+  private void finishAll() {
+    while (!dealer.step()) {
+      assertThat(own.going().size() + helper.going().size()).isPositive();
+      own.going().forEach(FakeAttempt::succeed);
+      helper.going().forEach(FakeAttempt::succeed);
+    }
+  }
+
+  /** Of two shares, the helper's is late and has just begun here as well. */
+  private FakeAttempt takeBack() {
+    deal(2);
+    own.started.getFirst().succeed();
+    FakeAttempt remote = helper.started.getFirst();
+    remote.late = true;
+    dealer.step();
+    assertThat(own.going()).singleElement().extracting(each -> each.share).isSameAs(remote.share);
+    return remote;
+  }
+
+  @Test
+  void aFastGatewayDoesMore() {
+    deal(20);
+    for (int i = 0; i < 20; i++) {
+      own.going().forEach(FakeAttempt::succeed);
+      assertThat(dealer.step()).isFalse();
+      assertThat(own.going()).hasSizeLessThanOrEqualTo(WORKING_SHARES);
+    }
+    assertThat(helper.started).hasSize(WORKING_SHARES);
+    finishAll();
+    assertThat(dealer.replies()).hasSize(20);
+    assertThat(own.started).hasSize(20 - WORKING_SHARES);
+  }
+
+  @Test
+  void sharesThatOnlyWaitAreNotCountedUpToALimit() {
+    deal(64);
+    helper.allWaitFor("far", "near");
+    dealer.step();
+    assertThat(helper.going()).hasSize(WORKING_SHARES);
+    helper.allWaitFor("far");
+    dealer.step();
+    assertThat(helper.going()).hasSize(2 * WORKING_SHARES);
+    for (int i = 0; i < 20; i++) {
+      helper.allWaitFor("far");
+      dealer.step();
+    }
+    assertThat(helper.going()).hasSize(Desk.MOST_SHARES);
+    assertThat(own.going()).hasSize(WORKING_SHARES);
+  }
+
+  @Test
+  void aGatewayWithoutRoomKeepsToItsSureShares() {
+    helper.room = false;
+    deal(64);
+    helper.allWaitFor("far");
+    dealer.step();
+    assertThat(helper.going()).hasSize(Desk.SURE_SHARES);
+  }
+
+  @Test
+  void aLostHelpersSharesAreDoneHereAtThisGatewaysPace() {
+    deal(10);
+    helper.responsive = false;
+    helper.going().forEach(each -> each.reply.completeExceptionally(new IOException("reset")));
+    dealer.step();
+    assertThat(own.going()).hasSize(WORKING_SHARES);
+    finishAll();
+    assertThat(own.started).extracting(each -> each.share).hasSize(10).doesNotHaveDuplicates();
+    assertThat(helper.started).hasSize(WORKING_SHARES).allMatch(each -> each.timesGivenUp == 1);
+  }
+
+  @Test
+  void ofTwoAttemptsTheFirstCountsAndTheOtherStops() {
+    takeBack().succeed();
+    assertThat(dealer.step()).isTrue();
+    assertThat(dealer.replies()).hasSize(2);
+    assertThat(own.started.getLast().reply).isCancelled();
+  }
+
+  @Test
+  void aShareThatWasTakenBackWaitsForWhatItsOwnAttemptDoes() {
+    FakeAttempt remote = takeBack();
+    remote.waits = Map.of("cut off there", 5L);
+    own.allWaitFor("near");
+    assertThat(dealer.waits()).containsOnlyKeys("near");
+    own.going().forEach(FakeAttempt::succeed);
+    assertThat(dealer.step()).isTrue();
+    assertThat(remote.reply).isCancelled();
+  }
+
+  @Test
+  void afterARefusalHereTheSlowHelperIsAwaitedAndItsWaitsShow() {
+    FakeAttempt remote = takeBack();
+    remote.waits = Map.of("down", 5L);
+    own.started.getLast().reply.completeExceptionally(noMemory);
+    assertThat(dealer.step()).isFalse();
+    assertThat(dealer.waits()).containsOnlyKeys("down");
+    remote.succeed();
+    assertThat(dealer.step()).isTrue();
+  }
+
+  @Test
+  void theRefusalStandsOnceTheHelperHasFailedToo() {
+    FakeAttempt remote = takeBack();
+    own.started.getLast().reply.completeExceptionally(noMemory);
+    dealer.step();
+    remote.reply.completeExceptionally(new IOException("reset"));
+    assertThatThrownBy(dealer::step).hasCause(noMemory);
+  }
+
+  @Test
+  void aRefusalOfTheQueryItselfAwaitsNoHelper() {
+    FakeAttempt remote = takeBack();
+    Refusal expired = new Refusal(Refusal.Kind.EXPIRED, "expired");
+    own.started.getLast().reply.completeExceptionally(expired);
+    assertThatThrownBy(dealer::step).hasCause(expired);
+    dealer.cancel();
+    assertThat(remote.reply).isCancelled();
+  }
+
+  @Test
+  void aShareThatWasCrowdedOutOfMemoryIsTriedOnceMoreAmongFewer() {
+    helper.responsive = false;
+    deal(10);
+    FakeAttempt refused = own.started.getLast();
+    refused.reply.completeExceptionally(noMemory);
+    own.allWaitFor("far");
+    dealer.step();
+    assertThat(own.going()).hasSize(Desk.SURE_SHARES);
+    own.started.getFirst().succeed();
+    dealer.step();
+    assertThat(own.started.getLast().share).isSameAs(refused.share);
+    own.started.getLast().reply.completeExceptionally(noMemory);
+    assertThatThrownBy(dealer::step).hasCause(noMemory);
+  }
+}

@@ -143,15 +143,16 @@ final class Failover {
     try {
       long heardNanos = System.nanoTime();
       while (!finishes(reply, silence.dividedBy(2))) {
-        if (!finishes(CompletableFuture.anyOf(reply, answersHealthCheck(node)), silence)) {
-          if (anotherAnswers(node, silence)
-              || System.nanoTime() - heardNanos > patience.toNanos()) {
-            if (!reply.isDone()) {
-              throw new IOException("it has stopped answering");
-            }
-          }
-        } else {
+        CompletableFuture<?> heard = CompletableFuture.anyOf(reply, answersHealthCheck(node));
+        boolean mayLeave =
+            !finishes(heard, silence)
+                && (anotherAnswers(node, silence)
+                    || System.nanoTime() - heardNanos > patience.toNanos());
+        // If it answered while the others were asked, the pause may well have been the client's.
+        if (heard.isDone()) {
           heardNanos = System.nanoTime();
+        } else if (mayLeave) {
+          throw new IOException("it has stopped answering");
         }
       }
       return reply.get();

@@ -31,9 +31,9 @@ final class HttpCalls implements AutoCloseable {
   /** What a node is allowed beyond a request's own deadline, to send its answer. */
   private static final Duration GRACE = Duration.ofSeconds(5);
 
-  /** Takes a reply of any status, whose body is closed afterwards. */
-  interface Receiver<T> {
-    T receive(int status, InputStream body) throws IOException;
+  /** Takes a reply of any status. */
+  interface Receiver<B, T> {
+    T receive(int status, B body) throws IOException;
   }
 
   private final Executor executor = Executors.newVirtualThreadPerTaskExecutor();
@@ -68,13 +68,12 @@ final class HttpCalls implements AutoCloseable {
 
   /** Posts a query, for as long as its own timeout. The reply is a success, or incomplete. */
   Reply ask(Failover nodes, String path, QueryRequest query) {
-    QueryAttempts attempts = new QueryAttempts(query);
-    return nodes.call(
-        query.timeout(),
-        attempts::retriesRefusal,
-        node -> {
-          HttpRequest addressed = asking(attempts.next()).uri(node.resolve(path)).build();
-          Reply reply = nodes.send(addressed, Reply.HANDLER, SILENCE, query.timeout()).body();
+    return post(
+        nodes,
+        path,
+        query,
+        Reply.HANDLER,
+        (_, reply) -> {
           if (!reply.isIncomplete()) {
             reply.requireSuccess();
           }
@@ -82,19 +81,16 @@ final class HttpCalls implements AutoCloseable {
         });
   }
 
-  /** Likewise, for an answer that is streamed. */
-  <T> T ask(Failover nodes, String path, QueryRequest query, Receiver<T> receiver) {
-    QueryAttempts attempts = new QueryAttempts(query);
-    return nodes.call(
-        query.timeout(),
-        attempts::retriesRefusal,
-        node -> {
-          HttpRequest addressed = asking(attempts.next()).uri(node.resolve(path)).build();
-          HttpResponse<InputStream> response =
-              nodes.send(
-                  addressed, HttpResponse.BodyHandlers.ofInputStream(), SILENCE, query.timeout());
-          try (InputStream body = response.body()) {
-            return receiver.receive(response.statusCode(), body);
+  /** Likewise, for an answer that is streamed. The body is closed afterwards. */
+  <T> T ask(Failover nodes, String path, QueryRequest query, Receiver<InputStream, T> receiver) {
+    return post(
+        nodes,
+        path,
+        query,
+        HttpResponse.BodyHandlers.ofInputStream(),
+        (status, body) -> {
+          try (body) {
+            return receiver.receive(status, body);
           }
         });
   }
@@ -150,8 +146,26 @@ final class HttpCalls implements AutoCloseable {
     http.shutdownNow();
   }
 
-  private HttpRequest.Builder asking(QueryRequest query) {
-    return json("POST", query.body()).timeout(query.timeout().plus(GRACE));
+  private <B, T> T post(
+      Failover nodes,
+      String path,
+      QueryRequest query,
+      HttpResponse.BodyHandler<B> handler,
+      Receiver<B, T> receiver) {
+    QueryAttempts attempts = new QueryAttempts(query);
+    return nodes.call(
+        query.timeout(),
+        attempts::retriesRefusal,
+        node -> {
+          QueryRequest attempt = attempts.next();
+          HttpRequest addressed =
+              json("POST", attempt.body())
+                  .timeout(attempt.timeout().plus(GRACE))
+                  .uri(node.resolve(path))
+                  .build();
+          HttpResponse<B> response = nodes.send(addressed, handler, SILENCE, query.timeout());
+          return receiver.receive(response.statusCode(), response.body());
+        });
   }
 
   private HttpRequest.Builder json(String method, @Nullable Object body) {

@@ -122,12 +122,12 @@ class HalvernClientTest {
     URI slow =
         node(
             exchange -> {
-              if (exchange.getRequestURI().getPath().equals("/health")) {
-                checks.incrementAndGet();
-              } else {
-                Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
-              }
+              Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
               reply(exchange, 200, "{\"version\":1}");
+            },
+            health -> {
+              checks.incrementAndGet();
+              reply(health, 200, "{}");
             });
     try (var client = client(slow);
         var writers = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -144,9 +144,10 @@ class HalvernClientTest {
     URI frozen =
         node(
             exchange -> {
-              writesToFrozen.addAndGet(exchange.getRequestMethod().equals("POST") ? 1 : 0);
+              writesToFrozen.incrementAndGet();
               Uninterruptibles.awaitUninterruptibly(testEnded);
-            });
+            },
+            _ -> Uninterruptibles.awaitUninterruptibly(testEnded));
     try (var client = client(frozen, node(answering(200, "{\"version\":1}")))) {
       for (int i = 0; i < 6; i++) {
         assertThat(client.write("a", EVENTS)).isEqualTo(1);
@@ -160,13 +161,40 @@ class HalvernClientTest {
     var writes = new AtomicInteger();
     HttpHandler slow =
         exchange -> {
-          if (exchange.getRequestMethod().equals("POST")) {
-            writes.incrementAndGet();
-            Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
-          }
+          writes.incrementAndGet();
+          Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
           reply(exchange, 200, "{\"version\":1}");
         };
     try (var client = client(node(slow), node(slow))) {
+      client.write("a", EVENTS);
+    }
+    assertThat(writes).hasValue(1);
+  }
+
+  @Test
+  void aNodeThatAnswersLateButBeforeTheOthersIsWaitedFor() throws IOException {
+    var writes = new AtomicInteger();
+    HttpHandler slow =
+        exchange -> {
+          writes.incrementAndGet();
+          Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
+          reply(exchange, 200, "{\"version\":1}");
+        };
+    // The first check is answered only when the client, tired of it, has sent the second.
+    var checks = new AtomicInteger();
+    var secondCheck = new CountDownLatch(1);
+    HttpHandler health =
+        exchange -> {
+          int number = checks.incrementAndGet();
+          if (number == 1) {
+            Uninterruptibles.awaitUninterruptibly(secondCheck);
+          } else if (number == 2) {
+            secondCheck.countDown();
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(400));
+          }
+          reply(exchange, 200, "{}");
+        };
+    try (var client = client(node(slow, health), node(slow, health))) {
       client.write("a", EVENTS);
     }
     assertThat(writes).hasValue(1);
@@ -187,10 +215,8 @@ class HalvernClientTest {
     var queries = new AtomicInteger();
     HttpHandler overloaded =
         exchange -> {
-          if (exchange.getRequestMethod().equals("POST")) {
-            queries.incrementAndGet();
-            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(250));
-          }
+          queries.incrementAndGet();
+          Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(250));
           reply(exchange, 503, "{\"error\":\"overloaded\"}");
         };
     try (var client = client(node(overloaded), node(overloaded))) {
@@ -265,10 +291,16 @@ class HalvernClientTest {
         new Endpoints(List.of(nodes), List.of(), Map.of("a", List.of(nodes))), "token");
   }
 
+  /** The client checks the health of any node that is slow, which a busy machine can make it. */
   private URI node(HttpHandler handler) throws IOException {
+    return node(handler, exchange -> reply(exchange, 200, "{}"));
+  }
+
+  private URI node(HttpHandler handler, HttpHandler health) throws IOException {
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.createContext("/", handler);
+    server.createContext("/health", health);
     server.start();
     servers.add(server);
     return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
@@ -276,9 +308,7 @@ class HalvernClientTest {
 
   private HttpHandler answering(int status, String body) {
     return exchange -> {
-      if (!exchange.getRequestURI().getPath().equals("/health")) {
-        bodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
-      }
+      bodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
       reply(exchange, status, body);
     };
   }

@@ -13,7 +13,8 @@ import org.halvern.model.Refusal;
 
 /**
  * Immutable files in the ledger, named by their SHA-256. Calls block, and move one chunk at a time.
- * Any node may read a blob; sites may not change them.
+ * Any node may read a blob, and sites may not store one. None is ever removed, because snapshots
+ * and the audit trail name them.
  */
 public final class Blobs {
   private static final int CHUNK_BYTES = 512 << 10;
@@ -61,11 +62,6 @@ public final class Blobs {
     if (!received.hash().toString().equals(id)) {
       throw new IOException("blob " + id + " does not match its hash");
     }
-  }
-
-  /** Fails with {@code CONFLICT} for a blob that is or was the vocabulary. */
-  public void delete(String id) {
-    ledger.callOnce(Command.newBuilder().setDeleteBlob(id));
   }
 
   /**

@@ -2,14 +2,17 @@ package org.halvern.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.halvern.ledger.Refusals.assertRefused;
-import static org.halvern.model.Refusal.Kind.CONFLICT;
 import static org.halvern.model.Refusal.Kind.NOT_FOUND;
 
+import com.google.common.hash.Hashing;
 import com.google.common.io.ByteSource;
+import com.google.protobuf.ByteString;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
+import org.halvern.ledger.wire.BlobChunk;
+import org.halvern.ledger.wire.Command;
 import org.halvern.model.Snapshot;
 import org.junit.jupiter.api.Test;
 
@@ -31,15 +34,23 @@ class BlobsTest extends ThreeSites {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     blobs.copyTo(blobs.vocabulary(found.vocabularyVersion()), out);
     assertThat(out.toByteArray()).isEqualTo(large);
-    assertRefused(CONFLICT, () -> blobs.delete(first));
   }
 
   @Test
-  void aDeletedBlobIsGone() throws IOException {
+  void aBlobThatWasCutShortIsAbsentUntilItIsSentAgain() throws IOException {
     Blobs blobs = new Blobs(ledger);
-    String id = blobs.put(ByteSource.wrap(new byte[] {1}));
-    blobs.delete(id);
-    assertRefused(NOT_FOUND, () -> blobs.copyTo(id, new ByteArrayOutputStream()));
+    byte[] content = new byte[1_300_000];
+    new Random(2).nextBytes(content);
+    ByteSource whole = ByteSource.wrap(content);
+    String id = whole.hash(Hashing.sha256()).toString();
+    BlobChunk.Builder start =
+        BlobChunk.newBuilder().setBlobId(id).setData(ByteString.copyFrom(content, 0, 100));
+    ledger.call(Command.newBuilder().setWriteChunk(start));
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    assertRefused(NOT_FOUND, () -> blobs.copyTo(id, out));
     assertRefused(NOT_FOUND, () -> blobs.setVocabulary(id));
+
+    blobs.copyTo(blobs.put(whole), out);
+    assertThat(out.toByteArray()).isEqualTo(content);
   }
 }

@@ -3,7 +3,6 @@ package org.halvern.ledger.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
-import java.util.Arrays;
 import java.util.regex.Pattern;
 import org.halvern.ledger.wire.BlobChunk;
 import org.halvern.model.Refusal;
@@ -26,7 +25,7 @@ final class BlobStore {
       return;
     }
     if (chunk.getIndex() != 0 && store.get(Table.CHUNKS.key(id, chunk.getIndex() - 1L)) == null) {
-      throw new Refusal(Refusal.Kind.CONFLICT, "the blob was deleted while it was being stored");
+      throw new Refusal(Refusal.Kind.CONFLICT, "a blob's chunks must arrive in order");
     }
     store.put(Table.CHUNKS.key(id, chunk.getIndex()), chunk.getData().toByteArray());
     if (chunk.getLast()) {
@@ -48,22 +47,6 @@ final class BlobStore {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "this ledger node lacks part of the blob");
     }
     return ByteString.copyFrom(data);
-  }
-
-  void delete(String id) {
-    byte[] idBytes = checked(id).getBytes(UTF_8);
-    store.scan(
-        Table.VOCABULARIES.start(),
-        Table.VOCABULARIES.end(),
-        (version, blob) -> {
-          if (Arrays.equals(blob, idBytes)) {
-            throw new Refusal(Refusal.Kind.CONFLICT, "snapshots name that blob as a vocabulary");
-          }
-          return true;
-        });
-    store.delete(Table.BLOBS.key(id));
-    store.deleteRange(Table.CHUNKS.key(id, 0), Table.CHUNKS.key(id, Long.MAX_VALUE));
-    store.reclaim(Table.CHUNKS.key(id, 0), Table.CHUNKS.key(id, Long.MAX_VALUE));
   }
 
   long vocabularyVersion() {

@@ -194,7 +194,6 @@ public final class LedgerState implements AutoCloseable {
       case WRITE_CHUNK -> blobs.write(command.getWriteChunk());
       case READ_CHUNK -> result.setData(blobs.read(command.getReadChunk()));
       case BLOB_CHUNK_COUNT -> result.setNumber(blobs.chunkCount(command.getBlobChunkCount()));
-      case DELETE_BLOB -> blobs.delete(command.getDeleteBlob());
       case SET_VOCABULARY -> result.setNumber(blobs.setVocabulary(command.getSetVocabulary()));
       case VOCABULARY_BLOB ->
           result.setData(

@@ -16,6 +16,7 @@ import picocli.CommandLine.Option;
 /** Which cluster a command is for, and as whom it speaks. */
 public final class ClusterOptions {
   private static final String TOKEN_VARIABLE = "HALVERN_TOKEN";
+  private static final int MAX_TOKEN_FILE_BYTES = 4096;
 
   @Option(names = "--dir", required = true, paramLabel = "D", description = "The cluster's folder.")
   private Path root = Path.of("");
@@ -62,7 +63,10 @@ public final class ClusterOptions {
   private String token() throws IOException {
     String fromEnvironment = System.getenv(TOKEN_VARIABLE);
     if (tokenFile != null) {
-      return checked(Files.readString(InputFiles.requireReadable(tokenFile)), tokenFile.toString());
+      try (var in = Files.newInputStream(InputFiles.requireReadable(tokenFile))) {
+        byte[] start = in.readNBytes(MAX_TOKEN_FILE_BYTES);
+        return checked(InputFiles.text(tokenFile, start), tokenFile.toString());
+      }
     } else if (fromEnvironment != null) {
       return checked(fromEnvironment, TOKEN_VARIABLE);
     } else if (Files.exists(directory().adminTokenFile())) {

@@ -1,5 +1,9 @@
 package org.halvern.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.halvern.model.Refusal;
@@ -17,5 +21,15 @@ final class InputFiles {
       throw new Refusal(Refusal.Kind.BAD_INPUT, file + ": permission denied");
     }
     return file;
+  }
+
+  /** The text of a small UTF-8 file, without the byte order mark that Windows editors add. */
+  static String text(Path file, byte[] content) {
+    try {
+      String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(content)).toString();
+      return text.startsWith("\uFEFF") ? text.substring(1) : text;
+    } catch (CharacterCodingException e) {
+      throw new Refusal(Refusal.Kind.BAD_INPUT, file + " is not UTF-8 text");
+    }
   }
 }

@@ -1,10 +1,6 @@
 package org.halvern.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.halvern.model.Refusal;
@@ -41,10 +37,7 @@ final class QueryText {
       if (bytes.length > MAX_FILE_BYTES) {
         throw new Refusal(Refusal.Kind.TOO_LARGE, file + " is too large to be a query");
       }
-      String query = UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
-      return query.startsWith("\uFEFF") ? query.substring(1) : query;
-    } catch (CharacterCodingException e) {
-      throw new Refusal(Refusal.Kind.BAD_INPUT, file + " is not UTF-8 text");
+      return InputFiles.text(file, bytes);
     }
   }
 

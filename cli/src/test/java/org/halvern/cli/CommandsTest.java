@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -138,6 +139,16 @@ class CommandsTest {
     CLUSTER.run("load", "--token-file", token, "--site", "a", events).expect(Exit.FAILED);
     CLUSTER.run("up", "--sites", "a,b,c").expect(Exit.BAD_INPUT);
     assertThat(CLUSTER.run("restart").expect(Exit.FAILED).err()).contains("--allow-outage");
+  }
+
+  @Test
+  void aTokenFileMayComeFromWindows() throws IOException {
+    String token = CLUSTER.directory().readAdminToken();
+    Path file = CLUSTER.file("windows.token", "\uFEFF" + token + "\r\n");
+    CLUSTER.run("query", "--token-file", file, "\"A\"").succeeded();
+    Files.writeString(file, token, StandardCharsets.UTF_16);
+    assertThat(CLUSTER.run("query", "--token-file", file, "\"A\"").expect(Exit.BAD_INPUT).err())
+        .contains("windows.token is not UTF-8 text");
   }
 
   private static Run load(String site, String csv) throws IOException {

@@ -2,7 +2,7 @@ package org.halvern.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -117,11 +117,9 @@ class CohortExportTest {
     "cohort.py, python3, -c, import pandas",
     "cohort.R, Rscript, -e, library(httr)",
   })
-  void theExampleReachesADataFrame(String script, String program, String option, String probe)
+  void theExampleReachesADataFrame(String script, String name, String option, String probe)
       throws Exception {
-    assumeTrue(
-        Programs.find(program).isPresent() && execute(program, option, probe).exitCode() == 0,
-        "needs " + program + " that can " + probe);
+    String program = firstThatRuns(name, option, probe);
     String gateway = CLUSTER.config().url(CLUSTER.node("gateway-1")).toString();
     String file = "../examples/" + script;
     assertThat(execute(program, file, gateway, BLEEDS).succeeded().out())
@@ -130,6 +128,16 @@ class CohortExportTest {
     assertThat(execute(program, file, gateway, "\"padded\"").succeeded().out()).contains("007");
     assertThat(execute(program, file, gateway, "\"typo\"").succeeded().out()).contains("patient");
     assertThat(execute(program, file, gateway, "nameless").expect(1).out()).contains("DEFINE");
+  }
+
+  /** A version manager's Python often comes before the system's, which has the libraries. */
+  private static String firstThatRuns(String name, String option, String probe) throws Exception {
+    for (Path program : Programs.all(name)) {
+      if (execute(program.toString(), option, probe).exitCode() == 0) {
+        return program.toString();
+      }
+    }
+    return abort("needs " + name + " that can " + probe);
   }
 
   private static Run execute(String... command) throws Exception {

@@ -4,7 +4,9 @@ import com.google.common.base.Splitter;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Other programs that some tests need, and skip without. */
 final class Programs {
@@ -12,13 +14,15 @@ final class Programs {
 
   /** The first of these names that is on the path. */
   static Optional<Path> find(String... names) {
-    for (String name : names) {
-      for (String folder : Splitter.on(File.pathSeparator).split(System.getenv("PATH"))) {
-        if (Files.isExecutable(Path.of(folder, name))) {
-          return Optional.of(Path.of(folder, name));
-        }
-      }
-    }
-    return Optional.empty();
+    return Stream.of(names).flatMap(name -> all(name).stream()).findFirst();
+  }
+
+  /** Every program of this name, in the order of the path. */
+  static List<Path> all(String name) {
+    return Splitter.on(File.pathSeparator)
+        .splitToStream(System.getenv("PATH"))
+        .map(folder -> Path.of(folder, name))
+        .filter(Files::isExecutable)
+        .toList();
   }
 }

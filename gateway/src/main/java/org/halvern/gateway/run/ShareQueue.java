@@ -43,7 +43,7 @@ final class ShareQueue {
   private final Setting setting;
   private final Plan plan;
   private final BooleanSupplier cancelled;
-  private volatile @Nullable Dealer dealing;
+  private volatile @Nullable Dispatcher dispatching;
 
   ShareQueue(
       Resources resources, Peers peers, Setting setting, Plan plan, BooleanSupplier cancelled) {
@@ -62,8 +62,8 @@ final class ShareQueue {
 
   /** The sites that running shares are waiting for, and the longest wait for each. */
   Map<String, Long> waits() {
-    Dealer dealer = dealing;
-    return dealer == null ? new HashMap<>() : dealer.waits();
+    Dispatcher dispatcher = dispatching;
+    return dispatcher == null ? new HashMap<>() : dispatcher.waits();
   }
 
   /** Blocks until every share is merged, or one has failed. */
@@ -72,8 +72,8 @@ final class ShareQueue {
     List<ShareRequest> shuffled = new ArrayList<>(shares);
     Collections.shuffle(shuffled);
     Thread driver = Thread.currentThread();
-    Dealer dealer =
-        new Dealer(
+    Dispatcher dispatcher =
+        new Dispatcher(
             shuffled,
             new OwnMerger(resources, setting, plan, cancelled),
             helpers.stream()
@@ -81,17 +81,17 @@ final class ShareQueue {
                 .toList(),
             new Desk.Rule(WORKING_SHARES, this::leavesSitesIdle),
             () -> LockSupport.unpark(driver));
-    dealing = dealer;
+    dispatching = dispatcher;
     try {
-      while (!dealer.step()) {
+      while (!dispatcher.step()) {
         LockSupport.parkNanos(TICK_NANOS);
         if (cancelled.getAsBoolean()) {
           throw new CancellationException();
         }
       }
-      return dealer.replies();
+      return dispatcher.replies();
     } finally {
-      dealer.cancel();
+      dispatcher.cancel();
     }
   }
 

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * falls silent or falls far behind is merged here as well, and the first reply counts: both are the
  * same. One thread steps it; any may see what it is waiting for.
  */
-final class Dealer {
+final class Dispatcher {
   private static final class Share {
     final ShareRequest request;
     volatile @Nullable RemoteAttempt remote;
@@ -51,7 +51,7 @@ final class Dealer {
   /**
    * @param onAttemptEnded told, on any thread, that a step is due
    */
-  Dealer(
+  Dispatcher(
       List<ShareRequest> shares,
       Merger own,
       List<? extends Helper> helpers,

@@ -17,7 +17,7 @@ import org.halvern.model.Refusal;
 import org.junit.jupiter.api.Test;
 
 /** The test takes every step itself, so nothing here depends on time. */
-class DealerTest {
+class DispatcherTest {
   private static final int WORKING_SHARES = 3;
   private final Refusal noMemory = new Refusal(Refusal.Kind.UNAVAILABLE, "no memory");
 
@@ -97,11 +97,11 @@ class DealerTest {
 
   private final FakeGateway own = new FakeGateway();
   private final FakeGateway helper = new FakeGateway();
-  private Dealer dealer;
+  private Dispatcher dispatcher;
 
   private void deal(int shares) {
-    dealer =
-        new Dealer(
+    dispatcher =
+        new Dispatcher(
             IntStream.range(0, shares)
                 .mapToObj(
                     i -> ShareRequest.newBuilder().setPlan(ByteString.copyFromUtf8("" + i)).build())
@@ -110,11 +110,11 @@ class DealerTest {
             List.of(helper),
             new Desk.Rule(WORKING_SHARES, Set.of("far")::containsAll),
             () -> {});
-    assertThat(dealer.step()).isFalse();
+    assertThat(dispatcher.step()).isFalse();
   }
 
   private void finishAll() {
-    while (!dealer.step()) {
+    while (!dispatcher.step()) {
       assertThat(own.going().size() + helper.going().size()).isPositive();
       own.going().forEach(FakeAttempt::succeed);
       helper.going().forEach(FakeAttempt::succeed);
@@ -127,7 +127,7 @@ class DealerTest {
     own.started.getFirst().succeed();
     FakeAttempt remote = helper.started.getFirst();
     remote.late = true;
-    dealer.step();
+    dispatcher.step();
     assertThat(own.going()).singleElement().extracting(each -> each.share).isSameAs(remote.share);
     return remote;
   }
@@ -137,12 +137,12 @@ class DealerTest {
     deal(20);
     for (int i = 0; i < 20; i++) {
       own.going().forEach(FakeAttempt::succeed);
-      assertThat(dealer.step()).isFalse();
+      assertThat(dispatcher.step()).isFalse();
       assertThat(own.going()).hasSizeLessThanOrEqualTo(WORKING_SHARES);
     }
     assertThat(helper.started).hasSize(WORKING_SHARES);
     finishAll();
-    assertThat(dealer.replies()).hasSize(20);
+    assertThat(dispatcher.replies()).hasSize(20);
     assertThat(own.started).hasSize(20 - WORKING_SHARES);
   }
 
@@ -150,14 +150,14 @@ class DealerTest {
   void sharesThatOnlyWaitAreNotCountedUpToALimit() {
     deal(64);
     helper.allWaitFor("far", "near");
-    dealer.step();
+    dispatcher.step();
     assertThat(helper.going()).hasSize(WORKING_SHARES);
     helper.allWaitFor("far");
-    dealer.step();
+    dispatcher.step();
     assertThat(helper.going()).hasSize(2 * WORKING_SHARES);
     for (int i = 0; i < 20; i++) {
       helper.allWaitFor("far");
-      dealer.step();
+      dispatcher.step();
     }
     assertThat(helper.going()).hasSize(Desk.MOST_SHARES);
     assertThat(own.going()).hasSize(WORKING_SHARES);
@@ -168,7 +168,7 @@ class DealerTest {
     helper.room = false;
     deal(64);
     helper.allWaitFor("far");
-    dealer.step();
+    dispatcher.step();
     assertThat(helper.going()).hasSize(Desk.SURE_SHARES);
   }
 
@@ -177,7 +177,7 @@ class DealerTest {
     deal(10);
     helper.responsive = false;
     helper.going().forEach(each -> each.reply.completeExceptionally(new IOException("reset")));
-    dealer.step();
+    dispatcher.step();
     assertThat(own.going()).hasSize(WORKING_SHARES);
     finishAll();
     assertThat(own.started).extracting(each -> each.share).hasSize(10).doesNotHaveDuplicates();
@@ -187,8 +187,8 @@ class DealerTest {
   @Test
   void ofTwoAttemptsTheFirstCountsAndTheOtherStops() {
     takeBack().succeed();
-    assertThat(dealer.step()).isTrue();
-    assertThat(dealer.replies()).hasSize(2);
+    assertThat(dispatcher.step()).isTrue();
+    assertThat(dispatcher.replies()).hasSize(2);
     assertThat(own.started.getLast().reply).isCancelled();
   }
 
@@ -197,9 +197,9 @@ class DealerTest {
     FakeAttempt remote = takeBack();
     remote.waits = Map.of("cut off there", 5L);
     own.allWaitFor("near");
-    assertThat(dealer.waits()).containsOnlyKeys("near");
+    assertThat(dispatcher.waits()).containsOnlyKeys("near");
     own.going().forEach(FakeAttempt::succeed);
-    assertThat(dealer.step()).isTrue();
+    assertThat(dispatcher.step()).isTrue();
     assertThat(remote.reply).isCancelled();
   }
 
@@ -208,19 +208,19 @@ class DealerTest {
     FakeAttempt remote = takeBack();
     remote.waits = Map.of("down", 5L);
     own.started.getLast().reply.completeExceptionally(noMemory);
-    assertThat(dealer.step()).isFalse();
-    assertThat(dealer.waits()).containsOnlyKeys("down");
+    assertThat(dispatcher.step()).isFalse();
+    assertThat(dispatcher.waits()).containsOnlyKeys("down");
     remote.succeed();
-    assertThat(dealer.step()).isTrue();
+    assertThat(dispatcher.step()).isTrue();
   }
 
   @Test
   void theRefusalStandsOnceTheHelperHasFailedToo() {
     FakeAttempt remote = takeBack();
     own.started.getLast().reply.completeExceptionally(noMemory);
-    dealer.step();
+    dispatcher.step();
     remote.reply.completeExceptionally(new IOException("reset"));
-    assertThatThrownBy(dealer::step).hasCause(noMemory);
+    assertThatThrownBy(dispatcher::step).hasCause(noMemory);
   }
 
   @Test
@@ -228,8 +228,8 @@ class DealerTest {
     FakeAttempt remote = takeBack();
     Refusal expired = new Refusal(Refusal.Kind.EXPIRED, "expired");
     own.started.getLast().reply.completeExceptionally(expired);
-    assertThatThrownBy(dealer::step).hasCause(expired);
-    dealer.cancel();
+    assertThatThrownBy(dispatcher::step).hasCause(expired);
+    dispatcher.cancel();
     assertThat(remote.reply).isCancelled();
   }
 
@@ -240,12 +240,12 @@ class DealerTest {
     FakeAttempt refused = own.started.getLast();
     refused.reply.completeExceptionally(noMemory);
     own.allWaitFor("far");
-    dealer.step();
+    dispatcher.step();
     assertThat(own.going()).hasSize(Desk.SURE_SHARES);
     own.started.getFirst().succeed();
-    dealer.step();
+    dispatcher.step();
     assertThat(own.started.getLast().share).isSameAs(refused.share);
     own.started.getLast().reply.completeExceptionally(noMemory);
-    assertThatThrownBy(dealer::step).hasCause(noMemory);
+    assertThatThrownBy(dispatcher::step).hasCause(noMemory);
   }
 }

@@ -6,8 +6,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Consumer;
 import org.halvern.node.Deadline;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,9 +23,8 @@ final class RatisReplica implements Replica {
   private final SupervisorThread thread;
   private final Proposer proposer;
   private final PeerService service;
-  private final List<Consumer<Boolean>> listeners = new CopyOnWriteArrayList<>();
 
-  /** The term in which listeners were last told that this replica leads; -1 if that it does not. */
+  /** The term in which this replica was last seen to lead; -1 if it was seen not to. */
   private long announcedTerm = -1;
 
   RatisReplica(Parts parts) {
@@ -105,11 +102,6 @@ final class RatisReplica implements Replica {
   }
 
   @Override
-  public void onLeadership(Consumer<Boolean> listener) {
-    listeners.add(listener);
-  }
-
-  @Override
   public void requireRoom() {
     parts.space().requireNotLow(parts.peers().self());
   }
@@ -155,17 +147,12 @@ final class RatisReplica implements Replica {
   private void announceLeadership() {
     try {
       long term = isLeader() ? supervisor.member().map(Member::term).orElse(-1L) : -1;
-      long before = announcedTerm;
-      announcedTerm = term;
-      if (term != before && before >= 0) {
-        listeners.forEach(listener -> listener.accept(false));
-      }
-      if (term != before && term >= 0) {
+      if (term >= 0 && term != announcedTerm) {
         LOG.info("{} leads its group in term {}", parts.peers().self(), term);
-        listeners.forEach(listener -> listener.accept(true));
       }
+      announcedTerm = term;
     } catch (RuntimeException e) {
-      LOG.error("a leadership listener failed", e);
+      LOG.error("could not tell whether this replica leads", e);
     }
   }
 }

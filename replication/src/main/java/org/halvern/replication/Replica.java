@@ -4,7 +4,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
 
 /**
  * One member of a replicated group; {@code Replicas} makes one. It repairs itself in the
@@ -70,9 +69,6 @@ public interface Replica extends AutoCloseable {
   boolean isServing();
 
   ReplicaStatus status();
-
-  /** Calls {@code listener} on each change of {@link #isLeader}, in order. It must not block. */
-  void onLeadership(Consumer<Boolean> listener);
 
   /** Refuses while this replica's disk is nearly full. Call it before and during large writes. */
   void requireRoom();

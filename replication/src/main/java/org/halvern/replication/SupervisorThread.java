@@ -55,6 +55,5 @@ final class SupervisorThread {
       var _ = Thread.interrupted();
     }
     supervisor.leave();
-    afterEachStep.run();
   }
 }

@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.halvern.model.Refusal;
@@ -80,15 +79,13 @@ class ProposalTest {
   void aDeposedLeaderCommitsNothing() throws IOException {
     try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
       String deposed = group.leader();
-      List<Boolean> told = new CopyOnWriteArrayList<>();
-      group.replica(deposed).onLeadership(told::add);
       String follower = group.followers().getFirst();
       group.network.isolate(deposed);
 
       assertThatThrownBy(() -> group.writeAt(deposed, Duration.ofMillis(500)))
           .isInstanceOf(Refusal.class);
       group.writeAt(follower, PATIENCE);
-      await("it is told", () -> told.contains(false));
+      await("it steps down", () -> !group.replica(deposed).isLeader());
 
       group.network.heal();
       group.awaitAgreement();

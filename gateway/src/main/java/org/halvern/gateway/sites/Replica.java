@@ -21,19 +21,9 @@ final class Replica {
 
   private static final long FIRST_AVOIDANCE_NANOS = SECONDS.toNanos(1);
   private static final long LONGEST_AVOIDANCE_NANOS = SECONDS.toNanos(16);
-  private static final long UNMEASURED_ROUND_TRIP_NANOS = MILLISECONDS.toNanos(100);
-
-  /** The lag is an average over about this many samples, each of which is capped. */
-  private static final int LAG_SAMPLES = 32;
-
-  private static final long LONGEST_LAG_NANOS = MILLISECONDS.toNanos(250);
 
   private final NodeConfig node;
-  private long roundTripNanos = UNMEASURED_ROUND_TRIP_NANOS;
-  private boolean measured;
-  private long fastestNanos;
-  private long lagNanos;
-  private boolean overtaken;
+  private final Latency latency = new Latency();
   private long lastHeard;
   private int silentBeats;
 
@@ -44,6 +34,9 @@ final class Replica {
   private boolean serving = true;
   private boolean unreachable;
   private long failedCallSent;
+
+  /** A hiccup is forgiven when it is next heard; a lapse, only after a time. */
+  private boolean overtaken;
 
   private long avoidanceNanos;
   private long avoidUntil;
@@ -68,33 +61,25 @@ final class Replica {
     overtaken = false;
   }
 
-  /** Falls at once and rises slowly, so one hiccup does not pass for a slow link. */
   synchronized void ponged(long sent, long now, boolean nowServing) {
     serving = nowServing;
-    long sample = now - sent;
-    roundTripNanos = !measured || sample < roundTripNanos ? sample : (roundTripNanos + sample) / 2;
-    // It creeps up, so that a route which has grown longer is learnt in the end.
-    fastestNanos = measured ? Math.min(sample, fastestNanos + fastestNanos / 64) : sample;
-    measured = true;
-    waited(sample);
+    latency.pingTook(now - sent);
     heard(now);
   }
 
   /** A small call or a ping took that long, apart from any work. */
   synchronized void waited(long nanos) {
-    if (measured) {
-      lagNanos += (Math.clamp(nanos - fastestNanos, 0, LONGEST_LAG_NANOS) - lagNanos) / LAG_SAMPLES;
-    }
+    latency.callWaited(nanos);
   }
 
   /** What its machine has lately added to a round trip, by being busy or by pausing. */
   synchronized long lagNanos() {
-    return lagNanos;
+    return latency.lagNanos();
   }
 
   /** The round trip of an idle link, or 0 until it is known. */
   synchronized long fastestNanos() {
-    return fastestNanos;
+    return latency.fastestNanos();
   }
 
   /**
@@ -103,7 +88,7 @@ final class Replica {
   synchronized void overtaken(long sent, long now) {
     overtaken = true;
     waited(now - sent);
-    if (now - sent - 2 * fastestNanos > LONGEST_LAG_NANOS) {
+    if (now - sent - 2 * latency.fastestNanos() > Latency.LONGEST_LAG_NANOS) {
       lapsed(now);
     }
   }
@@ -172,7 +157,7 @@ final class Replica {
   }
 
   synchronized long roundTripNanos() {
-    return roundTripNanos;
+    return latency.roundTripNanos();
   }
 
   synchronized boolean isDown() {
@@ -201,7 +186,7 @@ final class Replica {
     if (isSilent(now, patienceNanos)) {
       return Standing.SILENT;
     }
-    boolean far = measured && roundTripNanos > patienceNanos;
+    boolean far = latency.isKnownToExceed(patienceNanos);
     return far || overtaken || now - avoidUntil < 0 ? Standing.AVOIDED : Standing.GOOD;
   }
 

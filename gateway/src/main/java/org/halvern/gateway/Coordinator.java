@@ -1,6 +1,5 @@
 package org.halvern.gateway;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -10,10 +9,12 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.halvern.gateway.admission.Admission;
+import org.halvern.gateway.admission.Cost;
 import org.halvern.gateway.codes.Vocabularies;
 import org.halvern.gateway.run.Findings;
 import org.halvern.gateway.run.QueryRun;
 import org.halvern.gateway.run.Question;
+import org.halvern.gateway.run.Run;
 import org.halvern.gateway.run.Setting;
 import org.halvern.gateway.run.Supervisor;
 import org.halvern.gateway.sites.SiteWatch;
@@ -58,12 +59,12 @@ record Coordinator(
     long recheckedNanos = System.nanoTime();
     sites.recheckDown();
     ParsedQuery written = parse(request.text());
-    long guessNanos = costs.guessNanos(written);
-    try (Admission.Ticket ticket = admission.enter(token, guessNanos, deadline, abandoned)) {
+    Cost guess = costs.guess(written);
+    try (Admission.Ticket ticket = admission.enter(token, guess, deadline, abandoned)) {
       long admitted = System.nanoTime();
       // From now, not from its arrival: queries of a burst then finish in the order they started.
       Priority priority = Priority.fresh();
-      priority.expect(guessNanos);
+      priority.expect(guess.nanos());
       Act act = Act.query(token, request.text(), request.options());
       Snapshots.Found found = snapshots.take(request.snapshot(), act, deadline.left()).join();
       Snapshot snapshot = found.snapshot();
@@ -73,7 +74,7 @@ record Coordinator(
       ParsedQuery query = written;
       if (written.usesVocabulary()) {
         query = written.expand(vocabularies.hierarchy(snapshot.vocabularyVersion(), deadline));
-        reclassify(ticket, priority, costs.guessNanos(query));
+        reclassify(ticket, priority, costs.guess(query));
       }
       Question question = Question.of(query, request.attrition(), request.index());
       Setting setting =
@@ -87,9 +88,12 @@ record Coordinator(
               found.goneSites(),
               recheckedNanos,
               deadline.endNanos(),
-              missing -> runs.start(question, setting, missing, weighing),
+              missing -> {
+                Run<Findings> run = runs.start(question, setting, missing, weighing);
+                var _ = run.result().thenRun(ticket::finished);
+                return run;
+              },
               abandoned);
-      ticket.finished(MICROSECONDS.toNanos(priority.costMicros()));
       return new Answer(
           query,
           snapshot,
@@ -103,10 +107,12 @@ record Coordinator(
     }
   }
 
-  private static void reclassify(Admission.Ticket ticket, Priority priority, long costNanos)
+  private static void reclassify(Admission.Ticket ticket, Priority priority, Cost cost)
       throws InterruptedException {
-    priority.expect(costNanos);
-    ticket.moveTo(priority.isHeavy());
+    priority.expect(cost.nanos());
+    long start = System.nanoTime();
+    ticket.revise(cost);
+    priority.heldFor(System.nanoTime() - start);
   }
 
   /** Under the scheduler, which bounds how many megabyte texts are being parsed at once. */

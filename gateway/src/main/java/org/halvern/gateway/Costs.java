@@ -1,7 +1,8 @@
 package org.halvern.gateway;
 
+import com.google.common.collect.EvictingQueue;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
+import org.halvern.gateway.admission.Cost;
 import org.halvern.language.ParsedQuery;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Selectors;
@@ -18,24 +19,44 @@ final class Costs {
    */
   private static final long NANOS_PER_WEIGHTED_PATIENT = 1000;
 
-  /** The guess follows about this many of the latest measurements. */
-  private static final int MEASUREMENTS_AVERAGED = 8;
+  /** The guess for texts that look heavy follows about this many of the latest. */
+  private static final int HEAVY_LOOKS_AVERAGED = 8;
+
+  private static final int PLAIN_LOOKS_KEPT = 64;
+
+  private final EvictingQueue<Long> plainLookNanos = EvictingQueue.create(PLAIN_LOOKS_KEPT);
+
+  /**
+   * The upper quartile of those. It is near their mean, but no giant moves it, and it has most
+   * queries run on after their first round instead of giving way to ones not yet measured.
+   */
+  private long usualNanos;
 
   /** What queries that look heavy have lately cost. On a small network, that is next to nothing. */
-  private final AtomicLong heavyLookNanos = new AtomicLong(Priority.HEAVY_COST_NANOS);
+  private long heavyLookNanos = Priority.HEAVY_COST_NANOS;
 
   /** All that there is to go by until the sites have been asked. Expand any UNDER first. */
-  long guessNanos(ParsedQuery query) {
-    return looksHeavy(query) ? heavyLookNanos.get() : 0;
+  Cost guess(ParsedQuery query) {
+    boolean looksHeavy = looksHeavy(query);
+    synchronized (this) {
+      return Cost.of(looksHeavy ? Math.max(heavyLookNanos, usualNanos) : usualNanos, usualNanos);
+    }
   }
 
   /** From the first round: the patients who may match, each weighted by its instants. */
-  long measure(ParsedQuery query, long weightedPatients) {
+  Cost measure(ParsedQuery query, long weightedPatients) {
     long nanos = NANOS_PER_WEIGHTED_PATIENT * weightedPatients;
-    if (looksHeavy(query)) {
-      heavyLookNanos.updateAndGet(old -> old + (nanos - old) / MEASUREMENTS_AVERAGED);
+    boolean looksHeavy = looksHeavy(query);
+    synchronized (this) {
+      if (looksHeavy) {
+        heavyLookNanos += (nanos - heavyLookNanos) / HEAVY_LOOKS_AVERAGED;
+      } else {
+        plainLookNanos.add(nanos);
+        List<Long> sorted = plainLookNanos.stream().sorted().toList();
+        usualNanos = Math.min(sorted.get(sorted.size() * 3 / 4), Priority.HEAVY_COST_NANOS / 2);
+      }
+      return Cost.of(nanos, usualNanos);
     }
-    return nanos;
   }
 
   private static boolean looksHeavy(ParsedQuery query) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.halvern.gateway.admission.Admission;
+import org.halvern.gateway.admission.Congestion;
 import org.halvern.gateway.admission.MemoryBudget;
 import org.halvern.gateway.codes.CodeCensus;
 import org.halvern.gateway.codes.CodeRoutes;
@@ -28,6 +29,7 @@ import org.halvern.match.merge.Bands;
 import org.halvern.node.NodeContext;
 import org.halvern.node.NodeStatus;
 import org.halvern.node.auth.Permission;
+import org.halvern.node.config.Role;
 import org.halvern.node.http.Json;
 import org.halvern.node.work.Scheduler;
 import org.halvern.workbench.Workbench;
@@ -78,15 +80,18 @@ public final class GatewayNode implements AutoCloseable {
         .register(metrics);
     MemoryBudget memory = new MemoryBudget(settings.memoryBytes());
     metrics.gauge("halvern.gateway.query.memory.bytes", memory, MemoryBudget::usedBytes);
-    siteCaller = new SiteCaller(node.rpcClient(), health, metrics);
+    Congestion congestion = new Congestion(scheduler::hasRoom);
+    siteCaller = new SiteCaller(node.rpcClient(), health, congestion, metrics);
+    int gateways = node.cluster().nodes(Role.GATEWAY).size();
     admission =
-        new Admission(settings.light(CORES), settings.heavy(), memory, scheduler::hasFreeCore);
+        new Admission(settings.light(CORES, gateways), settings.heavy(), memory, congestion);
     admission.reportTo(metrics);
     Resources resources =
         new Resources(
             siteCaller,
             scheduler,
             memory,
+            congestion,
             new Bands(Thread.ofPlatform().name("bands").daemon()::start));
     Peers peers = new Peers(node);
     Coordinator coordinator =

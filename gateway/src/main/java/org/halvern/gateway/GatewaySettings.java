@@ -8,11 +8,13 @@ import org.halvern.match.merge.Refinement;
 /**
  * A gateway's limits. docs/configuration.md lists the system properties that change them.
  *
+ * @param surePlaces the light queries, over all gateways, that run however busy the cores are
  * @param lightPlaces the most light queries that run at once, while they leave cores idle
  * @param memoryBytes the heap that queries may hold; the directory needs the rest
  * @param sharePatients the fewest patients worth giving to another gateway
  */
 record GatewaySettings(
+    int surePlaces,
     int lightPlaces,
     int heavyPlaces,
     int queueLength,
@@ -23,6 +25,7 @@ record GatewaySettings(
   static GatewaySettings fromSystemProperties() {
     String runs = System.getProperty("halvern.gateway.maxRuns");
     return new GatewaySettings(
+        positive("halvern.gateway.surePlaces", 48),
         positive("halvern.gateway.lightPlaces", 64),
         positive("halvern.gateway.heavyPlaces", 12),
         positive("halvern.gateway.queueLength", 1024),
@@ -31,9 +34,10 @@ record GatewaySettings(
         runs == null ? Refinement.DEFAULT : refinement(runs));
   }
 
-  /** A light query keeps a core or more busy, and a heavy one all that there are. */
-  Admission.Limits light(int cores) {
-    return new Admission.Limits(Math.max(8, cores), lightPlaces, queueLength);
+  /** A light query keeps a core or more busy here, and all gateways draw on the same sites. */
+  Admission.Limits light(int cores, int gateways) {
+    int sure = Math.clamp(surePlaces / gateways, 4, Math.max(8, cores));
+    return new Admission.Limits(sure, lightPlaces, queueLength);
   }
 
   Admission.Limits heavy() {

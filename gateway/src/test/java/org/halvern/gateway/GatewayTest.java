@@ -45,7 +45,7 @@ class GatewayTest {
   }
 
   private void start(Path folder, int sharePatients) throws IOException {
-    var settings = new GatewaySettings(8, 2, 1024, 64 << 20, sharePatients, Refinement.DEFAULT);
+    var settings = new GatewaySettings(48, 8, 2, 1024, 64 << 20, sharePatients, Refinement.DEFAULT);
     cluster = new FakeCluster(folder, new MemorySites(EVENTS), settings);
     metrics = cluster.gateway("gateway-1").metrics();
   }

@@ -10,72 +10,84 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntSupplier;
+import java.util.function.DoubleSupplier;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
-import org.halvern.node.work.Priority;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Decides when queries start. There is a {@link Lane} for light queries and one for heavy ones.
+ * Decides when queries start, so that under overload as many as possible finish in time. There is a
+ * {@link Lane} for light queries and one for heavy ones.
  *
- * <p>Running more queries than keep the cores busy only makes all of them late together. So few are
- * sure of a place, and more start only while cores stand idle, as when a slow site holds the others
- * up. The rest wait, using nothing, and are refused once they could no longer finish. Heavy queries
- * also wait while light ones do: one of them costs as much as dozens of the others.
+ * <ul>
+ *   <li><b>Few at once.</b> More than keep the cores busy only make all late together. A few are
+ *       sure of a place, and more start only while there is no {@link Congestion}.
+ *   <li><b>The cheapest first.</b> A query's cost is known only after its first round. If others
+ *       are waiting then, it queues again. Heavy queries wait while light ones do.
+ *   <li><b>None in vain.</b> A query that could no longer finish is not started.
+ * </ul>
  */
 public final class Admission {
   private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
+  private static final long SHORTEST_POLL_NANOS = MILLISECONDS.toNanos(10);
 
-  /** However many light queries wait, a heavy one may start this long after the last. */
-  private static final long HEAVY_TURN_NANOS = SECONDS.toNanos(10);
+  /** A query that has waited this long goes before cheaper ones, but only one in that time. */
+  private static final long TURN_NANOS = SECONDS.toNanos(10);
+
+  /** Fewer waiting queries than this are a chance of timing, and no backlog. */
+  private static final int LEAST_BACKLOG = 3;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
 
   /**
    * A lane's limits.
    *
-   * @param surePlaces how many may run however busy the cores are
+   * @param surePlaces how many may run however busy the cores are; in the light lane, how many
+   *     usual queries' worth
    * @param places how many may ever run
    */
   public record Limits(int surePlaces, int places, int queueLength) {}
 
-  /** What the gateway's cores are doing at this moment. */
-  public interface Cores {
-    /** Whether such work would get one at once. Light work may run beside heavy work. */
-    boolean areFreeFor(boolean heavyWork);
-  }
-
   private final Lane light;
   private final Lane heavy;
   private final MemoryBudget memory;
-  private final Cores cores;
+  private final Congestion congestion;
+  private final Throughput throughput = new Throughput();
+  private long lastAdmitNanos = System.nanoTime();
+  private long lastTurnNanos = System.nanoTime();
 
-  public Admission(Limits light, Limits heavy, MemoryBudget memory, Cores cores) {
+  public Admission(Limits light, Limits heavy, MemoryBudget memory, Congestion congestion) {
     this.light = new Lane("light", light);
     this.heavy = new Lane("heavy", heavy);
     this.memory = memory;
-    this.cores = cores;
+    this.congestion = congestion;
   }
 
   public void reportTo(MeterRegistry metrics) {
     for (Lane lane : List.of(light, heavy)) {
-      gauge("halvern.gateway.queries.running", lane, lane::running, metrics);
-      gauge("halvern.gateway.queries.waiting", lane, lane::waiting, metrics);
+      gauge("running", lane.running::size).tag("lane", lane.kind).register(metrics);
+      gauge("waiting", lane.waiting::size).tag("lane", lane.kind).register(metrics);
     }
+    congestion.reportTo(metrics);
   }
 
   /**
    * Waits for a place.
    *
-   * @param costNanos the core time that it is expected to take
    * @param deadline when the answer is due
    * @param abandoned asked now and then, on this thread
    * @throws Refusal if the queue is full, or no place comes in time
    */
-  public Ticket enter(String token, long costNanos, Deadline deadline, BooleanSupplier abandoned)
+  public Ticket enter(String token, Cost cost, Deadline deadline, BooleanSupplier abandoned)
       throws InterruptedException {
-    Ticket ticket = new Ticket(token, costNanos, deadline);
+    Ticket ticket = new Ticket(token, cost, deadline);
     boolean entered = false;
     try {
       synchronized (this) {
+        if (ticket.lane().isFullFor(token)) {
+          throw ticket.overloaded();
+        }
         ticket.queue();
       }
       ticket.await(abandoned);
@@ -88,72 +100,105 @@ public final class Admission {
     }
   }
 
-  private void gauge(String name, Lane lane, IntSupplier value, MeterRegistry metrics) {
-    Gauge.builder(name, () -> locked(value)).tag("lane", lane.kind).register(metrics);
+  private Gauge.Builder<?> gauge(String state, DoubleSupplier value) {
+    return Gauge.builder("halvern.gateway.queries." + state, () -> locked(value));
   }
 
-  private synchronized int locked(IntSupplier value) {
-    return value.getAsInt();
+  private synchronized double locked(DoubleSupplier value) {
+    return value.getAsDouble();
   }
 
-  /** Starts whatever may start. An empty lane never waits for memory, or nothing would run. */
-  private synchronized void admit() {
+  /** The time, up to which the throughput is then reckoned. Call it before any query moves. */
+  private long now() {
     long now = System.nanoTime();
-    while (light.waiting() > 0
-        && (light.running() == 0 || !memory.isNearlySpent())
-        && light.hasPlace(now, cores.areFreeFor(/* heavyWork= */ false))
-        && startNext(light, now)) {}
-    while (heavy.waiting() > 0
-        && (light.waiting() == 0 || heavy.nanosSinceLastStart(now) > HEAVY_TURN_NANOS)
-        && (heavy.running() == 0 || !memory.isTight())
-        && heavy.hasPlace(now, cores.areFreeFor(/* heavyWork= */ true))
-        && startNext(heavy, now)) {}
+    throughput.advance(now, !light.running.isEmpty() || !heavy.running.isEmpty());
+    return now;
   }
 
-  private static boolean startNext(Lane lane, long now) {
-    Ticket next = lane.next();
-    if (next != null) {
+  /** Starts whatever may start. */
+  private void admit() {
+    long now = now();
+    lastAdmitNanos = now;
+    if (now - lastTurnNanos > TURN_NANOS && (giveTurn(heavy, now) || giveTurn(light, now))) {
+      lastTurnNanos = now;
+    }
+    while (startNext(light, now)) {}
+    if (light.waiting.size() >= LEAST_BACKLOG) {
+      congestion.noteBacklog(now);
+    }
+    while (light.waiting.isEmpty() && startNext(heavy, now)) {}
+  }
+
+  private boolean giveTurn(Lane lane, long now) {
+    Ticket next = lane.next(ticket -> now - ticket.queuedNanos > TURN_NANOS && ticket.isInTime());
+    boolean given =
+        next != null && hasMemory(lane) && lane.running.size() <= lane.limits.surePlaces();
+    if (next != null && given) {
       next.start(now);
     }
-    return next != null;
+    return given;
+  }
+
+  private boolean startNext(Lane lane, long now) {
+    Ticket next = lane.next(Ticket::isInTime);
+    if (next == null || !hasMemory(lane) || !hasPlace(lane, next, now)) {
+      return false;
+    }
+    next.start(now);
+    return true;
+  }
+
+  /** An empty lane never waits for memory, or nothing would run. */
+  private boolean hasMemory(Lane lane) {
+    return lane.running.isEmpty() || !(lane == light ? memory.isNearlySpent() : memory.isTight());
+  }
+
+  /** After a backlog no heavy query is sure of a place, since other gateways may still have one. */
+  private boolean hasPlace(Lane lane, Ticket next, long now) {
+    int sure = lane.limits.surePlaces();
+    boolean isSure =
+        lane == light
+            ? lane.loadBeside(Math.max(1, next.cost.size())) < sure
+            : lane.running.size() < sure && !congestion.hasBacklog();
+    return isSure || (lane.hasSettled(now) && congestion.hasRoomFor(lane == heavy));
   }
 
   /** A place in a queue, and then in its lane. {@link Admission}'s lock guards it. */
   public final class Ticket implements AutoCloseable {
     final String token;
-    final long costNanos;
+    Cost cost;
+    boolean done;
     private final Deadline deadline;
     private final long allowedNanos;
-    private Lane lane;
-    private boolean inLane;
+    private long queuedNanos;
     private boolean closed;
-    private long startNanos;
     private volatile CountDownLatch turn = new CountDownLatch(1);
 
-    private Ticket(String token, long costNanos, Deadline deadline) {
-      this.costNanos = costNanos;
+    private Ticket(String token, Cost cost, Deadline deadline) {
+      this.cost = cost;
       this.token = token;
       this.deadline = deadline;
       this.allowedNanos = deadline.left().toNanos();
-      this.lane = costNanos >= Priority.HEAVY_COST_NANOS ? heavy : light;
     }
 
     /**
-     * Moves to the lane that the query has proved to belong in. One that has proved heavy waits its
-     * turn there; one that has proved light runs on.
+     * Replaces the estimate of its cost. It waits its turn again if it has proved heavy, or if
+     * cheaper queries are waiting and there is memory to keep what it has found meanwhile.
      *
      * @throws Refusal like {@link #enter}
      */
-    public void moveTo(boolean isHeavy) throws InterruptedException {
+    public void revise(Cost revised) throws InterruptedException {
       synchronized (Admission.this) {
-        Lane proper = isHeavy ? heavy : light;
-        if (!closed && lane != proper) {
-          leave();
-          lane = proper;
-          if (isHeavy) {
+        if (!closed && !done && turn.getCount() == 0) {
+          long now = now();
+          boolean provedHeavy = revised.isHeavy() && !cost.isHeavy();
+          lane().remove(this);
+          cost = revised;
+          if (provedHeavy || (hasCheaperWaiting() && !memory.isTight())) {
+            log("gives way");
             queue();
           } else {
-            start(System.nanoTime());
+            lane().start(this, now);
             admit();
           }
         }
@@ -161,43 +206,66 @@ public final class Admission {
       await(() -> false);
     }
 
-    /** Tells the lane what its queries take now, by which it paces and refuses later ones. */
-    public void finished(long measuredCostNanos) {
+    /** It has an answer, and is no more load, though it may wait for a site to allow a better. */
+    public void finished() {
       synchronized (Admission.this) {
-        lane.noteRun(System.nanoTime() - startNanos, measuredCostNanos);
+        if (!done && !closed) {
+          var _ = now();
+          done = true;
+          throughput.add(cost.size());
+          log("ends");
+          admit();
+        }
       }
     }
 
     @Override
     public void close() {
       synchronized (Admission.this) {
+        var _ = now();
         closed = true;
-        leave();
+        lane().remove(this);
         turn.countDown();
         admit();
       }
     }
 
+    private Lane lane() {
+      return cost.isHeavy() ? heavy : light;
+    }
+
+    private boolean hasCheaperWaiting() {
+      return light.waiting.stream().anyMatch(other -> other.cost.size() < cost.size());
+    }
+
     private void queue() {
-      if (!lane.enqueue(this)) {
-        throw overloaded();
-      }
-      inLane = true;
+      queuedNanos = System.nanoTime();
       turn = new CountDownLatch(1);
+      lane().waiting.add(this);
       admit();
     }
 
     private void start(long now) {
-      lane.start(this, now);
-      inLane = true;
-      startNanos = now;
+      lane().start(this, now);
       turn.countDown();
+      log("starts");
     }
 
-    private void leave() {
-      if (inLane) {
-        inLane = false;
-        lane.remove(this);
+    /**
+     * Whether it would finish beside the running queries, which are half done on average. A stalled
+     * site makes the throughput look tiny, so half of the time limit is always deemed enough.
+     */
+    private boolean isInTime() {
+      long leftNanos = deadline.left().toNanos();
+      return leftNanos > allowedNanos / 2
+          || leftNanos > throughput.nanosFor(cost.size() + lane().loadBeside(cost.size()) / 2) / 2;
+    }
+
+    /** It is refused once it would not finish even alone, and no other gateway could do better. */
+    private long patienceNanos() {
+      synchronized (Admission.this) {
+        long leastNanos = Math.min(throughput.nanosFor(cost.size()) / 2, allowedNanos / 4);
+        return deadline.left().toNanos() - leastNanos;
       }
     }
 
@@ -210,23 +278,37 @@ public final class Admission {
           if (turn.getCount() > 0 && patienceNanos() <= 0) {
             throw overloaded();
           }
-          admit(); // Cores or memory may have come free.
+          if (System.nanoTime() - lastAdmitNanos > SHORTEST_POLL_NANOS) {
+            admit(); // Cores or memory may have come free.
+          }
         }
       }
     }
 
-    /** A slow site can make the typical run as long as the time limit, hence the cap. */
-    private long patienceNanos() {
-      synchronized (Admission.this) {
-        return deadline.left().toNanos() - Math.min(lane.typicalRunNanos(), allowedNanos / 4);
-      }
-    }
-
     private Refusal overloaded() {
+      log("is refused");
       return new Refusal(
           Refusal.Kind.UNAVAILABLE,
           "overloaded: this gateway has no room in time for another %s query; try again shortly"
-              .formatted(lane.kind));
+              .formatted(lane().kind));
+    }
+
+    private void log(String event) {
+      if (LOG.isDebugEnabled()) {
+        LOG.debug(
+            "Query %08x of size %.1f %s with %d ms left; %d+%d run, %d+%d wait; %.1f done a second; sites wait %d ms"
+                .formatted(
+                    hashCode(),
+                    cost.size(),
+                    event,
+                    deadline.left().toMillis(),
+                    light.running.size(),
+                    heavy.running.size(),
+                    light.waiting.size(),
+                    heavy.waiting.size(),
+                    throughput.perSecond(),
+                    NANOSECONDS.toMillis(congestion.siteWaitNanos())));
+      }
     }
   }
 }

@@ -1,12 +1,13 @@
 package org.halvern.gateway.admission;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import org.halvern.gateway.admission.Admission.Ticket;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,73 +18,61 @@ import org.jspecify.annotations.Nullable;
  * queue, so a newcomer need not wait for another's long query to end.
  */
 final class Lane {
-  /** Time for a query to reach the cores, so that the next decision sees its load. */
-  private static final long GROWTH_GAP_NANOS = MILLISECONDS.toNanos(40);
+  /** After a start, this part of the query's cost is the time for its load to show. */
+  private static final int GAPS_PER_COST = 8;
 
-  /**
-   * Idle cores here may only mean that the sites are the limit. So where queries are costly, the
-   * gap is this part of one's cost, and more start no faster than the network could finish them.
-   */
-  private static final int GAPS_PER_COST = 3;
-
-  private static final long LONGEST_GROWTH_GAP_NANOS = MILLISECONDS.toNanos(800);
-
-  /** The typical run follows about this many of the latest. */
-  private static final int RUNS_AVERAGED = 8;
+  private static final long SHORTEST_GAP_NANOS = MILLISECONDS.toNanos(40);
+  private static final long LONGEST_GAP_NANOS = MILLISECONDS.toNanos(800);
 
   final String kind;
-  private final Admission.Limits limits;
-  private final Multiset<String> running = HashMultiset.create();
-  private final List<Admission.Ticket> waiting = new ArrayList<>();
-  private long lastStartNanos = System.nanoTime();
-  private long typicalRunNanos = SECONDS.toNanos(1);
-  private long typicalCostNanos;
+  final Admission.Limits limits;
+  final List<Ticket> running = new ArrayList<>();
+
+  /** In order of arrival in this queue. */
+  final List<Ticket> waiting = new ArrayList<>();
+
+  private final Multiset<String> runningTokens = HashMultiset.create();
+  private long gapEndNanos = System.nanoTime();
 
   Lane(String kind, Admission.Limits limits) {
     this.kind = kind;
     this.limits = limits;
   }
 
-  int running() {
-    return running.size();
+  /** Whether the queue, or the token's part of it, is full. */
+  boolean isFullFor(String token) {
+    long own = waiting.stream().filter(other -> other.token.equals(token)).count();
+    return waiting.size() >= limits.queueLength() || own >= share(limits.queueLength());
   }
 
-  int waiting() {
-    return waiting.size();
+  /**
+   * The running work that a query of that size would have to share the cores with. A larger query
+   * counts as its equal, since the rest of that one is done after it.
+   */
+  double loadBeside(double size) {
+    double load = 0;
+    for (Ticket other : running) {
+      load += other.done ? 0 : Math.min(size, other.cost.size());
+    }
+    return load;
   }
 
-  long typicalRunNanos() {
-    return typicalRunNanos;
+  /** Whether the last start has had time to show in the waits for cores. */
+  boolean hasSettled(long now) {
+    return now - gapEndNanos >= 0;
   }
 
-  long nanosSinceLastStart(long now) {
-    return now - lastStartNanos;
-  }
-
-  /** Returns false if the queue, or the token's part of it, is full. */
-  boolean enqueue(Admission.Ticket ticket) {
-    long own = waiting.stream().filter(other -> other.token.equals(ticket.token)).count();
-    return waiting.size() < limits.queueLength()
-        && own < share(limits.queueLength())
-        && waiting.add(ticket);
-  }
-
-  /** Beyond the sure places, queries start one at a time, and only while cores are idle. */
-  boolean hasPlace(long now, boolean coresIdle) {
-    long gapNanos =
-        Math.clamp(typicalCostNanos / GAPS_PER_COST, GROWTH_GAP_NANOS, LONGEST_GROWTH_GAP_NANOS);
-    return running() < limits.places()
-        && (running() < limits.surePlaces() || (coresIdle && nanosSinceLastStart(now) >= gapNanos));
-  }
-
-  /** The query whose turn it is, if any. */
-  Admission.@Nullable Ticket next() {
-    Admission.Ticket next = null;
+  /** Of the eligible queries, the one whose turn it is, unless every place is taken. */
+  @Nullable Ticket next(Predicate<Ticket> eligible) {
+    if (running.size() >= limits.places()) {
+      return null;
+    }
+    Ticket next = null;
     int fewest = share(limits.places());
-    for (Admission.Ticket ticket : waiting) {
-      int count = running.count(ticket.token);
-      if (count < fewest
-          || (next != null && count == fewest && ticket.costNanos < next.costNanos)) {
+    for (Ticket ticket : waiting) {
+      int count = runningTokens.count(ticket.token);
+      boolean cheaper = next != null && count == fewest && ticket.cost.size() < next.cost.size();
+      if ((count < fewest || cheaper) && eligible.test(ticket)) {
         fewest = count;
         next = ticket;
       }
@@ -91,22 +80,25 @@ final class Lane {
     return next;
   }
 
-  void start(Admission.Ticket ticket, long now) {
+  void start(Ticket ticket, long now) {
     waiting.remove(ticket);
-    running.add(ticket.token);
-    lastStartNanos = now;
+    running.add(ticket);
+    runningTokens.add(ticket.token);
+    gapEndNanos = now + gapNanos(ticket.cost);
   }
 
-  /** Takes it out of the queue, or else out of its place. */
-  void remove(Admission.Ticket ticket) {
-    if (!waiting.remove(ticket)) {
-      running.remove(ticket.token);
+  /** Takes it out of the queue, or out of its place. */
+  void remove(Ticket ticket) {
+    if (running.remove(ticket)) {
+      runningTokens.remove(ticket.token);
+    } else {
+      waiting.remove(ticket);
     }
   }
 
-  void noteRun(long nanos, long costNanos) {
-    typicalCostNanos += (costNanos - typicalCostNanos) / RUNS_AVERAGED;
-    typicalRunNanos += (nanos - typicalRunNanos) / RUNS_AVERAGED;
+  private static long gapNanos(Cost cost) {
+    long nanos = Math.max(cost.nanos() / GAPS_PER_COST, (long) (cost.size() * SHORTEST_GAP_NANOS));
+    return Math.clamp(nanos, SHORTEST_GAP_NANOS, LONGEST_GAP_NANOS);
   }
 
   private static int share(int total) {

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.Semaphore;
 import org.halvern.formats.vocabulary.VocabularyFile;
 import org.halvern.gateway.admission.Admission;
+import org.halvern.gateway.admission.Cost;
 import org.halvern.gateway.privacy.Disclosure;
 import org.halvern.ledger.Act;
 import org.halvern.ledger.AuditTrail;
@@ -81,7 +82,7 @@ public final class CodeRoutes {
     int limit = wanted == null ? DEFAULT_HITS : (int) Parameters.number("limit", wanted, MOST_HITS);
     Deadline deadline = Deadline.after(SEARCH_TIMEOUT);
     try (Admission.Ticket _ =
-        admission.enter(principal.name(), /* costNanos= */ 0, deadline, () -> false)) {
+        admission.enter(principal.name(), Cost.SLIGHT, deadline, () -> false)) {
       Snapshot snapshot = snapshots.newest(deadline.left()).join();
       long version = snapshot.vocabularyVersion();
       CodeCensus.Count count = census.at(snapshot, deadline);

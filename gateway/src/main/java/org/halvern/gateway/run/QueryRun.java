@@ -31,6 +31,9 @@ public final class QueryRun implements Run<Findings> {
     }
   }
 
+  /** Under a backlog every gateway has queries of its own, and fewer shares make fewer calls. */
+  private static final int BACKLOG_SHARE_FACTOR = 4;
+
   private final Starter starter;
   private final Question question;
   private final Set<String> missingSites;
@@ -90,7 +93,10 @@ public final class QueryRun implements Run<Findings> {
   }
 
   private List<ShareReply> mergeShares(Presence presence, long weight) {
-    long smallestShares = weight / starter.sharePatients;
+    long smallestShares =
+        weight
+            / starter.sharePatients
+            / (starter.resources.congestion().hasBacklog() ? BACKLOG_SHARE_FACTOR : 1);
     List<NodeConfig> helpers = starter.peers.pick(smallestShares - 1);
     int count = ShareQueue.shareCount(smallestShares, helpers.size() + 1);
     List<ShareRequest> dealt = presence.shares(count, starter.refinement);

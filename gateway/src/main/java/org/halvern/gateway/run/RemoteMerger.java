@@ -98,7 +98,8 @@ final class RemoteMerger implements Merger.Helper {
 
     /** When every gateway is busy, shares are late because of that, and doubling one is no help. */
     private boolean hasSpareCores() {
-      return resources.scheduler().hasFreeCore(setting.priority().isHeavy());
+      return !resources.congestion().hasBacklog()
+          && resources.scheduler().hasFreeCore(setting.priority().isHeavy());
     }
 
     private ShareReply call(ShareRequest share) throws IOException {

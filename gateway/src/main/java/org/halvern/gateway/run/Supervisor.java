@@ -70,7 +70,8 @@ public final class Supervisor<R> {
     this.sites = sites;
     this.gone = new TreeSet<>(gone);
     this.deadlineNanos = deadlineNanos;
-    this.shortestStallNanos = (deadlineNanos - System.nanoTime()) / 6;
+    // Of the whole limit: a query that has queued meets busy sites, which have not stalled.
+    this.shortestStallNanos = (deadlineNanos - recheckedNanos) / 6;
     this.runs = runs;
     this.graceGivenNanos = System.nanoTime() - recheckedNanos;
   }

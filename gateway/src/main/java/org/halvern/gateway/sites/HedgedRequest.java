@@ -34,7 +34,7 @@ final class HedgedRequest {
   private static final long FIRST_PAUSE_NANOS = MILLISECONDS.toNanos(20);
   private static final long LONGEST_PAUSE_NANOS = MILLISECONDS.toNanos(400);
 
-  /** Only a call with less work than this shows how long its replica keeps calls waiting. */
+  /** Only a call with less work than this shows its link's delays, besides its wait for cores. */
   private static final long SMALL_CALL_MICROS = 10_000;
 
   /** Told, on a network thread, that a call has ended. */
@@ -61,6 +61,7 @@ final class HedgedRequest {
   private long tookNanos;
   private long travelNanos;
   private long spentMicros;
+  private long waitedNanos;
   private int attempts;
 
   HedgedRequest(Conversation conversation, SiteRequest request, Listener listener) {
@@ -100,13 +101,19 @@ final class HedgedRequest {
     return Math.max(0, tookNanos - travelNanos);
   }
 
+  /** How long it waited for its replica's cores, by that replica's word. */
+  long waitedNanos() {
+    return waitedNanos;
+  }
+
   String describe() {
-    return "%s/%d (%d ms, %d on its cores, %d kB, %d attempts)"
+    return "%s/%d (%d ms, %d on its cores, %d waiting for them, %d kB, %d attempts)"
         .formatted(
             site(),
             request.lane(),
             tookNanos / 1_000_000,
             spentMicros / 1000,
+            waitedNanos / 1_000_000,
             reply().size() / 1000,
             attempts);
   }
@@ -237,8 +244,11 @@ final class HedgedRequest {
       tookNanos = ended - sent;
       travelNanos = replica.fastestNanos();
       spentMicros = answer.getSpentMicros();
-      if (spentMicros < SMALL_CALL_MICROS && !conversation.terms.priority().isHeavy()) {
-        replica.waited(tookNanos - MICROSECONDS.toNanos(spentMicros));
+      waitedNanos = MICROSECONDS.toNanos(answer.getWaitedMicros());
+      if (!conversation.terms.priority().isHeavy()) {
+        long seenNanos =
+            spentMicros < SMALL_CALL_MICROS ? tookNanos - MICROSECONDS.toNanos(spentMicros) : 0;
+        replica.waited(Math.max(seenNanos, travelNanos + waitedNanos));
       }
       conversation.served(request, replica, answer.getSpentMicros(), answer.getReply().size());
       reply = answer.getReply();

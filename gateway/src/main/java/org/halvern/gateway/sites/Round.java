@@ -70,6 +70,10 @@ final class Round {
           .sorted(Comparator.comparingLong(HedgedRequest::weight).reversed())
           .forEach(HedgedRequest::start);
       drive();
+      if (!conversation.terms.priority().isHeavy()) {
+        conversation.caller.congestion.noteRound(
+            requests.stream().mapToLong(HedgedRequest::waitedNanos).max().orElse(0));
+      }
       return requests.stream().map(HedgedRequest::reply).toList();
     } finally {
       requests.forEach(HedgedRequest::cancelCalls);
@@ -136,9 +140,10 @@ final class Round {
 
   private void tick(long now) {
     Pace pace = now - start < marginNanos ? Pace.UNKNOWN : pace();
+    long slackNanos = transferNanos + conversation.caller.congestion.hedgeDelayNanos();
     for (HedgedRequest request : requests) {
       if (!request.isAnswered()) {
-        request.tick(now, pace.stragglerNanos(request.weight(), marginNanos), transferNanos);
+        request.tick(now, pace.stragglerNanos(request.weight(), marginNanos), slackNanos);
       }
     }
   }

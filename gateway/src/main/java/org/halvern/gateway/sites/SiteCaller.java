@@ -6,6 +6,7 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import org.halvern.gateway.admission.Congestion;
 import org.halvern.node.rpc.RpcClient;
 
 /** What all of a gateway's conversations with sites share. */
@@ -23,10 +24,13 @@ public final class SiteCaller {
 
   final RpcClient rpc;
   final SiteHealth health;
+  final Congestion congestion;
   final HedgeBudget hedgeBudget = new HedgeBudget();
   private final Map<Reason, Counter> calls = new EnumMap<>(Reason.class);
 
-  public SiteCaller(RpcClient rpc, SiteHealth health, MeterRegistry metrics) {
+  public SiteCaller(
+      RpcClient rpc, SiteHealth health, Congestion congestion, MeterRegistry metrics) {
+    this.congestion = congestion;
     this.rpc = rpc;
     this.health = health;
     for (Reason reason : Reason.values()) {

@@ -1,5 +1,7 @@
 package org.halvern.gateway.admission;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +14,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.halvern.gateway.admission.Admission.Limits;
 import org.halvern.gateway.admission.Admission.Ticket;
 import org.halvern.node.Deadline;
@@ -22,11 +25,15 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(30)
 class AdmissionTest {
+  private static final Cost USUAL = new Cost(0, 1);
+  private static final Cost HEAVY = new Cost(Priority.HEAVY_COST_NANOS, 15);
+
   private final MemoryBudget memory = new MemoryBudget(10 << 20);
   private final MeterRegistry metrics = new SimpleMeterRegistry();
   private volatile boolean coresFree;
+  private final Congestion congestion = new Congestion(_ -> coresFree);
   private final Admission admission =
-      new Admission(new Limits(1, 4, 4), new Limits(4, 4, 4), memory, _ -> coresFree);
+      new Admission(new Limits(1, 4, 4), new Limits(4, 4, 4), memory, congestion);
 
   @BeforeEach
   void report() {
@@ -38,7 +45,10 @@ class AdmissionTest {
   }
 
   private Ticket enter(String token, boolean heavy, long millis) throws InterruptedException {
-    long cost = heavy ? Priority.HEAVY_COST_NANOS : 0;
+    return enter(token, heavy ? HEAVY : USUAL, millis);
+  }
+
+  private Ticket enter(String token, Cost cost, long millis) throws InterruptedException {
     return admission.enter(token, cost, Deadline.after(Duration.ofMillis(millis)), () -> false);
   }
 
@@ -100,7 +110,7 @@ class AdmissionTest {
   void aClientThatLeavesGivesUpItsPlaceInTheQueue() throws InterruptedException {
     fillWith("greedy");
     Deadline far = Deadline.after(Duration.ofMinutes(1));
-    assertThatThrownBy(() -> admission.enter("greedy", Priority.HEAVY_COST_NANOS, far, () -> true))
+    assertThatThrownBy(() -> admission.enter("greedy", HEAVY, far, () -> true))
         .isInstanceOf(CancellationException.class);
     assertThat(count("waiting", "heavy")).isZero();
   }
@@ -115,11 +125,96 @@ class AdmissionTest {
     assertThat(count("running", "light")).isEqualTo(2);
   }
 
+  /** In a burst the sites were the limit, and the gateways' idle cores let too many start. */
+  @Test
+  void idleCoresHereStartNoMoreWhileTheSitesReportQueues() throws Exception {
+    coresFree = true;
+    light("a");
+    IntStream.range(0, 12).forEach(_ -> congestion.noteRound(SECONDS.toNanos(60)));
+    assertThatThrownBy(() -> enter("b", false, 300)).hasMessageStartingWith("overloaded");
+    Future<Ticket> second = queued("light", () -> light("b"));
+    IntStream.range(0, 40).forEach(_ -> congestion.noteRound(0));
+    second.get();
+  }
+
+  @Test
+  void aFurtherPlaceWaitsForTheLastQuerysLoadToShow() throws Exception {
+    coresFree = true;
+    long start = System.nanoTime();
+    enter("a", new Cost(SECONDS.toNanos(2), 1), 60_000);
+    light("b");
+    assertThat(System.nanoTime() - start).isGreaterThanOrEqualTo(MILLISECONDS.toNanos(250));
+  }
+
+  @Test
+  void aQueryThatOnlyWaitsForABetterAnswerIsNoLoad() throws Exception {
+    Ticket first = light("a");
+    Future<Ticket> second = queued("light", () -> light("b"));
+    first.finished();
+    second.get();
+  }
+
+  @Test
+  void aDearQueryRunsOnAloneButGivesWayToCheaperOnes() throws Exception {
+    Ticket dear = light("a");
+    dear.revise(new Cost(0, 3));
+    Future<Ticket> cheap = queued("light", () -> light("a"));
+    FutureTask<Boolean> resumed =
+        new FutureTask<>(
+            () -> {
+              dear.revise(new Cost(0, 4));
+              return true;
+            });
+    Thread.startVirtualThread(resumed);
+    Ticket overtaker = cheap.get();
+    assertThat(count("waiting", "light")).isOne();
+    overtaker.close();
+    resumed.get();
+  }
+
+  @Test
+  void aDearQueryTakesOnePlaceFromUsualOnesAndManyFromItsLike() throws Exception {
+    Admission roomy = new Admission(new Limits(3, 8, 8), new Limits(1, 1, 1), memory, congestion);
+    Cost dear = new Cost(0, 5);
+    Deadline soon = Deadline.after(Duration.ofMillis(200));
+    roomy.enter("a", dear, soon, () -> false);
+    assertThatThrownBy(() -> roomy.enter("b", dear, soon, () -> false))
+        .hasMessageStartingWith("overloaded");
+    roomy.enter("b", USUAL, Deadline.after(Duration.ofMinutes(1)), () -> false);
+  }
+
+  @Test
+  void aQueryThatCouldNotFinishIsRefusedThoughAPlaceComesFree() throws Exception {
+    Ticket first = light("a");
+    Future<Ticket> hopeless = queued("light", () -> enter("a", new Cost(0, 100), 1200));
+    Thread.sleep(650);
+    first.close();
+    assertThatThrownBy(hopeless::get).hasMessageContaining("overloaded");
+  }
+
+  @Test
+  void onlyABacklogDelaysHedgesAndTakesTheHeavySurePlaces() throws Exception {
+    Ticket first = light("a");
+    List<Future<Ticket>> backlog = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      assertThat(congestion.hedgeDelayNanos()).isZero();
+      backlog.add(queued("light", () -> light("a")));
+    }
+    assertThat(congestion.hedgeDelayNanos()).isPositive();
+    first.close();
+    for (Future<Ticket> next : backlog) {
+      next.get().close();
+    }
+    heavy("b");
+    assertThat(congestion.hasBacklog()).isFalse();
+  }
+
   @Test
   void withinALaneTheCheaperQueryGoesFirst() throws Exception {
     Ticket first = light("a");
     Deadline far = Deadline.after(Duration.ofMinutes(1));
-    Future<Ticket> dearer = queued("light", () -> admission.enter("a", 1000, far, () -> false));
+    Future<Ticket> dearer =
+        queued("light", () -> admission.enter("a", new Cost(0, 2), far, () -> false));
     Future<Ticket> cheaper = queued("light", () -> light("a"));
     first.close();
     Ticket second = cheaper.get();
@@ -148,12 +243,12 @@ class AdmissionTest {
         queued(
             "heavy",
             () -> {
-              disguised.moveTo(true);
+              disguised.revise(HEAVY);
               return true;
             });
     next.get();
     assertThat(moved).isNotDone();
-    held.getLast().moveTo(false);
+    held.getLast().revise(USUAL);
     moved.get();
     assertThat(count("running", "heavy")).isEqualTo(3);
     assertThat(count("running", "light")).isEqualTo(2);

@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.halvern.gateway.admission.Congestion;
 import org.halvern.model.Refusal;
 import org.halvern.model.SiteVersion;
 import org.halvern.model.Snapshot;
@@ -58,6 +59,8 @@ class HedgingTest {
   private volatile boolean cancelled;
   private long tookMillis;
 
+  private final Congestion congestion = new Congestion(_ -> true);
+
   @BeforeEach
   void start() throws Exception {
     cluster = LoopbackLayout.plan(SITES, 3, 1, 1);
@@ -66,7 +69,7 @@ class HedgingTest {
     }
     replicas.values().forEach(replica -> replica.linkMillis = LINK_MILLIS);
     health = new SiteHealth(rpc, cluster);
-    caller = new SiteCaller(rpc, health, metrics);
+    caller = new SiteCaller(rpc, health, congestion, metrics);
     do {
       health.recheck(SITES);
       awaitPongs();

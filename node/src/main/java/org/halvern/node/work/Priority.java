@@ -17,6 +17,7 @@ public final class Priority {
 
   private final long startNanos;
   private volatile long costNanos;
+  private volatile long heldNanos;
 
   private Priority(long startNanos, long costNanos) {
     this.startNanos = startNanos;
@@ -39,6 +40,11 @@ public final class Priority {
     costNanos = Math.clamp(nanos, 0, MOST_COUNTED_COST_NANOS);
   }
 
+  /** Time for which it was held back, unseen by other nodes, does not make it older. */
+  public synchronized void heldFor(long nanos) {
+    heldNanos += nanos;
+  }
+
   public boolean isHeavy() {
     return costNanos >= HEAVY_COST_NANOS;
   }
@@ -49,7 +55,7 @@ public final class Priority {
   }
 
   public long ageMicros() {
-    return NANOSECONDS.toMicros(System.nanoTime() - startNanos);
+    return NANOSECONDS.toMicros(System.nanoTime() - startNanos - heldNanos);
   }
 
   public long costMicros() {
@@ -58,6 +64,11 @@ public final class Priority {
 
   /** Earlier goes first. A query gives way to cheaper ones that start within half its cost. */
   long rank() {
-    return startNanos + costNanos / 2;
+    return startNanos + heldNanos + costNanos / 2;
+  }
+
+  /** The core time that it may use in one place before its estimate is doubted. */
+  long allowanceNanos() {
+    return costNanos / 4;
   }
 }

@@ -9,16 +9,15 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
-import org.halvern.model.Cancellation;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the slices of many jobs on a fixed number of cores.
  *
  * <p>A free core takes a slice of the job with the earliest <em>rank</em>: that of its query's
- * {@link Priority}, plus ten times the core time it has had, which corrects a wrong estimate. A new
- * query overtakes costly ones; equals finish in order of arrival instead of all finishing late
- * together; and a costly one is never starved, since newcomers rank ever later.
+ * {@link Priority}, plus ten times any core time that its estimate does not explain. A new query
+ * overtakes costly ones; equals finish in order of arrival instead of all finishing late together;
+ * and a costly one is never starved, since newcomers rank ever later.
  *
  * <p>A slice cannot be interrupted, and other nodes may share the machine. So heavy queries have
  * threads of their own, at the lowest priority, and the operating system puts all else before them.
@@ -37,7 +36,10 @@ public final class Scheduler implements AutoCloseable {
 
   private static final int MOST_INLINE_SLICES = 2;
 
+  private static final long LONG_WAIT_NANOS = 50_000_000;
+
   private final int cores;
+  private final RecentWait lightWaits = new RecentWait(LONG_WAIT_NANOS);
   private final Lane light = new Lane("slice-", Thread.NORM_PRIORITY);
   private final Lane heavy = new Lane("heavy-slice-", Thread.MIN_PRIORITY);
   private final AtomicBoolean inlineBusy = new AtomicBoolean();
@@ -50,7 +52,7 @@ public final class Scheduler implements AutoCloseable {
    * Opens the account of one query's work on this node. It needs no closing.
    *
    * @param spentNanos the core time that it had in earlier calls
-   * @param cancelled asked before each slice, and by {@link Cancellation#check} inside one
+   * @param cancelled asked before each slice, and by {@code Cancellation.check} inside one
    */
   public Job job(Priority priority, long spentNanos, BooleanSupplier cancelled) {
     return new Job(priority, spentNanos, cancelled);
@@ -59,6 +61,11 @@ public final class Scheduler implements AutoCloseable {
   /** Whether a slice of a light job, or of a heavy one, would start at once. */
   public synchronized boolean hasFreeCore(boolean forHeavy) {
     return light.busyCores + (forHeavy ? heavy.busyCores : 0) < cores;
+  }
+
+  /** Whether, besides, light jobs have lately had their cores without much waiting. */
+  public boolean hasRoom(boolean forHeavy) {
+    return hasFreeCore(forHeavy) && !lightWaits.isLong(System.nanoTime());
   }
 
   @Override
@@ -73,6 +80,7 @@ public final class Scheduler implements AutoCloseable {
     private final long earlierNanos;
     private final BooleanSupplier cancelled;
     private long spentNanos;
+    private long waitedNanos;
 
     private Job(Priority priority, long earlierNanos, BooleanSupplier cancelled) {
       this.priority = priority;
@@ -99,8 +107,10 @@ public final class Scheduler implements AutoCloseable {
         return;
       }
       Batch batch = new Batch(this, isHeavy() ? heavy : light, done, count, slice);
+      long start = System.nanoTime();
       submit(batch);
       batch.ended.join();
+      noteWait(batch.lane, start, batch.meter.leastNanos(cores));
       switch (batch.failure) {
         case null -> {}
         case RuntimeException failure -> throw failure;
@@ -116,8 +126,30 @@ public final class Scheduler implements AutoCloseable {
       }
     }
 
+    /**
+     * How much longer its runs took than they would have on idle cores. Other processes of the
+     * machine count as much as other jobs do.
+     */
+    public long waitedNanos() {
+      synchronized (Scheduler.this) {
+        return waitedNanos;
+      }
+    }
+
+    private void noteWait(Lane lane, long start, long leastNanos) {
+      long now = System.nanoTime();
+      long waited = Math.max(0, now - start - leastNanos);
+      synchronized (Scheduler.this) {
+        waitedNanos += waited;
+      }
+      if (lane == light) {
+        lightWaits.note(waited, now);
+      }
+    }
+
     private long rank() {
-      return priority.rank() + RANK_PER_NANO_SPENT * (earlierNanos + spentNanos);
+      long unexplained = Math.max(0, earlierNanos + spentNanos - priority.allowanceNanos());
+      return priority.rank() + RANK_PER_NANO_SPENT * unexplained;
     }
 
     private boolean isHeavy() {
@@ -145,6 +177,7 @@ public final class Scheduler implements AutoCloseable {
     final int count;
     final IntConsumer slice;
     final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+    final SliceMeter meter = new SliceMeter();
     int next;
     int running;
     @Nullable Throwable failure;
@@ -160,7 +193,7 @@ public final class Scheduler implements AutoCloseable {
 
   private record Claim(Batch batch, int index) {
     void run() {
-      Cancellation.run(batch.job.cancelled, () -> batch.slice.accept(index));
+      batch.meter.run(batch.job.cancelled, () -> batch.slice.accept(index));
     }
   }
 
@@ -176,7 +209,9 @@ public final class Scheduler implements AutoCloseable {
     }
     long start = System.nanoTime();
     try {
-      Cancellation.run(job.cancelled, () -> slice.accept(index));
+      SliceMeter meter = new SliceMeter();
+      meter.run(job.cancelled, () -> slice.accept(index));
+      job.noteWait(light, start, meter.leastNanos(1));
       return true;
     } finally {
       inlineBusy.set(false);

@@ -97,6 +97,16 @@ class SchedulerTest {
     }
   }
 
+  /** A sleeping slice looks like one whose core the operating system has given to another. */
+  @Test
+  void timeWithoutACoreIsReportedAsWaiting() {
+    try (Scheduler scheduler = new Scheduler(3)) {
+      Scheduler.Job job = scheduler.job(Priority.fresh(), 0, () -> false);
+      job.run(3, _ -> sleepUninterruptibly(Duration.ofMillis(100)));
+      assertThat(Duration.ofNanos(job.waitedNanos())).isGreaterThan(Duration.ofMillis(50));
+    }
+  }
+
   @Test
   void aFailureIsThrownOnlyAfterTheOtherSlicesHaveEnded() {
     try (Scheduler scheduler = new Scheduler(2)) {

@@ -105,6 +105,7 @@ public final class SiteQueries implements AutoCloseable {
       return SummaryReply.newBuilder()
           .setReply(reply.toByteString())
           .setSpentMicros(NANOSECONDS.toMicros(job.spentNanos()))
+          .setWaitedMicros(NANOSECONDS.toMicros(job.waitedNanos()))
           .build();
     } catch (CorruptStoreException e) {
       views.reportDamage(String.valueOf(e.getMessage()));

@@ -1,0 +1,30 @@
+package org.halvern.gateway.admission;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import org.halvern.node.work.Priority;
+
+/**
+ * What a query is expected to cost.
+ *
+ * @param nanos the core time, over all nodes, that depends on its patients
+ * @param size its whole cost, where a usual query's is 1. Queries are compared by this, so that
+ *     admission works alike on networks of any size.
+ */
+public record Cost(long nanos, double size) {
+  /** For brief work that is no query. */
+  public static final Cost SLIGHT = new Cost(0, 0.5);
+
+  /** Every query also pays for its calls, and for a first round that grows with the network. */
+  private static final long CALLS_NANOS = MILLISECONDS.toNanos(20);
+
+  /** On a network where a usual query's patients cost {@code usualNanos}. */
+  public static Cost of(long nanos, long usualNanos) {
+    double commonNanos = CALLS_NANOS + usualNanos / 2.0;
+    return new Cost(nanos, (commonNanos + nanos) / (commonNanos + usualNanos));
+  }
+
+  boolean isHeavy() {
+    return nanos >= Priority.HEAVY_COST_NANOS;
+  }
+}

@@ -171,6 +171,7 @@ public final class Admission {
     private final Deadline deadline;
     private final long allowedNanos;
     private long queuedNanos;
+    private boolean hasWaited;
     private boolean closed;
     private volatile CountDownLatch turn = new CountDownLatch(1);
 
@@ -243,6 +244,7 @@ public final class Admission {
       turn = new CountDownLatch(1);
       lane().waiting.add(this);
       admit();
+      hasWaited |= turn.getCount() > 0;
     }
 
     private void start(long now) {
@@ -257,7 +259,8 @@ public final class Admission {
      */
     private boolean isInTime() {
       long leftNanos = deadline.left().toNanos();
-      return leftNanos > allowedNanos / 2
+      return !hasWaited
+          || leftNanos > allowedNanos / 2
           || leftNanos > throughput.nanosFor(cost.size() + lane().loadBeside(cost.size()) / 2) / 2;
     }
 

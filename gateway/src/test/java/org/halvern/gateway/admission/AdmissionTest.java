@@ -176,11 +176,12 @@ class AdmissionTest {
   void aDearQueryTakesOnePlaceFromUsualOnesAndManyFromItsLike() throws Exception {
     Admission roomy = new Admission(new Limits(3, 8, 8), new Limits(1, 1, 1), memory, congestion);
     Cost dear = new Cost(0, 5);
+    Deadline far = Deadline.after(Duration.ofMinutes(1));
+    roomy.enter("a", dear, far, () -> false);
     Deadline soon = Deadline.after(Duration.ofMillis(200));
-    roomy.enter("a", dear, soon, () -> false);
     assertThatThrownBy(() -> roomy.enter("b", dear, soon, () -> false))
         .hasMessageStartingWith("overloaded");
-    roomy.enter("b", USUAL, Deadline.after(Duration.ofMinutes(1)), () -> false);
+    roomy.enter("b", USUAL, far, () -> false);
   }
 
   @Test

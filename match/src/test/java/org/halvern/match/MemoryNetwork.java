@@ -34,6 +34,8 @@ public final class MemoryNetwork implements Sites {
   private final Bands bands = new Bands(Runnable::run);
   private final Random random = new Random(1);
 
+  private boolean alwaysThrifty;
+
   public MemoryNetwork(List<SiteEvent> events) {
     this(events, Scratch.quarterOfHeap());
   }
@@ -65,6 +67,7 @@ public final class MemoryNetwork implements Sites {
     return new Verdicts(
         presence,
         presence.shares(shares, refinement).stream()
+            .map(share -> alwaysThrifty ? share.toBuilder().setThrifty(true).build() : share)
             .map(share -> ShareMerge.run(share, network()))
             .toList());
   }
@@ -73,6 +76,12 @@ public final class MemoryNetwork implements Sites {
     SortedMap<String, Long> members = new TreeMap<>();
     verdicts.forEachMember((number, index) -> members.put(sites.name(number), index));
     return members;
+  }
+
+  /** Asks for claims and witnesses, which otherwise only dense patients are worth. */
+  public MemoryNetwork thrifty(boolean always) {
+    alwaysThrifty = always;
+    return this;
   }
 
   /** As if every site's other replica, which has seen no plan, took over. */

@@ -1,5 +1,6 @@
 package org.halvern.match.bounds;
 
+import org.halvern.match.plan.Condition;
 import org.halvern.match.time.Runs;
 
 /** What is known of one patient's whole timeline. The sets last until the next patient. */
@@ -12,6 +13,14 @@ public interface Bounds {
 
   /** Whether the two bounds are known to agree for every selector, so that one pass will do. */
   boolean isExact();
+
+  /**
+   * False if sweeping the pattern over that bound would almost surely tell nothing. The verdict is
+   * then left in doubt, so exact bounds must say true.
+   */
+  default boolean isWorthSweeping(Condition.Matches matches, boolean surely) {
+    return true;
+  }
 
   /** Single instants at which a prefix surely ends or a suffix surely starts. */
   default Runs chainPiece(int piece) {

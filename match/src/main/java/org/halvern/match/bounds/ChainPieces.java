@@ -38,9 +38,6 @@ public final class ChainPieces {
 
   /** Gives the instants of each piece, with its number, for the patient just judged. */
   public void find(ObjIntConsumer<Runs> found) {
-    if (!judge.canTraceSteps(/* overSureBound= */ true)) {
-      return;
-    }
     for (Condition.Matches matches : chains) {
       Node.Chain chain = (Node.Chain) matches.pattern();
       prefixes(matches, chain, found);
@@ -51,7 +48,7 @@ public final class ChainPieces {
   private void prefixes(Condition.Matches matches, Node.Chain chain, ObjIntConsumer<Runs> found) {
     int length = 0;
     Runs ends = judge.sureForward.advance(chain, 0, Runs.NONE);
-    while (!ends.isEmpty()) {
+    while (!ends.isEmpty() && judge.canTrace(ends)) {
       prefixEnds[length++] = ends;
       ends =
           length < chain.parts().size()
@@ -69,7 +66,9 @@ public final class ChainPieces {
     int longest = last + 1;
     Runs allowed = Runs.ALWAYS;
     // Only over plain steps is a backward sweep exact, and a suffix's start one step's instant.
-    while (longest > 1 && chain.parts().get(longest - 1) instanceof Node.Step step) {
+    while (longest > 1
+        && chain.parts().get(longest - 1) instanceof Node.Step step
+        && canTrace(step)) {
       allowed = backward.sweep(step, allowed, chain.gaps().get(longest - 2));
       if (backward.completing(step).isEmpty()) {
         break;
@@ -80,6 +79,10 @@ public final class ChainPieces {
     for (int part = longest; part <= Math.min(shortest, longest + LONGEST_KEPT - 1); part++) {
       found.accept(backward.completing((Node.Step) chain.parts().get(part)), matches.suffix(part));
     }
+  }
+
+  private boolean canTrace(Node.Step step) {
+    return judge.canTrace(judge.bounds.sure(step.kept()));
   }
 
   /** As a prefix or suffix, such a step says no more than its selector's own runs. */

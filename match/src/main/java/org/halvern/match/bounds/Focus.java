@@ -12,13 +12,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds where in time each selector can still change a doubtful verdict: at the instants that some
  * possible match uses, and in their guards' windows. Once the bounds agree there, every possible
- * match is a sure one. A wrong focus could leave doubt, but never a wrong verdict.
+ * match is a sure one. Outside a claim, a wrong focus could leave doubt, but never a wrong verdict.
  */
 public final class Focus {
   private enum Aim {
     EVERYTHING,
     THRIFTY,
-    WITNESSES
+    CLAIM
   }
 
   private final Judge judge;
@@ -29,7 +29,6 @@ public final class Focus {
   private final Runs[] bySelector;
   private Aim aim = Aim.EVERYTHING;
   private boolean skipsNegated;
-  private boolean witnessed;
 
   public Focus(Judge judge) {
     this.judge = judge;
@@ -52,11 +51,25 @@ public final class Focus {
     find(Aim.THRIFTY);
   }
 
-  /** Finds only the witnesses' surroundings, and returns whether there are any. */
-  public boolean findWitnesses() {
-    witnessed = false;
-    find(Aim.WITNESSES);
-    return witnessed;
+  /**
+   * Looks for witnesses that make the patient a member if the focus holds no instants but the sure
+   * ones, and returns whether there are such. Unlike any other focus, this one must miss nothing.
+   */
+  public boolean findClaim() {
+    aim = Aim.CLAIM;
+    Arrays.fill(bySelector, Runs.NONE);
+    return judge.canTraceSteps(/* overSureBound= */ true) && claim(judge.plan.query());
+  }
+
+  private boolean claim(Condition condition) {
+    return judge.holds(condition, true)
+        || switch (condition) {
+          case Condition.Matches matches -> witness.find(matches.pattern(), witnessStep);
+          case Condition.Any any -> any.branches().stream().anyMatch(this::claim);
+          case Condition.All all ->
+              all.excluded().stream().noneMatch(excluded -> judge.holds(excluded, false))
+                  && all.included().stream().allMatch(this::claim);
+        };
   }
 
   /** Makes all of time the focus of every selector. */
@@ -76,7 +89,7 @@ public final class Focus {
     for (int stage = judge.sureDepth(); stage < judge.possibleDepth(); stage++) {
       onDoubt(judge.plan.stages().get(stage));
     }
-    if (judge.plan.wantsIndex() && judge.isPossibleMember() && aim != Aim.WITNESSES) {
+    if (judge.plan.wantsIndex() && judge.isPossibleMember()) {
       onIndex(judge.plan.query());
     }
   }
@@ -100,11 +113,7 @@ public final class Focus {
   }
 
   private void onDoubtfulPattern(Node pattern) {
-    if (aim != Aim.EVERYTHING && witness.find(pattern, witnessStep)) {
-      witnessed = true;
-      return;
-    }
-    if (aim != Aim.WITNESSES) {
+    if (aim == Aim.EVERYTHING || !witness.find(pattern, witnessStep)) {
       skipsNegated = aim == Aim.THRIFTY && Witness.canExplain(pattern);
       onMatches(pattern, Runs.NEVER);
       skipsNegated = false;
@@ -165,14 +174,18 @@ public final class Focus {
   }
 
   private void around(Node.Step step, Runs used, Runs previous, @Nullable Range gap) {
-    add(step.kept(), used);
+    // More of what must be there cannot undo a claim.
+    boolean withWanted = aim != Aim.CLAIM;
+    if (withWanted) {
+      add(step.kept(), used);
+    }
     if (step.pick() == Node.Pick.FIRST) {
       add(step.selector(), sweeps.fresh().add(Times.EARLIEST, used.latest()));
     } else if (step.pick() == Node.Pick.LAST) {
       add(step.selector(), sweeps.fresh().add(used.earliest(), Times.LATEST));
     }
     for (Node.Window window : step.windows()) {
-      if (window.required() || !skipsNegated) {
+      if (window.required() ? withWanted : !skipsNegated) {
         add(
             window.tally().selector(),
             sweeps.shift(used, window.offsets().min(), window.offsets().max()));
@@ -183,7 +196,9 @@ public final class Focus {
     }
     if (gap != null && step.looksBetween() && !(skipsNegated && step.required().isEmpty())) {
       Runs between = sweeps.near(sweeps.shift(previous, 1, gap.max()), used, -gap.max(), -1);
-      step.required().forEach(tally -> add(tally.selector(), between));
+      if (withWanted) {
+        step.required().forEach(tally -> add(tally.selector(), between));
+      }
       if (!skipsNegated) {
         step.forbidden().forEach(tally -> add(tally.selector(), between));
       }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Forward {
   private static final int ANY_HEAD = -1;
+  private static final int EARLY_STARTS = 8;
 
   private final Bounds bounds;
   private final Sweeps sweeps;
@@ -29,7 +30,22 @@ final class Forward {
 
   boolean matches(Node pattern, long latestStart) {
     enter(pattern, Runs.ALWAYS, null);
-    return !run(pattern, ANY_HEAD, -Runs.NEVER, latestStart, Runs.NEVER, true).isEmpty();
+    long from = -Runs.NEVER;
+    if (pattern instanceof Node.Chain chain && chain.parts().getFirst() instanceof Node.Step head) {
+      long early = Math.min(latestStart, endOfEarlyStarts(entered[head.id()]));
+      if (early < latestStart) {
+        if (!run(pattern, ANY_HEAD, from, early, Runs.NEVER, true).isEmpty()) {
+          return true;
+        }
+        from = early + 1;
+      }
+    }
+    return !run(pattern, ANY_HEAD, from, latestStart, Runs.NEVER, true).isEmpty();
+  }
+
+  /** A member with many starts usually has a match from the first few, so those are tried alone. */
+  static long endOfEarlyStarts(Runs starts) {
+    return starts.size() > 2 * EARLY_STARTS ? starts.to(EARLY_STARTS - 1) : Runs.NEVER;
   }
 
   /** Whether a chain surely matches, given also the prefixes and suffixes that sites matched. */

@@ -30,6 +30,7 @@ public final class Judge {
   private final Forward possibleForward;
 
   private final byte[] findings;
+  private final long tracedSets;
   private int sureDepth;
   private int possibleDepth;
   private long sureIndex;
@@ -37,11 +38,12 @@ public final class Judge {
   public Judge(Plan plan, Bounds bounds) {
     this.plan = plan;
     this.bounds = bounds;
-    sureRules = new StepRules(plan.stepCount(), bounds, sweeps, StepRules.Reading.SURE);
-    possibleRules = new StepRules(plan.stepCount(), bounds, sweeps, StepRules.Reading.POSSIBLE);
+    sureRules = new StepRules(plan.stepCount(), bounds, sweeps, /* surely= */ true);
+    possibleRules = new StepRules(plan.stepCount(), bounds, sweeps, /* surely= */ false);
     sureForward = new Forward(plan.stepCount(), bounds, sweeps, sureRules);
     possibleForward = new Forward(plan.stepCount(), bounds, sweeps, possibleRules);
     findings = new byte[2 * plan.patternCount()];
+    tracedSets = (long) plan.stepCount() + plan.guardCount();
   }
 
   /** Evaluates the present bounds, and returns whether they leave no doubt about anything asked. */
@@ -85,17 +87,21 @@ public final class Judge {
    * need. They only hasten a verdict, so a long pattern over a dense patient does without.
    */
   boolean canTraceSteps(boolean overSureBound) {
-    long sets = (long) plan.stepCount() + plan.guardCount();
-    if (sets <= ALWAYS_TRACED) {
+    if (tracedSets <= ALWAYS_TRACED) {
       return true;
     }
     for (int selector : plan.positives()) {
-      int sureRuns = overSureBound ? bounds.sure(selector).size() : 0;
-      if (sets * Math.max(sureRuns, bounds.possible(selector).size()) > MOST_TRACED_RUNS) {
+      if (!canTrace(bounds.possible(selector))
+          || (overSureBound && !canTrace(bounds.sure(selector)))) {
         return false;
       }
     }
     return true;
+  }
+
+  /** Whether there is room for a set of this size at every step and guard. */
+  boolean canTrace(Runs instants) {
+    return tracedSets <= ALWAYS_TRACED || tracedSets * instants.size() <= MOST_TRACED_RUNS;
   }
 
   /** Stages are nested, so one that holds vouches for all before it. */
@@ -134,6 +140,9 @@ public final class Judge {
   }
 
   private boolean matches(Condition.Matches matches, boolean surely) {
+    if (!bounds.isWorthSweeping(matches, surely)) {
+      return !surely;
+    }
     int finding = 2 * matches.id() + (surely ? 1 : 0);
     if (findings[finding] == UNKNOWN) {
       int mark = sweeps.mark();

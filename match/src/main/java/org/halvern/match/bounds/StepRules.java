@@ -13,23 +13,16 @@ import org.halvern.model.query.Range;
  * whatever must not reads the opposite one. A guard's term is read only if instants are left.
  */
 final class StepRules {
-  enum Reading {
-    SURE,
-    POSSIBLE,
-    /** As if nothing existed but the sure instants. It proves nothing, but shows what to ask. */
-    HOPEFUL
-  }
-
   private final Bounds bounds;
   private final Sweeps sweeps;
-  private final Reading reading;
+  private final boolean surely;
   private final Ranks[][] requiredRanks;
   private final Ranks[][] forbiddenRanks;
 
-  StepRules(int stepCount, Bounds bounds, Sweeps sweeps, Reading reading) {
+  StepRules(int stepCount, Bounds bounds, Sweeps sweeps, boolean surely) {
     this.bounds = bounds;
     this.sweeps = sweeps;
-    this.reading = reading;
+    this.surely = surely;
     requiredRanks = new Ranks[stepCount][];
     forbiddenRanks = new Ranks[stepCount][];
   }
@@ -73,9 +66,7 @@ final class StepRules {
     }
     for (int i = 0; i < step.ages().size() && !left.isEmpty(); i++) {
       left =
-          sweeps.intersect(
-              left,
-              Ages.allowed(step.ages().get(i), bounds, reading == Reading.SURE, sweeps.fresh()));
+          sweeps.intersect(left, Ages.allowed(step.ages().get(i), bounds, surely, sweeps.fresh()));
     }
     return left;
   }
@@ -126,10 +117,10 @@ final class StepRules {
   }
 
   private Runs present(int selector) {
-    return reading == Reading.POSSIBLE ? bounds.possible(selector) : bounds.sure(selector);
+    return surely ? bounds.sure(selector) : bounds.possible(selector);
   }
 
   private Runs absent(int selector) {
-    return reading == Reading.SURE ? bounds.possible(selector) : bounds.sure(selector);
+    return surely ? bounds.possible(selector) : bounds.sure(selector);
   }
 }

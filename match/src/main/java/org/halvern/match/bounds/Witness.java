@@ -17,13 +17,33 @@ final class Witness {
     void visit(Node.Step step, Runs instant, Runs previous, @Nullable Range gap);
   }
 
+  /** As if nothing existed but the sure instants. */
+  private record Hopeful(Bounds known) implements Bounds {
+    @Override
+    public Runs sure(int selector) {
+      return known.sure(selector);
+    }
+
+    @Override
+    public Runs possible(int selector) {
+      return known.sure(selector);
+    }
+
+    @Override
+    public boolean isExact() {
+      return true;
+    }
+  }
+
   private final Sweeps sweeps;
   private final StepRules rules;
   private final Runs[] reached;
 
   Witness(Judge judge) {
     sweeps = judge.sweeps;
-    rules = new StepRules(judge.plan.stepCount(), judge.bounds, sweeps, StepRules.Reading.HOPEFUL);
+    rules =
+        new StepRules(
+            judge.plan.stepCount(), new Hopeful(judge.bounds), sweeps, /* surely= */ true);
     reached = new Runs[judge.plan.stepCount()];
   }
 
@@ -47,16 +67,12 @@ final class Witness {
     }
     List<Node> steps = pattern instanceof Node.Chain chain ? chain.parts() : List.of(pattern);
     List<Range> gaps = pattern instanceof Node.Chain chain ? chain.gaps() : List.of();
-    for (int i = 0; i < steps.size(); i++) {
-      Node.Step step = (Node.Step) steps.get(i);
-      Runs instants = rules.instants(step);
-      reached[i] =
-          rules.guard(
-              step,
-              i == 0 ? instants : rules.follow(step, instants, reached[i - 1], gaps.get(i - 1)));
-      if (reached[i].isEmpty()) {
-        return false;
-      }
+    Node.Step head = (Node.Step) steps.getFirst();
+    Runs starts = rules.guard(head, rules.instants(head));
+    long early = Forward.endOfEarlyStarts(starts);
+    if (!reachesEnd(steps, gaps, sweeps.clip(starts, -Runs.NEVER, early))
+        && !reachesEnd(steps, gaps, sweeps.clip(starts, early + 1, Runs.NEVER))) {
+      return false;
     }
     Runs instant = only(reached[steps.size() - 1].earliest());
     for (int i = steps.size() - 1; i > 0; i--) {
@@ -72,8 +88,22 @@ final class Witness {
       visitor.visit(step, instant, previous, gap);
       instant = previous;
     }
-    visitor.visit((Node.Step) steps.getFirst(), instant, Runs.NONE, null);
+    visitor.visit(head, instant, Runs.NONE, null);
     return true;
+  }
+
+  private boolean reachesEnd(List<Node> steps, List<Range> gaps, Runs starts) {
+    reached[0] = starts;
+    for (int i = 1; i < steps.size(); i++) {
+      if (reached[i - 1].isEmpty()) {
+        return false;
+      }
+      Node.Step step = (Node.Step) steps.get(i);
+      reached[i] =
+          rules.guard(
+              step, rules.follow(step, rules.instants(step), reached[i - 1], gaps.get(i - 1)));
+    }
+    return !reached[steps.size() - 1].isEmpty();
   }
 
   private Runs only(long instant) {

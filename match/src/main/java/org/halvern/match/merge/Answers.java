@@ -2,10 +2,12 @@ package org.halvern.match.merge;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.halvern.match.plan.Plan;
 import org.halvern.match.wire.ByteSource;
 import org.halvern.match.wire.Outcome;
 import org.halvern.match.wire.Result;
+import org.halvern.match.wire.SummaryTask;
 
 /**
  * What the sites said in one round. Verdicts go straight to the slots; summaries stay encoded, and
@@ -17,7 +19,14 @@ final class Answers {
 
   private static final int LINK_SIZE = 3;
 
+  private static final long NO_CLAIM = 0;
+
+  private final String[] sites;
   private final byte[][] details;
+
+  /** By slot, where one of the patient's claims starts: the slice, and the offset in that. */
+  private final AtomicLongArray claims;
+
   private final AtomicIntegerArray firstSummary;
 
   /** Three numbers for each summary: the patient's next one, the slice, and the offset in that. */
@@ -27,7 +36,14 @@ final class Answers {
   private int touched;
 
   Answers(
-      Plan plan, List<Questions.Slice> slices, List<Result> results, Slots slots, Workers workers) {
+      Plan plan,
+      SummaryTask task,
+      List<Questions.Slice> slices,
+      List<Result> results,
+      Slots slots,
+      Workers workers) {
+    sites = slices.stream().map(slice -> slice.job().site()).toArray(String[]::new);
+    claims = new AtomicLongArray(task.getWithClaims() ? slots.count() : 0);
     details = new byte[slices.size()][];
     byte[][] outcomes = new byte[slices.size()][];
     int[] firstOfSlice = new int[slices.size() + 1];
@@ -57,7 +73,13 @@ final class Answers {
         int offset = in.position();
         int header = in.readInt();
         if (header % 2 == 0) {
-          in.skip(header / 2);
+          in.skip(header / 4);
+          if ((header & Outcome.WITH_CLAIM) != 0) {
+            claims.accumulateAndGet(
+                asked[i], (long) slice << Integer.SIZE | in.position(), Math::max);
+            in.skip(1);
+            in.skip(in.readInt());
+          }
           links[summary] = firstSummary.getAndSet(asked[i], summary);
           links[summary + 1] = slice;
           links[summary + 2] = offset;
@@ -75,11 +97,39 @@ final class Answers {
   void touch(int[] slots, int from, int to) {
     int sum = 0;
     for (int i = from; i < to; i++) {
+      if (hasClaim(slots[i])) {
+        sum += details[sliceOfClaim(slots[i])][(int) claims.getPlain(slots[i])];
+        continue;
+      }
       for (int summary = first(slots[i]); summary != END; summary = links[summary]) {
         sum += details[links[summary + 1]][links[summary + 2]];
       }
     }
     touched = sum;
+  }
+
+  boolean hasClaim(int slot) {
+    return claims.length() > 0 && claims.getPlain(slot) != NO_CLAIM;
+  }
+
+  boolean isClaimant(int slot, String site) {
+    return hasClaim(slot) && sites[sliceOfClaim(slot)].equals(site);
+  }
+
+  /** Points {@code in} at the claim: a byte of its selectors, its length, and its pieces. */
+  ByteSource openClaim(int slot, ByteSource in) {
+    return in.reset(details[sliceOfClaim(slot)], (int) claims.getPlain(slot));
+  }
+
+  private int sliceOfClaim(int slot) {
+    return (int) (claims.getPlain(slot) >>> Integer.SIZE);
+  }
+
+  /** Forgets a claim that has failed, or cannot be checked. */
+  void dropClaim(int slot) {
+    if (hasClaim(slot)) {
+      claims.setPlain(slot, NO_CLAIM);
+    }
   }
 
   int first(int slot) {
@@ -92,7 +142,7 @@ final class Answers {
 
   /** Points {@code in} at the summary's first piece, and returns where the summary ends. */
   int open(int summary, ByteSource in) {
-    int length = in.reset(details[links[summary + 1]], links[summary + 2]).readInt() / 2;
+    int length = in.reset(details[links[summary + 1]], links[summary + 2]).readInt() / 4;
     return in.position() + length;
   }
 }

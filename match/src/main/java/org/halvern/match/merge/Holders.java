@@ -1,5 +1,6 @@
 package org.halvern.match.merge;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,10 +40,16 @@ final class Holders {
     events = new long[counts.length];
   }
 
-  /** Takes some of a site's holders, and roughly how many events they have before value filters. */
-  void add(String site, int selector, RoaringBitmap locals, long theirEvents) {
+  /** Takes a site's estimate of each selector's events. */
+  void addEvents(List<Long> estimates) {
+    for (int selector = 0; selector < events.length; selector++) {
+      events[selector] += estimates.get(selector);
+    }
+  }
+
+  /** Takes some of a site's holders. */
+  void add(String site, int selector, RoaringBitmap locals) {
     counts[selector] += locals.getCardinality();
-    events[selector] += theirEvents;
     bySite.merge(
         new Holding(site, selector),
         locals,
@@ -57,6 +64,12 @@ final class Holders {
     return counts[selector];
   }
 
+  /** The selectors with the fewest events first. */
+  Comparator<Integer> byRarity() {
+    return Comparator.comparingLong(selector -> events[selector]);
+  }
+
+  /** Before value filters. Far too high for a selector that is not tracked. */
   double eventsPerHolder(int selector) {
     return (double) events[selector] / Math.max(1, counts[selector]);
   }

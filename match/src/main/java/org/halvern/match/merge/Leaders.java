@@ -13,6 +13,11 @@ import org.halvern.model.query.Selector;
 final class Leaders {
   private static final double DENSE_EVENTS_PER_HOLDER = 4;
 
+  /** A long pattern's rarest selectors are seldom in the right order, so the rest can wait. */
+  static final int MOST = 10;
+
+  private static final int MOST_WITH_SHORT_WINDOWS = 2;
+
   private final Plan plan;
   private final Holders holders;
 
@@ -34,10 +39,18 @@ final class Leaders {
             .mapToLong(holders::count)
             .min()
             .orElse(Long.MAX_VALUE);
-    return IntStream.range(0, plan.selectors().size())
-        .filter(selector -> leads(selector, rarest))
-        .boxed()
-        .toList();
+    List<Integer> leading =
+        IntStream.range(0, plan.selectors().size())
+            .filter(selector -> leads(selector, rarest))
+            .boxed()
+            .toList();
+    List<Integer> surplus =
+        leading.stream()
+            .filter(selector -> plan.usage(selector).extent() == Extent.ALL)
+            .sorted(holders.byRarity())
+            .skip(plan.hasOnlyShortWindows() ? MOST_WITH_SHORT_WINDOWS : MOST)
+            .toList();
+    return leading.stream().filter(selector -> !surplus.contains(selector)).toList();
   }
 
   /**

@@ -26,6 +26,9 @@ public final class Presence {
   /** With fewer patients left, summarizing them is quicker than one more round. */
   private static final int SECOND_ROUND_FROM_PATIENTS = 5_000;
 
+  /** Commoner selectors than these would rule out few more patients, for a bitmap each. */
+  private static final int SECOND_ROUND_SELECTORS = 12;
+
   /** Translating this many holders costs about as much as leaving one more patient to a share. */
   private static final int HOLDERS_WORTH_A_PATIENT = 4;
 
@@ -77,11 +80,18 @@ public final class Presence {
     List<Scatter.Job> jobs = Catalog.jobs(reachable, codes, unitsOf);
     reachable.forEach(site -> addJobs(jobs, site, plan.tracked(), null));
     List<Result> results = scatter.round(jobs, true);
-    catalog = Catalog.of(codes, results.subList(0, reachable.size()));
+    List<Result> catalogs = results.subList(0, reachable.size());
+    catalog = Catalog.of(codes, catalogs);
+    catalogs.forEach(result -> holders.addEvents(result.getEventsList()));
     take(jobs, results, plan.tracked());
     RoaringBitmap left = narrowByTracked();
 
-    List<Integer> rest = plan.positives().stream().skip(plan.tracked().size()).toList();
+    List<Integer> rest =
+        plan.positives().stream()
+            .skip(plan.tracked().size())
+            .sorted(holders.byRarity())
+            .limit(SECOND_ROUND_SELECTORS)
+            .toList();
     if (!rest.isEmpty() && left.getCardinality() >= secondRoundFromPatients) {
       askAmong(left, rest);
       holders.translate(rest);
@@ -153,11 +163,7 @@ public final class Presence {
     for (int job = 0; job < jobs.size(); job++) {
       Result result = results.get(job);
       for (int i = 0; i < result.getHoldersCount(); i++) {
-        holders.add(
-            jobs.get(job).site(),
-            selectors.get(i),
-            Bitmaps.read(result.getHolders(i)),
-            result.getEvents(i));
+        holders.add(jobs.get(job).site(), selectors.get(i), Bitmaps.read(result.getHolders(i)));
       }
     }
   }
@@ -186,7 +192,7 @@ public final class Presence {
               ? Math.clamp(holders.eventsPerHolder(selector), 1, most)
               : 1;
     }
-    return instants;
+    return Math.min(instants, Leaders.MOST * MOST_INSTANTS_PER_SELECTOR);
   }
 
   /** Deals the patients who could match into shares, which any nodes may merge, and merge again. */

@@ -33,7 +33,7 @@ final class Questions {
   }
 
   /** Adds a later patient, and returns where to write what is asked about them. */
-  ByteSink add(int local, int slot) {
+  ByteSink add(int local, int slot, int worthReading) {
     if (slots.size() == slicePatients || local >= laneBorders[lane + 1]) {
       endSlice();
       while (local >= laneBorders[lane + 1]) {
@@ -41,7 +41,7 @@ final class Questions {
       }
     }
     slots.add(slot);
-    patients.writeUnsigned(local - lastLocal);
+    patients.writeUnsigned(local - lastLocal).writeByte(worthReading);
     lastLocal = local;
     return questions;
   }

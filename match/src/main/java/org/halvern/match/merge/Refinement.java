@@ -2,6 +2,7 @@ package org.halvern.match.merge;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.halvern.match.plan.Plan;
 
@@ -13,13 +14,20 @@ public record Refinement(List<Integer> maxRuns) {
   public static final int UNLIMITED = Integer.MAX_VALUE;
   public static final Refinement DEFAULT = new Refinement(List.of(1, 8, 256, UNLIMITED));
 
-  /** Runs that span years settle nothing about windows of minutes, so such a plan skips them. */
+  /**
+   * Runs that span years settle nothing about windows of minutes, and one run little about the
+   * order of a long pattern's rarest steps. So such plans start finer.
+   */
   List<Integer> maxRunsFor(Plan plan) {
-    if (!plan.hasOnlyShortWindows()) {
-      return maxRuns;
+    if (plan.hasOnlyShortWindows()) {
+      int finest = maxRuns.get(maxRuns.size() - 2);
+      return List.of(finest, finest, UNLIMITED);
     }
-    int finest = maxRuns.get(maxRuns.size() - 2);
-    return List.of(finest, finest, UNLIMITED);
+    List<Integer> schedule = new ArrayList<>(maxRuns);
+    if (plan.positives().size() > Leaders.MOST && maxRuns.size() > 2) {
+      schedule.set(0, maxRuns.get(1));
+    }
+    return schedule;
   }
 
   public Refinement {

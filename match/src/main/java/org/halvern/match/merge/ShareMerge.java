@@ -130,13 +130,14 @@ public final class ShareMerge {
             SummaryTask.newBuilder()
                 .setMaxRuns(maxRuns)
                 .addAllLeading(request.getLeadingList())
+                .setWithClaims(wantsClaims())
                 .build(),
             (roster, questions) -> {
               for (int row = 0; row < roster.size(); row++) {
                 int slot = roster.slot(row);
                 if ((roster.held(row) & leading) != 0 && slots.isOpen(slot)) {
                   questions
-                      .add(roster.local(row), slot)
+                      .add(roster.local(row), slot, roster.held(row))
                       .writeByte(heldTwice[slot] | (heldOnce[slot] & ~roster.held(row)));
                 }
               }
@@ -144,7 +145,17 @@ public final class ShareMerge {
     rounds.add(new Stitcher.Round(new byte[0][], answers));
   }
 
+  /** A claim takes a round of its own, and says nothing of the index. */
+  private boolean wantsClaims() {
+    return request.getThrifty()
+        && plan.hasNegation()
+        && !plan.wantsIndex()
+        && request.getMaxRunsCount() > 2;
+  }
+
   private void refine(Stitcher.Doubts doubts) {
+    Answers opening = rounds.getFirst().answers();
+
     Answers answers =
         ask(
             SummaryTask.newBuilder().setMaxRuns(doubts.maxRuns()).setRefinement(true).build(),
@@ -152,10 +163,11 @@ public final class ShareMerge {
               roster.retainSlots(slots::isOpen);
               for (int row = 0; row < roster.size(); row++) {
                 int slot = roster.slot(row);
-                if ((roster.held(row) & doubts.selectors()[slot]) != 0) {
+                int asked = roster.held(row) & doubts.selectors()[slot];
+                if (asked != 0 && !opening.isClaimant(slot, roster.site)) {
                   byte[] focus = doubts.focus()[slot];
                   questions
-                      .add(roster.local(row), slot)
+                      .add(roster.local(row), slot, asked)
                       .writeUnsigned(focus.length)
                       .write(focus, focus.length);
                 }
@@ -182,7 +194,7 @@ public final class ShareMerge {
     List<Questions.Slice> slices = bySite.stream().flatMap(List::stream).toList();
     List<Result> results = scatter.round(slices.stream().map(Questions.Slice::job).toList(), false);
     instantsRevealed += results.stream().mapToLong(Result::getInstantsRevealed).sum();
-    return new Answers(plan, slices, results, slots, network.workers());
+    return new Answers(plan, task, slices, results, slots, network.workers());
   }
 
   /** Later rounds are left with the dense patients, so fewer of them make a slice. */

@@ -60,6 +60,13 @@ final class Stitcher {
   }
 
   void stitch(int slot, int held, boolean knownToMissingSite, Doubts next) {
+    Answers opening = rounds.getFirst().answers();
+    if (opening.hasClaim(slot)) {
+      if (!knownToMissingSite && followClaim(slot, next)) {
+        return;
+      }
+      opening.dropClaim(slot);
+    }
     knowledge.reset(held, knownToMissingSite);
     for (int round = 0; round < rounds.size(); round++) {
       take(round, slot);
@@ -71,6 +78,20 @@ final class Stitcher {
       checkState(knownToMissingSite, "doubt is left that no site can settle");
       slots.leaveUndetermined(slot);
     }
+  }
+
+  /** Makes the claim the next focus, or takes it once no site has had anything to say there. */
+  private boolean followClaim(int slot, Doubts next) {
+    if (rounds.size() == 1) {
+      next.selectors()[slot] = (byte) rounds.getFirst().answers().openClaim(slot, in).readByte();
+      next.focus()[slot] = in.readBytes(in.readInt());
+      return true;
+    }
+    boolean unopposed = rounds.get(1).answers().first(slot) == Answers.END;
+    if (unopposed) {
+      slots.decide(slot, plan.stages().size(), 0);
+    }
+    return unopposed;
   }
 
   private void take(int round, int slot) {

@@ -21,12 +21,13 @@ final class Compiler {
   private static final int ANY_AGE = 10_001;
 
   final List<Selector> selectors = new ArrayList<>();
+  final List<Node> patterns = new ArrayList<>();
   boolean hasNegation;
   boolean hasSpan;
   long widestWindow = -1;
   int stepCount;
   int guardCount;
-  int patternCount;
+
   int chainPieceCount;
 
   private final Map<Selector, Integer> selectorNumbers = new HashMap<>();
@@ -48,7 +49,8 @@ final class Compiler {
           firstPiece = chainPieceCount;
           chainPieceCount += 2 * chain.parts().size();
         }
-        yield new Condition.Matches(patternCount++, node, firstPiece);
+        patterns.add(node);
+        yield new Condition.Matches(patterns.size() - 1, node, firstPiece);
       }
       case Cohort.Union union -> new Condition.Any(compileAll(union.branches(), withPieces));
       case Cohort.Intersection all ->

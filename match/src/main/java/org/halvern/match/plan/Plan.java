@@ -41,7 +41,7 @@ public final class Plan {
   private final int[] trackingBits;
   private final int stepCount;
   private final int guardCount;
-  private final int patternCount;
+  private final PatternBits[] patternBits;
   private final int chainPieceCount;
 
   private Plan(PlanBytes.Source source, ByteString bytes) {
@@ -62,7 +62,7 @@ public final class Plan {
     widestWindow = compiler.widestWindow;
     stepCount = compiler.stepCount;
     guardCount = compiler.guardCount;
-    patternCount = compiler.patternCount;
+
     chainPieceCount = compiler.chainPieceCount;
     usages = UsageAnalysis.of(stages, selectors.size(), wantsIndex);
     breadths = selectors.stream().mapToDouble(Plan::guessBreadth).toArray();
@@ -80,6 +80,10 @@ public final class Plan {
             .map(
                 selector -> tracked.contains(selector) ? 1 << tracked.indexOf(selector) : UNTRACKED)
             .toArray();
+    patternBits =
+        compiler.patterns.stream()
+            .map(pattern -> PatternBits.of(pattern, trackingBits))
+            .toArray(PatternBits[]::new);
   }
 
   /** Plans nested cohorts, in which every UNDER is expanded. Without attrition there is one. */
@@ -202,7 +206,11 @@ public final class Plan {
   }
 
   public int patternCount() {
-    return patternCount;
+    return patternBits.length;
+  }
+
+  public PatternBits bitsOf(Condition.Matches matches) {
+    return patternBits[matches.id()];
   }
 
   /** Prefixes and suffixes are numbered below this. In a summary they follow the selectors. */

@@ -4,6 +4,8 @@ import com.carrotsearch.hppc.LongArrayList;
 import java.util.Arrays;
 import java.util.function.IntFunction;
 import org.halvern.match.bounds.Bounds;
+import org.halvern.match.plan.Condition;
+import org.halvern.match.plan.PatternBits;
 import org.halvern.match.plan.Plan;
 import org.halvern.match.time.Runs;
 import org.halvern.match.wire.PieceCodec;
@@ -23,7 +25,9 @@ final class Fragment implements Bounds {
   private final int[] readFor;
   private final LongArrayList buffer = new LongArrayList();
   private int patient;
+  private int heldHere;
   private int heldElsewhere;
+  private boolean seeksSharedMatches = true;
 
   Fragment(Plan plan, IntFunction<Timelines.Cursor> opener) {
     this.plan = plan;
@@ -37,14 +41,18 @@ final class Fragment implements Bounds {
     Arrays.fill(readFor, -1);
   }
 
-  /** Moves on to a later patient, with the tracking bits of what other sites may hold of them. */
-  void moveTo(int patient, int heldElsewhere) {
+  /** Moves on to a later patient, with the tracking bits of what is held of them, at most. */
+  void moveTo(int patient, int heldHere, int heldElsewhere) {
     this.patient = patient;
+    this.heldHere = heldHere;
     this.heldElsewhere = heldElsewhere;
   }
 
   @Override
   public Runs sure(int selector) {
+    if ((heldHere & plan.trackingBit(selector)) == 0) {
+      return Runs.NONE;
+    }
     if (readFor[selector] != patient) {
       read(selector);
     }
@@ -59,6 +67,23 @@ final class Fragment implements Bounds {
   @Override
   public boolean isExact() {
     return heldElsewhere == 0;
+  }
+
+  @Override
+  public boolean isWorthSweeping(Condition.Matches matches, boolean surely) {
+    PatternBits bits = plan.bitsOf(matches);
+    return surely
+        ? isExact() || (seeksSharedMatches && (bits.undoing() & heldElsewhere) == 0)
+        : (bits.wanted() & ~heldElsewhere) != 0;
+  }
+
+  /** From now on, only patients whom no other site has a part of are swept for a sure match. */
+  void stopSeekingSharedMatches() {
+    seeksSharedMatches = false;
+  }
+
+  boolean seeksSharedMatches() {
+    return seeksSharedMatches;
   }
 
   private void read(int selector) {

@@ -88,6 +88,7 @@ public final class SiteWork {
     units.forEach(
         (code, stored) ->
             result.addUnits(CodeUnits.newBuilder().setCode(code).addAllUnits(stored)));
+    estimates.forEach(estimate -> result.addEvents(estimate.get()));
     return result.build();
   }
 
@@ -126,10 +127,7 @@ public final class SiteWork {
       } else if (holders.serializedSizeInBytes() > NEGATED_BYTES_PER_HOLDER * positiveHolders) {
         holders = among;
       }
-      result
-          .addHolders(Bitmaps.write(holders))
-          .addEvents(
-              events * (task.getToPatient() - task.getFromPatient()) / task.getSitePatients());
+      result.addHolders(Bitmaps.write(holders));
     }
     return result.build();
   }

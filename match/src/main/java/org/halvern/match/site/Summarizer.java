@@ -3,6 +3,7 @@ package org.halvern.match.site;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.UnsafeByteOperations;
+import java.util.Arrays;
 import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
 import org.halvern.match.bounds.ChainPieces;
@@ -27,44 +28,58 @@ final class Summarizer {
   /** From this K on, only dense patients lose instants. */
   private static final int DENSE_RUNS = 64;
 
-  /** A witness that needs more of one selector, for a count, is left to the refinements. */
-  private static final int MAX_WITNESS_INSTANTS = 8;
+  /**
+   * A search that reads selectors which are not summarized is given up if it succeeds less often.
+   */
+  private static final int TRIES_PER_MATCH = 32;
 
   private final Plan plan;
   private final SummaryTask task;
   private final int[] leading;
   private final int[] patients;
+  private final byte[] heldHere;
   private final ByteSource questions;
   private final Fragment fragment;
   private final Judge judge;
   private final ChainPieces chainPieces;
-  private final Focus witnesses;
+  private final Focus claims;
   private final ObjIntConsumer<Runs> chainPieceWriter = this::writeChainPiece;
   private final Sweeps sweeps = new Sweeps();
   private final PieceCodec focusCodec;
   private final PieceCodec summaryCodec;
   private final ByteSink summary = new ByteSink();
+  private final ByteSink claim = new ByteSink();
   private final ByteSink details = new ByteSink();
+
+  private final boolean readsBeyondLeading;
+  private int triesLeft = TRIES_PER_MATCH;
 
   Summarizer(Plan plan, SummaryTask task, IntFunction<Timelines.Selection> selections) {
     this.plan = plan;
     this.task = task;
     leading = task.getLeadingList().stream().mapToInt(Integer::intValue).toArray();
+    readsBeyondLeading =
+        !task.getWithClaims() && !task.getLeadingList().containsAll(plan.positives());
     questions = new ByteSource(task.getQuestions().toByteArray());
     checkArgument(task.getPatientCount() <= task.getPatients().size(), "a task lacks patients");
     patients = new int[task.getPatientCount()];
-    ByteSource gaps = new ByteSource(task.getPatients().toByteArray());
+    heldHere = new byte[patients.length];
+    ByteSource rows = new ByteSource(task.getPatients().toByteArray());
     for (int i = 0, patient = 0; i < patients.length; i++) {
-      patient += gaps.readInt();
+      patient += rows.readInt();
       patients[i] = patient;
+      heldHere[i] = (byte) rows.readByte();
     }
     fragment =
         new Fragment(
             plan,
-            selector -> selections.apply(selector).cursor(patients, plan.usage(selector).extent()));
+            selector ->
+                selections
+                    .apply(selector)
+                    .cursor(holders(selector), plan.usage(selector).extent()));
     judge = new Judge(plan, fragment);
     chainPieces = new ChainPieces(judge);
-    witnesses = new Focus(judge);
+    claims = new Focus(judge);
     focusCodec = new PieceCodec(plan.pieceCount());
     summaryCodec = new PieceCodec(plan.pieceCount());
   }
@@ -75,12 +90,8 @@ final class Summarizer {
       if (i % PATIENTS_PER_CHECK == 0) {
         Cancellation.check();
       }
-      Outcome.set(
-          outcomes,
-          i,
-          task.getRefinement()
-              ? refine(patients[i], questions)
-              : open(patients[i], questions.readByte()));
+      fragment.moveTo(patients[i], heldHere[i], task.getRefinement() ? 0 : questions.readByte());
+      Outcome.set(outcomes, i, task.getRefinement() ? refine(questions) : open());
     }
     return Result.newBuilder()
         .setOutcomes(UnsafeByteOperations.unsafeWrap(outcomes))
@@ -89,9 +100,26 @@ final class Summarizer {
         .build();
   }
 
-  private int open(int patient, int heldElsewhere) {
-    fragment.moveTo(patient, heldElsewhere);
-    if (judge.judge()) {
+  private int[] holders(int selector) {
+    int bit = plan.trackingBit(selector);
+    int[] holders = new int[patients.length];
+    int count = 0;
+    for (int i = 0; i < patients.length; i++) {
+      holders[count] = patients[i];
+      count += Integer.signum(heldHere[i] & bit);
+    }
+    return Arrays.copyOf(holders, count);
+  }
+
+  private int open() {
+    boolean decided = judge.judge();
+    if (readsBeyondLeading && !fragment.isExact()) {
+      triesLeft += judge.sureDepth() > 0 ? TRIES_PER_MATCH : -1;
+      if (triesLeft == 0) {
+        fragment.stopSeekingSharedMatches();
+      }
+    }
+    if (decided) {
       return verdict();
     }
     startSummary();
@@ -99,34 +127,42 @@ final class Summarizer {
     for (int selector : leading) {
       lossy |= !writeSelector(selector, fragment.sure(selector));
     }
-    // Exact selectors imply every other piece. A member's summary need only bound the index, and a
-    // witness is a whole match but for one check.
+    if (lossy && task.getWithClaims() && claims.findClaim()) {
+      return finishWithClaim();
+    }
+    // Exact selectors imply every other piece, and a member's summary need only bound the index.
     if (lossy && judge.isSureMember()) {
       Runs start = sweeps.fresh().add(judge.sureIndex(), judge.sureIndex());
       summaryCodec.write(summary, plan.indexPiece(), start);
-    } else if (lossy && !(plan.hasNegation() && writeWitnesses())) {
+    } else if (lossy && fragment.seeksSharedMatches()) {
       chainPieces.find(chainPieceWriter);
     }
     return finishSummary();
   }
 
-  /** Adds the instants of a match that only another site's negated event could undo. */
-  private boolean writeWitnesses() {
-    if (!witnesses.findWitnesses()) {
-      return false;
-    }
-    for (int selector : leading) {
-      Runs instants = fragment.sure(selector);
-      if (!fitsExactly(instants)) {
-        Runs used = sweeps.intersect(instants, witnesses.of(selector));
-        summaryCodec.write(summary, selector, sweeps.cover(used, MAX_WITNESS_INSTANTS));
+  /**
+   * Adds the times at which no other site may have an instant, if the patient is to be a member.
+   */
+  private int finishWithClaim() {
+    claim.clear();
+    summaryCodec.start();
+    int selectors = 0;
+    for (int selector = 0; selector < plan.selectors().size(); selector++) {
+      if (!claims.of(selector).isEmpty() && fragment.possible(selector) == Runs.ALWAYS) {
+        Runs toBeEmpty = sweeps.subtract(claims.of(selector), fragment.sure(selector));
+        summaryCodec.write(claim, selector, toBeEmpty);
+        selectors |= plan.trackingBit(selector);
       }
     }
-    return true;
+    if (claim.size() == 0) {
+      return Outcome.IN;
+    }
+    details.writeUnsigned(4L * summary.size() + Outcome.WITH_CLAIM).write(summary);
+    details.writeByte(selectors).writeUnsigned(claim.size()).write(claim);
+    return Outcome.DETAILS;
   }
 
-  private int refine(int patient, ByteSource focus) {
-    fragment.moveTo(patient, 0);
+  private int refine(ByteSource focus) {
     int length = focus.readInt();
     int end = focus.position() + length;
     startSummary();
@@ -160,15 +196,11 @@ final class Summarizer {
     summaryCodec.start();
   }
 
-  /** K runs reveal 2K instants, so as many go as they are. */
-  private boolean fitsExactly(Runs instants) {
-    return instants.size() <= 2L * task.getMaxRuns();
-  }
-
   /** Returns whether nothing was lost. */
   private boolean writeSelector(int selector, Runs instants) {
     int maxRuns = task.getMaxRuns();
-    if (fitsExactly(instants)) {
+    // K runs reveal 2K instants, so as many go as they are.
+    if (instants.size() <= 2L * maxRuns) {
       summaryCodec.write(summary, selector, instants);
       return true;
     }
@@ -193,7 +225,7 @@ final class Summarizer {
     if (summary.size() == 0) {
       return Outcome.NOTHING;
     }
-    details.writeUnsigned(2L * summary.size()).write(summary);
+    details.writeUnsigned(4L * summary.size()).write(summary);
     return Outcome.DETAILS;
   }
 }

@@ -6,6 +6,8 @@ import com.google.protobuf.CodedInputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.Objects;
 
 /** Reads what a {@link ByteSink} wrote. Reading past the end throws. */
 public final class ByteSource {
@@ -36,6 +38,12 @@ public final class ByteSource {
 
   public int readByte() {
     return bytes[position++] & 0xff;
+  }
+
+  public byte[] readBytes(int length) {
+    Objects.checkFromIndexSize(position, length, bytes.length);
+    position += length;
+    return Arrays.copyOfRange(bytes, position - length, position);
   }
 
   public boolean readFlag() {

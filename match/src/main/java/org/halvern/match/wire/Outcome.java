@@ -12,10 +12,13 @@ public final class Outcome {
   public static final int IN = 2;
 
   /**
-   * Details follow: an even number, twice the length of the summary after it; or an odd one, twice
-   * a decided depth plus one, then the index instant if the patient is a member and it is wanted.
+   * Details follow. An odd number is twice a decided depth plus one, then the index instant if the
+   * patient is a member and it is wanted. An even one is four times the length of the summary after
+   * it, plus {@link #WITH_CLAIM} if a claim follows that.
    */
   public static final int DETAILS = 3;
+
+  public static final int WITH_CLAIM = 2;
 
   private Outcome() {}
 

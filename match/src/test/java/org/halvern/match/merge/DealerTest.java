@@ -111,7 +111,7 @@ class DealerTest {
   private static List<ShareRequest> deal(Network network, RoaringBitmap wanted, int shares) {
     Holders holders = new Holders(PLAN, network, Set.of());
     for (String site : network.siteNames()) {
-      holders.add(site, 0, RoaringBitmap.bitmapOfRange(0, network.patientCount(site)), 1);
+      holders.add(site, 0, RoaringBitmap.bitmapOfRange(0, network.patientCount(site)));
     }
     return new Dealer(network, wanted)
         .deal(PLAN, holders, ShareRequest.getDefaultInstance(), shares);

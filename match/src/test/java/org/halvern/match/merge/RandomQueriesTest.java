@@ -46,7 +46,8 @@ class RandomQueriesTest {
       String text = new QueryGenerator(seed).next();
       List<SiteEvent> events =
           new TimelineGenerator(seed).patients(seed % 25 == 0 ? 200 : 30, SITES);
-      return new Trial(seed, text, TinyDomain.parse(text), events, new MemoryNetwork(events));
+      MemoryNetwork network = new MemoryNetwork(events).thrifty(seed % 7 < 4);
+      return new Trial(seed, text, TinyDomain.parse(text), events, network);
     }
 
     Verdicts run(boolean attrition, boolean index, Set<String> missing, int refinement) {

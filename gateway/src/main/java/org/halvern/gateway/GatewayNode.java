@@ -9,7 +9,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.halvern.gateway.admission.Admission;
 import org.halvern.gateway.admission.Congestion;
-import org.halvern.gateway.admission.MemoryBudget;
 import org.halvern.gateway.codes.CodeCensus;
 import org.halvern.gateway.codes.CodeRoutes;
 import org.halvern.gateway.codes.Vocabularies;
@@ -31,6 +30,7 @@ import org.halvern.node.NodeStatus;
 import org.halvern.node.auth.Permission;
 import org.halvern.node.config.Role;
 import org.halvern.node.http.Json;
+import org.halvern.node.work.MemoryBudget;
 import org.halvern.node.work.Scheduler;
 import org.halvern.workbench.Workbench;
 
@@ -78,7 +78,7 @@ public final class GatewayNode implements AutoCloseable {
     Gauge.builder(
             "halvern.gateway.sites.down", () -> health.downAmong(node.cluster().sites()).size())
         .register(metrics);
-    MemoryBudget memory = new MemoryBudget(settings.memoryBytes());
+    MemoryBudget memory = settings.newMemoryBudget();
     metrics.gauge("halvern.gateway.query.memory.bytes", memory, MemoryBudget::usedBytes);
     Congestion congestion = new Congestion(scheduler::hasRoom);
     siteCaller = new SiteCaller(node.rpcClient(), health, congestion, metrics);

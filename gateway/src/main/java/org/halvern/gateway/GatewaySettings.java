@@ -1,9 +1,11 @@
 package org.halvern.gateway;
 
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.halvern.gateway.admission.Admission;
 import org.halvern.match.merge.Refinement;
+import org.halvern.node.work.MemoryBudget;
 
 /**
  * A gateway's limits. docs/configuration.md lists the system properties that change them.
@@ -42,6 +44,15 @@ record GatewaySettings(
 
   Admission.Limits heavy() {
     return new Admission.Limits(2, heavyPlaces, queueLength);
+  }
+
+  MemoryBudget newMemoryBudget() {
+    return new MemoryBudget(
+        memoryBytes,
+        "the gateway is short of memory; try again shortly",
+        Optional.of(
+            "this query needs more than the %d MiB that the gateway has for queries; narrow it, or give the gateway a larger heap"
+                .formatted(memoryBytes >> 20)));
   }
 
   private static int positive(String property, int otherwise) {

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
-import org.halvern.gateway.admission.MemoryBudget;
 import org.halvern.gateway.privacy.Disclosure;
 import org.halvern.model.Refusal;
 import org.halvern.node.auth.Permission;
@@ -19,6 +18,7 @@ import org.halvern.node.http.ClientWatch;
 import org.halvern.node.http.HttpServer;
 import org.halvern.node.http.Json;
 import org.halvern.node.http.RequestBody;
+import org.halvern.node.work.MemoryBudget;
 
 /** The routes that take a query: to answer it, to export its cohort, or only to read it. */
 record QueryRoute(Coordinator coordinator, MemoryBudget memory, MeterRegistry metrics) {

@@ -13,6 +13,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
+import org.halvern.node.work.MemoryBudget;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

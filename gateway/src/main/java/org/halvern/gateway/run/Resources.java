@@ -1,9 +1,9 @@
 package org.halvern.gateway.run;
 
 import org.halvern.gateway.admission.Congestion;
-import org.halvern.gateway.admission.MemoryBudget;
 import org.halvern.gateway.sites.SiteCaller;
 import org.halvern.match.merge.Bands;
+import org.halvern.node.work.MemoryBudget;
 import org.halvern.node.work.Priority;
 import org.halvern.node.work.Scheduler;
 

@@ -10,6 +10,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Future;
@@ -18,6 +19,7 @@ import java.util.stream.IntStream;
 import org.halvern.gateway.admission.Admission.Limits;
 import org.halvern.gateway.admission.Admission.Ticket;
 import org.halvern.node.Deadline;
+import org.halvern.node.work.MemoryBudget;
 import org.halvern.node.work.Priority;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,7 +30,8 @@ class AdmissionTest {
   private static final Cost USUAL = new Cost(0, 1);
   private static final Cost HEAVY = new Cost(Priority.HEAVY_COST_NANOS, 15);
 
-  private final MemoryBudget memory = new MemoryBudget(10 << 20);
+  private final MemoryBudget memory =
+      new MemoryBudget(10 << 20, "short of memory", Optional.of("more than the 10 MiB"));
   private final MeterRegistry metrics = new SimpleMeterRegistry();
   private volatile boolean coresFree;
   private final Congestion congestion = new Congestion(_ -> coresFree);
@@ -266,30 +269,5 @@ class AdmissionTest {
     big.close();
     delayed.get();
     assertThat(memory.usedBytes()).isZero();
-  }
-
-  @Test
-  void largeAccountsLeaveAQuarterToSmallOnes() {
-    MemoryBudget budget = new MemoryBudget(6400);
-    budget.open().charge(4000);
-    MemoryBudget.Account second = budget.open();
-    second.charge(800);
-    assertThatThrownBy(() -> second.charge(1)).hasMessageContaining("short of memory");
-    for (int i = 0; i < 16; i++) {
-      budget.open().charge(100);
-    }
-    assertThat(budget.usedBytes()).isEqualTo(6400);
-  }
-
-  @Test
-  void oneTokensSlowRequestsLeaveMemoryForOthers() {
-    MemoryBudget budget = new MemoryBudget(1000);
-    MemoryBudget.Account first = budget.openFor("greedy");
-    first.charge(200);
-    MemoryBudget.Account second = budget.openFor("greedy");
-    assertThatThrownBy(() -> second.charge(100)).hasMessageContaining("whole share");
-    budget.openFor("other").charge(400);
-    first.close();
-    second.charge(350);
   }
 }

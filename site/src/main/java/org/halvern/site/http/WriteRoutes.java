@@ -7,6 +7,7 @@ import java.io.CharConversionException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.halvern.formats.EventStream;
 import org.halvern.formats.EventStreamReader;
 import org.halvern.model.Refusal;
@@ -14,6 +15,7 @@ import org.halvern.node.NodeContext;
 import org.halvern.node.auth.Permission;
 import org.halvern.node.http.Json;
 import org.halvern.node.http.RequestBody;
+import org.halvern.node.work.MemoryBudget;
 import org.halvern.replication.Replica;
 import org.halvern.site.write.BulkLoader;
 import org.halvern.site.write.Correction;
@@ -51,7 +53,11 @@ public final class WriteRoutes {
     this.writer = writer;
     this.loader = loader;
     this.replica = replica;
-    this.memory = new MemoryBudget(memoryBytes);
+    this.memory =
+        new MemoryBudget(
+            memoryBytes,
+            "this replica is overloaded with writes; send the same request again shortly",
+            Optional.empty());
     this.loads = new LongJobs("load", loadsAtOnce);
   }
 
@@ -63,8 +69,8 @@ public final class WriteRoutes {
   }
 
   private void write(Context request) throws IOException {
-    try (MemoryBudget.Share share = memory.open()) {
-      WriteRequest body = read(request, share);
+    try (MemoryBudget.Account account = memory.open()) {
+      WriteRequest body = read(request, account);
       body.correction().ifPresent(this::checkSites);
       replica.requireRoom();
       Receipt receipt =
@@ -79,12 +85,14 @@ public final class WriteRoutes {
     }
   }
 
-  private static WriteRequest read(Context request, MemoryBudget.Share share) throws IOException {
+  private static WriteRequest read(Context request, MemoryBudget.Account account)
+      throws IOException {
     try {
-      share.add(HEAP_BYTES_PER_REQUEST);
-      return WriteRequest.parse(RequestBody.open(request, WriteRequest.MAX_BODY_BYTES), share::add);
+      account.charge(HEAP_BYTES_PER_REQUEST);
+      return WriteRequest.parse(
+          RequestBody.open(request, WriteRequest.MAX_BODY_BYTES), account::charge);
     } catch (Refusal | JsonProcessingException | CharConversionException refused) {
-      share.close();
+      account.close();
       RequestBody.skip(request, 4 * WriteRequest.MAX_BODY_BYTES);
       throw refused;
     }

@@ -1,6 +1,7 @@
-package org.halvern.gateway.admission;
+package org.halvern.node.work;
 
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.halvern.model.Refusal;
@@ -14,11 +15,20 @@ public final class MemoryBudget {
   private static final int LARGE_PART = 64;
 
   private final long limitBytes;
+  private final String shortage;
+  private final Optional<String> tooLarge;
   private final AtomicLong largeBytes = new AtomicLong();
   private final AtomicLong usedBytes = new AtomicLong();
   private final Map<String, AtomicLong> usedBytesByToken = new ConcurrentHashMap<>();
 
-  public MemoryBudget(long limitBytes) {
+  /**
+   * @param shortage what a request is told if others hold what it needs
+   * @param tooLarge what it is told if it needs more than there is. Without this, a request that is
+   *     alone may overdraw, so its size must have some other limit that the heap allows for.
+   */
+  public MemoryBudget(long limitBytes, String shortage, Optional<String> tooLarge) {
+    this.shortage = shortage;
+    this.tooLarge = tooLarge;
     this.limitBytes = limitBytes;
   }
 
@@ -44,12 +54,12 @@ public final class MemoryBudget {
   }
 
   /** Whether more than half is in use, so that heavy work had better wait. */
-  boolean isTight() {
+  public boolean isTight() {
     return usedBytes.get() > limitBytes / 2;
   }
 
   /** Whether even light work had better wait. */
-  boolean isNearlySpent() {
+  public boolean isNearlySpent() {
     return usedBytes.get() > limitBytes - limitBytes / 8;
   }
 
@@ -80,19 +90,18 @@ public final class MemoryBudget {
       if (others > 0 && others + heldBytes + bytes > limitBytes / 4) {
         throw new Refusal(
             Refusal.Kind.UNAVAILABLE,
-            "this token's requests hold its whole share of the gateway's memory; try again shortly");
+            "this token's requests hold its whole share of this node's memory; try again shortly");
       }
       long otherLarge = largeBytes.get() - largePart(heldBytes);
       long large = largePart(heldBytes + bytes);
       boolean crowds = large > 0 && otherLarge > 0 && otherLarge + large > limitBytes / 4 * 3;
-      if (usedBytes.addAndGet(bytes) > limitBytes || crowds) {
+      long used = usedBytes.addAndGet(bytes);
+      boolean mayOverdraw = tooLarge.isEmpty() && used == heldBytes + bytes;
+      if ((used > limitBytes && !mayOverdraw) || crowds) {
         usedBytes.addAndGet(-bytes);
         throw new Refusal(
             Refusal.Kind.UNAVAILABLE,
-            heldBytes + bytes > limitBytes
-                ? "this query needs more than the %d MiB that the gateway has for queries; narrow it, or give the gateway a larger heap"
-                    .formatted(limitBytes >> 20)
-                : "the gateway is short of memory; try again shortly");
+            heldBytes + bytes > limitBytes ? tooLarge.orElse(shortage) : shortage);
       }
       largeBytes.addAndGet(large - largePart(heldBytes));
       tokenBytes.addAndGet(bytes);

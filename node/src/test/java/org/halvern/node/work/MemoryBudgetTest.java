@@ -1,0 +1,51 @@
+package org.halvern.node.work;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class MemoryBudgetTest {
+  private static MemoryBudget strict(long limitBytes) {
+    return new MemoryBudget(limitBytes, "short of memory", Optional.of("too large"));
+  }
+
+  @Test
+  void onlyARequestThatIsAloneMayOverdrawAndOnlyWhereThatIsAllowed() {
+    assertThatThrownBy(() -> strict(1000).open().charge(1001)).hasMessage("too large");
+    MemoryBudget lenient = new MemoryBudget(1000, "short of memory", Optional.empty());
+    try (MemoryBudget.Account other = lenient.open()) {
+      other.charge(1);
+      assertThatThrownBy(() -> lenient.open().charge(1001)).hasMessage("short of memory");
+    }
+    lenient.open().charge(5000);
+    assertThatThrownBy(() -> lenient.open().charge(1)).hasMessage("short of memory");
+    assertThat(lenient.usedBytes()).isEqualTo(5000);
+  }
+
+  @Test
+  void largeAccountsLeaveAQuarterToSmallOnes() {
+    MemoryBudget budget = strict(6400);
+    budget.open().charge(4000);
+    MemoryBudget.Account second = budget.open();
+    second.charge(800);
+    assertThatThrownBy(() -> second.charge(1)).hasMessageContaining("short of memory");
+    for (int i = 0; i < 16; i++) {
+      budget.open().charge(100);
+    }
+    assertThat(budget.usedBytes()).isEqualTo(6400);
+  }
+
+  @Test
+  void oneTokensSlowRequestsLeaveMemoryForOthers() {
+    MemoryBudget budget = strict(1000);
+    MemoryBudget.Account first = budget.openFor("greedy");
+    first.charge(200);
+    MemoryBudget.Account second = budget.openFor("greedy");
+    assertThatThrownBy(() -> second.charge(100)).hasMessageContaining("whole share");
+    budget.openFor("other").charge(400);
+    first.close();
+    second.charge(350);
+  }
+}

@@ -23,6 +23,31 @@ A seed fixes the schedule but not the timing. "Replay" gives the command, and sa
 | A write that conflicted while parts waited was refused after 14.2 s, when its neighbours took 10.1 to 10.5 s. It got a second budget of 10 s. | `refuses-clearly`, on 8c240d4 | CI's seed on starved cores; a race | Fixed: one deadline for each request. |
 | Answers without a site known to be down took over 2 s. They queued for a second, and only then gave the site its 0.7 s to return. | `incomplete-soon`, on 51b01c4 | `checker/check long --first-seed 722 --seeds 1 --faults 36` | Fixed in d6420fd: that time runs from arrival. The seed then passed, on a larger machine. |
 | On one machine, `add-site` starts every stopped node, not only the new site's. It revived two replicas that had just been killed, outside the reach of later partitions, and the judge took their site's acknowledgments for ones without a majority. | `needs-majority`, seed 971 on 7899259 | `down --node a-1`, then `add-site` | Fixed in 3794ee8, with a test. The site had its majority and no other rule was broken, but the seed counts as failed. |
+| **Queries on a lost version waited to their deadline**, for as long as the restored site's new history was shorter than the lost one. | `incomplete-soon`, seed 1030 on 3794ee8 | Any seed with `--acts` has the wait; it is judged only while another site is down | Fixed in the ledger: [below](#two-late-answers-and-a-refusal). |
+| When a silent site was declared down, the next answers took up to 2.3 s. | `incomplete-soon`, seed 1016 on 3794ee8 | A partition of a whole site, with cold JVMs on few cores | The fallback now starts early: below. |
+| With two sites missing and the third slow, a query was refused at its 4 s deadline. | `stays-available`, seed 1016 on 3794ee8 | Needs all three faults at once | The same, and shares that wait make room: below. |
+
+## Two late answers and a refusal
+
+Seeds 1016 and 1030 were first put down to load and to a race in the gateway. Listing every answer around the violations, with its versions and its own timings, showed otherwise.
+
+**Seed 1030 was no race.** The late query had not been alone. Since an accepted loss 12 s before, nearly every query on a lost version above 200 had waited to its deadline, and the quick ones all named versions below 160.
+A replica says that it will never have a version once its own history has passed that position with another hash. Short of the position it cannot tell a lost version from one that it lags behind, and lag is awaited.
+The judge times an answer only while some site is known to be down, which is why one of about 30 such waits counted. On a site that gets few writes they would have gone on for good.
+Only an accepted loss moves a site back in the ledger, so the ledger now names the site whenever a snapshot's position is beyond its present one. The guess of a race came from neighbours that named the same missing sites and were quick; their versions had not been compared.
+
+**Seed 1016, the late answers.** A site fell silent, and for 5 s every query waited for it. A query began its fallback only after it had itself waited for two fifths of its time, so most had none.
+When the site was declared down, some 50 queries began theirs in the same tick, on JVMs 20 s old. The queries that came next queued for a second behind them. Each waiting query also pinged the site's replicas 25 times a second.
+But the gateway had known for 4 s that the site answered no pings. Such a site now stalls a run at once, so the fallbacks are spread over the wait, and queries share their pings.
+
+**Seed 1016, the refusal.** One site was cut off, a second was killed in mid-query, the third was 200 ms away, and the other gateway was paused. The fallback began with 2.3 s left.
+Its neighbours' had 6 to 12 shares, worked two at a time with two or three round trips each, which takes about that long. The refused query left no figures, so this is inferred.
+The earlier fallback gives it more time, and [shares that only wait](hedging-and-deadlines.md#shares-that-only-wait) no longer hold back the rest. Seed 204's refusal, above, may have been the same.
+
+Reading every wait for one that could outlast its reason found two more, which no seed had shown. Each has a test.
+
+- A share that was taken back from a slow gateway, and then refused here for want of memory, waited for that gateway but hid which sites it was waiting for. Had one of them gone down, the answer would have come only at the deadline.
+- A version that two replicas had lost was still awaited from the third while that one was paused.
 
 ## A leader checked against an old floor
 
@@ -61,10 +86,6 @@ The seed passed on b54c92c, at a lower load.
 
 Seed 204 on a8c847c had eight answers 1 to 2 s past their deadline, at 7 threads a core. Seed 303 on a8e4d6d had six, all within 2 s in which the recorder itself
 stood still, so there the lateness is probably the checker's. Both stand as failures; no limit was changed.
-
-On 3794ee8, seeds 1016 and 1030 had three late or refused answers between them ([docs/promises.md](../docs/promises.md#figures)), at about 2 threads a core and with no stall of the recorder.
-Load may explain 1016. It does not explain 1030: one query waited 8.9 s and named two missing sites, while others on that gateway named the same two within 0.2 s, so we suspect a race in the gateway.
-Neither was replayed. Before that, on one larger machine, 25 of 25 seeds had passed on 4b081cc (1,159 faults), and 24 of 25 on 7899259.
 
 ## How snapshots are rebuilt, and why
 

@@ -22,7 +22,23 @@ At first there were two named runs, and a change of health or a new stall replac
 and under overload a query still met its deadline with no answer. Replacing was the mistake: a run that is held up costs only memory, and may be about to finish.
 Now a query has one set of runs, keyed by their missing sites, of which at most three are going. A run is dropped only for a fuller answer, or to keep to that number.
 
+At first a site stalled a run only by that run's own wait. All the queries that a silent site held up then began their second runs [in the same moment](fault-bugs.md#two-late-answers-and-a-refusal).
+Now a site that has answered no ping for a second stalls every run at once.
+
 A gateway so starved that no run finishes still refuses. It could always answer at once by calling every site missing, but that would blame healthy sites.
+
+## Shares that only wait
+
+A gateway used to work on two shares of a query at once. With one site 500 ms away, each pair paid that site's round trips in turn, and [at full size](merge-at-full-size.md#a-burst-and-a-far-site) 15 of 67 wide queries missed their deadline.
+
+Starting all shares at once is what the queue had replaced: it holds the whole query in memory, and ties work to machines that may prove slow. Not counting a share once half of the sites have answered it would come to the same,
+since the small sites answer first and the large ones have most of the work. So a share is left out of the count when the sites that may still be *working* on it hold under a quarter of the patients, and a site over 100 ms away is taken not to be working.
+Those two were reasoned out, not built. Beyond two shares, a gateway also needs a free core and three quarters of its memory. Helpers report both with their news.
+
+With two gateways on real sockets, sites in memory, one site's calls delayed by 500 ms and 64 tiny shares, a query took 18.1 to 18.8 s with two shares at once, and 3.7 to 4.1 s with up to 16 (five runs each).
+That measures only the waves of round trips.
+
+A gateway that is lost may now have 16 shares, and merging them all here at once could exhaust the memory. So one dispatcher hands out every share, and those that it takes back wait under the same limit.
 
 ## What we got wrong: "down" is more than unreachable
 

@@ -25,9 +25,8 @@ public interface Timelines {
     long estimatedEvents();
 
     /**
-     * Sets bit p for each patient p of the range who has such an event. A few others may be set too
-     * (a retracted event, say), but value filters are applied. {@code fromPatient} is a multiple of
-     * 64, and no word outside the range is written.
+     * Sets bit p for exactly those patients p of the range who have such an event. {@code
+     * fromPatient} is a multiple of 64, and no word outside the range is written.
      */
     void markPatients(int fromPatient, int toPatient, long[] bits);
 

@@ -9,9 +9,6 @@ abstract class InstantSource {
   /** No patient below this has instants here, so that most small layers cost one comparison. */
   int nextPatient;
 
-  /**
-   * Appends, increasing and distinct, the instants of the patient at {@code index} of the list. It
-   * is worth reading the next {@code readAhead} patients, this one included, at once.
-   */
-  abstract void append(int index, int readAhead, LongArrayList instants);
+  /** Appends, increasing and distinct, the instants of the patient at {@code index} of the list. */
+  abstract void append(int index, LongArrayList instants);
 }

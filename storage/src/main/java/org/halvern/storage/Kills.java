@@ -196,6 +196,13 @@ final class Kills {
     return kills;
   }
 
+  /** The first block of [from, to) that has a kill, or {@code to}. */
+  int nextTouched(int from, int to) {
+    int end = Math.min(to, touchedBlocks.length * Long.SIZE);
+    int found = Bits.nextSet(touchedBlocks, from, end);
+    return found < end ? found : to;
+  }
+
   private boolean touches(int block) {
     return block >>> 6 < touchedBlocks.length && Bits.get(touchedBlocks, block);
   }

@@ -11,7 +11,7 @@ import org.halvern.model.Refusal;
 public record MemoryLimit(long machineBytes) {
   private static final double STORE_SHARE = 0.6;
   private static final double MERGE_SHARE = 0.1;
-  private static final double TIMELINE_BYTES_PER_EVENT = 5;
+  private static final double TIMELINE_BYTES_PER_EVENT = 5.6;
   private static final double LOCATOR_BYTES_PER_ROW = 2.5;
 
   /** In a container, the container's. */

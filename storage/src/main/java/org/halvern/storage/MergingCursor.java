@@ -4,41 +4,40 @@ import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntFunction;
 import org.halvern.model.Timelines;
-import org.jspecify.annotations.Nullable;
 
-/** Merges the layers that hold a patient, opening each segment when it reaches its range. */
+/** Merges the layers that hold a patient. */
 final class MergingCursor implements Timelines.Cursor {
-  private static final int FIRST_READ_AHEAD = 256;
-  private static final int MAX_READ_AHEAD = 2048;
-
-  /** Reading ahead stops paying once fewer than one in this many patients is really read. */
-  private static final int PATIENTS_PER_READ = 8;
-
   private final int[] patients;
-  private final List<SegmentView> segments;
-  private final IntFunction<@Nullable InstantSource> opener;
-  private InstantSource[] open;
-  private int nextSegment;
+  private final Timelines.Extent extent;
+  private final PostingsSource narrow;
+  private final boolean hasNarrow;
 
-  /** The first patient of the next segment. */
+  /** The segments that are read through a bitset, each opened when its range is reached. */
+  private final List<SegmentSelection> wide = new ArrayList<>();
+
+  private InstantSource[] open;
+  private int nextWide;
+
+  /** The first patient of the next wide segment. */
   private int reopenAt;
 
   private int index;
-  private int readAhead = FIRST_READ_AHEAD;
-  private int windowStart = -1;
-  private int readsInWindow;
 
   /** The segments come in the order of their first patients. */
   MergingCursor(
       int[] patients,
+      Timelines.Extent extent,
       List<TailHits> tails,
-      List<SegmentView> segments,
-      IntFunction<@Nullable InstantSource> opener) {
+      List<SegmentSelection> segments) {
     this.patients = patients;
-    this.segments = segments;
-    this.opener = opener;
+    this.extent = extent;
+    List<SegmentSelection> byPostings = new ArrayList<>();
+    for (SegmentSelection segment : segments) {
+      (segment.arePostingsCheaper(patients) ? byPostings : wide).add(segment);
+    }
+    narrow = new PostingsSource(byPostings, patients, extent);
+    hasNarrow = !byPostings.isEmpty();
     open = new InstantSource[tails.size()];
     Arrays.setAll(open, tail -> tails.get(tail).source(patients));
   }
@@ -46,14 +45,24 @@ final class MergingCursor implements Timelines.Cursor {
   @Override
   public void read(int patient, LongArrayList instants) {
     instants.elementsCount = 0;
-    advanceTo(patient);
+    int at = index;
+    while (patients[at] < patient) {
+      at++;
+    }
+    if (patients[at] != patient) {
+      throw new IllegalArgumentException("a cursor was asked about a patient out of turn");
+    }
+    index = at + 1;
+    if (hasNarrow) {
+      narrow.read(at, instants);
+    }
     if (patient >= reopenAt) {
       reopen(patient);
     }
     for (InstantSource source : open) {
       if (source.nextPatient <= patient) {
         int before = instants.elementsCount;
-        source.append(index, readAhead, instants);
+        source.append(at, instants);
         if (before > 0 && instants.elementsCount > before) {
           Sorted.merge(instants, before);
         }
@@ -61,32 +70,12 @@ final class MergingCursor implements Timelines.Cursor {
     }
   }
 
-  /** A late step of a long pattern is read for few of the patients, so it reads less far ahead. */
-  private void advanceTo(int patient) {
-    while (patients[index] < patient) {
-      index++;
-    }
-    if (patients[index] != patient) {
-      throw new IllegalArgumentException("a cursor was asked about a patient out of turn");
-    }
-    if (windowStart < 0) {
-      windowStart = index;
-    } else if (index - windowStart >= readAhead) {
-      boolean paid = readsInWindow * PATIENTS_PER_READ >= index - windowStart;
-      readAhead = Math.clamp(paid ? readAhead * 4L : readAhead / 8, 1, MAX_READ_AHEAD);
-      windowStart = index;
-      readsInWindow = 0;
-    }
-    readsInWindow++;
-  }
-
   private void reopen(int patient) {
     List<InstantSource> sources = new ArrayList<>(open.length + 1);
-    for (; nextSegment < segments.size() && moments().firstPatient <= patient; nextSegment++) {
-      InstantSource source = moments().lastPatient < patient ? null : opener.apply(nextSegment);
-      if (source != null) {
+    for (; nextWide < wide.size() && moments().firstPatient <= patient; nextWide++) {
+      if (moments().lastPatient >= patient) {
         // The segment opened last is usually the large one, and merging is cheapest with it first.
-        sources.addFirst(source);
+        sources.addFirst(wide.get(nextWide).bitsetSource(patients, extent));
       }
     }
     for (InstantSource source : open) {
@@ -95,10 +84,10 @@ final class MergingCursor implements Timelines.Cursor {
       }
     }
     open = sources.toArray(new InstantSource[0]);
-    reopenAt = nextSegment < segments.size() ? moments().firstPatient : Integer.MAX_VALUE;
+    reopenAt = nextWide < wide.size() ? moments().firstPatient : Integer.MAX_VALUE;
   }
 
   private Moments moments() {
-    return segments.get(nextSegment).segment.moments;
+    return wide.get(nextWide).moments;
   }
 }

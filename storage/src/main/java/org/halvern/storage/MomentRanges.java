@@ -3,41 +3,64 @@ package org.halvern.storage;
 /** A batch of asked patients who are in a segment, each with their range of its moments. */
 final class MomentRanges {
   /** Each patient's place in the cursor's list. */
-  int[] indexes = new int[0];
+  final int[] indexes;
 
-  int[] from = new int[0];
-  int[] to = new int[0];
+  final int[] from;
+  final int[] to;
   int size;
 
+  /** No patient of a later batch has a lower slot. */
   private int slot;
 
+  MomentRanges(int capacity) {
+    indexes = new int[capacity];
+    from = new int[capacity];
+    to = new int[capacity];
+  }
+
   /**
-   * Replaces the batch with patients from [first, end) of the list, stopping once they have {@code
-   * maxMoments}. Returns the first index that is not covered.
+   * Replaces the batch with the patients of the list from {@code first} on, who is not before the
+   * segment. Returns the first index that is not covered.
    */
-  int fill(Moments moments, int[] patients, int first, int end, int maxMoments) {
-    if (indexes.length < end - first) {
-      indexes = new int[end - first];
-      from = new int[end - first];
-      to = new int[end - first];
+  int fill(Moments moments, int[] patients, int first) {
+    int end = moments.dense ? findDense(moments, patients, first) : find(moments, patients, first);
+    for (int i = 0; i < size; i++) {
+      to[i] = moments.firstOf(from[i] + 1);
+      from[i] = moments.firstOf(from[i]);
     }
+    return end;
+  }
+
+  /** Leaves each patient's slot in {@link #from}. */
+  private int findDense(Moments moments, int[] patients, int first) {
+    int count = 0;
+    int limit = Math.min(indexes.length, patients.length - first);
+    for (; count < limit && patients[first + count] <= moments.lastPatient; count++) {
+      indexes[count] = first + count;
+      from[count] = patients[first + count] - moments.origin;
+    }
+    size = count;
+    return first + count;
+  }
+
+  /** The same for a segment that has few of the site's patients, so most of the list is passed. */
+  private int find(Moments moments, int[] patients, int first) {
     int count = 0;
     int index = first;
-    for (int total = 0;
-        index < end && total < maxMoments && patients[index] <= moments.lastPatient; ) {
-      slot = moments.slotAtOrAfter(patients[index], slot);
+    while (count < indexes.length
+        && index < patients.length
+        && patients[index] <= moments.lastPatient) {
+      if (moments.patientOf(slot) < patients[index]
+          && moments.patientOf(++slot) < patients[index]) {
+        slot = moments.slotAtOrAfter(patients[index], slot);
+      }
       int present = moments.patientOf(slot);
-      if (present == patients[index]) {
+      while (index < patients.length && patients[index] < present) {
+        index++;
+      }
+      if (index < patients.length && patients[index] == present) {
         indexes[count] = index++;
-        from[count] = moments.firstOf(slot);
-        to[count] = moments.firstOf(slot + 1);
-        total += to[count] - from[count];
-        count++;
-      } else {
-        // A small segment has few of the site's patients, so most of the list is passed over here.
-        while (index < end && patients[index] < present) {
-          index++;
-        }
+        from[count++] = slot;
       }
     }
     size = count;

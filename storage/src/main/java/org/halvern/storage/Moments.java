@@ -5,6 +5,7 @@ import org.halvern.storage.codec.Bits;
 import org.halvern.storage.codec.FlatColumn;
 import org.halvern.storage.codec.PackedColumn;
 import org.halvern.storage.codec.PackedColumnWriter;
+import org.halvern.storage.codec.Prefetcher;
 import org.halvern.storage.codec.Region;
 import org.halvern.storage.codec.SealedFileWriter;
 import org.halvern.storage.codec.Sections;
@@ -35,8 +36,6 @@ final class Moments {
   /** The patient of slot 0, if the segment is dense. */
   final int origin;
 
-  private final long timeOrigin;
-  private final long timeStep;
   private final Region patientOfSlot;
   private final Region firstMomentOfSlot;
   private final Region slotStarts;
@@ -49,13 +48,11 @@ final class Moments {
     lastPatient = (int) header[1];
     slots = (int) header[2];
     count = (int) header[3];
-    timeOrigin = header[4];
-    timeStep = header[5];
     patientOfSlot = sections.next();
     firstMomentOfSlot = sections.next();
     slotStarts = sections.next();
     rowsOfSlot = new PackedColumn(sections.next());
-    times = sections.nextFlattened();
+    times = sections.nextFlattened(header[4], header[5]);
     dense = patientOfSlot.size() == 0;
     origin = originOf(firstPatient);
   }
@@ -95,9 +92,10 @@ final class Moments {
     return firstMomentOfSlot.getInt(slot);
   }
 
-  int slotOf(int moment) {
+  int patientAt(int moment) {
     int at = (moment >>> 6) * SLOT_STARTS_BYTES;
-    return slotStarts.intAt(at + Long.BYTES) + Long.bitCount(slotStarts.longAt(at) << ~moment);
+    return patientOf(
+        slotStarts.intAt(at + Long.BYTES) + Long.bitCount(slotStarts.longAt(at) << ~moment));
   }
 
   int rowsOf(int slot) {
@@ -105,15 +103,21 @@ final class Moments {
   }
 
   long time(int moment) {
-    return timeOrigin + times.get(moment) * timeStep;
+    return times.get(moment);
   }
 
-  /** Writes the times of the first {@code size} moments to {@code out}. */
-  void times(int[] moments, int size, long[] out) {
-    times.gather(moments, size, out);
-    for (int i = 0; i < size; i++) {
-      out[i] = timeOrigin + out[i] * timeStep;
-    }
+  /** Writes the times of the first {@code size} moments to {@code out}, from {@code first} on. */
+  void times(int[] moments, int size, long[] out, int first) {
+    times.gather(moments, size, out, first);
+  }
+
+  /** Writes the times of the selected moments of [from, to), and returns the new end. */
+  int times(long[] selected, int from, int to, long[] out, int end) {
+    return times.select(selected, from, to, out, end);
+  }
+
+  void prefetchTimes(MomentRanges batch, Prefetcher prefetcher) {
+    times.prefetch(batch.from, batch.to, batch.size, prefetcher);
   }
 
   /** Collects moments in order. */

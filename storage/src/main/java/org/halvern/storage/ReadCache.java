@@ -16,7 +16,6 @@ final class ReadCache {
 
   enum Kind {
     RUNS,
-    SLOTS,
     MOMENTS,
     TAIL_HITS
   }

@@ -8,6 +8,7 @@ import java.util.function.IntUnaryOperator;
 import org.halvern.storage.codec.Bits;
 import org.halvern.storage.codec.PackedColumn;
 import org.halvern.storage.codec.PackedColumnWriter;
+import org.halvern.storage.codec.Prefetcher;
 import org.halvern.storage.codec.Region;
 import org.halvern.storage.codec.SealedFileWriter;
 import org.halvern.storage.codec.Sections;
@@ -55,34 +56,33 @@ final class Rollup {
     if (view.allLive) {
       return moments;
     }
-    MomentList dead = momentsOfDeadRows(view);
-    Arrays.sort(dead.moments, 0, dead.size);
-    for (int first = 0, end = 1; first < dead.size; first = end++) {
-      int moment = dead.moments[first];
-      while (end < dead.size && dead.moments[end] == moment) {
+    int[] dead = momentsOfDeadRows(view);
+    Arrays.sort(dead);
+    // Looked up in a loop of their own, the counts' cache misses overlap.
+    int[] rows = new int[dead.length];
+    Arrays.setAll(rows, i -> (int) rowsAt(dead[i]));
+    for (int first = 0, end = 1; first < dead.length; first = end++) {
+      int moment = dead[first];
+      while (end < dead.length && dead[end] == moment) {
         end++;
       }
-      if (end - first == rowsAt(moment)) {
+      if (end - first == rows[first]) {
         moments[moment >>> 6] &= ~(1L << moment);
       }
     }
     return moments;
   }
 
-  private MomentList momentsOfDeadRows(SegmentView view) {
-    var dead = new MomentList();
-    int from = view.segment.series.firstRow(firstSeries);
-    int to = view.segment.series.firstRow(endSeries);
-    for (int block = SegmentView.firstBlock(from);
-        block < SegmentView.endBlock(from, to);
-        block++) {
-      long lanes = ~view.live(block);
-      if (lanes != 0) {
-        lanes &= Bits.within(block, from, to);
-        dead.size = view.segment.postings.read(block, lanes, dead.room(Long.SIZE), dead.size);
-      }
+  private int[] momentsOfDeadRows(SegmentView view) {
+    Segment segment = view.segment;
+    var dead = new BlockLanes();
+    view.listDead(segment.series.firstRow(firstSeries), segment.series.firstRow(endSeries), dead);
+    segment.postings.prefetch(dead.blocks, dead.lanes, dead.size, new Prefetcher());
+    int[] moments = new int[dead.rowCount()];
+    for (int i = 0, count = 0; i < dead.size; i++) {
+      count = segment.postings.read(dead.blocks[i], dead.lanes[i], moments, count);
     }
-    return dead;
+    return moments;
   }
 
   private long rowsAt(int moment) {

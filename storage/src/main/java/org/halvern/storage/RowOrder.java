@@ -14,9 +14,6 @@ import org.halvern.storage.codec.OffHeap;
  * patient, a sort of each patient's times, and a stable counting sort by series.
  */
 final class RowOrder {
-  /** A series has a bitmap when that costs at most a byte for each of its rows. */
-  private static final int SLOTS_PER_ROW_FOR_BITMAP = 8;
-
   /** A segment is dense when at least one in this many of its slots would be used. */
   private static final int SLOTS_PER_PATIENT_IF_DENSE = 4;
 
@@ -127,7 +124,7 @@ final class RowOrder {
       for (SeriesTable.Draft series : sortedSeries) {
         nextRow[series.number] = firstRow;
         firstRow += series.rows;
-        if (series.rows >= Math.max(Long.BYTES, slots / SLOTS_PER_ROW_FOR_BITMAP)) {
+        if (SeriesTable.deservesBitmap(series.rows, slots)) {
           series.bitmap = new long[Bits.wordsFor(slots)];
           bitmaps[series.number] = series.bitmap;
         }

@@ -11,6 +11,7 @@ import java.util.function.IntConsumer;
 import org.halvern.storage.codec.IdColumn;
 import org.halvern.storage.codec.KeyIndex;
 import org.halvern.storage.codec.PackedColumn;
+import org.halvern.storage.codec.RunColumn;
 import org.halvern.storage.codec.Sections;
 import org.halvern.storage.codec.ValueColumn;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,10 @@ final class Segment extends RowSource {
   final Moments moments;
   final SeriesTable series;
   final PackedColumn postings;
+
+  /** Each row's patient, which spares queries a cache miss for each row that they scan. */
+  final RunColumn patients;
+
   final ValueColumn values;
   final List<Rollup> rollups;
 
@@ -66,7 +71,7 @@ final class Segment extends RowSource {
     idIndex = new KeyIndex(sections);
     revisions = new PackedColumn(sections.next());
 
-    queryBytes = sections.bytesLeft();
+    long storedQueryBytes = sections.bytesLeft();
     stampRange = sections.nextNumbers();
     births = new PackedColumn(sections.next());
     foldedKills = new FoldedKills(sections);
@@ -77,6 +82,8 @@ final class Segment extends RowSource {
     values = new ValueColumn(sections);
     rollups = Rollup.readAll(sections);
     rows = postings.size();
+    patients = new RunColumn(postings, moments::patientAt, sections.allocator());
+    queryBytes = storedQueryBytes + patients.bytes();
   }
 
   /** Opens a file that was just written. If it owns the file, the last release deletes it. */
@@ -176,10 +183,32 @@ final class Segment extends RowSource {
 
   @Override
   int patient(int row) {
-    return moments.patientOf(moments.slotOf((int) postings.get(row)));
+    return patients.get(row);
   }
 
   long time(int row) {
     return moments.time((int) postings.get(row));
+  }
+
+  /** A row of one series' [from, to) before which all rows are of lower patients. */
+  int rowBefore(int patient, int from, int to) {
+    return patient <= moments.firstPatient
+        ? from
+        : Math.max(from, lastWholeBlockBelow(patient, from, to) * PackedColumn.BLOCK);
+  }
+
+  /** A row of one series' [from, to] from which on all its rows are of higher patients. */
+  int rowAfter(int patient, int from, int to) {
+    if (patient >= moments.lastPatient) {
+      return to;
+    }
+    int firstAbove = lastWholeBlockBelow(patient + 1, from, to) + 1;
+    return firstAbove < to / PackedColumn.BLOCK ? firstAbove * PackedColumn.BLOCK : to;
+  }
+
+  /** A block that is shared with another series has a base that says nothing. */
+  private int lastWholeBlockBelow(int patient, int from, int to) {
+    return patients.lastBlockBelow(
+        Math.ceilDiv(from, PackedColumn.BLOCK), to / PackedColumn.BLOCK, patient);
   }
 }

@@ -2,6 +2,7 @@ package org.halvern.storage;
 
 import org.halvern.storage.codec.Bits;
 import org.halvern.storage.codec.PackedColumn;
+import org.halvern.storage.codec.Prefetcher;
 import org.halvern.storage.codec.ValueColumn;
 
 /** A segment at one version. It answers for a block of 64 rows at a time, one bit a row. */
@@ -36,6 +37,25 @@ final class SegmentView {
     return seesAllBirths ? live : live & born(block);
   }
 
+  /** Replaces the list by the rows of [from, to) that are not live. */
+  void listDead(int from, int to, BlockLanes dead) {
+    dead.size = 0;
+    int end = endBlock(from, to);
+    for (int block = nextDoubtful(firstBlock(from), end);
+        block < end;
+        block = nextDoubtful(block + 1, end)) {
+      long lanes = ~live(block) & Bits.within(block, from, to);
+      if (lanes != 0) {
+        dead.add(block, lanes);
+      }
+    }
+  }
+
+  /** The first block of [from, to) that may have a row that is not live, or {@code to}. */
+  private int nextDoubtful(int from, int to) {
+    return seesAllBirths && !hasFoldedKills ? kills.nextTouched(from, to) : from;
+  }
+
   private long born(int block) {
     long oldest = segment.adoptedAt() + segment.births.base(block);
     if (visibility.seesAll(oldest, oldest + segment.births.spread(block))) {
@@ -52,7 +72,12 @@ final class SegmentView {
 
   /** The live rows of a block, of those in [fromRow, toRow), that pass the filter. */
   long accepted(EventFilter filter, int block, int fromRow, int toRow) {
-    long lanes = Bits.within(block, fromRow, toRow) & live(block);
+    return accepted(filter, block, Bits.within(block, fromRow, toRow));
+  }
+
+  /** The live rows of a block, of the given ones, that pass the filter. */
+  long accepted(EventFilter filter, int block, long given) {
+    long lanes = given & live(block);
     return filter == EventFilter.Constant.ALL ? lanes : passing(filter, block, lanes);
   }
 
@@ -85,7 +110,15 @@ final class SegmentView {
 
   /** A new bitset of the moments that have an accepted row of the runs. */
   long[] moments(SeriesRuns runs) {
+    for (Rollup rollup : segment.rollups) {
+      if (runs.seriesCount() == rollup.endSeries - rollup.firstSeries
+          && runs.takesAllOf(rollup.firstSeries, rollup.endSeries)) {
+        return rollup.liveMoments(this);
+      }
+    }
     long[] selected = new long[Bits.wordsFor(segment.moments.count)];
+    var scan = new BlockScan((_, rows, prefetcher) -> setMoments(rows, prefetcher, selected));
+    scan.start(this, null);
     for (int run = 0; run < runs.size(); run++) {
       EventFilter filter = runs.filter(run);
       int first = runs.firstSeries(run);
@@ -93,7 +126,7 @@ final class SegmentView {
       for (int i = 0; filter == EventFilter.Constant.ALL && i < segment.rollups.size(); i++) {
         Rollup rollup = segment.rollups.get(i);
         if (first <= rollup.firstSeries && rollup.endSeries <= end) {
-          addMoments(filter, first, rollup.firstSeries, selected);
+          scan.addSeries(filter, first, rollup.firstSeries);
           long[] ofSystem = rollup.liveMoments(this);
           for (int word = 0; word < selected.length; word++) {
             selected[word] |= ofSystem[word];
@@ -101,16 +134,16 @@ final class SegmentView {
           first = rollup.endSeries;
         }
       }
-      addMoments(filter, first, end, selected);
+      scan.addSeries(filter, first, end);
     }
+    scan.flush();
     return selected;
   }
 
-  private void addMoments(EventFilter filter, int firstSeries, int endSeries, long[] selected) {
-    int from = segment.series.firstRow(firstSeries);
-    int to = segment.series.firstRow(endSeries);
-    for (int block = firstBlock(from), end = endBlock(from, to); block < end; block++) {
-      segment.postings.setBits(block, accepted(filter, block, from, to), selected);
+  private void setMoments(BlockLanes rows, Prefetcher prefetcher, long[] selected) {
+    segment.postings.prefetch(rows.blocks, rows.lanes, rows.size, prefetcher);
+    for (int i = 0; i < rows.size; i++) {
+      segment.postings.setBits(rows.blocks[i], rows.lanes[i], selected);
     }
   }
 

@@ -63,6 +63,12 @@ final class SeriesRuns {
     return filters.get(run);
   }
 
+  /** Whether one run takes every row of the series in [first, end). */
+  boolean takesAllOf(int first, int end) {
+    int run = Sorted.lowerBound(endSeries.buffer, size(), end);
+    return run < size() && firstSeries(run) <= first && filter(run) == EventFilter.Constant.ALL;
+  }
+
   int seriesCount() {
     return seriesCount;
   }

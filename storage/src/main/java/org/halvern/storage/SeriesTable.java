@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class SeriesTable {
+  /** A series has a bitmap when that costs at most a byte for each of its rows. */
+  private static final int SLOTS_PER_ROW_FOR_BITMAP = 8;
+
   final TextColumn codes;
   private final TextLookup codeLookup;
   private final TextColumn units;
@@ -98,16 +101,20 @@ final class SeriesTable {
     return (int) bitmapsBefore.get(series);
   }
 
-  boolean hasBitmap(int series) {
-    return bitmapsBefore(series + 1) > bitmapsBefore(series);
+  /** Whether a series of so many rows has a bitmap, in a segment of so many slots. */
+  static boolean deservesBitmap(int rows, int slots) {
+    return rows >= Math.max(Long.BYTES, slots / SLOTS_PER_ROW_FOR_BITMAP);
   }
 
-  /** Adds a bitmap's slots to {@code slots}, which has one bit for each of the segment's. */
-  void orBitmap(int bitmap, long[] slots) {
-    int first = bitmap * slots.length;
-    for (int word = 0; word < slots.length; word++) {
-      slots[word] |= bitmaps.getLong(first + word);
-    }
+  /** Asking about its rows first spares most series two cache misses. */
+  boolean hasBitmap(int series, int slots) {
+    return deservesBitmap(firstRow(series + 1) - firstRow(series), slots)
+        && bitmapsBefore(series + 1) > bitmapsBefore(series);
+  }
+
+  /** The bitmaps follow one another, each with a bit for every slot, in whole words. */
+  long bitmapWord(int word) {
+    return bitmaps.getLong(word);
   }
 
   /** A series of a segment that is being built. */

@@ -1,6 +1,7 @@
 package org.halvern.storage;
 
 import com.carrotsearch.hppc.LongArrayList;
+import java.util.Arrays;
 
 /** Operations on sorted arrays that the JDK lacks. */
 final class Sorted {
@@ -24,8 +25,7 @@ final class Sorted {
       return;
     }
     // The added stretch, which is usually short, moves past the end and is merged in backwards.
-    list.ensureCapacity(size + added);
-    long[] values = list.buffer;
+    long[] values = room(list, added);
     System.arraycopy(values, split, values, size, added);
     int left = split - 1;
     int write = size;
@@ -39,5 +39,25 @@ final class Sorted {
     }
     System.arraycopy(values, write, values, left + 1, size - write);
     list.elementsCount = left + 1 + size - write;
+  }
+
+  /** The list's array, with room for this many more. */
+  static long[] room(LongArrayList list, int more) {
+    if (list.buffer.length - list.elementsCount < more) {
+      list.buffer =
+          Arrays.copyOf(list.buffer, Math.max(list.elementsCount + more, 2 * list.buffer.length));
+    }
+    return list.buffer;
+  }
+
+  static void sortDistinct(LongArrayList list) {
+    long[] values = list.buffer;
+    Arrays.sort(values, 0, list.elementsCount);
+    int size = Math.min(1, list.elementsCount);
+    for (int i = 1; i < list.elementsCount; i++) {
+      values[size] = values[i];
+      size += values[size] == values[size - 1] ? 0 : 1;
+    }
+    list.elementsCount = size;
   }
 }

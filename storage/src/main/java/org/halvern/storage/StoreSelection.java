@@ -1,5 +1,6 @@
 package org.halvern.storage;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.halvern.model.Timelines;
@@ -59,9 +60,13 @@ final class StoreSelection implements Timelines.Selection {
 
   @Override
   public void markPatients(int fromPatient, int toPatient, long[] bits) {
+    if (fromPatient >= toPatient) {
+      return;
+    }
+    var marker = new PatientMarker(fromPatient, toPatient, bits);
     for (int i = 0; i < segments.size() && momentsOf(i).firstPatient < toPatient; i++) {
       if (momentsOf(i).lastPatient >= fromPatient) {
-        in(i).markPatients(fromPatient, toPatient, bits);
+        in(i).markPatients(marker);
       }
     }
     tails.forEach(hits -> hits.markPatients(fromPatient, toPatient, bits));
@@ -69,8 +74,18 @@ final class StoreSelection implements Timelines.Selection {
 
   @Override
   public Timelines.Cursor cursor(int[] patients, Timelines.Extent extent) {
-    return new MergingCursor(
-        patients, tails, segments, segment -> in(segment).source(patients, extent));
+    List<SegmentSelection> asked = new ArrayList<>();
+    int last = patients.length == 0 ? -1 : patients[patients.length - 1];
+    for (int i = 0; i < segments.size() && momentsOf(i).firstPatient <= last; i++) {
+      Moments moments = momentsOf(i);
+      if (moments.lastPatient >= patients[0]
+          && patients[Sorted.lowerBound(patients, patients.length, moments.firstPatient)]
+              <= moments.lastPatient
+          && in(i).rows() > 0) {
+        asked.add(in(i));
+      }
+    }
+    return new MergingCursor(patients, extent, tails, asked);
   }
 
   private Moments momentsOf(int segment) {

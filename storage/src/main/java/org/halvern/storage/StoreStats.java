@@ -4,7 +4,7 @@ package org.halvern.storage;
  * The size of a store.
  *
  * @param rows stored revisions, superseded ones and retractions included
- * @param queryBytes the part of {@code diskBytes} that queries read
+ * @param queryBytes what queries read: part of {@code diskBytes}, and an index made in memory
  * @param compacting whether background compaction has work left
  * @param flushes how many tails were written out since the store was opened
  * @param compactions how many rewrites of segments have ended since then

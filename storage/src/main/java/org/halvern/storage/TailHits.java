@@ -60,7 +60,7 @@ final class TailHits {
       private int at = asked.length == 0 ? size : firstAtOrAfter(asked[0]);
 
       @Override
-      void append(int index, int readAhead, LongArrayList instants) {
+      void append(int index, LongArrayList instants) {
         int patient = asked[index];
         for (; patients[at] <= patient; at++) {
           if (patients[at] == patient) {

@@ -34,6 +34,16 @@ final class RandomData {
     contentSeed = random.nextLong();
   }
 
+  /** Few codes, so that series are long. */
+  RandomData(long seed, int patients) {
+    random = new SplittableRandom(seed);
+    this.patients = patients;
+    ids = 1;
+    codes = 8;
+    timeStep = 1;
+    contentSeed = 0;
+  }
+
   static String name(int patient) {
     return "p" + patient;
   }
@@ -64,11 +74,15 @@ final class RandomData {
     if (content.nextInt(8) == 0) {
       return Event.retraction(id, revision);
     }
+    return event(id, revision, content.nextInt(patients), content);
+  }
+
+  Event event(String id, long revision, int patient, SplittableRandom content) {
     return new Event(
         id,
         revision,
         false,
-        name(content.nextInt(patients)),
+        name(patient),
         code(content),
         time(content),
         content.nextInt(3) == 0 ? Double.NaN : value(content),

@@ -55,8 +55,7 @@ final class ViewCheck {
                 .collect(groupingBy(Event::code, mapping(Event::unit, toSet()))));
   }
 
-  private static void checkSelector(
-      StoreView view, List<Event> live, Selector selector, RandomData data) {
+  static void checkSelector(StoreView view, List<Event> live, Selector selector, RandomData data) {
     Map<Integer, SortedSet<Long>> expected =
         live.stream()
             .filter(event -> ModelStore.accepts(selector, event))
@@ -72,9 +71,8 @@ final class ViewCheck {
     long[] words = new long[(to + 63) / 64];
     selection.markPatients(from, to, words);
     BitSet marked = BitSet.valueOf(words);
-    assertThat(marked.get(from, to).cardinality()).isEqualTo(marked.cardinality());
-
-    assertThat(expected.keySet()).allMatch(p -> p < from || p >= to || marked.get(p));
+    assertThat(marked.stream().boxed().toList())
+        .isEqualTo(expected.keySet().stream().filter(p -> from <= p && p < to).sorted().toList());
     checkCursor(selection, expected, from, to, data);
   }
 

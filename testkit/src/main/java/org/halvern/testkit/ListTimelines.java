@@ -28,8 +28,7 @@ public final class ListTimelines implements Timelines {
       @Override
       public void markPatients(int from, int to, long[] bits) {
         for (int patient = from; patient < to; patient++) {
-          // Stores may mark too many, so this one does.
-          if (patient % 7 == 6 || accepted(patient, selector).findAny().isPresent()) {
+          if (accepted(patient, selector).findAny().isPresent()) {
             bits[patient >>> 6] |= 1L << patient;
           }
         }

@@ -55,6 +55,24 @@ public final class PackedColumn {
     return Bits.lowMask(width(layout(entry(block))));
   }
 
+  /** Brings the given lanes of the first {@code count} blocks into the cache. */
+  public void prefetch(int[] blocks, long[] lanes, int count, Prefetcher prefetcher) {
+    int[] offsets = prefetcher.offsets(3 * count);
+    for (int i = 0; i < count; i++) {
+      offsets[i] = entry(blocks[i]) + Long.BYTES;
+    }
+    prefetcher.load(memory, count);
+    for (int i = 0; i < count; i++) {
+      int layout = layout(entry(blocks[i]));
+      int first = (int) (bitOf(layout, Long.numberOfTrailingZeros(lanes[i])) >>> 3);
+      int last = (int) (bitOf(layout, Bits.widthOf(lanes[i]) - 1) >>> 3);
+      offsets[3 * i] = first;
+      offsets[3 * i + 1] = (first + last) >>> 1;
+      offsets[3 * i + 2] = last;
+    }
+    prefetcher.load(memory, 3 * count);
+  }
+
   /** Those of a block's given lanes whose numbers lie in [lowest, highest]. */
   public long lanesBetween(int block, long lanes, long lowest, long highest) {
     int entry = entry(block);
@@ -101,6 +119,33 @@ public final class PackedColumn {
       out[at++] = base + (int) memory.field(bit, mask);
     }
     return at;
+  }
+
+  /**
+   * Like {@link #read}, for numbers that are not negative, but leaves out any that equals the one
+   * before it. Returns the lanes that it wrote.
+   */
+  public long readDistinct(int block, long lanes, int[] out, int end) {
+    int entry = entry(block);
+    int base = (int) memory.longAt(entry);
+    int layout = layout(entry);
+    int width = width(layout);
+    long mask = Bits.lowMask(width);
+    long firstBit = bitOf(layout, 0);
+    long written = lanes;
+    int at = end;
+    int previous = -1;
+    for (long rest = lanes; rest != 0; rest &= rest - 1) {
+      long bit = firstBit + (long) Long.numberOfTrailingZeros(rest) * width;
+      int number = base + (int) memory.field(bit, mask);
+      if (number == previous) {
+        written ^= Long.lowestOneBit(rest);
+      } else {
+        out[at++] = number;
+        previous = number;
+      }
+    }
+    return written;
   }
 
   /** Writes all 64 numbers of a block to {@code out}. */

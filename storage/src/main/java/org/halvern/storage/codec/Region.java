@@ -50,6 +50,16 @@ public final class Region implements BitFields {
     return (buffer.getLong((int) (bitOffset >>> 3)) >>> (bitOffset & 7)) & mask;
   }
 
+  /**
+   * Loads the long at each offset {@code places[i] * scale >>> shift}. The fewer instructions this
+   * loop has, the more of its cache misses overlap: decoding in it made it twice as slow.
+   */
+  void gather(int[] places, int count, int scale, int shift, long[] out, int first) {
+    for (int i = 0; i < count; i++) {
+      out[first + i] = buffer.getLong((places[i] * scale) >>> shift);
+    }
+  }
+
   public void copyTo(int offset, byte[] target, int targetOffset, int length) {
     buffer.get(offset, target, targetOffset, length);
   }

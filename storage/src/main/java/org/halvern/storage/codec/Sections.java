@@ -2,6 +2,7 @@ package org.halvern.storage.codec;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SegmentAllocator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,15 +43,21 @@ public final class Sections {
     rest = copy(nextStart, bytesLeft());
   }
 
+  /** For what is derived from the sections, and lasts as long. */
+  public SegmentAllocator allocator() {
+    return (bytes, _) -> HugePages.allocate(arena, bytes);
+  }
+
   public Region next() {
     return new Region(nextInMemory());
   }
 
   /** The next section, a {@link PackedColumn} of numbers less than 2^56 apart, repacked. */
-  public FlatColumn nextFlattened() {
+  public FlatColumn nextFlattened(long origin, long step) {
     try (Arena brief = Arena.ofConfined()) {
       long bytes = ends[next] - nextStart;
-      return new FlatColumn(new PackedColumn(new Region(copy(advance(), bytes, brief))), arena);
+      return new FlatColumn(
+          new PackedColumn(new Region(copy(advance(), bytes, brief))), origin, step, allocator());
     }
   }
 

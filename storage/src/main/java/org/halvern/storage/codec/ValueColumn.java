@@ -49,6 +49,11 @@ public final class ValueColumn {
     return codes.lanesBetween(block, lanes, lowest, range.highestCodes[tag % HAS_GAPS]);
   }
 
+  /** Brings the given lanes of the first {@code count} blocks into the cache. */
+  public void prefetch(int[] blocks, long[] lanes, int count, Prefetcher prefetcher) {
+    codes.prefetch(blocks, lanes, count, prefetcher);
+  }
+
   private int tag(int block) {
     return tags.byteAt(block);
   }

@@ -68,7 +68,7 @@ final class ColumnsTest {
       assertThat(Arrays.stream(indexes).mapToLong(column::get).toArray()).isEqualTo(numbers);
       if (width < 56) {
         long[] gathered = new long[numbers.length];
-        new FlatColumn(column, arena).gather(indexes, indexes.length, gathered);
+        new FlatColumn(column, 0, 1, arena).gather(indexes, indexes.length, gathered, 0);
         assertThat(gathered).isEqualTo(numbers);
       }
     }

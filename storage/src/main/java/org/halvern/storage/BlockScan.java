@@ -1,0 +1,125 @@
+package org.halvern.storage;
+
+import org.halvern.storage.codec.Bits;
+import org.halvern.storage.codec.PackedColumn;
+import org.halvern.storage.codec.Prefetcher;
+import org.halvern.storage.codec.RankedSet;
+import org.halvern.storage.codec.RunColumn;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the live rows of a segment that pass a filter and belong to wanted patients. It takes each
+ * step for many blocks before the next, and prefetches what the step reads: a cache miss costs
+ * twenty times more alone than among others. For one thread.
+ */
+final class BlockScan {
+  /** Receives rows, in the order in which they were added. It may change their lanes. */
+  interface Taker {
+    void take(Segment segment, BlockLanes rows, Prefetcher prefetcher);
+  }
+
+  private static final int BLOCKS_PER_STEP = 512;
+
+  /** A series of no more rows is not worth searching. */
+  private static final int FEW_ROWS = 32 * PackedColumn.BLOCK;
+
+  final Prefetcher prefetcher = new Prefetcher();
+  private final BlockLanes rows = new BlockLanes();
+  private final Taker taker;
+  private EventFilter filter = EventFilter.Constant.ALL;
+  private SegmentView view;
+  private @Nullable RankedSet wanted;
+
+  @SuppressWarnings("NullAway.Init") // Every use begins with start.
+  BlockScan(Taker taker) {
+    this.taker = taker;
+  }
+
+  /** Turns to a segment, and to the given patients or else all. It ends with {@link #flush}. */
+  void start(SegmentView segment, @Nullable RankedSet patients) {
+    view = segment;
+    wanted = patients;
+  }
+
+  /** Adds the rows of the series in [first, end). */
+  void addSeries(EventFilter test, int first, int end) {
+    SeriesTable table = view.segment.series;
+    if (wanted == null) {
+      addRows(test, table.firstRow(first), table.firstRow(end));
+      return;
+    }
+    for (int series = first; series < end; series++) {
+      int from = table.firstRow(series);
+      int to = table.firstRow(series + 1);
+      if (to - from > FEW_ROWS) {
+        from = view.segment.rowBefore(wanted.first(), from, to);
+        to = view.segment.rowAfter(wanted.last(), from, to);
+      }
+      addRows(test, from, to);
+    }
+  }
+
+  void addRows(EventFilter test, int from, int to) {
+    if (!test.equals(filter)) {
+      flush();
+      filter = test;
+    }
+    int end = SegmentView.endBlock(from, to);
+    for (int first = SegmentView.firstBlock(from); first < end; ) {
+      int count = Math.min(end - first, BLOCKS_PER_STEP - rows.size);
+      rows.reserve(count);
+      int[] blocks = rows.blocks;
+      long[] lanes = rows.lanes;
+      int at = rows.size;
+      for (int i = 0; i < count; i++) {
+        blocks[at + i] = first + i;
+        lanes[at + i] = -1L;
+      }
+      lanes[at] = Bits.within(first, from, to);
+      first += count;
+      lanes[at + count - 1] = Bits.within(first - 1, from, to);
+      rows.size += count;
+      if (rows.size == BLOCKS_PER_STEP) {
+        flush();
+      }
+    }
+  }
+
+  void flush() {
+    if (rows.size > 0 && wanted != null) {
+      keepWanted(view.segment.patients, wanted);
+    }
+    if (rows.size > 0 && (filter != EventFilter.Constant.ALL || !view.allLive)) {
+      keepAccepted();
+    }
+    if (rows.size > 0) {
+      taker.take(view.segment, rows, prefetcher);
+    }
+    rows.size = 0;
+  }
+
+  private void keepWanted(RunColumn patients, RankedSet set) {
+    int[] blocks = rows.blocks;
+    long[] lanes = rows.lanes;
+    patients.prefetchDirectory(blocks, rows.size, prefetcher);
+    for (int i = 0; i < rows.size; i++) {
+      lanes[i] &= -set.countBetween(patients.base(blocks[i]), patients.ceiling(blocks[i])) >> 31;
+    }
+    rows.dropEmpty();
+    patients.prefetchNumbers(blocks, rows.size, prefetcher);
+    for (int i = 0; i < rows.size; i++) {
+      lanes[i] &= patients.lanesIn(blocks[i], set);
+    }
+    rows.dropEmpty();
+  }
+
+  private void keepAccepted() {
+    if (filter != EventFilter.Constant.ALL) {
+      view.segment.values.prefetch(rows.blocks, rows.lanes, rows.size, prefetcher);
+    }
+    for (int i = 0; i < rows.size; i++) {
+      rows.lanes[i] = view.accepted(filter, rows.blocks[i], rows.lanes[i]);
+    }
+    rows.dropEmpty();
+  }
+}

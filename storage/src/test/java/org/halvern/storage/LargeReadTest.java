@@ -1,0 +1,73 @@
+package org.halvern.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.halvern.model.Event;
+import org.halvern.model.query.Selector;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Reads series that are long enough to be searched, to have bitmaps with few dead rows, and to
+ * overflow a window of patients, none of which the model test's tiny segments are.
+ */
+final class LargeReadTest {
+  private static final StoreOptions OPTIONS = new StoreOptions(700, 200_000, 8 << 20, false);
+
+  @TempDir private Path folder;
+
+  @ParameterizedTest
+  @CsvSource({"1, 300, 330000", "2, 20000, 120000", "3, 400000, 60000"})
+  void readsWhatIsLiveAfterCorrections(long seed, int patients, int events) {
+    var data = new RandomData(seed, patients);
+    Map<String, Event> live = new LinkedHashMap<>();
+    for (int i = 0; i < events; i++) {
+      int patient = (int) ((long) i * patients / events);
+      boolean dense = data.random.nextInt(10) == 0;
+      live.put("e" + i, data.event("e" + i, 1, dense ? patient & -128 : patient, data.random));
+    }
+    try (EventStore store = EventStore.create(folder.resolve("work"), OPTIONS)) {
+      Fixtures.load(
+          store, 1, Fixtures.bulk(folder.resolve("bulk"), List.copyOf(live.values()), OPTIONS));
+      long stamp = 1;
+      for (int corrections : new int[] {events / 2000, events / 50}) {
+        List<Event> batch = correct(live, events, corrections, ++stamp, data);
+        assertThat(Fixtures.apply(store, stamp, batch)).isInstanceOf(Outcome.Applied.class);
+        store.maintenance().flush();
+        try (StoreView view = store.view(stamp, List.of())) {
+          List<Event> expected = List.copyOf(live.values());
+          ViewCheck.checkSelector(view, expected, new Selector.Prefix(""), data);
+          for (int i = 0; i < 15; i++) {
+            ViewCheck.checkSelector(view, expected, data.selector(i % 3), data);
+          }
+        }
+      }
+    }
+  }
+
+  /** Retracts or refiles neighbouring events, so that some patients lose all of a code. */
+  private static List<Event> correct(
+      Map<String, Event> live, int events, int count, long revision, RandomData data) {
+    Map<String, Event> batch = new LinkedHashMap<>();
+    while (batch.size() < count) {
+      for (int i = data.random.nextInt(events - 5), end = i + 5; i < end; i++) {
+        String id = "e" + i;
+        int patient = data.random.nextInt(data.patients);
+        boolean retracted = data.random.nextBoolean();
+        batch.put(
+            id,
+            retracted
+                ? Event.retraction(id, revision)
+                : data.event(id, revision, patient, data.random));
+      }
+    }
+    batch.forEach((id, event) -> live.compute(id, (_, _) -> event.deleted() ? null : event));
+    return new ArrayList<>(batch.values());
+  }
+}

@@ -51,7 +51,7 @@ final class Dealer {
             sites.size(),
             site -> {
               String name = sites.get(site);
-              Arrays.setAll(rows[site], _ -> new Rows(name));
+              Arrays.setAll(rows[site], _ -> new Rows(name, holders.loose(name)));
               boolean holdsAny = plan.hasUntracked() || common.getMissingSitesList().contains(name);
               long[][] tracked =
                   plan.tracked().stream()
@@ -130,11 +130,13 @@ final class Dealer {
   /** One share's patients at one site. */
   private static final class Rows {
     private final String site;
+    private final int loose;
     private final ByteSink bytes = new ByteSink();
     private int count;
     private int lastLocal;
 
-    Rows(String site) {
+    Rows(String site, int loose) {
+      this.loose = loose;
       this.site = site;
     }
 
@@ -147,6 +149,7 @@ final class Dealer {
     SitePresence finish() {
       return SitePresence.newBuilder()
           .setSite(site)
+          .setLoose(loose)
           .setRowCount(count)
           .setRows(bytes.toByteString())
           .build();

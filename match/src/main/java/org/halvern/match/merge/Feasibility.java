@@ -1,18 +1,14 @@
 package org.halvern.match.merge;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.halvern.match.plan.Condition;
 import org.halvern.match.plan.Node;
-import org.halvern.match.plan.Plan;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Who could meet a condition, judging only by who has which selectors anywhere. */
 final class Feasibility {
-  private static final int BYTES = 256;
 
   private final Map<Integer, RoaringBitmap> holders;
   private final RoaringBitmap everyone;
@@ -21,26 +17,6 @@ final class Feasibility {
   Feasibility(Map<Integer, RoaringBitmap> holders, RoaringBitmap everyone) {
     this.holders = holders;
     this.everyone = everyone;
-  }
-
-  /** For each byte of tracking bits, whether a patient who has just those could be in a stage. */
-  static boolean[] byHeld(Plan plan) {
-    Map<Integer, RoaringBitmap> holders = new HashMap<>();
-    for (int selector : plan.tracked()) {
-      holders.put(
-          selector,
-          RoaringBitmap.bitmapOf(
-              IntStream.range(0, BYTES)
-                  .filter(held -> (held & plan.trackingBit(selector)) != 0)
-                  .toArray()));
-    }
-    boolean[] feasible = new boolean[BYTES];
-    for (int held :
-        new Feasibility(holders, RoaringBitmap.bitmapOfRange(0, BYTES))
-            .of(plan.stages().getFirst())) {
-      feasible[held] = true;
-    }
-    return feasible;
   }
 
   RoaringBitmap of(Condition condition) {

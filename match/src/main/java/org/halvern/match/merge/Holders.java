@@ -29,6 +29,7 @@ final class Holders {
   private final Set<String> missing;
   private final Map<Holding, RoaringBitmap> bySite = new HashMap<>();
   private final Map<Integer, RoaringBitmap> anywhere = new ConcurrentHashMap<>();
+  private final Map<String, Integer> looseBySite = new HashMap<>();
   private final long[] counts;
   private final long[] events;
 
@@ -57,6 +58,15 @@ final class Holders {
           all.or(more);
           return all;
         });
+  }
+
+  /** Takes the tracking bits of selectors for which the site has named too many holders. */
+  void markLoose(String site, int bits) {
+    looseBySite.merge(site, bits, (all, more) -> all | more);
+  }
+
+  int loose(String site) {
+    return looseBySite.getOrDefault(site, 0);
   }
 
   /** Counts a patient once for each site. */

@@ -18,6 +18,9 @@ import org.halvern.match.wire.PieceCodec;
 final class Knowledge implements Bounds {
   private static final int FEW_INSTANTS = 16;
 
+  /** What stands for a selector of which only existence counts. Never written to. */
+  private static final Runs PRESENT = new Runs().add(PieceCodec.ORIGIN, PieceCodec.ORIGIN);
+
   private final Plan plan;
   private final int selectorCount;
   private final Sweeps sweeps = new Sweeps();
@@ -27,6 +30,7 @@ final class Knowledge implements Bounds {
   private final Pile[] reportedInstants;
   private final Pile[] reportedRuns;
   private final Runs focus = new Runs();
+  private int settled;
   private boolean knownToMissingSite;
   private boolean hasChainPieces;
 
@@ -42,16 +46,18 @@ final class Knowledge implements Bounds {
     Arrays.setAll(reportedInstants, _ -> new Pile(sweeps));
   }
 
-  /**
-   * Starts on a patient: surely nothing, and possibly anything of the selectors whose tracking bits
-   * some reachable site has set.
-   */
-  void reset(int held, boolean knownToMissingSite) {
+  /** Starts on a patient, knowing only what {@link Holdings} says. */
+  void reset(int held, int settled, boolean knownToMissingSite) {
     this.knownToMissingSite = knownToMissingSite;
+    this.settled = settled;
     sweeps.release(0);
     Arrays.fill(sure, Runs.NONE);
     for (int selector = 0; selector < selectorCount; selector++) {
       possible[selector] = (held & plan.trackingBit(selector)) != 0 ? Runs.ALWAYS : Runs.NONE;
+      if (isSettled(selector)) {
+        sure[selector] = PRESENT;
+        possible[selector] = PRESENT;
+      }
     }
     hasChainPieces = false;
   }
@@ -79,12 +85,19 @@ final class Knowledge implements Bounds {
   void close(int selector, Runs focus) {
     Runs instants = reportedInstants[selector].takeUnion();
     Runs runs = sweeps.union(instants, reportedRuns[selector].takeUnion());
+    if (isSettled(selector)) {
+      return; // Its sites may not have been asked.
+    }
     sure[selector] = sweeps.union(sure[selector], instants);
     Runs before = possible[selector];
     possible[selector] =
         focus == Runs.ALWAYS && before == Runs.ALWAYS
             ? runs
             : sweeps.union(sweeps.subtract(before, focus), sweeps.intersect(before, runs));
+  }
+
+  private boolean isSettled(int selector) {
+    return (settled & plan.trackingBit(selector)) != 0;
   }
 
   /** Whether the selectors are known in full, and have too few instants to be worth sparing. */

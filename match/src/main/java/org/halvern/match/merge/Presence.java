@@ -162,6 +162,7 @@ public final class Presence {
   private void take(List<Scatter.Job> jobs, List<Result> results, List<Integer> selectors) {
     for (int job = 0; job < jobs.size(); job++) {
       Result result = results.get(job);
+      holders.markLoose(jobs.get(job).site(), result.getLoose());
       for (int i = 0; i < result.getHoldersCount(); i++) {
         holders.add(jobs.get(job).site(), selectors.get(i), Bitmaps.read(result.getHolders(i)));
       }

@@ -12,7 +12,7 @@ import org.halvern.match.plan.Plan;
  */
 public record Refinement(List<Integer> maxRuns) {
   public static final int UNLIMITED = Integer.MAX_VALUE;
-  public static final Refinement DEFAULT = new Refinement(List.of(1, 8, 256, UNLIMITED));
+  public static final Refinement DEFAULT = new Refinement(List.of(1, 32, 256, UNLIMITED));
 
   /**
    * Runs that span years settle nothing about windows of minutes, and one run little about the

@@ -10,6 +10,10 @@ import org.halvern.match.wire.SitePresence;
 /** One site's patients in a share, in the order of their local numbers. */
 final class Roster {
   final String site;
+
+  /** The tracking bits that may be set for a patient who lacks the selector. */
+  final int loose;
+
   private final int[] locals;
 
   /** Network numbers at first. */
@@ -20,6 +24,7 @@ final class Roster {
 
   Roster(SitePresence presence, Network network) {
     site = presence.getSite();
+    loose = presence.getLoose();
     size = presence.getRowCount();
     checkArgument(size >= 0 && size <= presence.getRows().size(), "a damaged roster");
     locals = new int[size];

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -33,10 +32,7 @@ public final class ShareMerge {
   private final Slots slots;
   private final Roster[] rosters;
 
-  /** By slot, the tracking bits that at least one reachable site has set. */
-  private final byte[] heldOnce;
-
-  private final BitSet knownToMissingSite = new BitSet();
+  private final Holdings holdings;
   private final List<Stitcher.Round> rounds = new ArrayList<>();
   private long instantsRevealed;
 
@@ -64,12 +60,13 @@ public final class ShareMerge {
       roster.markPatients(patients);
     }
     slots = new Slots(plan, patients);
-    heldOnce = new byte[slots.count()];
+    network.workers().run(rosters.length, site -> rosters[site].takeSlots(slots));
+    holdings = new Holdings(plan, rosters, request.getMissingSitesList(), slots.count());
   }
 
   private ShareReply run() {
     List<Integer> maxRuns = new Refinement(request.getMaxRunsList()).maxRuns();
-    network.workers().run(rosters.length, site -> rosters[site].takeSlots(slots));
+    holdings.decide(slots);
     open(maxRuns.getFirst());
     int[] open = slots.open();
     for (int round = 1; open.length > 0; round++) {
@@ -90,37 +87,9 @@ public final class ShareMerge {
         .build();
   }
 
-  /** Rules out who lacks what a match needs. Returns the bits that several sites may hold. */
-  private byte[] compareSites() {
-    byte[] heldTwice = new byte[slots.count()];
-    for (Roster roster : rosters) {
-      boolean missing = request.getMissingSitesList().contains(roster.site);
-      for (int row = 0; row < roster.size(); row++) {
-        int slot = roster.slot(row);
-        if (missing) {
-          knownToMissingSite.set(slot);
-          heldTwice[slot] = -1;
-        } else {
-          heldTwice[slot] |= (byte) (heldOnce[slot] & roster.held(row));
-          heldOnce[slot] |= (byte) roster.held(row);
-        }
-      }
-      if (missing) {
-        roster.retainSlots(_ -> false);
-      }
-    }
-    boolean[] feasible = Feasibility.byHeld(plan);
-    for (int slot = 0; slot < slots.count(); slot++) {
-      if (!feasible[heldOnce[slot] & 0xff] && !knownToMissingSite.get(slot)) {
-        slots.decide(slot, 0, 0);
-      }
-    }
-    return heldTwice;
-  }
-
   /** Asks every site that may hold a leading selector, telling it what the others may hold. */
   private void open(int maxRuns) {
-    byte[] heldTwice = compareSites();
+
     int leading =
         request.getLeadingList().stream()
             .mapToInt(plan::trackingBit)
@@ -135,10 +104,11 @@ public final class ShareMerge {
             (roster, questions) -> {
               for (int row = 0; row < roster.size(); row++) {
                 int slot = roster.slot(row);
-                if ((roster.held(row) & leading) != 0 && slots.isOpen(slot)) {
+                int held = roster.held(row);
+                if ((held & leading & ~holdings.settled(slot)) != 0 && slots.isOpen(slot)) {
                   questions
-                      .add(roster.local(row), slot, roster.held(row))
-                      .writeByte(heldTwice[slot] | (heldOnce[slot] & ~roster.held(row)));
+                      .add(roster.local(row), slot, held)
+                      .writeByte(holdings.elsewhere(slot, held));
                 }
               }
             });
@@ -218,13 +188,13 @@ public final class ShareMerge {
   }
 
   private void stitch(int[] open, int from, int end, Stitcher.Doubts doubts) {
-    Stitcher stitcher = new Stitcher(plan, request, rounds, slots);
+    Stitcher stitcher = new Stitcher(plan, request, rounds, slots, holdings);
     for (int i = from; i < end; i++) {
       if (i % READ_AHEAD_PATIENTS == 0) {
         Cancellation.check();
         stitcher.readAhead(open, i, Math.min(end, i + READ_AHEAD_PATIENTS));
       }
-      stitcher.stitch(open[i], heldOnce[open[i]], knownToMissingSite.get(open[i]), doubts);
+      stitcher.stitch(open[i], doubts);
     }
   }
 }

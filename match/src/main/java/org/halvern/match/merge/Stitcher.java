@@ -29,6 +29,7 @@ final class Stitcher {
   private final Plan plan;
   private final List<Round> rounds;
   private final Slots slots;
+  private final Holdings holdings;
   private final boolean incomplete;
   private final boolean thrifty;
   private final int[] leading;
@@ -39,7 +40,8 @@ final class Stitcher {
   private final ByteSource in = new ByteSource(new byte[0]);
   private final ByteSink out = new ByteSink();
 
-  Stitcher(Plan plan, ShareRequest request, List<Round> rounds, Slots slots) {
+  Stitcher(Plan plan, ShareRequest request, List<Round> rounds, Slots slots, Holdings holdings) {
+    this.holdings = holdings;
     this.plan = plan;
     this.rounds = rounds;
     this.slots = slots;
@@ -59,7 +61,8 @@ final class Stitcher {
     }
   }
 
-  void stitch(int slot, int held, boolean knownToMissingSite, Doubts next) {
+  void stitch(int slot, Doubts next) {
+    boolean knownToMissingSite = holdings.isKnownToMissingSite(slot);
     Answers opening = rounds.getFirst().answers();
     if (opening.hasClaim(slot)) {
       if (!knownToMissingSite && followClaim(slot, next)) {
@@ -67,7 +70,7 @@ final class Stitcher {
       }
       opening.dropClaim(slot);
     }
-    knowledge.reset(held, knownToMissingSite);
+    knowledge.reset(holdings.anywhere(slot), holdings.settled(slot), knownToMissingSite);
     for (int round = 0; round < rounds.size(); round++) {
       take(round, slot);
     }

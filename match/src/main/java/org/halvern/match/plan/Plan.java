@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.stream.IntStream;
+import org.halvern.model.Timelines.Extent;
 import org.halvern.model.query.Cohort;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Selectors;
@@ -181,6 +182,14 @@ public final class Plan {
   /** The selector's bit in a byte of selectors. */
   public int trackingBit(int selector) {
     return trackingBits[selector];
+  }
+
+  /** The bits of the tracked selectors of which nothing counts but whether a patient has them. */
+  public int existenceBits() {
+    return tracked.stream()
+        .filter(selector -> usages.get(selector).extent() == Extent.EXISTENCE)
+        .mapToInt(this::trackingBit)
+        .sum();
   }
 
   /** The codes and prefixes that the plan names, each once, in a fixed order. */

@@ -98,9 +98,7 @@ public final class SiteWork {
         && events >= NEARLY_ALL_EVENTS_PER_PATIENT * task.getSitePatients();
   }
 
-  /**
-   * A bitmap may name too many, so a site says "everyone" where the truth is not worth its cost.
-   */
+  /** Where the truth is not worth its cost, a site says "everyone", and marks that as loose. */
   private Result presence(PresenceTask task) {
     checkArgument(
         0 <= task.getFromPatient()
@@ -116,8 +114,9 @@ public final class SiteWork {
     for (int selector : task.getSelectorsList()) {
       Timelines.Selection selection = selections.get(selector).get();
       long events = estimates.get(selector).get();
+      boolean loose = isHeldByNearlyAll(selector, events, task);
       RoaringBitmap holders = among;
-      if (!isHeldByNearlyAll(selector, events, task)) {
+      if (!loose) {
         long[] words = Bitmaps.wordsFor(task.getToPatient());
         selection.markPatients(task.getFromPatient(), task.getToPatient(), words);
         holders = RoaringBitmap.and(BitSetUtil.bitmapOf(words), among);
@@ -125,8 +124,10 @@ public final class SiteWork {
       if (plan.usage(selector).positive()) {
         positiveHolders += holders.getCardinality();
       } else if (holders.serializedSizeInBytes() > NEGATED_BYTES_PER_HOLDER * positiveHolders) {
+        loose = true;
         holders = among;
       }
+      result.setLoose(result.getLoose() | (loose ? plan.trackingBit(selector) : 0));
       result.addHolders(Bitmaps.write(holders));
     }
     return result.build();

@@ -160,6 +160,52 @@ class SummariesTest {
   }
 
   @Test
+  void presenceAloneSettlesWhoHasSomethingAndRevealsNoInstant() {
+    add("north", "A", 100);
+    add("south", "B", 7, 8);
+    Verdicts verdicts = run("\"A\" AND \"B\"");
+    assertThat(verdicts.memberCount()).isOne();
+    assertThat(verdicts.rounds()).isOne();
+    assertThat(verdicts.instantsRevealed()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500, 1, 3", "13, 0, 5"})
+  void aClaimStandsUnlessAnotherSiteHasAnInstantInIt(int dayOfX, int members, int mostRounds) {
+    add("north", "A", 0, 10, 100, 200);
+    add("north", "B", 15, 50, 150, 250);
+    add("south", "X", 5, dayOfX, 300);
+    Plan plan =
+        MemoryNetwork.plan(
+            ParsedQuery.parse("\"A\" THEN WITHIN 5 DAYS \"B\" AND NOT \"X\" BEFORE IT"),
+            false,
+            false);
+    Verdicts verdicts =
+        new MemoryNetwork(events).thrifty(true).run(plan, Refinement.DEFAULT, 1, Set.of());
+    assertThat(verdicts.memberCount()).isEqualTo(members);
+    assertThat(verdicts.rounds()).isLessThanOrEqualTo(mostRounds);
+  }
+
+  @Test
+  void anEarlierBirthAtAnotherSiteUndoesAClaim() {
+    add("north", "PERSON:birth", 0);
+    add("north", "A", 10, 100, 200);
+    add("south", "PERSON:birth", -1000);
+    add("south", "X", 500);
+    Plan plan =
+        MemoryNetwork.plan(
+            ParsedQuery.parse("\"A\" AND AGE < 1 AND NOT \"X\" WITHIN 5 DAYS BEFORE IT"),
+            false,
+            false);
+    assertThat(
+            new MemoryNetwork(events)
+                .thrifty(true)
+                .run(plan, Refinement.DEFAULT, 1, Set.of())
+                .memberCount())
+        .isZero();
+  }
+
+  @Test
   void aNegatedSelectorIsRevealedOnlyInsideItsWindow() {
     add("north", "A", 100);
     add("south", "X", 1, 2, 3, 99, 200, 201);
@@ -274,7 +320,7 @@ class SummariesTest {
 
   private static List<String> merged(Plan plan, List<byte[]> summaries) {
     Knowledge knowledge = new Knowledge(plan);
-    knowledge.reset(-1, false);
+    knowledge.reset(-1, 0, false);
     summaries.forEach(summary -> knowledge.take(new ByteSource(summary), summary.length));
     List<Runs> bounds = new ArrayList<>();
     for (int selector = 0; selector < plan.selectors().size(); selector++) {

@@ -44,9 +44,10 @@ But the gateway had known for 4 s that the site answered no pings. Such a site n
 Its neighbours' had 6 to 12 shares, worked two at a time with two or three round trips each, which takes about that long. The refused query left no figures, so this is inferred.
 The earlier fallback gives it more time, and [shares that only wait](hedging-and-deadlines.md#shares-that-only-wait) no longer hold back the rest. Seed 204's refusal, above, may have been the same.
 
-Reading every wait for one that could outlast its reason found two more, which no seed had shown. Each has a test.
+Reading every wait for one that could outlast its reason found three more, which no seed had shown. Each has a test.
 
 - A share that was taken back from a slow gateway, and then refused here for want of memory, waited for that gateway but hid which sites it was waiting for. Had one of them gone down, the answer would have come only at the deadline.
+- A share whose gateway was cut off from a site was taken back only as a straggler, and stragglers are not doubled under load. The answer could then name a site missing that the asking gateway could reach. A helper now says which awaited sites it cannot hear.
 - A version that two replicas had lost was still awaited from the third while that one was paused.
 
 ## A leader checked against an old floor

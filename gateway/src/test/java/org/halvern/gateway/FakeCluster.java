@@ -64,6 +64,9 @@ final class FakeCluster implements Snapshots, AutoCloseable {
   /** Gateways whose calls every site holds. */
   final Set<String> stalledGateways = ConcurrentHashMap.newKeySet();
 
+  /** Gateways whose pings no site answers. */
+  final Set<String> unheardGateways = ConcurrentHashMap.newKeySet();
+
   /** Gateways that stop for good when they are next given a share, as if paused. */
   final Set<String> frozenGateways = ConcurrentHashMap.newKeySet();
 
@@ -113,7 +116,12 @@ final class FakeCluster implements Snapshots, AutoCloseable {
     for (NodeConfig node : config.replicas(site)) {
       RpcServer server = new RpcServer(transport, node, () -> config);
       SiteMatcher matcher = new SiteMatcher();
-      server.handle(SiteCalls.PING, (_, _) -> pong(site));
+      server.handle(
+          SiteCalls.PING,
+          (_, call) ->
+              unheardGateways.contains(call.caller().name())
+                  ? new CompletableFuture<>()
+                  : pong(site));
       server.handleBlocking(SiteCalls.SUMMARIZE, (asked, call) -> summarize(matcher, asked, call));
       server.start();
       replicas.put(node.name(), server);

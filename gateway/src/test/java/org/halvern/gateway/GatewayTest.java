@@ -221,6 +221,23 @@ class GatewayTest {
   }
 
   @Test
+  void aGatewayThatCannotHearTheSitesLosesItsSharesWithoutHavingToStraggle() throws Exception {
+    awaitSecondGateway();
+    double before = shares("reassigned");
+    cluster.stalledGateways.add("gateway-2");
+    cluster.unheardGateways.add("gateway-2");
+    // No share of the first gateway ends, so it has none to compare with.
+    cluster.farSites.add("c");
+    CompletableFuture<Reply> reply =
+        cluster.submit(Map.of("query", QUERY, "members", true, "timeoutMs", 600_000));
+    while (shares("reassigned") == before) {
+      Thread.sleep(10);
+    }
+    cluster.farSites.clear();
+    assertExact(reply.join());
+  }
+
+  @Test
   void theShareOfAGatewayThatDiesInMidQueryIsReassigned() throws Exception {
     awaitSecondGateway();
     cluster.stalledGateways.add("gateway-2");

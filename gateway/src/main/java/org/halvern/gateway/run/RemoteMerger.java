@@ -58,6 +58,7 @@ final class RemoteMerger implements Merger.Helper {
     private final Background<ShareReply> call;
     private volatile long lastNewsNanos = startNanos;
     private volatile Map<String, Long> waits = Map.of();
+    private volatile List<String> quietSites = List.of();
     private volatile boolean givenUp;
 
     RemoteShare(ShareRequest share) {
@@ -79,6 +80,7 @@ final class RemoteMerger implements Merger.Helper {
     public boolean isLate(long ownShareNanos) {
       long now = System.nanoTime();
       return now - lastNewsNanos > slackNanos
+          || isCutOff()
           || (ownShareNanos >= 0
               && now - startNanos > STRAGGLER_FACTOR * ownShareNanos + slackNanos
               && hasSpareCores());
@@ -94,6 +96,12 @@ final class RemoteMerger implements Merger.Helper {
     @Override
     public void cancel() {
       call.thread().interrupt();
+    }
+
+    /** Whether it waits for a site that it cannot hear, though this gateway can. */
+    private boolean isCutOff() {
+      List<String> quietThere = quietSites;
+      return resources.sites().quietAmong(quietThere).size() < quietThere.size();
     }
 
     /** When every gateway is busy, shares are late because of that, and doubling one is no help. */
@@ -112,6 +120,7 @@ final class RemoteMerger implements Merger.Helper {
           news -> {
             lastNewsNanos = System.nanoTime();
             waits = news.getWaitNanosMap();
+            quietSites = news.getQuietSitesList();
             hasRoom = news.getHasRoom();
             pieces.add(news.getReplyPiece());
           });

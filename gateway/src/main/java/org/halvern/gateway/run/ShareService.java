@@ -4,6 +4,8 @@ import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.halvern.gateway.wire.ShareCall;
@@ -97,7 +99,9 @@ public final class ShareService {
       CompletableFuture<ShareReply> reply =
           Background.compute(() -> merge.merge(Plan.fromBytes(share.getPlan()), share));
       while (!Background.await(reply, NEWS_INTERVAL.toNanos())) {
-        news.accept(newsOf(priority).putAllWaitNanos(merge.waits()).build());
+        Map<String, Long> waits = merge.waits();
+        Set<String> quiet = resources.sites().quietAmong(waits.keySet());
+        news.accept(newsOf(priority).putAllWaitNanos(waits).addAllQuietSites(quiet).build());
       }
       ByteString bytes = reply.join().toByteString();
       for (int from = 0; from < bytes.size(); from += PIECE_BYTES) {

@@ -2,10 +2,12 @@ package org.halvern.gateway.sites;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.halvern.gateway.admission.Congestion;
 import org.halvern.node.rpc.RpcClient;
 
@@ -42,6 +44,11 @@ public final class SiteCaller {
   /** The round trip to the site's nearest replica that is up. */
   public long roundTripNanos(String site) {
     return SiteHealth.nearestNanos(health.replicas(site));
+  }
+
+  /** See {@link SiteWatch#quietAmong}. */
+  public Set<String> quietAmong(Collection<String> sites) {
+    return health.quietAmong(sites);
   }
 
   void count(Reason reason) {

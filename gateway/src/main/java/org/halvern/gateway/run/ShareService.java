@@ -30,7 +30,7 @@ import org.halvern.node.work.Priority;
 public final class ShareService {
   static final RpcMethod<ShareCall, ShareNews> MERGE =
       RpcMethod.streaming(
-          "gateway.v1/Merge",
+          "gateway.v2/Merge",
           Codec.sharing(ShareCall.parser()),
           Codec.sharing(ShareNews.parser()),
           Role.GATEWAY);

@@ -11,7 +11,7 @@ public final class SiteCalls {
   /** One round of a query, on one version of the site. */
   public static final RpcMethod<SummaryCall, SummaryReply> SUMMARIZE =
       RpcMethod.unary(
-          "summaries.v1/Summarize",
+          "summaries.v2/Summarize",
           Codec.sharing(SummaryCall.parser()),
           Codec.sharing(SummaryReply.parser()),
           Role.GATEWAY);
@@ -22,7 +22,7 @@ public final class SiteCalls {
    */
   public static final RpcMethod<byte[], Boolean> PING =
       RpcMethod.unary(
-          "summaries.v1/Ping",
+          "summaries.v2/Ping",
           Codec.BYTES,
           new Codec<>(serving -> new byte[] {(byte) (serving ? 1 : 0)}, reply -> reply[0] == 1),
           Role.GATEWAY);
@@ -30,7 +30,7 @@ public final class SiteCalls {
   /** The codes that one version of the site stores, as {@link StoredCodes}. */
   public static final RpcMethod<SummaryCall, SummaryReply> LIST_CODES =
       RpcMethod.unary(
-          "summaries.v1/ListCodes", SummaryCall.parser(), SummaryReply.parser(), Role.GATEWAY);
+          "summaries.v2/ListCodes", SummaryCall.parser(), SummaryReply.parser(), Role.GATEWAY);
 
   /** How a replica refuses a version that it will never have, as after a loss was accepted. */
   public static final Refusal.Kind NEVER_HERE = Refusal.Kind.CONFLICT;

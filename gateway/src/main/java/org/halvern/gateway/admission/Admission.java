@@ -2,7 +2,6 @@ package org.halvern.gateway.admission;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -25,16 +24,15 @@ import org.slf4j.LoggerFactory;
  *   <li><b>Few at once.</b> More than keep the cores busy only make all late together. A few are
  *       sure of a place, and more start only while there is no {@link Congestion}.
  *   <li><b>The cheapest first.</b> A query's cost is known only after its first round. If others
- *       are waiting then, it queues again. Heavy queries wait while light ones do.
+ *       are waiting then, it queues again. But it gives way only to those that arrive within its
+ *       {@linkplain Cost#handicapNanos handicap}, so that a steady stream of cheap ones cannot
+ *       starve it.
  *   <li><b>None in vain.</b> A query that could no longer finish is not started.
  * </ul>
  */
 public final class Admission {
   private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
   private static final long SHORTEST_POLL_NANOS = MILLISECONDS.toNanos(10);
-
-  /** A query that has waited this long goes before cheaper ones, but only one in that time. */
-  private static final long TURN_NANOS = SECONDS.toNanos(10);
 
   /** Fewer waiting queries than this are a chance of timing, and no backlog. */
   private static final int LEAST_BACKLOG = 3;
@@ -56,7 +54,6 @@ public final class Admission {
   private final Congestion congestion;
   private final Throughput throughput = new Throughput();
   private long lastAdmitNanos = System.nanoTime();
-  private long lastTurnNanos = System.nanoTime();
 
   public Admission(Limits light, Limits heavy, MemoryBudget memory, Congestion congestion) {
     this.light = new Lane("light", light);
@@ -120,24 +117,11 @@ public final class Admission {
   private void admit() {
     long now = now();
     lastAdmitNanos = now;
-    if (now - lastTurnNanos > TURN_NANOS && (giveTurn(heavy, now) || giveTurn(light, now))) {
-      lastTurnNanos = now;
-    }
     while (startNext(light, now)) {}
     if (light.waiting.size() >= LEAST_BACKLOG) {
       congestion.noteBacklog(now);
     }
-    while (light.waiting.isEmpty() && startNext(heavy, now)) {}
-  }
-
-  private boolean giveTurn(Lane lane, long now) {
-    Ticket next = lane.next(ticket -> now - ticket.queuedNanos > TURN_NANOS && ticket.isInTime());
-    boolean given =
-        next != null && hasMemory(lane) && lane.running.size() <= lane.limits.surePlaces();
-    if (next != null && given) {
-      next.start(now);
-    }
-    return given;
+    while (startNext(heavy, now)) {}
   }
 
   private boolean startNext(Lane lane, long now) {
@@ -154,13 +138,17 @@ public final class Admission {
     return lane.running.isEmpty() || !(lane == light ? memory.isNearlySpent() : memory.isTight());
   }
 
-  /** After a backlog no heavy query is sure of a place, since other gateways may still have one. */
   private boolean hasPlace(Lane lane, Ticket next, long now) {
     int sure = lane.limits.surePlaces();
-    boolean isSure =
-        lane == light
-            ? lane.loadBeside(Math.max(1, next.cost.size())) < sure
-            : lane.running.size() < sure && !congestion.hasBacklog();
+    boolean isSure;
+    if (lane == light) {
+      isSure = lane.loadBeside(Math.max(1, next.cost.size())) < sure;
+    } else if (light.waiting.isEmpty()) {
+      // Just after a backlog, other gateways may still have theirs.
+      isSure = lane.running.size() < sure && !congestion.hasBacklog();
+    } else {
+      return lane.running.isEmpty() && !next.isBehindALightOne();
+    }
     return isSure || (lane.hasSettled(now) && congestion.hasRoomFor(lane == heavy));
   }
 
@@ -171,7 +159,7 @@ public final class Admission {
     boolean done;
     private final Deadline deadline;
     private final long allowedNanos;
-    private long queuedNanos;
+    private final long arrivalNanos = System.nanoTime();
     private boolean hasWaited;
     private boolean closed;
     private volatile CountDownLatch turn = new CountDownLatch(1);
@@ -196,7 +184,7 @@ public final class Admission {
           boolean provedHeavy = revised.isHeavy() && !cost.isHeavy();
           lane().remove(this);
           cost = revised;
-          if (provedHeavy || (hasCheaperWaiting() && !memory.isTight())) {
+          if (provedHeavy || (isBehindALightOne() && !memory.isTight())) {
             log("gives way");
             queue();
           } else {
@@ -236,12 +224,17 @@ public final class Admission {
       return cost.isHeavy() ? heavy : light;
     }
 
-    private boolean hasCheaperWaiting() {
-      return light.waiting.stream().anyMatch(other -> other.cost.size() < cost.size());
+    /** Whether its turn comes before the other's. */
+    boolean precedes(Ticket other) {
+      return arrivalNanos + cost.handicapNanos() - (other.arrivalNanos + other.cost.handicapNanos())
+          < 0;
+    }
+
+    private boolean isBehindALightOne() {
+      return light.waiting.stream().anyMatch(other -> other.precedes(this));
     }
 
     private void queue() {
-      queuedNanos = System.nanoTime();
       turn = new CountDownLatch(1);
       lane().waiting.add(this);
       admit();

@@ -18,10 +18,17 @@ public record Cost(long nanos, double size) {
   /** Every query also pays for its calls, and for a first round that grows with the network. */
   private static final long CALLS_NANOS = MILLISECONDS.toNanos(20);
 
+  private static final long LONGEST_HANDICAP_NANOS = MILLISECONDS.toNanos(4500);
+
   /** On a network where a usual query's patients cost {@code usualNanos}. */
   public static Cost of(long nanos, long usualNanos) {
     double commonNanos = CALLS_NANOS + usualNanos / 2.0;
     return new Cost(nanos, (commonNanos + nanos) / (commonNanos + usualNanos));
+  }
+
+  /** It queues as if it had arrived this much later: a second for each doubling of its size. */
+  long handicapNanos() {
+    return Math.min(LONGEST_HANDICAP_NANOS, (long) (1e9 * Math.log(size) / Math.log(2)));
   }
 
   boolean isHeavy() {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The running and the waiting queries of one kind. {@link Admission}'s lock guards it.
  *
  * <p>A free place goes to the token with the fewest queries running, and among its queries to the
- * cheapest, and then the oldest. No token holds more than three quarters of the places or of the
+ * first by {@link Ticket#precedes}. No token holds more than three quarters of the places or of the
  * queue, so a newcomer need not wait for another's long query to end.
  */
 final class Lane {
@@ -27,8 +27,6 @@ final class Lane {
   final String kind;
   final Admission.Limits limits;
   final List<Ticket> running = new ArrayList<>();
-
-  /** In order of arrival in this queue. */
   final List<Ticket> waiting = new ArrayList<>();
 
   private final Multiset<String> runningTokens = HashMultiset.create();
@@ -71,8 +69,8 @@ final class Lane {
     int fewest = share(limits.places());
     for (Ticket ticket : waiting) {
       int count = runningTokens.count(ticket.token);
-      boolean cheaper = next != null && count == fewest && ticket.cost.size() < next.cost.size();
-      if ((count < fewest || cheaper) && eligible.test(ticket)) {
+      boolean earlier = next != null && count == fewest && ticket.precedes(next);
+      if ((count < fewest || earlier) && eligible.test(ticket)) {
         fewest = count;
         next = ticket;
       }

@@ -165,7 +165,7 @@ class AdmissionTest {
     FutureTask<Boolean> resumed =
         new FutureTask<>(
             () -> {
-              dear.revise(new Cost(0, 4));
+              dear.revise(new Cost(0, 16));
               return true;
             });
     Thread.startVirtualThread(resumed);
@@ -218,13 +218,24 @@ class AdmissionTest {
     Ticket first = light("a");
     Deadline far = Deadline.after(Duration.ofMinutes(1));
     Future<Ticket> dearer =
-        queued("light", () -> admission.enter("a", new Cost(0, 2), far, () -> false));
+        queued("light", () -> admission.enter("a", new Cost(0, 16), far, () -> false));
     Future<Ticket> cheaper = queued("light", () -> light("a"));
     first.close();
     Ticket second = cheaper.get();
     assertThat(dearer).isNotDone();
     second.close();
     dearer.get();
+  }
+
+  @Test
+  void aStreamOfCheapQueriesCannotStarveADearerOne() throws Exception {
+    Ticket first = light("a");
+    Future<Ticket> dearer = queued("light", () -> enter("a", new Cost(0, 1.1), 60_000));
+    Thread.sleep(200);
+    Future<Ticket> later = queued("light", () -> light("a"));
+    first.close();
+    dearer.get();
+    assertThat(later).isNotDone();
   }
 
   @Test

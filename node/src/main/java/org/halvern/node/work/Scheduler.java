@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,9 @@ public final class Scheduler implements AutoCloseable {
   private static final long PROVED_HEAVY_NANOS = 2_000_000_000;
 
   private static final int MOST_INLINE_SLICES = 2;
+
+  /** A core goes on with one batch for this long, so that tiny slices do not fight for the lock. */
+  private static final long TURN_NANOS = 300_000;
 
   private static final long LONG_WAIT_NANOS = 50_000_000;
 
@@ -178,22 +182,32 @@ public final class Scheduler implements AutoCloseable {
     final IntConsumer slice;
     final CompletableFuture<Boolean> ended = new CompletableFuture<>();
     final SliceMeter meter = new SliceMeter();
-    int next;
+    final AtomicInteger next;
     int running;
     @Nullable Throwable failure;
 
     Batch(Job job, Lane lane, int first, int count, IntConsumer slice) {
       this.lane = lane;
-      this.next = first;
+      this.next = new AtomicInteger(first);
       this.job = job;
       this.count = count;
       this.slice = slice;
     }
-  }
 
-  private record Claim(Batch batch, int index) {
-    void run() {
-      batch.meter.run(batch.job.cancelled, () -> batch.slice.accept(index));
+    boolean isHandedOut() {
+      return next.get() >= count;
+    }
+
+    /** Runs slices until the turn is over, or none is left. */
+    void takeTurn() {
+      long end = System.nanoTime() + TURN_NANOS;
+      int index;
+      while ((index = next.getAndIncrement()) < count) {
+        slice.accept(index);
+        if (System.nanoTime() - end >= 0 || job.cancelled.getAsBoolean()) {
+          return;
+        }
+      }
     }
   }
 
@@ -237,29 +251,31 @@ public final class Scheduler implements AutoCloseable {
   }
 
   private void work(Lane lane) {
-    Claim claim;
-    while ((claim = claim(lane)) != null) {
+    Batch batch;
+    while ((batch = claim(lane)) != null) {
       Throwable failure = null;
       long start = System.nanoTime();
       try {
-        claim.run();
+        batch.meter.run(batch.job.cancelled, batch::takeTurn);
       } catch (Throwable thrown) {
         failure = thrown;
       }
-      finish(claim, System.nanoTime() - start, failure);
+      finish(batch, System.nanoTime() - start, failure);
     }
   }
 
   /**
-   * The next slice to run, or null after giving the core up. Each core wakes at most one more, so a
-   * batch that is over in microseconds does not wake them all.
+   * The batch whose turn it is, or null after giving the core up. Each core wakes at most one more,
+   * so a batch that is over in microseconds does not wake them all.
    */
-  private synchronized @Nullable Claim claim(Lane lane) {
+  private synchronized @Nullable Batch claim(Lane lane) {
     List<Batch> runnable = lane.runnable;
     Batch best = null;
     for (int i = runnable.size() - 1; i >= 0; i--) {
       Batch batch = runnable.get(i);
-      if (batch.job.cancelled.getAsBoolean()) {
+      if (batch.isHandedOut()) {
+        runnable.remove(i);
+      } else if (batch.job.cancelled.getAsBoolean()) {
         stop(batch, new CancellationException());
       } else if (best == null || batch.job.rank() - best.job.rank() <= 0) {
         best = batch;
@@ -270,22 +286,18 @@ public final class Scheduler implements AutoCloseable {
       return null;
     }
     best.running++;
-    int index = best.next++;
-    if (best.next == best.count) {
-      runnable.remove(best);
+    if (runnable.size() > 1 || best.next.get() + 1 < best.count) {
+      startCoreIfUseful(lane);
     }
-    startCoreIfUseful(lane);
-    return new Claim(best, index);
+    return best;
   }
 
-  private synchronized void finish(Claim claim, long nanos, @Nullable Throwable failure) {
-    Batch batch = claim.batch;
-
+  private synchronized void finish(Batch batch, long nanos, @Nullable Throwable failure) {
     batch.job.spentNanos += nanos;
     batch.running--;
     if (failure != null) {
       stop(batch, failure);
-    } else if (batch.running == 0 && batch.next == batch.count) {
+    } else if (batch.running == 0 && batch.isHandedOut()) {
       batch.ended.complete(true);
     }
   }
@@ -294,7 +306,7 @@ public final class Scheduler implements AutoCloseable {
     if (batch.failure == null) {
       batch.failure = failure;
     }
-    batch.next = batch.count;
+    batch.next.set(batch.count);
     batch.lane.runnable.remove(batch);
     if (batch.running == 0) {
       batch.ended.complete(true);

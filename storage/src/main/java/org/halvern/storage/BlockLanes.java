@@ -15,21 +15,19 @@ final class BlockLanes {
     }
   }
 
-  void add(int block, long rows) {
-    reserve(1);
+  /** There must be room for it. It has no branch to mispredict. */
+  void addIfAny(int block, long rows) {
     blocks[size] = block;
-    lanes[size++] = rows;
+    lanes[size] = rows;
+    size += (int) ((rows | -rows) >>> 63);
   }
 
   void dropEmpty() {
-    int kept = 0;
-    for (int i = 0; i < size; i++) {
-      long left = lanes[i];
-      blocks[kept] = blocks[i];
-      lanes[kept] = left;
-      kept += (int) ((left | -left) >>> 63);
+    int count = size;
+    size = 0;
+    for (int i = 0; i < count; i++) {
+      addIfAny(blocks[i], lanes[i]);
     }
-    size = kept;
   }
 
   int rowCount() {

@@ -1,5 +1,6 @@
 package org.halvern.storage;
 
+import com.carrotsearch.hppc.procedures.IntIntProcedure;
 import org.halvern.storage.codec.Bits;
 import org.halvern.storage.codec.PackedColumn;
 import org.halvern.storage.codec.Prefetcher;
@@ -41,29 +42,69 @@ final class BlockScan {
     wanted = patients;
   }
 
-  /** Adds the rows of the series in [first, end). */
-  void addSeries(EventFilter test, int first, int end) {
-    SeriesTable table = view.segment.series;
-    if (wanted == null) {
-      addRows(test, table.firstRow(first), table.firstRow(end));
-      return;
-    }
-    for (int series = first; series < end; series++) {
-      int from = table.firstRow(series);
-      int to = table.firstRow(series + 1);
-      if (to - from > FEW_ROWS) {
-        from = view.segment.rowBefore(wanted.first(), from, to);
-        to = view.segment.rowAfter(wanted.last(), from, to);
+  /** Adds the rows of the runs. Given those that pass, it runs no filter. */
+  void addRuns(SeriesRuns runs, @Nullable PassingRows passing) {
+    for (int run = 0; run < runs.size(); run++) {
+      if (passing == null) {
+        addSeries(runs.filter(run), runs.firstSeries(run), runs.endSeries(run));
+      } else {
+        int number = run;
+        forRows(
+            runs.firstSeries(run),
+            runs.endSeries(run),
+            (from, to) -> addPassing(passing, number, from, to));
       }
-      addRows(test, from, to);
     }
   }
 
-  void addRows(EventFilter test, int from, int to) {
+  /** Adds the rows of the series in [first, end). */
+  void addSeries(EventFilter test, int first, int end) {
+    forRows(first, end, (from, to) -> addRows(test, from, to));
+  }
+
+  /** Passes on ranges of the series' rows that hold all those of the wanted patients. */
+  private void forRows(int first, int end, IntIntProcedure range) {
+    SeriesTable table = view.segment.series;
+    RankedSet set = wanted;
+    int from = table.firstRow(first);
+    for (int series = first; set != null && series < end; series++) {
+      int start = table.firstRow(series);
+      int stop = table.firstRow(series + 1);
+      if (stop - start > FEW_ROWS) {
+        range.apply(from, start);
+        range.apply(
+            view.segment.rowBefore(set.first(), start, stop),
+            view.segment.rowAfter(set.last(), start, stop));
+        from = stop;
+      }
+    }
+    range.apply(from, table.firstRow(end));
+  }
+
+  private void addPassing(PassingRows passing, int run, int from, int to) {
+    use(EventFilter.Constant.ALL);
+    int end = SegmentView.endBlock(from, to);
+    for (int block = SegmentView.firstBlock(from); block < end; ) {
+      int stop = Math.min(end, block + BLOCKS_PER_STEP - rows.size);
+      rows.reserve(stop - block);
+      for (; block < stop; block++) {
+        rows.addIfAny(block, passing.lanes(run, block) & Bits.within(block, from, to));
+      }
+      if (rows.size > BLOCKS_PER_STEP / 2) {
+        flush();
+      }
+    }
+  }
+
+  private void use(EventFilter test) {
     if (!test.equals(filter)) {
       flush();
       filter = test;
     }
+  }
+
+  void addRows(EventFilter test, int from, int to) {
+    use(test);
     int end = SegmentView.endBlock(from, to);
     for (int first = SegmentView.firstBlock(from); first < end; ) {
       int count = Math.min(end - first, BLOCKS_PER_STEP - rows.size);
@@ -86,10 +127,20 @@ final class BlockScan {
   }
 
   void flush() {
-    if (rows.size > 0 && wanted != null) {
-      keepWanted(view.segment.patients, wanted);
+    RankedSet set = wanted;
+    boolean isFiltered = filter != EventFilter.Constant.ALL;
+    if (rows.size > 0 && set != null) {
+      keepNearWanted(view.segment.patients, set);
     }
-    if (rows.size > 0 && (filter != EventFilter.Constant.ALL || !view.allLive)) {
+    // A filter costs the same for any lanes of a block, and patients cost less for fewer.
+    if (rows.size > 0 && isFiltered) {
+      view.segment.values.prefetch(rows.blocks, rows.lanes, rows.size, prefetcher);
+      keepAccepted();
+    }
+    if (rows.size > 0 && set != null) {
+      keepWanted(view.segment.patients, set);
+    }
+    if (!isFiltered && !view.allLive) {
       keepAccepted();
     }
     if (rows.size > 0) {
@@ -98,7 +149,7 @@ final class BlockScan {
     rows.size = 0;
   }
 
-  private void keepWanted(RunColumn patients, RankedSet set) {
+  private void keepNearWanted(RunColumn patients, RankedSet set) {
     int[] blocks = rows.blocks;
     long[] lanes = rows.lanes;
     patients.prefetchDirectory(blocks, rows.size, prefetcher);
@@ -106,17 +157,17 @@ final class BlockScan {
       lanes[i] &= -set.countBetween(patients.base(blocks[i]), patients.ceiling(blocks[i])) >> 31;
     }
     rows.dropEmpty();
-    patients.prefetchNumbers(blocks, rows.size, prefetcher);
+  }
+
+  private void keepWanted(RunColumn patients, RankedSet set) {
+    patients.prefetchNumbers(rows.blocks, rows.size, prefetcher);
     for (int i = 0; i < rows.size; i++) {
-      lanes[i] &= patients.lanesIn(blocks[i], set);
+      rows.lanes[i] = patients.lanesIn(rows.blocks[i], rows.lanes[i], set);
     }
     rows.dropEmpty();
   }
 
   private void keepAccepted() {
-    if (filter != EventFilter.Constant.ALL) {
-      view.segment.values.prefetch(rows.blocks, rows.lanes, rows.size, prefetcher);
-    }
     for (int i = 0; i < rows.size; i++) {
       rows.lanes[i] = view.accepted(filter, rows.blocks[i], rows.lanes[i]);
     }

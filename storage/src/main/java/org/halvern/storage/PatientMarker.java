@@ -4,6 +4,7 @@ import org.halvern.storage.codec.Bits;
 import org.halvern.storage.codec.PackedColumn;
 import org.halvern.storage.codec.Prefetcher;
 import org.halvern.storage.codec.RankedSet;
+import org.jspecify.annotations.Nullable;
 
 /** Sets the bits of exactly those patients of a range who have a selected row. For one thread. */
 final class PatientMarker {
@@ -36,25 +37,31 @@ final class PatientMarker {
     }
   }
 
-  void markRows(SegmentView view, SeriesRuns runs) {
+  void markRows(SegmentView view, SeriesRuns runs, @Nullable PassingRows passing) {
     Moments moments = view.segment.moments;
-    SeriesTable table = view.segment.series;
     boolean whole = fromPatient <= moments.firstPatient && moments.lastPatient < toPatient;
     scan.start(view, whole ? null : range);
+    if (runs.isFiltered() || !moments.dense) {
+      scan.addRuns(runs, passing);
+    } else {
+      addWithBitmaps(view, runs);
+    }
+    scan.flush();
+  }
+
+  private void addWithBitmaps(SegmentView view, SeriesRuns runs) {
     for (int run = 0; run < runs.size(); run++) {
-      EventFilter filter = runs.filter(run);
       int first = runs.firstSeries(run);
       int end = runs.endSeries(run);
-      boolean mayUseBitmaps = filter == EventFilter.Constant.ALL && moments.dense;
-      for (int series = first; mayUseBitmaps && series < end; series++) {
-        if (table.hasBitmap(series, moments.slots) && markByBitmap(view, series)) {
-          scan.addSeries(filter, first, series);
+      for (int series = first; series < end; series++) {
+        if (view.segment.series.hasBitmap(series, view.segment.moments.slots)
+            && markByBitmap(view, series)) {
+          scan.addSeries(EventFilter.Constant.ALL, first, series);
           first = series + 1;
         }
       }
-      scan.addSeries(filter, first, end);
+      scan.addSeries(EventFilter.Constant.ALL, first, end);
     }
-    scan.flush();
   }
 
   private void take(Segment segment, BlockLanes rows, Prefetcher prefetcher) {

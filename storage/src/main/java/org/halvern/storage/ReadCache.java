@@ -16,6 +16,7 @@ final class ReadCache {
 
   enum Kind {
     RUNS,
+    PASSING,
     MOMENTS,
     TAIL_HITS
   }

@@ -126,6 +126,11 @@ final class Segment extends RowSource {
     return adoptedAt + stampRange[1];
   }
 
+  /** How many patients' numbers lie in its range. */
+  int patientSpan() {
+    return moments.lastPatient - moments.firstPatient + 1;
+  }
+
   boolean isGrouped() {
     IdGroup.Place current = place;
     return current != null && !current.group().isRetired();

@@ -3,6 +3,7 @@ package org.halvern.storage;
 import org.halvern.model.Timelines;
 import org.halvern.storage.codec.Bits;
 import org.halvern.storage.codec.RankedSet;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of one segment that a selector accepts at one version. Safe for many threads. */
 final class SegmentSelection {
@@ -13,6 +14,8 @@ final class SegmentSelection {
    * Many series are put in a bitset for their presence if they have a row for each of its words.
    */
   private static final int MOMENTS_PER_ROW_IF_WIDE = 64;
+
+  private static final int ROWS_WORTH_CACHING = 2048;
 
   private static final int ALWAYS_BY_POSTINGS = 4;
 
@@ -30,6 +33,7 @@ final class SegmentSelection {
   private final CodeFilter selector;
   private final ReadCache cache;
   private final SeriesRuns runs;
+  private volatile @Nullable PassingRows passing;
 
   SegmentSelection(SegmentView view, CodeFilter selector, ReadCache cache) {
     this.view = view;
@@ -54,7 +58,7 @@ final class SegmentSelection {
     if (runs.seriesCount() > FEW_SERIES && rows() >= moments.count / MOMENTS_PER_ROW_IF_WIDE) {
       marker.markMoments(moments, selectedMoments());
     } else {
-      marker.markRows(view, runs);
+      marker.markRows(view, runs, passingRows());
     }
   }
 
@@ -62,9 +66,7 @@ final class SegmentSelection {
   void scan(RankedSet patients, BlockScan scan) {
     if (patients.countBetween(moments.firstPatient, moments.lastPatient) > 0) {
       scan.start(view, patients);
-      for (int run = 0; run < runs.size(); run++) {
-        scan.addSeries(runs.filter(run), runs.firstSeries(run), runs.endSeries(run));
-      }
+      scan.addRuns(runs, passingRows());
       scan.flush();
     }
   }
@@ -78,9 +80,11 @@ final class SegmentSelection {
     if (runs.seriesCount() <= ALWAYS_BY_POSTINGS) {
       return true;
     }
-    double share = patients.length / (patients[patients.length - 1] - patients[0] + 1.0);
+    double span = patients[patients.length - 1] - patients[0] + 1.0;
+    double share = patients.length / span;
+    double openings = Math.max(1, segment.patientSpan() / span);
     double postings =
-        runs.seriesCount() * PER_SERIES_OPENED
+        openings * runs.seriesCount() * PER_SERIES_OPENED
             + rows() * (PER_ROW_SCANNED + share * PER_ROW_MERGED);
     double bitset =
         (rows() - rolledUpRows()) * PER_ROW_DECODED
@@ -98,6 +102,18 @@ final class SegmentSelection {
       }
     }
     return rows;
+  }
+
+  /** Every round of a query needs a filter's outcome, so it is worked out once where that pays. */
+  private @Nullable PassingRows passingRows() {
+    PassingRows known = passing;
+    if (known == null && runs.isFiltered() && rows() >= ROWS_WORTH_CACHING) {
+      known =
+          cache.get(
+              key(ReadCache.Kind.PASSING), () -> new PassingRows(view, runs), PassingRows::bytes);
+      passing = known;
+    }
+    return known;
   }
 
   private long[] selectedMoments() {

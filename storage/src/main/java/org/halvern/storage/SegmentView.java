@@ -44,10 +44,8 @@ final class SegmentView {
     for (int block = nextDoubtful(firstBlock(from), end);
         block < end;
         block = nextDoubtful(block + 1, end)) {
-      long lanes = ~live(block) & Bits.within(block, from, to);
-      if (lanes != 0) {
-        dead.add(block, lanes);
-      }
+      dead.reserve(1);
+      dead.addIfAny(block, ~live(block) & Bits.within(block, from, to));
     }
   }
 

@@ -11,6 +11,7 @@ final class SeriesRuns {
   private final List<EventFilter> filters = new ArrayList<>();
   private int seriesCount;
   private int rows;
+  private boolean filtered;
 
   SeriesRuns(SeriesTable table, CodeFilter selector) {
     int passed = 0;
@@ -35,6 +36,7 @@ final class SeriesRuns {
     if (filter == EventFilter.Constant.NONE) {
       return;
     }
+    filtered |= filter != EventFilter.Constant.ALL;
     seriesCount += end - first;
     rows += table.firstRow(end) - table.firstRow(first);
     if (size() > 0 && endSeries(size() - 1) == first && filters.getLast().equals(filter)) {
@@ -67,6 +69,11 @@ final class SeriesRuns {
   boolean takesAllOf(int first, int end) {
     int run = Sorted.lowerBound(endSeries.buffer, size(), end);
     return run < size() && firstSeries(run) <= first && filter(run) == EventFilter.Constant.ALL;
+  }
+
+  /** Whether some run takes only some of its rows. */
+  boolean isFiltered() {
+    return filtered;
   }
 
   int seriesCount() {

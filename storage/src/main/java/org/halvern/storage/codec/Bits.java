@@ -41,6 +41,12 @@ public final class Bits {
     return (bits[index >>> 6] & (1L << index)) != 0;
   }
 
+  /** The 64 bits from this one on. Those past the array's end mean nothing. */
+  static long wordAt(long[] bits, int first) {
+    int word = first >>> 6;
+    return bits[word] >>> first | bits[Math.min(word + 1, bits.length - 1)] << 1 << ~first;
+  }
+
   /** The last set bit below {@code end}. There must be one. */
   public static int lastSetBefore(long[] bits, int end) {
     int word = (end - 1) >>> 6;

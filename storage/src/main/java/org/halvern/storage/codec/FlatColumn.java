@@ -64,22 +64,13 @@ public final class FlatColumn {
    */
   public int select(long[] bits, int from, int to, long[] out, int end) {
     int at = end;
-    int last = (to - 1) >>> 6;
-    long wanted = -1L << from;
-    for (int word = from >>> 6; word <= last; word++, wanted = -1L) {
-      long lanes = bits[word] & wanted & (((long) word - last) >> 63 | -1L >>> -to);
-      at = select(word << 6, lanes, out, at);
+    for (int first = from; first < to; first += Long.SIZE) {
+      long rest = Bits.wordAt(bits, first) & (-1L >>> Math.max(0, first + Long.SIZE - to));
+      for (; rest != 0; rest &= rest - 1) {
+        out[at++] = get(first + Long.numberOfTrailingZeros(rest));
+      }
     }
     return at;
-  }
-
-  private int select(int first, long lanes, long[] out, int from) {
-    int to = from + Long.bitCount(lanes);
-    long rest = lanes;
-    for (int at = from; at < to; at++, rest &= rest - 1) {
-      out[at] = get(first + Long.numberOfTrailingZeros(rest));
-    }
-    return to;
   }
 
   /** Brings the first {@code count} ranges [from, to) into the cache. */

@@ -126,20 +126,21 @@ public final class RunColumn {
     prefetcher.load(memory, 2 * count);
   }
 
-  /** The lanes of a block whose numbers are in the set. */
-  public long lanesIn(int block, RankedSet set) {
+  /** Those of a block's given lanes whose numbers are in the set. */
+  public long lanesIn(int block, long lanes, RankedSet set) {
     long starts = starts(block);
     int base = base(block);
     int layout = layout(block);
     int width = width(layout);
     long mask = Bits.lowMask(width);
-    long bit = bitOf(layout, 0);
+    long firstBit = bitOf(layout, 0);
     long runs = 0;
-    for (int run = 0, count = Long.bitCount(starts); run < count; run++, bit += width) {
-      runs |= set.bitOf(base + (int) memory.field(bit, mask)) << run;
+    for (long rest = runsWith(lanes, starts); rest != 0; rest &= rest - 1) {
+      int run = Long.numberOfTrailingZeros(rest);
+      runs |= set.bitOf(base + (int) memory.field(firstBit + (long) run * width, mask)) << run;
     }
     // A run's lanes are the bit of the next run's start, less the bit of its own.
-    return Long.expand(runs << 1, starts) - Long.expand(runs, starts);
+    return lanes & (Long.expand(runs << 1, starts) - Long.expand(runs, starts));
   }
 
   /** Sets, for each number in the given lanes of a block, its bit counted from {@code origin}. */
@@ -149,9 +150,7 @@ public final class RunColumn {
     int width = width(layout);
     long mask = Bits.lowMask(width);
     long firstBit = bitOf(layout, 0);
-    long ends = endsOf(starts(block));
-    long runs = Long.compress(endsOfRunsWith(lanes, ends), ends);
-    for (; runs != 0; runs &= runs - 1) {
+    for (long runs = runsWith(lanes, starts(block)); runs != 0; runs &= runs - 1) {
       long bit = firstBit + (long) Long.numberOfTrailingZeros(runs) * width;
       Bits.set(bits, base + (int) memory.field(bit, mask));
     }
@@ -195,6 +194,11 @@ public final class RunColumn {
 
   private static long endsOf(long starts) {
     return starts >>> 1 | Long.MIN_VALUE;
+  }
+
+  /** A bit for each run, in order: whether it has one of the lanes. */
+  private static long runsWith(long lanes, long starts) {
+    return Long.compress(endsOfRunsWith(lanes, endsOf(starts)), endsOf(starts));
   }
 
   /** Any of a run's lanes carries into its last one. */

@@ -62,23 +62,26 @@ final class BlockScan {
     forRows(first, end, (from, to) -> addRows(test, from, to));
   }
 
-  /** Passes on ranges of the series' rows that hold all those of the wanted patients. */
+  /**
+   * Passes on ranges of the series' rows. If patients are wanted, no range spans two series, so a
+   * patient's neighbouring rows in one are in the order of time.
+   */
   private void forRows(int first, int end, IntIntProcedure range) {
     SeriesTable table = view.segment.series;
     RankedSet set = wanted;
-    int from = table.firstRow(first);
-    for (int series = first; set != null && series < end; series++) {
-      int start = table.firstRow(series);
-      int stop = table.firstRow(series + 1);
-      if (stop - start > FEW_ROWS) {
-        range.apply(from, start);
-        range.apply(
-            view.segment.rowBefore(set.first(), start, stop),
-            view.segment.rowAfter(set.last(), start, stop));
-        from = stop;
-      }
+    if (set == null) {
+      range.apply(table.firstRow(first), table.firstRow(end));
+      return;
     }
-    range.apply(from, table.firstRow(end));
+    for (int series = first; series < end; series++) {
+      int from = table.firstRow(series);
+      int to = table.firstRow(series + 1);
+      if (to - from > FEW_ROWS) {
+        from = view.segment.rowBefore(set.first(), from, to);
+        to = view.segment.rowAfter(set.last(), from, to);
+      }
+      range.apply(from, to);
+    }
   }
 
   private void addPassing(PassingRows passing, int run, int from, int to) {

@@ -24,8 +24,9 @@ final class PostingsSource {
   /** A window of several patients that turns out to have more is halved. */
   private static final int MAX_INSTANTS = 1 << 18;
 
-  /** A window stops paying once fewer than one in this many of its patients is really read. */
-  private static final int PATIENTS_PER_READ = 32;
+  // What a window costs, counted in instants fetched.
+  private static final int COST_OF_OPENING = 400;
+  private static final int PATIENTS_PER_INSTANT = 4;
 
   private final List<SegmentSelection> segments;
   private final int[] patients;
@@ -63,7 +64,7 @@ final class PostingsSource {
   }
 
   private void moveWindow(int index) {
-    int end = Math.min(patients.length, index + nextWindowPatients(index));
+    int end = Math.min(patients.length, index + nextWindowPatients());
     if (patients[end - 1] - patients[index] > MAX_WINDOW_SPAN) {
       end = Sorted.lowerBound(patients, end, patients[index] + MAX_WINDOW_SPAN);
     }
@@ -76,12 +77,13 @@ final class PostingsSource {
   }
 
   /** A late step of a long pattern is read for few of the patients, so it reads less far ahead. */
-  private int nextWindowPatients(int index) {
+  private int nextWindowPatients() {
     int last = windowEnd - windowStart;
     if (last == 0) {
       return FIRST_WINDOW_PATIENTS;
     }
-    boolean paid = reads * PATIENTS_PER_READ >= index - windowStart;
+    // A window has paid if opening one for each patient who was read would have cost more.
+    boolean paid = reads * COST_OF_OPENING >= groups.instantCount() + last / PATIENTS_PER_INSTANT;
     long fitting = Math.max(last / 2, (long) last * USUAL_INSTANTS / (groups.instantCount() + 1));
     return Math.clamp(paid ? Math.min(4L * last, fitting) : last / 8, 1, MAX_WINDOW_PATIENTS);
   }

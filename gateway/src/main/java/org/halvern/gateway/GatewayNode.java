@@ -84,7 +84,12 @@ public final class GatewayNode implements AutoCloseable {
     siteCaller = new SiteCaller(node.rpcClient(), health, congestion, metrics);
     int gateways = node.cluster().nodes(Role.GATEWAY).size();
     admission =
-        new Admission(settings.light(CORES, gateways), settings.heavy(), memory, congestion);
+        new Admission(
+            settings.light(CORES, gateways),
+            settings.heavy(),
+            GatewaySettings.CALM_WAIT,
+            memory,
+            congestion);
     admission.reportTo(metrics);
     Resources resources =
         new Resources(

@@ -1,5 +1,6 @@
 package org.halvern.gateway;
 
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -23,6 +24,9 @@ record GatewaySettings(
     long memoryBytes,
     int sharePatients,
     Refinement refinement) {
+
+  /** The longest that a light query waits for a place, short of a surge. */
+  static final Duration CALM_WAIT = Duration.ofMillis(400);
 
   static GatewaySettings fromSystemProperties() {
     String runs = System.getProperty("halvern.gateway.maxRuns");

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CountDownLatch;
@@ -29,10 +30,16 @@ import org.slf4j.LoggerFactory;
  *       starve it.
  *   <li><b>None in vain.</b> A query that could no longer finish is not started.
  * </ul>
+ *
+ * <p>All that is for a <em>surge</em>. Short of one, places are more likely held by queries that
+ * wait for a restarting site, and every estimate is then wrong, so nobody is held back for long.
  */
 public final class Admission {
   private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
   private static final long SHORTEST_POLL_NANOS = MILLISECONDS.toNanos(10);
+
+  /** It is a surge once the light queries, running or waiting, are this many to a sure place. */
+  private static final int SURGE_PER_PLACE = 4;
 
   /** Fewer waiting queries than this are a chance of timing, and no backlog. */
   private static final int LEAST_BACKLOG = 3;
@@ -52,10 +59,17 @@ public final class Admission {
   private final Lane heavy;
   private final MemoryBudget memory;
   private final Congestion congestion;
+  private final long calmWaitNanos;
+  private long lastSurgeNanos = System.nanoTime() - 1;
   private final Throughput throughput = new Throughput();
   private long lastAdmitNanos = System.nanoTime();
 
-  public Admission(Limits light, Limits heavy, MemoryBudget memory, Congestion congestion) {
+  /**
+   * @param calmWait how long after its arrival a query may be held back, unless it meets a surge
+   */
+  public Admission(
+      Limits light, Limits heavy, Duration calmWait, MemoryBudget memory, Congestion congestion) {
+    this.calmWaitNanos = calmWait.toNanos();
     this.light = new Lane("light", light);
     this.heavy = new Lane("heavy", heavy);
     this.memory = memory;
@@ -117,6 +131,9 @@ public final class Admission {
   private void admit() {
     long now = now();
     lastAdmitNanos = now;
+    if (light.waiting.size() + light.running.size() > SURGE_PER_PLACE * light.limits.surePlaces()) {
+      lastSurgeNanos = now;
+    }
     while (startNext(light, now)) {}
     if (light.waiting.size() >= LEAST_BACKLOG) {
       congestion.noteBacklog(now);
@@ -125,7 +142,8 @@ public final class Admission {
   }
 
   private boolean startNext(Lane lane, long now) {
-    Ticket next = lane.next(Ticket::isInTime);
+    Ticket overdue = lane.next(ticket -> ticket.isOverdue(now));
+    Ticket next = overdue != null ? overdue : lane.next(Ticket::isInTime);
     if (next == null || !hasMemory(lane) || !hasPlace(lane, next, now)) {
       return false;
     }
@@ -142,7 +160,9 @@ public final class Admission {
     int sure = lane.limits.surePlaces();
     boolean isSure;
     if (lane == light) {
-      isSure = lane.loadBeside(Math.max(1, next.cost.size())) < sure;
+      isSure = next.isOverdue(now) || lane.loadBeside(Math.max(1, next.cost.size())) < sure;
+    } else if (next.isOverdue(now)) {
+      isSure = lane.running.size() < sure;
     } else if (light.waiting.isEmpty()) {
       // Just after a backlog, other gateways may still have theirs.
       isSure = lane.running.size() < sure && !congestion.hasBacklog();
@@ -184,7 +204,7 @@ public final class Admission {
           boolean provedHeavy = revised.isHeavy() && !cost.isHeavy();
           lane().remove(this);
           cost = revised;
-          if (provedHeavy || (isBehindALightOne() && !memory.isTight())) {
+          if (provedHeavy || (isBehindALightOne() && !isOverdue(now) && !memory.isTight())) {
             log("gives way");
             queue();
           } else {
@@ -228,6 +248,10 @@ public final class Admission {
     boolean precedes(Ticket other) {
       return arrivalNanos + cost.handicapNanos() - (other.arrivalNanos + other.cost.handicapNanos())
           < 0;
+    }
+
+    private boolean isOverdue(long now) {
+      return lastSurgeNanos - arrivalNanos < 0 && now - arrivalNanos > calmWaitNanos;
     }
 
     private boolean isBehindALightOne() {

@@ -36,7 +36,8 @@ class AdmissionTest {
   private volatile boolean coresFree;
   private final Congestion congestion = new Congestion(_ -> coresFree);
   private final Admission admission =
-      new Admission(new Limits(1, 4, 4), new Limits(4, 4, 4), memory, congestion);
+      new Admission(
+          new Limits(1, 4, 4), new Limits(4, 4, 4), Duration.ofHours(1), memory, congestion);
 
   @BeforeEach
   void report() {
@@ -177,7 +178,9 @@ class AdmissionTest {
 
   @Test
   void aDearQueryTakesOnePlaceFromUsualOnesAndManyFromItsLike() throws Exception {
-    Admission roomy = new Admission(new Limits(3, 8, 8), new Limits(1, 1, 1), memory, congestion);
+    Admission roomy =
+        new Admission(
+            new Limits(3, 8, 8), new Limits(1, 1, 1), Duration.ofHours(1), memory, congestion);
     Cost dear = new Cost(0, 5);
     Deadline far = Deadline.after(Duration.ofMinutes(1));
     roomy.enter("a", dear, far, () -> false);
@@ -236,6 +239,21 @@ class AdmissionTest {
     first.close();
     dearer.get();
     assertThat(later).isNotDone();
+  }
+
+  /** Fault seed 3021: restarted sites held the places, and a few queries were refused. */
+  @Test
+  void shortOfASurgeNobodyIsHeldBackForLongWhateverTheEstimates() throws Exception {
+    Admission calm =
+        new Admission(
+            new Limits(1, 64, 64), new Limits(1, 1, 1), Duration.ofMillis(20), memory, congestion);
+    Cost hopeless = new Cost(0, 10_000);
+    for (int i = 0; i < 4; i++) {
+      calm.enter("a", hopeless, Deadline.after(Duration.ofSeconds(10)), () -> false);
+    }
+    assertThatThrownBy(
+            () -> calm.enter("a", USUAL, Deadline.after(Duration.ofMillis(300)), () -> false))
+        .hasMessageStartingWith("overloaded");
   }
 
   @Test

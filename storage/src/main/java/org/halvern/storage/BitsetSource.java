@@ -3,7 +3,6 @@ package org.halvern.storage;
 import com.carrotsearch.hppc.LongArrayList;
 import org.halvern.model.Timelines.Extent;
 import org.halvern.storage.codec.Bits;
-import org.halvern.storage.codec.Prefetcher;
 
 /**
  * Reads a wide selector from a bitset of one segment's moments, straight into the caller's list.
@@ -17,8 +16,6 @@ final class BitsetSource extends InstantSource {
   private final int[] patients;
   private final Extent extent;
   private final MomentRanges batch = new MomentRanges(BATCH_PATIENTS);
-
-  private final Prefetcher prefetcher = new Prefetcher();
 
   /** The first index of the list that the batch does not cover. */
   private int batchEnd;
@@ -69,7 +66,7 @@ final class BitsetSource extends InstantSource {
     next = 0;
     trimBatch();
     if (extent != Extent.EXISTENCE) {
-      moments.prefetchTimes(batch, prefetcher);
+      moments.prefetchTimes(batch);
     }
   }
 

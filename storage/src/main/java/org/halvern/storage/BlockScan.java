@@ -3,7 +3,6 @@ package org.halvern.storage;
 import com.carrotsearch.hppc.procedures.IntIntProcedure;
 import org.halvern.storage.codec.Bits;
 import org.halvern.storage.codec.PackedColumn;
-import org.halvern.storage.codec.Prefetcher;
 import org.halvern.storage.codec.RankedSet;
 import org.halvern.storage.codec.RunColumn;
 import org.jspecify.annotations.Nullable;
@@ -16,15 +15,17 @@ import org.jspecify.annotations.Nullable;
 final class BlockScan {
   /** Receives rows, in the order in which they were added. It may change their lanes. */
   interface Taker {
-    void take(Segment segment, BlockLanes rows, Prefetcher prefetcher);
+    void take(Segment segment, BlockLanes rows);
   }
 
-  private static final int BLOCKS_PER_STEP = 512;
+  private static final int BLOCKS_PER_STEP = 256;
+
+  /** A taker is given no more rows at once. */
+  static final int MAX_ROWS = BLOCKS_PER_STEP * PackedColumn.BLOCK;
 
   /** A series of no more rows is not worth searching. */
   private static final int FEW_ROWS = 32 * PackedColumn.BLOCK;
 
-  final Prefetcher prefetcher = new Prefetcher();
   private final BlockLanes rows = new BlockLanes();
   private final Taker taker;
   private EventFilter filter = EventFilter.Constant.ALL;
@@ -137,7 +138,7 @@ final class BlockScan {
     }
     // A filter costs the same for any lanes of a block, and patients cost less for fewer.
     if (rows.size > 0 && isFiltered) {
-      view.segment.values.prefetch(rows.blocks, rows.lanes, rows.size, prefetcher);
+      view.segment.values.prefetch(rows.blocks, rows.lanes, rows.size);
       keepAccepted();
     }
     if (rows.size > 0 && set != null) {
@@ -147,7 +148,7 @@ final class BlockScan {
       keepAccepted();
     }
     if (rows.size > 0) {
-      taker.take(view.segment, rows, prefetcher);
+      taker.take(view.segment, rows);
     }
     rows.size = 0;
   }
@@ -155,7 +156,7 @@ final class BlockScan {
   private void keepNearWanted(RunColumn patients, RankedSet set) {
     int[] blocks = rows.blocks;
     long[] lanes = rows.lanes;
-    patients.prefetchDirectory(blocks, rows.size, prefetcher);
+    patients.prefetchDirectory(blocks, rows.size);
     for (int i = 0; i < rows.size; i++) {
       lanes[i] &= -set.countBetween(patients.base(blocks[i]), patients.ceiling(blocks[i])) >> 31;
     }
@@ -163,7 +164,7 @@ final class BlockScan {
   }
 
   private void keepWanted(RunColumn patients, RankedSet set) {
-    patients.prefetchNumbers(rows.blocks, rows.size, prefetcher);
+    patients.prefetchNumbers(rows.blocks, rows.size);
     for (int i = 0; i < rows.size; i++) {
       rows.lanes[i] = patients.lanesIn(rows.blocks[i], rows.lanes[i], set);
     }

@@ -45,6 +45,7 @@ final class Kills {
   private final int[] rows;
   private final long[] stamps;
   private final List<Mass> masses;
+  private final boolean empty;
 
   /** One bit for each block of 64 rows that has a kill, so that most blocks cost one test. */
   private final long[] touchedBlocks;
@@ -53,11 +54,12 @@ final class Kills {
     this.rows = rows;
     this.stamps = stamps;
     this.masses = masses;
+    empty = rows.length == 0 && masses.isEmpty();
     this.touchedBlocks = touchedBlocks;
   }
 
   boolean isEmpty() {
-    return rows.length == 0 && masses.isEmpty();
+    return empty;
   }
 
   /** How many kills are held one by one, at 12 bytes of heap each. */

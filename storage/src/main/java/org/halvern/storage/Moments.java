@@ -5,7 +5,6 @@ import org.halvern.storage.codec.Bits;
 import org.halvern.storage.codec.FlatColumn;
 import org.halvern.storage.codec.PackedColumn;
 import org.halvern.storage.codec.PackedColumnWriter;
-import org.halvern.storage.codec.Prefetcher;
 import org.halvern.storage.codec.Region;
 import org.halvern.storage.codec.SealedFileWriter;
 import org.halvern.storage.codec.Sections;
@@ -116,8 +115,8 @@ final class Moments {
     return times.select(selected, from, to, out, end);
   }
 
-  void prefetchTimes(MomentRanges batch, Prefetcher prefetcher) {
-    times.prefetch(batch.from, batch.to, batch.size, prefetcher);
+  void prefetchTimes(MomentRanges batch) {
+    times.prefetch(batch.from, batch.to, batch.size);
   }
 
   /** Collects moments in order. */

@@ -20,7 +20,7 @@ final class PassingRows {
     int[] shift = {0};
     var scan =
         new BlockScan(
-            (_, rows, _) -> {
+            (_, rows) -> {
               for (int i = 0; i < rows.size; i++) {
                 found[shift[0] + rows.blocks[i]] = rows.lanes[i];
               }

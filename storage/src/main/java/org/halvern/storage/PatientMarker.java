@@ -2,7 +2,6 @@ package org.halvern.storage;
 
 import org.halvern.storage.codec.Bits;
 import org.halvern.storage.codec.PackedColumn;
-import org.halvern.storage.codec.Prefetcher;
 import org.halvern.storage.codec.RankedSet;
 import org.jspecify.annotations.Nullable;
 
@@ -64,8 +63,8 @@ final class PatientMarker {
     }
   }
 
-  private void take(Segment segment, BlockLanes rows, Prefetcher prefetcher) {
-    segment.patients.prefetch(rows.blocks, rows.size, prefetcher);
+  private void take(Segment segment, BlockLanes rows) {
+    segment.patients.prefetch(rows.blocks, rows.size);
     for (int i = 0; i < rows.size; i++) {
       segment.patients.setBits(rows.blocks[i], rows.lanes[i], marks, 0);
     }
@@ -85,7 +84,7 @@ final class PatientMarker {
     }
     Moments moments = segment.moments;
     long[] doubtful = new long[Bits.wordsFor(moments.slots)];
-    segment.patients.prefetch(dead.blocks, dead.size, scan.prefetcher);
+    segment.patients.prefetch(dead.blocks, dead.size);
     for (int i = 0; i < dead.size; i++) {
       int first = dead.blocks[i] * PackedColumn.BLOCK;
       segment.patients.setBits(dead.blocks[i], dead.lanes[i], doubtful, moments.origin);

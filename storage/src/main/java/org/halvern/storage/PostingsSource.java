@@ -4,7 +4,6 @@ import com.carrotsearch.hppc.LongArrayList;
 import java.util.List;
 import org.halvern.model.Timelines.Extent;
 import org.halvern.storage.codec.PackedColumn;
-import org.halvern.storage.codec.Prefetcher;
 import org.halvern.storage.codec.RankedSet;
 import org.halvern.storage.codec.RunColumn;
 
@@ -19,7 +18,7 @@ final class PostingsSource {
   private static final int MAX_WINDOW_PATIENTS = 4096;
 
   /** Windows are sized to hold about this many instants, which stay in the processor's cache. */
-  private static final int USUAL_INSTANTS = 1 << 14;
+  private static final int USUAL_INSTANTS = 1 << 13;
 
   /** A window of several patients that turns out to have more is halved. */
   private static final int MAX_INSTANTS = 1 << 18;
@@ -28,14 +27,28 @@ final class PostingsSource {
   private static final int COST_OF_OPENING = 400;
   private static final int PATIENTS_PER_INSTANT = 4;
 
+  private static final ThreadLocal<Lists> LISTS = ThreadLocal.withInitial(Lists::new);
+
+  /** Needed only while some blocks are taken, so all of a thread's cursors share them. */
+  private static final class Lists {
+    int[] numbers = new int[0];
+    int[] ends = new int[0];
+
+    Lists withRoomFor(int rows) {
+      if (numbers.length < rows) {
+        numbers = new int[Math.min(2 * rows, BlockScan.MAX_ROWS)];
+        ends = new int[numbers.length];
+      }
+      return this;
+    }
+  }
+
   private final List<SegmentSelection> segments;
   private final int[] patients;
   private final Extent extent;
   private final RankedSet window = new RankedSet();
   private final BlockScan scan = new BlockScan(this::take);
   private final InstantGroups groups = new InstantGroups();
-  private int[] moments = new int[0];
-  private int[] groupEnds = new int[0];
 
   /** The window is [windowStart, windowEnd) of the list. */
   private int windowStart;
@@ -100,7 +113,7 @@ final class PostingsSource {
     return !overflowed;
   }
 
-  private void take(Segment segment, BlockLanes rows, Prefetcher prefetcher) {
+  private void take(Segment segment, BlockLanes rows) {
     overflowed |= groups.instantCount() > MAX_INSTANTS && windowEnd - windowStart > 1;
     if (overflowed) {
       return;
@@ -109,13 +122,12 @@ final class PostingsSource {
       keepEnds(segment.patients, rows);
     }
     int most = rows.rowCount();
-    if (moments.length < most) {
-      moments = new int[Math.max(most, 2 * moments.length)];
-      groupEnds = new int[moments.length];
-    }
+    Lists lists = LISTS.get().withRoomFor(most);
+    int[] moments = lists.numbers;
+    int[] groupEnds = lists.ends;
     long[] times = groups.room(most);
     if (extent != Extent.EXISTENCE) {
-      int count = readMoments(segment.postings, rows, prefetcher);
+      int count = readMoments(segment.postings, rows, moments);
       segment.moments.times(moments, count, times, groups.instantCount());
     }
     int[] owners = moments;
@@ -138,8 +150,8 @@ final class PostingsSource {
   }
 
   /** Lists the rows' moments, and drops the rows that repeat one. */
-  private int readMoments(PackedColumn postings, BlockLanes rows, Prefetcher prefetcher) {
-    postings.prefetch(rows.blocks, rows.lanes, rows.size, prefetcher);
+  private static int readMoments(PackedColumn postings, BlockLanes rows, int[] moments) {
+    postings.prefetch(rows.blocks, rows.lanes, rows.size);
     int count = 0;
     for (int i = 0; i < rows.size; i++) {
       rows.lanes[i] = postings.readDistinct(rows.blocks[i], rows.lanes[i], moments, count);

@@ -8,7 +8,6 @@ import java.util.function.IntUnaryOperator;
 import org.halvern.storage.codec.Bits;
 import org.halvern.storage.codec.PackedColumn;
 import org.halvern.storage.codec.PackedColumnWriter;
-import org.halvern.storage.codec.Prefetcher;
 import org.halvern.storage.codec.Region;
 import org.halvern.storage.codec.SealedFileWriter;
 import org.halvern.storage.codec.Sections;
@@ -25,6 +24,9 @@ import org.halvern.storage.codec.Sections;
 final class Rollup {
   /** A system has a rollup when its bitset costs at most a byte for each of its rows. */
   private static final int MOMENTS_PER_ROW = 8;
+
+  /** With more dead rows than one in this many, it is faster to read the live ones. */
+  private static final int ROWS_PER_DEAD_ROW = 64;
 
   final int firstSeries;
   final int endSeries;
@@ -56,7 +58,19 @@ final class Rollup {
     if (view.allLive) {
       return moments;
     }
-    int[] dead = momentsOfDeadRows(view);
+    Segment segment = view.segment;
+    int from = segment.series.firstRow(firstSeries);
+    int to = segment.series.firstRow(endSeries);
+    var deadRows = new BlockLanes();
+    view.listDead(from, to, deadRows);
+    if (deadRows.rowCount() > (to - from) / ROWS_PER_DEAD_ROW + Long.SIZE) {
+      Arrays.fill(moments, 0);
+      BlockScan scan = view.scanInto(moments);
+      scan.addRows(EventFilter.Constant.ALL, from, to);
+      scan.flush();
+      return moments;
+    }
+    int[] dead = momentsOf(deadRows, segment);
     Arrays.sort(dead);
     // Looked up in a loop of their own, the counts' cache misses overlap.
     int[] rows = new int[dead.length];
@@ -73,11 +87,8 @@ final class Rollup {
     return moments;
   }
 
-  private int[] momentsOfDeadRows(SegmentView view) {
-    Segment segment = view.segment;
-    var dead = new BlockLanes();
-    view.listDead(segment.series.firstRow(firstSeries), segment.series.firstRow(endSeries), dead);
-    segment.postings.prefetch(dead.blocks, dead.lanes, dead.size, new Prefetcher());
+  private static int[] momentsOf(BlockLanes dead, Segment segment) {
+    segment.postings.prefetch(dead.blocks, dead.lanes, dead.size);
     int[] moments = new int[dead.rowCount()];
     for (int i = 0, count = 0; i < dead.size; i++) {
       count = segment.postings.read(dead.blocks[i], dead.lanes[i], moments, count);

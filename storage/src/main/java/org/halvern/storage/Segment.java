@@ -37,6 +37,12 @@ final class Segment extends RowSource {
   final PackedColumn births;
   final FoldedKills foldedKills;
   final Moments moments;
+
+  // Copies, since every view of the store reads them of every segment.
+  final boolean hasFoldedKills;
+  final int firstPatient;
+  final int lastPatient;
+
   final SeriesTable series;
   final PackedColumn postings;
 
@@ -47,7 +53,8 @@ final class Segment extends RowSource {
   final List<Rollup> rollups;
 
   private final PackedColumn revisions;
-  private final long[] stampRange;
+  private final long oldestBirth;
+  private final long newestBirth;
   private final Users users = new Users();
 
   /** Added to every birth. A bulk load's rows are all born at 0 until it is adopted. */
@@ -72,10 +79,15 @@ final class Segment extends RowSource {
     revisions = new PackedColumn(sections.next());
 
     long storedQueryBytes = sections.bytesLeft();
-    stampRange = sections.nextNumbers();
+    long[] stampRange = sections.nextNumbers();
+    oldestBirth = stampRange[0];
+    newestBirth = stampRange[1];
     births = new PackedColumn(sections.next());
     foldedKills = new FoldedKills(sections);
     moments = new Moments(sections);
+    hasFoldedKills = foldedKills.size() > 0;
+    firstPatient = moments.firstPatient;
+    lastPatient = moments.lastPatient;
     sections.copyRest();
     series = new SeriesTable(sections);
     postings = new PackedColumn(sections.next());
@@ -118,17 +130,17 @@ final class Segment extends RowSource {
 
   /** No row was born before this. */
   long oldestStamp() {
-    return adoptedAt + stampRange[0];
+    return adoptedAt + oldestBirth;
   }
 
   /** No row was stored after this. */
   long newestStamp() {
-    return adoptedAt + stampRange[1];
+    return adoptedAt + newestBirth;
   }
 
   /** How many patients' numbers lie in its range. */
   int patientSpan() {
-    return moments.lastPatient - moments.firstPatient + 1;
+    return lastPatient - firstPatient + 1;
   }
 
   boolean isGrouped() {
@@ -197,14 +209,14 @@ final class Segment extends RowSource {
 
   /** A row of one series' [from, to) before which all rows are of lower patients. */
   int rowBefore(int patient, int from, int to) {
-    return patient <= moments.firstPatient
+    return patient <= firstPatient
         ? from
         : Math.max(from, lastWholeBlockBelow(patient, from, to) * PackedColumn.BLOCK);
   }
 
   /** A row of one series' [from, to] from which on all its rows are of higher patients. */
   int rowAfter(int patient, int from, int to) {
-    if (patient >= moments.lastPatient) {
+    if (patient >= lastPatient) {
       return to;
     }
     int firstAbove = lastWholeBlockBelow(patient + 1, from, to) + 1;

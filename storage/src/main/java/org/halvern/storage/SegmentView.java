@@ -2,7 +2,6 @@ package org.halvern.storage;
 
 import org.halvern.storage.codec.Bits;
 import org.halvern.storage.codec.PackedColumn;
-import org.halvern.storage.codec.Prefetcher;
 import org.halvern.storage.codec.ValueColumn;
 
 /** A segment at one version. It answers for a block of 64 rows at a time, one bit a row. */
@@ -22,7 +21,7 @@ final class SegmentView {
     segment = layer.segment();
     kills = layer.kills();
     seesAllBirths = visibility.seesAll(segment.oldestStamp(), segment.newestStamp());
-    hasFoldedKills = segment.foldedKills.size() > 0;
+    hasFoldedKills = segment.hasFoldedKills;
     allLive = seesAllBirths && !hasFoldedKills && kills.isEmpty();
   }
 
@@ -115,8 +114,7 @@ final class SegmentView {
       }
     }
     long[] selected = new long[Bits.wordsFor(segment.moments.count)];
-    var scan = new BlockScan((_, rows, prefetcher) -> setMoments(rows, prefetcher, selected));
-    scan.start(this, null);
+    BlockScan scan = scanInto(selected);
     for (int run = 0; run < runs.size(); run++) {
       EventFilter filter = runs.filter(run);
       int first = runs.firstSeries(run);
@@ -138,8 +136,15 @@ final class SegmentView {
     return selected;
   }
 
-  private void setMoments(BlockLanes rows, Prefetcher prefetcher, long[] selected) {
-    segment.postings.prefetch(rows.blocks, rows.lanes, rows.size, prefetcher);
+  /** A scan of this segment that sets the bits of its rows' moments. */
+  BlockScan scanInto(long[] selected) {
+    var scan = new BlockScan((_, rows) -> setMoments(rows, selected));
+    scan.start(this, null);
+    return scan;
+  }
+
+  private void setMoments(BlockLanes rows, long[] selected) {
+    segment.postings.prefetch(rows.blocks, rows.lanes, rows.size);
     for (int i = 0; i < rows.size; i++) {
       segment.postings.setBits(rows.blocks[i], rows.lanes[i], selected);
     }

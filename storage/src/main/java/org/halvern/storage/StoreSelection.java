@@ -64,8 +64,8 @@ final class StoreSelection implements Timelines.Selection {
       return;
     }
     var marker = new PatientMarker(fromPatient, toPatient, bits);
-    for (int i = 0; i < segments.size() && momentsOf(i).firstPatient < toPatient; i++) {
-      if (momentsOf(i).lastPatient >= fromPatient) {
+    for (int i = 0; i < segments.size() && segment(i).firstPatient < toPatient; i++) {
+      if (segment(i).lastPatient >= fromPatient) {
         in(i).markPatients(marker);
       }
     }
@@ -76,11 +76,11 @@ final class StoreSelection implements Timelines.Selection {
   public Timelines.Cursor cursor(int[] patients, Timelines.Extent extent) {
     List<SegmentSelection> asked = new ArrayList<>();
     int last = patients.length == 0 ? -1 : patients[patients.length - 1];
-    for (int i = 0; i < segments.size() && momentsOf(i).firstPatient <= last; i++) {
-      Moments moments = momentsOf(i);
-      if (moments.lastPatient >= patients[0]
-          && patients[Sorted.lowerBound(patients, patients.length, moments.firstPatient)]
-              <= moments.lastPatient
+    for (int i = 0; i < segments.size() && segment(i).firstPatient <= last; i++) {
+      Segment segment = segment(i);
+      if (segment.lastPatient >= patients[0]
+          && patients[Sorted.lowerBound(patients, patients.length, segment.firstPatient)]
+              <= segment.lastPatient
           && in(i).rows() > 0) {
         asked.add(in(i));
       }
@@ -88,7 +88,7 @@ final class StoreSelection implements Timelines.Selection {
     return new MergingCursor(patients, extent, tails, asked);
   }
 
-  private Moments momentsOf(int segment) {
-    return segments.get(segment).segment.moments;
+  private Segment segment(int number) {
+    return segments.get(number).segment;
   }
 }

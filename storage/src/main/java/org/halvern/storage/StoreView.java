@@ -29,7 +29,7 @@ public final class StoreView implements Timelines, AutoCloseable {
         pin.state.segments().stream()
             .filter(layer -> layer.segment().oldestStamp() <= visibility.position())
             .map(layer -> new SegmentView(layer, visibility))
-            .sorted(Comparator.comparingInt(view -> view.segment.moments.firstPatient))
+            .sorted(Comparator.comparingInt(view -> view.segment.firstPatient))
             .toList();
     tails =
         pin.state.tails().stream()

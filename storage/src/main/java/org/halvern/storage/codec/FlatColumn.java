@@ -74,7 +74,8 @@ public final class FlatColumn {
   }
 
   /** Brings the first {@code count} ranges [from, to) into the cache. */
-  public void prefetch(int[] from, int[] to, int count, Prefetcher prefetcher) {
+  public void prefetch(int[] from, int[] to, int count) {
+    Prefetcher prefetcher = Prefetcher.ofThisThread();
     int listed = 0;
     for (int i = 0; i < count; i++) {
       int first = (from[i] * width) >>> 3;

@@ -56,7 +56,8 @@ public final class PackedColumn {
   }
 
   /** Brings the given lanes of the first {@code count} blocks into the cache. */
-  public void prefetch(int[] blocks, long[] lanes, int count, Prefetcher prefetcher) {
+  public void prefetch(int[] blocks, long[] lanes, int count) {
+    Prefetcher prefetcher = Prefetcher.ofThisThread();
     int[] offsets = prefetcher.offsets(3 * count);
     for (int i = 0; i < count; i++) {
       offsets[i] = entry(blocks[i]) + Long.BYTES;

@@ -4,12 +4,20 @@ import java.util.Arrays;
 
 /**
  * Brings many places of a region into the processor's cache. Java has no prefetch instruction, so
- * the places are listed and then loaded, by a loop so short that dozens of misses overlap. For one
- * thread.
+ * the places are listed and then loaded, by a loop so short that dozens of misses overlap.
  */
-public final class Prefetcher {
+final class Prefetcher {
+  private static final ThreadLocal<Prefetcher> OF_THREAD = ThreadLocal.withInitial(Prefetcher::new);
+
   private int[] offsets = new int[0];
   private long[] loaded = new long[0];
+
+  private Prefetcher() {}
+
+  /** It holds nothing from one use to the next. */
+  static Prefetcher ofThisThread() {
+    return OF_THREAD.get();
+  }
 
   /** The list to fill with byte offsets, at least this long. Growing keeps what it holds. */
   int[] offsets(int count) {

@@ -105,18 +105,19 @@ public final class RunColumn {
   }
 
   /** Brings the first {@code count} blocks into the cache. */
-  public void prefetch(int[] blocks, int count, Prefetcher prefetcher) {
-    prefetchDirectory(blocks, count, prefetcher);
-    prefetchNumbers(blocks, count, prefetcher);
+  public void prefetch(int[] blocks, int count) {
+    prefetchDirectory(blocks, count);
+    prefetchNumbers(blocks, count);
   }
 
   /** Enough for {@link #base} and {@link #ceiling}. */
-  public void prefetchDirectory(int[] blocks, int count, Prefetcher prefetcher) {
-    memory.gather(blocks, count, ENTRY_BYTES, 0, prefetcher.sink(count), 0);
+  public void prefetchDirectory(int[] blocks, int count) {
+    memory.gather(blocks, count, ENTRY_BYTES, 0, Prefetcher.ofThisThread().sink(count), 0);
   }
 
   /** The rest, once the directory is there. */
-  public void prefetchNumbers(int[] blocks, int count, Prefetcher prefetcher) {
+  public void prefetchNumbers(int[] blocks, int count) {
+    Prefetcher prefetcher = Prefetcher.ofThisThread();
     int[] offsets = prefetcher.offsets(2 * count);
     for (int i = 0; i < count; i++) {
       int layout = layout(blocks[i]);

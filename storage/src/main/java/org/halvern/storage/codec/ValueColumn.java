@@ -50,8 +50,8 @@ public final class ValueColumn {
   }
 
   /** Brings the given lanes of the first {@code count} blocks into the cache. */
-  public void prefetch(int[] blocks, long[] lanes, int count, Prefetcher prefetcher) {
-    codes.prefetch(blocks, lanes, count, prefetcher);
+  public void prefetch(int[] blocks, long[] lanes, int count) {
+    codes.prefetch(blocks, lanes, count);
   }
 
   private int tag(int block) {

@@ -28,8 +28,11 @@ import org.halvern.site.state.Commands;
 
 /** Saves live writes and correction parts. Concurrent writes share a log entry. */
 public final class EventWriter {
-  /** Long enough for an election at the site and then one in the ledger. */
-  static final Duration TIMEOUT = Duration.ofSeconds(10);
+  /**
+   * Long enough for an election at the site and then one in the ledger, and short enough for a
+   * refusal to reach the client within the promised 10 s.
+   */
+  static final Duration TIMEOUT = Duration.ofSeconds(9);
 
   private static final RpcMethod<Write, Logged> FORWARD =
       RpcMethod.unary("site.v1/Write", Write.parser(), Logged.parser(), Role.SITE);

@@ -216,7 +216,13 @@ class FailureTest {
     cluster.at("a-1").load(events).expect(200);
     events.add(event("e1", 1, "p1"));
     cluster.at("a-1").write(events.getLast()).expect(200);
-    Mark mark = cluster.site("a-1").replica().applied();
+    // A follower acknowledges what its leader has applied, and may not have applied it itself.
+    Mark mark =
+        Stream.of("a-1", "a-2", "a-3")
+            .map(name -> cluster.site(name).replica().applied())
+            .max(Comparator.comparingLong(Mark::position))
+            .orElseThrow();
+    cluster.site("a-1").replica().await(mark, TIMEOUT);
     cluster.stop("a-2", "a-3", "a-1", LEDGER);
 
     cluster.start("a-1");

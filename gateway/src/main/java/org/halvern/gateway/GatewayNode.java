@@ -80,7 +80,8 @@ public final class GatewayNode implements AutoCloseable {
         .register(metrics);
     MemoryBudget memory = settings.newMemoryBudget();
     metrics.gauge("halvern.gateway.query.memory.bytes", memory, MemoryBudget::usedBytes);
-    Congestion congestion = new Congestion(scheduler::hasRoom);
+    Congestion congestion =
+        new Congestion(heavy -> scheduler.hasFreeCore(heavy) && !scheduler.isBehind());
     siteCaller = new SiteCaller(node.rpcClient(), health, congestion, metrics);
     int gateways = node.cluster().nodes(Role.GATEWAY).size();
     admission =

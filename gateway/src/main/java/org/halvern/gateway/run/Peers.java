@@ -3,8 +3,9 @@ package org.halvern.gateway.run;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.halvern.node.NodeContext;
 import org.halvern.node.config.NodeConfig;
@@ -17,7 +18,9 @@ public final class Peers {
   private static final Duration PING_TIMEOUT = Duration.ofMillis(400);
 
   private final NodeContext node;
-  private final Set<String> responsive = ConcurrentHashMap.newKeySet();
+
+  /** Those that answered their last ping, and whether they said that their cores keep up. */
+  private final Map<String, Boolean> responsive = new ConcurrentHashMap<>();
 
   public Peers(NodeContext node) {
     this.node = node;
@@ -30,9 +33,9 @@ public final class Peers {
           rpc()
               .callDirect(peer, SiteCalls.PING, new byte[0], PING_TIMEOUT)
               .whenComplete(
-                  (_, failure) -> {
+                  (keepsUp, failure) -> {
                     if (failure == null) {
-                      responsive.add(peer.name());
+                      responsive.put(peer.name(), keepsUp);
                     } else {
                       lost(peer);
                     }
@@ -40,7 +43,7 @@ public final class Peers {
     }
   }
 
-  /** Up to that many that answered their last ping, drawn at random to spread the load. */
+  /** Up to that many responsive ones: first those that keep up, and otherwise at random. */
   List<NodeConfig> pick(long wanted) {
     if (wanted <= 0) {
       return List.of();
@@ -48,11 +51,17 @@ public final class Peers {
     List<NodeConfig> peers = new ArrayList<>(all());
     peers.removeIf(peer -> !isResponsive(peer));
     Collections.shuffle(peers);
+    Map<String, Boolean> seen = Map.copyOf(responsive);
+    peers.sort(Comparator.comparing(peer -> !seen.getOrDefault(peer.name(), false)));
     return peers.subList(0, (int) Math.min(wanted, peers.size()));
   }
 
+  long countKeepingUp() {
+    return responsive.values().stream().filter(Boolean::booleanValue).count();
+  }
+
   boolean isResponsive(NodeConfig peer) {
-    return responsive.contains(peer.name());
+    return responsive.containsKey(peer.name());
   }
 
   void lost(NodeConfig peer) {

@@ -93,10 +93,7 @@ public final class QueryRun implements Run<Findings> {
   }
 
   private List<ShareReply> mergeShares(Presence presence, long weight) {
-    long smallestShares =
-        weight
-            / starter.sharePatients
-            / (starter.resources.congestion().hasBacklog() ? BACKLOG_SHARE_FACTOR : 1);
+    long smallestShares = sharesWorthMaking(weight);
     List<NodeConfig> helpers = starter.peers.pick(smallestShares - 1);
     int count = ShareQueue.shareCount(smallestShares, helpers.size() + 1);
     List<ShareRequest> dealt = presence.shares(count, starter.refinement);
@@ -104,5 +101,15 @@ public final class QueryRun implements Run<Findings> {
     return count == 1
         ? List.of(local.merge(question.plan(), dealt.getFirst()))
         : shares.mergeAll(dealt, helpers);
+  }
+
+  /** Under a backlog, more shares pay only to move work from a slow gateway to faster ones. */
+  private long sharesWorthMaking(long weight) {
+    long most = weight / starter.sharePatients;
+    if (!starter.resources.congestion().hasBacklog()) {
+      return most;
+    }
+    long relievers = starter.resources.scheduler().isBehind() ? starter.peers.countKeepingUp() : 0;
+    return Math.max(most / BACKLOG_SHARE_FACTOR, Math.min(most, 1 + relievers));
   }
 }

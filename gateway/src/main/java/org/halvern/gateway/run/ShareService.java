@@ -54,7 +54,10 @@ public final class ShareService {
   }
 
   public void serve(RpcServer server) {
-    server.handle(SiteCalls.PING, (_, _) -> CompletableFuture.completedFuture(true));
+    // To a gateway's ping, the reply says whether its cores keep up.
+    server.handle(
+        SiteCalls.PING,
+        (_, _) -> CompletableFuture.completedFuture(!resources.scheduler().isBehind()));
     server.handleStream(MERGE, this::merge);
   }
 

@@ -67,9 +67,9 @@ public final class Scheduler implements AutoCloseable {
     return light.busyCores + (forHeavy ? heavy.busyCores : 0) < cores;
   }
 
-  /** Whether, besides, light jobs have lately had their cores without much waiting. */
-  public boolean hasRoom(boolean forHeavy) {
-    return hasFreeCore(forHeavy) && !lightWaits.isLong(System.nanoTime());
+  /** Whether light jobs have lately had to wait long for cores. */
+  public boolean isBehind() {
+    return lightWaits.isLong(System.nanoTime());
   }
 
   @Override

@@ -80,8 +80,14 @@ public final class GatewayNode implements AutoCloseable {
         .register(metrics);
     MemoryBudget memory = settings.newMemoryBudget();
     metrics.gauge("halvern.gateway.query.memory.bytes", memory, MemoryBudget::usedBytes);
+    Peers peers = new Peers(node);
+    // A heavy query has shares on every gateway.
     Congestion congestion =
-        new Congestion(heavy -> scheduler.hasFreeCore(heavy) && !scheduler.isBehind());
+        new Congestion(
+            heavy ->
+                scheduler.hasFreeCore(heavy)
+                    && !scheduler.isBehind()
+                    && (!heavy || peers.allKeepUp()));
     siteCaller = new SiteCaller(node.rpcClient(), health, congestion, metrics);
     int gateways = node.cluster().nodes(Role.GATEWAY).size();
     admission =
@@ -99,7 +105,6 @@ public final class GatewayNode implements AutoCloseable {
             memory,
             congestion,
             new Bands(Thread.ofPlatform().name("bands").daemon()::start));
-    Peers peers = new Peers(node);
     Coordinator coordinator =
         new Coordinator(
             admission,

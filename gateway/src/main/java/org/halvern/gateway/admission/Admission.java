@@ -38,7 +38,9 @@ public final class Admission {
   private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
   private static final long SHORTEST_POLL_NANOS = MILLISECONDS.toNanos(10);
 
-  /** It is a surge once the light queries, running or waiting, are this many to a sure place. */
+  /**
+   * It is a surge once the light queries, still without an answer, are this many to a sure place.
+   */
   private static final int SURGE_PER_PLACE = 4;
 
   /** Fewer waiting queries than this are a chance of timing, and no backlog. */
@@ -131,7 +133,7 @@ public final class Admission {
   private void admit() {
     long now = now();
     lastAdmitNanos = now;
-    if (light.waiting.size() + light.running.size() > SURGE_PER_PLACE * light.limits.surePlaces()) {
+    if (light.unanswered() > SURGE_PER_PLACE * light.limits.surePlaces()) {
       lastSurgeNanos = now;
     }
     while (startNext(light, now)) {}
@@ -161,11 +163,9 @@ public final class Admission {
     boolean isSure;
     if (lane == light) {
       isSure = next.isOverdue(now) || lane.loadBeside(Math.max(1, next.cost.size())) < sure;
-    } else if (next.isOverdue(now)) {
-      isSure = lane.running.size() < sure;
-    } else if (light.waiting.isEmpty()) {
-      // Just after a backlog, other gateways may still have theirs.
-      isSure = lane.running.size() < sure && !congestion.hasBacklog();
+    } else if (light.waiting.isEmpty() || next.isOverdue(now)) {
+      // After a surge here, other gateways may still be working through theirs.
+      isSure = lane.running.size() < sure && !next.hasMetSurge();
     } else {
       return lane.running.isEmpty() && !next.isBehindALightOne();
     }
@@ -180,6 +180,7 @@ public final class Admission {
     private final Deadline deadline;
     private final long allowedNanos;
     private final long arrivalNanos = System.nanoTime();
+    private long startNanos;
     private boolean hasWaited;
     private boolean closed;
     private volatile CountDownLatch turn = new CountDownLatch(1);
@@ -204,7 +205,7 @@ public final class Admission {
           boolean provedHeavy = revised.isHeavy() && !cost.isHeavy();
           lane().remove(this);
           cost = revised;
-          if (provedHeavy || (isBehindALightOne() && !isOverdue(now) && !memory.isTight())) {
+          if (provedHeavy || (isBehindALightOne() && mayGiveWay(now))) {
             log("gives way");
             queue();
           } else {
@@ -251,7 +252,16 @@ public final class Admission {
     }
 
     private boolean isOverdue(long now) {
-      return lastSurgeNanos - arrivalNanos < 0 && now - arrivalNanos > calmWaitNanos;
+      return !hasMetSurge() && now - arrivalNanos > calmWaitNanos;
+    }
+
+    private boolean hasMetSurge() {
+      return lastSurgeNanos - arrivalNanos >= 0;
+    }
+
+    /** A first round that took long was held up by a site, and has no time left to give. */
+    private boolean mayGiveWay(long now) {
+      return !isOverdue(now) && now - startNanos < allowedNanos / 6 && !memory.isTight();
     }
 
     private boolean isBehindALightOne() {
@@ -267,6 +277,7 @@ public final class Admission {
 
     private void start(long now) {
       lane().start(this, now);
+      startNanos = now;
       turn.countDown();
       log("starts");
     }

@@ -25,7 +25,7 @@ public final class Congestion {
 
   private static final int WAITS_BEFORE_A_HEDGE = 3;
 
-  /** What the gateway's own cores are doing. */
+  /** What the gateways' cores are doing. */
   public interface Cores {
     /** Whether such work would get one soon. Light work may run beside heavy work. */
     boolean haveRoomFor(boolean heavyWork);

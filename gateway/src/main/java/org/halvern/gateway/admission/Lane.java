@@ -55,6 +55,10 @@ final class Lane {
     return load;
   }
 
+  int unanswered() {
+    return waiting.size() + (int) running.stream().filter(ticket -> !ticket.done).count();
+  }
+
   /** Whether the last start has had time to show in the waits for cores. */
   boolean hasSettled(long now) {
     return now - gapEndNanos >= 0;

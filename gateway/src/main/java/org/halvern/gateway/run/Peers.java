@@ -56,6 +56,10 @@ public final class Peers {
     return peers.subList(0, (int) Math.min(wanted, peers.size()));
   }
 
+  public boolean allKeepUp() {
+    return !responsive.containsValue(false);
+  }
+
   long countKeepingUp() {
     return responsive.values().stream().filter(Boolean::booleanValue).count();
   }

@@ -200,20 +200,49 @@ class AdmissionTest {
   }
 
   @Test
-  void onlyABacklogDelaysHedgesAndTakesTheHeavySurePlaces() throws Exception {
-    Ticket first = light("a");
-    List<Future<Ticket>> backlog = new ArrayList<>();
+  void onlyABacklogDelaysHedges() throws Exception {
+    light("a");
     for (int i = 0; i < 3; i++) {
       assertThat(congestion.hedgeDelayNanos()).isZero();
-      backlog.add(queued("light", () -> light("a")));
+      var _ = queued("light", () -> light("a"));
     }
     assertThat(congestion.hedgeDelayNanos()).isPositive();
-    first.close();
-    for (Future<Ticket> next : backlog) {
-      next.get().close();
+  }
+
+  /**
+   * Gateways that had cleared their part of a burst started heavy queries on those that had not.
+   */
+  @Test
+  void aHeavyQueryOfASurgeIsNotSureOfAPlace() throws Exception {
+    Ticket first = light("a");
+    List<Future<Boolean>> surge = new ArrayList<>();
+    for (String token : List.of("a", "b", "c", "d")) {
+      surge.add(
+          queued(
+              "light",
+              () -> {
+                light(token).close();
+                return true;
+              }));
     }
-    heavy("b");
-    assertThat(congestion.hasBacklog()).isFalse();
+    Future<Ticket> costly = queued("heavy", () -> heavy("e"));
+    first.close();
+    for (Future<Boolean> answered : surge) {
+      answered.get();
+    }
+    assertThat(count("running", "heavy")).isZero();
+    coresFree = true;
+    costly.get();
+  }
+
+  /** Fault seed 3049: a lagging site had already taken much of its time. */
+  @Test
+  void aQueryWhoseFirstRoundWasHeldUpDoesNotGiveWay() throws Exception {
+    Ticket late = enter("a", USUAL, 600);
+    Future<Ticket> cheap = queued("light", () -> light("a"));
+    Thread.sleep(110);
+    late.revise(new Cost(0, 16));
+    assertThat(cheap).isNotDone();
   }
 
   @Test

@@ -32,6 +32,9 @@ public final class Presence {
   /** Translating this many holders costs about as much as leaving one more patient to a share. */
   private static final int HOLDERS_WORTH_A_PATIENT = 4;
 
+  /** This many patients whom presence settles, with no further round, weigh as much as one. */
+  private static final int SETTLED_PER_PATIENT = 4;
+
   /** An everyday query's patient brings about this many instants to the merge. */
   private static final int USUAL_INSTANTS = 6;
 
@@ -180,6 +183,11 @@ public final class Presence {
 
   /** Roughly how much work that is, in patients of an everyday query. */
   public long weightedPatients() {
+    if (missing.isEmpty()
+        && !plan.hasNegation()
+        && Integer.bitCount(plan.existenceBits()) == plan.selectors().size()) {
+      return feasibleCount() / SETTLED_PER_PATIENT;
+    }
     return (long) (feasibleCount() * Math.max(1, instantsPerPatient() / USUAL_INSTANTS));
   }
 

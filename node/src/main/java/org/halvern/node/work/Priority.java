@@ -18,6 +18,7 @@ public final class Priority {
   private final long startNanos;
   private volatile long costNanos;
   private volatile long heldNanos;
+  private volatile long allowanceNanos;
 
   private Priority(long startNanos, long costNanos) {
     this.startNanos = startNanos;
@@ -36,8 +37,9 @@ public final class Priority {
   }
 
   /** Replaces the guess of its cost with a better one. Work that is queued moves accordingly. */
-  public void expect(long nanos) {
+  public synchronized void expect(long nanos) {
     costNanos = Math.clamp(nanos, 0, MOST_COUNTED_COST_NANOS);
+    allowanceNanos += costNanos;
   }
 
   /** Time for which it was held back, unseen by other nodes, does not make it older. */
@@ -67,8 +69,11 @@ public final class Priority {
     return startNanos + heldNanos + costNanos / 2;
   }
 
-  /** The core time that it may use in one place before its estimate is doubted. */
+  /**
+   * The core time that it may use in one place before its estimate is doubted. Each estimate is of
+   * the work still to come, so they add up.
+   */
   long allowanceNanos() {
-    return costNanos / 4;
+    return allowanceNanos;
   }
 }

@@ -32,7 +32,7 @@ public final class Scheduler implements AutoCloseable {
   /** A job that has had less than this may run a slice or two on its own thread. */
   private static final long INLINE_LIMIT_NANOS = 2_000_000;
 
-  /** A job that has had this much on one node is heavy, whatever was expected. */
+  /** A job that has had this much more on one node than was expected is heavy. */
   private static final long PROVED_HEAVY_NANOS = 2_000_000_000;
 
   private static final int MOST_INLINE_SLICES = 2;
@@ -152,12 +152,15 @@ public final class Scheduler implements AutoCloseable {
     }
 
     private long rank() {
-      long unexplained = Math.max(0, earlierNanos + spentNanos - priority.allowanceNanos());
-      return priority.rank() + RANK_PER_NANO_SPENT * unexplained;
+      return priority.rank() + RANK_PER_NANO_SPENT * unexplainedNanos();
+    }
+
+    private long unexplainedNanos() {
+      return Math.max(0, earlierNanos + spentNanos - priority.allowanceNanos());
     }
 
     private boolean isHeavy() {
-      return priority.isHeavy() || earlierNanos + spentNanos > PROVED_HEAVY_NANOS;
+      return priority.isHeavy() || unexplainedNanos() > PROVED_HEAVY_NANOS;
     }
   }
 

@@ -76,7 +76,8 @@ record Coordinator(
         query = written.expand(vocabularies.hierarchy(snapshot.vocabularyVersion(), deadline));
         reclassify(ticket, priority, costs.guess(query));
       }
-      Question question = Question.of(query, request.attrition(), request.index());
+      Question question =
+          Question.of(query, request.members(), request.attrition(), request.index());
       Setting setting =
           new Setting(snapshot, directory, priority, deadline.endNanos() + RUN_OVERTIME_NANOS);
       QueryRun.Weighing weighing =

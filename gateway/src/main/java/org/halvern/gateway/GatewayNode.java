@@ -151,7 +151,7 @@ public final class GatewayNode implements AutoCloseable {
             start THEN WITHIN 9 DAYS "c" > 1 AND NOT "d" BEFORE IT
             """);
     var _ = sample.reading();
-    var _ = Question.of(sample, /* attrition= */ false, /* index= */ false);
+    var _ = Question.of(sample, /* members= */ false, /* attrition= */ false, /* index= */ false);
   }
 
   private NodeStatus status() {

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.SortedMap;
@@ -23,6 +24,7 @@ import org.halvern.match.plan.Plan;
 import org.halvern.match.site.SiteMatcher;
 import org.halvern.match.time.Scratch;
 import org.halvern.match.wire.MatchReply;
+import org.halvern.match.wire.ShareRequest;
 import org.halvern.testkit.MemorySites;
 import org.halvern.testkit.SiteEvent;
 
@@ -34,7 +36,7 @@ public final class MemoryNetwork implements Sites {
   private final Bands bands = new Bands(Runnable::run);
   private final Random random = new Random(1);
 
-  private boolean alwaysThrifty;
+  private Optional<Boolean> thrifty = Optional.empty();
 
   public MemoryNetwork(List<SiteEvent> events) {
     this(events, Scratch.quarterOfHeap());
@@ -64,12 +66,12 @@ public final class MemoryNetwork implements Sites {
   }
 
   public Verdicts finish(Presence presence, Refinement refinement, int shares) {
+    List<ShareRequest> dealt =
+        thrifty
+            .map(chosen -> presence.shares(shares, refinement, false, chosen))
+            .orElseGet(() -> presence.shares(shares, refinement, false));
     return new Verdicts(
-        presence,
-        presence.shares(shares, refinement).stream()
-            .map(share -> alwaysThrifty ? share.toBuilder().setThrifty(true).build() : share)
-            .map(share -> ShareMerge.run(share, network()))
-            .toList());
+        presence, dealt.stream().map(share -> ShareMerge.run(share, network())).toList());
   }
 
   public SortedMap<String, Long> members(Verdicts verdicts) {
@@ -78,9 +80,9 @@ public final class MemoryNetwork implements Sites {
     return members;
   }
 
-  /** Asks for claims and witnesses, which otherwise only dense patients are worth. */
-  public MemoryNetwork thrifty(boolean always) {
-    alwaysThrifty = always;
+  /** Says whether to ask for claims and witnesses, which otherwise goes by wild estimates. */
+  public MemoryNetwork thrifty(boolean thrifty) {
+    this.thrifty = Optional.of(thrifty);
     return this;
   }
 

@@ -98,7 +98,7 @@ class WireFuzzTest {
     Network network =
         new Network(honest.snapshot(), honest.directory(), honest.bands(), sites, honest.workers());
     Presence.gather(plan, Set.of(), network, Set.of())
-        .shares(1, EVERY_ROUND)
+        .shares(1, EVERY_ROUND, false)
         .forEach(share -> ShareMerge.run(share, network));
   }
 

@@ -39,8 +39,11 @@ final class LocalMerge implements Sites, AutoCloseable {
 
   private static final int HEAP_PER_INDEX = 16;
 
-  /** Bitmaps over the whole network that a merge needs besides one for each selector. */
+  /** Bitmaps over the whole network that a merge needs besides those of the selectors. */
   private static final int WORKING_BITMAPS = 4;
+
+  /** A selector's holders are held by network number, and at each of a patient's sites. */
+  private static final int BITMAPS_PER_SELECTOR = 4;
 
   private static final Logger LOG = LoggerFactory.getLogger(LocalMerge.class);
 
@@ -68,7 +71,8 @@ final class LocalMerge implements Sites, AutoCloseable {
   }
 
   Presence gather(Plan plan, Set<Selector.Named> unitsOf, Set<String> missingSites) {
-    chargeBitmaps(plan.positives().size());
+    chargeBitmaps(
+        BITMAPS_PER_SELECTOR * Math.min(plan.selectors().size(), Presence.MOST_SELECTORS));
     Presence presence = Presence.gather(plan, unitsOf, network, missingSites);
     long each = HEAP_PER_DEALT_PATIENT + (plan.wantsIndex() ? HEAP_PER_INDEX : 0);
     memory.charge(each * presence.feasibleCount());
@@ -105,8 +109,11 @@ final class LocalMerge implements Sites, AutoCloseable {
     List<ByteString> replies = conversation.ask(requests);
     if (LOG.isDebugEnabled()) {
       LOG.debug(
-          "Query {}: a round from {} to {} ms sent {} kB and got {} kB; {}",
-          Long.toHexString(setting.startNanos() & 0xffffff),
+          "Query {}{}: a round from {} to {} ms sent {} kB and got {} kB; {}",
+          setting.snapshot().sequence()
+              + "/"
+              + Integer.toHexString(asks.getFirst().request().getPlanDigest().hashCode() & 0xffff),
+          setting.priority().isHeavy() ? ", heavy" : "",
           (asked - setting.startNanos()) / 1_000_000,
           setting.ageNanos() / 1_000_000,
           requests.stream().mapToLong(request -> request.body().size()).sum() / 1000,
@@ -121,8 +128,8 @@ final class LocalMerge implements Sites, AutoCloseable {
     memory.close();
   }
 
-  private void chargeBitmaps(int selectors) {
-    memory.charge((long) (selectors + WORKING_BITMAPS) * network.directory().patientCount() / 8);
+  private void chargeBitmaps(int ofSelectors) {
+    memory.charge((long) (ofSelectors + WORKING_BITMAPS) * network.directory().patientCount() / 8);
   }
 
   private static long patients(Ask ask) {

@@ -96,7 +96,7 @@ public final class QueryRun implements Run<Findings> {
     long smallestShares = sharesWorthMaking(weight);
     List<NodeConfig> helpers = starter.peers.pick(smallestShares - 1);
     int count = ShareQueue.shareCount(smallestShares, helpers.size() + 1);
-    List<ShareRequest> dealt = presence.shares(count, starter.refinement);
+    List<ShareRequest> dealt = presence.shares(count, starter.refinement, question.countOnly());
     // A lone share goes on with the replicas that have the query's selections at hand.
     return count == 1
         ? List.of(local.merge(question.plan(), dealt.getFirst()))

@@ -13,14 +13,19 @@ import org.halvern.model.query.Selector;
  *
  * @param query with every UNDER expanded
  * @param comparedCodes the codes whose stored units decide whether it is refused
+ * @param countOnly whether the answer names no member
  */
-public record Question(ParsedQuery query, Plan plan, Set<Selector.Named> comparedCodes) {
-  public static Question of(ParsedQuery query, boolean attrition, boolean index) {
+public record Question(
+    ParsedQuery query, Plan plan, Set<Selector.Named> comparedCodes, boolean countOnly) {
+  public static Question of(ParsedQuery query, boolean members, boolean attrition, boolean index) {
     List<Cohort> stages =
         attrition
             ? query.stages().stream().map(Stage::cohort).toList()
             : List.of(query.query().cohort());
     return new Question(
-        query, Plan.of(stages, query.query().byDay(), index), query.comparedCodes());
+        query,
+        Plan.of(stages, query.query().byDay(), index),
+        query.comparedCodes(),
+        !members && !index);
   }
 }

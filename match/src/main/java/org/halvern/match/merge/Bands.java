@@ -1,7 +1,5 @@
 package org.halvern.match.merge;
 
-import java.util.Comparator;
-import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -43,11 +41,7 @@ public final class Bands {
 
   private static Table build(Network network) {
     byte[] bands = new byte[network.directory().patientCount()];
-    List<String> smallestFirst =
-        network.siteNames().stream()
-            .sorted(Comparator.comparingInt(network::patientCount))
-            .toList();
-    for (String site : smallestFirst) {
+    for (String site : network.largestSitesFirst().reversed()) {
       int[] numbers = network.directory().networkNumbers(site);
       int count = network.patientCount(site);
       for (int local = 0; local < count; local++) {

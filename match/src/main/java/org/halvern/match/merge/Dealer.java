@@ -15,35 +15,49 @@ final class Dealer {
   /** The bands are cut into shares by the patients in about this many words of the bitmap. */
   private static final int SAMPLED_WORDS = 4096;
 
-  private static final int BATCH_ROWS = 1024;
-
   private final Network network;
   private final long[] wanted;
 
-  Dealer(Network network, RoaringBitmap wanted) {
+  /** The patients come as a bitmap of network numbers. */
+  Dealer(Network network, long[] wanted) {
     this.network = network;
-    this.wanted = Bitmaps.toWords(wanted, network.directory().patientCount());
+    this.wanted = wanted;
   }
 
-  /** Clears, in a bitmap of a site's local numbers, those of patients who are not wanted. */
-  long[] keepWanted(String site, long[] locals) {
+  /** The local numbers of a site's patients who are wanted. */
+  RoaringBitmap wantedAt(String site) {
     int[] numbers = network.directory().networkNumbers(site);
-    for (int word = 0; word < locals.length; word++) {
-      long kept = 0;
-      for (long left = locals[word]; left != 0; left &= left - 1) {
-        int number = numbers[word * Long.SIZE + Long.numberOfTrailingZeros(left)];
-        kept |= left & -left & -((wanted[number >>> 6] >>> number) & 1);
-      }
-      locals[word] = kept;
+    SetBits everyone = new SetBits(Bitmaps.allOf(network.patientCount(site)));
+    RoaringBitmap locals = new RoaringBitmap();
+    int[] batch = SetBits.newBatch();
+    int[] found = SetBits.newBatch();
+    for (int count; (count = everyone.nextBatch(batch)) > 0; ) {
+      locals.addN(batch, 0, keepWanted(numbers, batch, count, found));
     }
     return locals;
+  }
+
+  /** Keeps the wanted of a batch of local numbers, with their network numbers in {@code found}. */
+  private int keepWanted(int[] numbers, int[] batch, int count, int[] found) {
+    // Each lookup misses the cache. In a loop of their own, the misses overlap.
+    for (int i = 0; i < count; i++) {
+      found[i] = numbers[batch[i]];
+    }
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int number = found[i];
+      batch[kept] = batch[i];
+      found[kept] = number;
+      kept += (int) (wanted[number >>> 6] >>> number) & 1;
+    }
+    return kept;
   }
 
   /** Each share lists its patients at the sites that may hold a selector of theirs. */
   List<ShareRequest> deal(Plan plan, Holders holders, ShareRequest common, int shareCount) {
     Bands.Table bands = network.bands().table(network);
     int[] shareOfBand = shareCount == 1 ? new int[Bands.COUNT] : cut(bands, shareCount);
-    List<String> sites = network.siteNames();
+    List<String> sites = network.largestSitesFirst();
     Rows[][] rows = new Rows[sites.size()][shareCount];
     network
         .workers()
@@ -55,9 +69,7 @@ final class Dealer {
               boolean holdsAny = plan.hasUntracked() || common.getMissingSitesList().contains(name);
               long[][] tracked =
                   plan.tracked().stream()
-                      .map(
-                          each ->
-                              Bitmaps.toWords(holders.at(name, each), network.patientCount(name)))
+                      .map(each -> holders.at(name, each))
                       .toArray(long[][]::new);
               dealSite(name, tracked, holdsAny, bands, shareOfBand, rows[site]);
             });
@@ -97,24 +109,16 @@ final class Dealer {
     int patients = network.patientCount(site);
     long[] locals = holdsAny ? Bitmaps.allOf(patients) : Bitmaps.wordsFor(patients);
     for (long[] holders : tracked) {
-      for (int word = 0; word < locals.length; word++) {
-        locals[word] |= holders[word];
-      }
+      Bitmaps.uniteInto(locals, holders);
     }
-    keepWanted(site, locals);
     int[] numbers = network.directory().networkNumbers(site);
-    int[] batch = new int[BATCH_ROWS + Long.SIZE];
-    int[] shareOfRow = new int[batch.length];
-    for (int word = 0; word < locals.length; ) {
-      int count = 0;
-      for (; word < locals.length && count < BATCH_ROWS; word++) {
-        for (long left = locals[word]; left != 0; left &= left - 1) {
-          batch[count++] = word * Long.SIZE + Long.numberOfTrailingZeros(left);
-        }
-      }
-      // Each lookup misses the cache. In a loop of their own, the misses overlap.
-      for (int row = 0; shares.length > 1 && row < count; row++) {
-        shareOfRow[row] = shareOfBand[bands.of(numbers[batch[row]])];
+    SetBits candidates = new SetBits(locals);
+    int[] batch = SetBits.newBatch();
+    int[] shareOfRow = SetBits.newBatch();
+    for (int listed; (listed = candidates.nextBatch(batch)) > 0; ) {
+      int count = keepWanted(numbers, batch, listed, shareOfRow);
+      for (int row = 0; row < count; row++) {
+        shareOfRow[row] = shares.length == 1 ? 0 : shareOfBand[bands.of(shareOfRow[row])];
       }
       for (int row = 0; row < count; row++) {
         int local = batch[row];

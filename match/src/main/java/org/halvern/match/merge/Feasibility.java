@@ -3,23 +3,24 @@ package org.halvern.match.merge;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 import org.halvern.match.plan.Condition;
 import org.halvern.match.plan.Node;
-import org.roaringbitmap.RoaringBitmap;
+import org.halvern.match.wire.Bitmaps;
 
 /** Who could meet a condition, judging only by who has which selectors anywhere. */
 final class Feasibility {
 
-  private final Map<Integer, RoaringBitmap> holders;
-  private final RoaringBitmap everyone;
+  private final Map<Integer, long[]> holders;
+  private final long[] everyone;
 
   /** A selector without an entry may be held by everyone. No bitmap is written to. */
-  Feasibility(Map<Integer, RoaringBitmap> holders, RoaringBitmap everyone) {
+  Feasibility(Map<Integer, long[]> holders, long[] everyone) {
     this.holders = holders;
     this.everyone = everyone;
   }
 
-  RoaringBitmap of(Condition condition) {
+  long[] of(Condition condition) {
     return switch (condition) {
       case Condition.Matches matches -> of(matches.pattern());
       case Condition.Any any -> any(any.branches().stream().map(this::of).toList());
@@ -27,7 +28,7 @@ final class Feasibility {
     };
   }
 
-  private RoaringBitmap of(Node node) {
+  private long[] of(Node node) {
     return switch (node) {
       case Node.Chain chain -> all(chain.parts().stream().map(this::of).toList());
       case Node.Choice choice -> any(choice.branches().stream().map(this::of).toList());
@@ -44,11 +45,18 @@ final class Feasibility {
     };
   }
 
-  private static RoaringBitmap all(List<RoaringBitmap> sets) {
-    return sets.stream().reduce((left, right) -> RoaringBitmap.and(left, right)).orElseThrow();
+  private static long[] all(List<long[]> sets) {
+    return combine(sets, Bitmaps::intersectInto);
   }
 
-  private static RoaringBitmap any(List<RoaringBitmap> sets) {
-    return sets.stream().reduce((left, right) -> RoaringBitmap.or(left, right)).orElseThrow();
+  private static long[] any(List<long[]> sets) {
+    return combine(sets, Bitmaps::uniteInto);
+  }
+
+  private static long[] combine(List<long[]> sets, BinaryOperator<long[]> into) {
+    List<long[]> distinct = sets.stream().distinct().toList();
+    return distinct.size() == 1
+        ? distinct.getFirst()
+        : distinct.stream().skip(1).reduce(distinct.getFirst().clone(), into);
   }
 }

@@ -6,10 +6,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.halvern.match.plan.Plan;
 import org.halvern.match.wire.Bitmaps;
-import org.roaringbitmap.BatchIterator;
-import org.roaringbitmap.BitSetUtil;
+import org.halvern.match.wire.Result;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -18,7 +19,7 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class Holders {
   /** Translating a selector's holders is split into parts, each with a bitmap of the network. */
-  private static final int PART_HOLDERS = 500_000;
+  private static final int PART_HOLDERS = 250_000;
 
   private static final int MOST_PARTS = 8;
 
@@ -27,18 +28,20 @@ final class Holders {
   private final Plan plan;
   private final Network network;
   private final Set<String> missing;
-  private final Map<Holding, RoaringBitmap> bySite = new HashMap<>();
-  private final Map<Integer, RoaringBitmap> anywhere = new ConcurrentHashMap<>();
-  private final Map<String, Integer> looseBySite = new HashMap<>();
-  private final long[] counts;
+  private final List<String> largestFirst;
+  private final Map<Holding, long[]> bySite = new ConcurrentHashMap<>();
+  private final Map<String, Integer> looseBySite = new ConcurrentHashMap<>();
+  private final Map<Integer, long[]> anywhere = new HashMap<>();
+  private final AtomicLongArray counts;
   private final long[] events;
 
   Holders(Plan plan, Network network, Set<String> missing) {
     this.plan = plan;
     this.network = network;
     this.missing = missing;
-    counts = new long[plan.selectors().size()];
-    events = new long[counts.length];
+    largestFirst = network.largestSitesFirst();
+    counts = new AtomicLongArray(plan.selectors().size());
+    events = new long[counts.length()];
   }
 
   /** Takes a site's estimate of each selector's events. */
@@ -48,30 +51,29 @@ final class Holders {
     }
   }
 
-  /** Takes some of a site's holders. */
-  void add(String site, int selector, RoaringBitmap locals) {
-    counts[selector] += locals.getCardinality();
-    bySite.merge(
-        new Holding(site, selector),
-        locals,
-        (all, more) -> {
-          all.or(more);
-          return all;
-        });
+  /** Takes all that a site has said of these selectors. Sites may be added at the same time. */
+  void add(String site, List<Integer> selectors, List<Result> results) {
+    for (int i = 0; i < selectors.size(); i++) {
+      RoaringBitmap locals = new RoaringBitmap();
+      for (Result result : results) {
+        locals.or(Bitmaps.read(result.getHolders(i)));
+      }
+      counts.addAndGet(selectors.get(i), locals.getLongCardinality());
+      bySite.put(
+          new Holding(site, selectors.get(i)), Bitmaps.toWords(locals, network.patientCount(site)));
+    }
+    results.forEach(
+        result -> looseBySite.merge(site, result.getLoose(), (all, more) -> all | more));
   }
 
-  /** Takes the tracking bits of selectors for which the site has named too many holders. */
-  void markLoose(String site, int bits) {
-    looseBySite.merge(site, bits, (all, more) -> all | more);
-  }
-
+  /** The tracking bits of selectors for which the site has named too many holders. */
   int loose(String site) {
     return looseBySite.getOrDefault(site, 0);
   }
 
   /** Counts a patient once for each site. */
   long count(int selector) {
-    return counts[selector];
+    return counts.get(selector);
   }
 
   /** The selectors with the fewest events first. */
@@ -81,19 +83,20 @@ final class Holders {
 
   /** Before value filters. Far too high for a selector that is not tracked. */
   double eventsPerHolder(int selector) {
-    return (double) events[selector] / Math.max(1, counts[selector]);
+    return (double) events[selector] / Math.max(1, count(selector));
   }
 
   /** By local number. The caller does not write to it. */
-  RoaringBitmap at(String site, int selector) {
-    return missing.contains(site)
-        ? RoaringBitmap.bitmapOfRange(0, network.patientCount(site))
-        : bySite.getOrDefault(new Holding(site, selector), new RoaringBitmap());
+  long[] at(String site, int selector) {
+    int patients = network.patientCount(site);
+    long[] words =
+        missing.contains(site) ? Bitmaps.allOf(patients) : bySite.get(new Holding(site, selector));
+    return words == null ? Bitmaps.wordsFor(patients) : words;
   }
 
   /** Who could be in the first stage, judging by the selectors translated so far. */
-  RoaringBitmap feasible() {
-    RoaringBitmap everyone = RoaringBitmap.bitmapOfRange(0, network.directory().patientCount());
+  long[] feasible() {
+    long[] everyone = Bitmaps.allOf(network.directory().patientCount());
     return new Feasibility(anywhere, everyone).of(plan.stages().getFirst());
   }
 
@@ -101,31 +104,31 @@ final class Holders {
   void translate(List<Integer> selectors) {
     int parts =
         Math.clamp(
-            counts[selectors.getFirst()] / PART_HOLDERS,
+            count(selectors.getFirst()) / PART_HOLDERS,
             1,
             Math.max(1, MOST_PARTS / selectors.size()));
+    List<AtomicInteger> sitesTaken = selectors.stream().map(_ -> new AtomicInteger()).toList();
+    long[][] found = new long[selectors.size() * parts][];
     network
         .workers()
         .run(
-            selectors.size() * parts,
-            slice -> {
-              int selector = selectors.get(slice / parts);
-              anywhere.merge(
-                  selector,
-                  amongSites(selector, slice % parts, parts),
-                  (left, right) -> RoaringBitmap.or(left, right));
-            });
+            found.length,
+            part ->
+                found[part] =
+                    amongSites(selectors.get(part / parts), sitesTaken.get(part / parts)));
+    for (int part = 0; part < found.length; part++) {
+      anywhere.merge(selectors.get(part / parts), found[part], Bitmaps::uniteInto);
+    }
   }
 
-  /** The network numbers of the holders at every {@code stride}-th site. */
-  private RoaringBitmap amongSites(int selector, int firstSite, int stride) {
+  /** The network numbers of the holders at the sites that no other part takes first. */
+  private long[] amongSites(int selector, AtomicInteger sitesTaken) {
     long[] words = Bitmaps.wordsFor(network.directory().patientCount());
-    int[] batch = new int[1024];
-    for (int next = firstSite; next < network.siteNames().size(); next += stride) {
-      String site = network.siteNames().get(next);
-      int[] numbers = network.directory().networkNumbers(site);
-      for (BatchIterator batches = at(site, selector).getBatchIterator(); batches.hasNext(); ) {
-        int count = batches.nextBatch(batch);
+    int[] batch = SetBits.newBatch();
+    for (int next; (next = sitesTaken.getAndIncrement()) < largestFirst.size(); ) {
+      int[] numbers = network.directory().networkNumbers(largestFirst.get(next));
+      SetBits locals = new SetBits(at(largestFirst.get(next), selector));
+      for (int count; (count = locals.nextBatch(batch)) > 0; ) {
         // Each lookup misses the cache. In a loop of their own, the misses overlap.
         for (int i = 0; i < count; i++) {
           batch[i] = numbers[batch[i]];
@@ -135,6 +138,6 @@ final class Holders {
         }
       }
     }
-    return BitSetUtil.bitmapOf(words);
+    return words;
   }
 }

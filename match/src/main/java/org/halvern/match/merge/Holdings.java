@@ -1,27 +1,24 @@
 package org.halvern.match.merge;
 
-import java.util.BitSet;
 import java.util.List;
 import org.halvern.match.bounds.Judge;
 import org.halvern.match.plan.Plan;
 
 /** What presence says of each of a share's patients over all their sites, as tracking bits. */
 final class Holdings {
+  private static final int AT_SEVERAL = 8;
+  private static final int SETTLED = 16;
+  private static final int KNOWN_TO_MISSING_SITE = 1 << 24;
+
   private final Plan plan;
-  private final byte[] anywhere;
-  private final byte[] atSeveral;
 
-  /** The selectors that a patient surely has, where nothing else about them counts. */
-  private final byte[] settled;
-
-  private final BitSet knownToMissingSite = new BitSet();
+  /** By slot, from the lowest byte up: held anywhere, held at several sites, and settled. */
+  private final int[] bits;
 
   /** Empties the rosters of the missing sites, which will not be asked. */
   Holdings(Plan plan, Roster[] rosters, List<String> missingSites, int slotCount) {
     this.plan = plan;
-    anywhere = new byte[slotCount];
-    atSeveral = new byte[slotCount];
-    settled = new byte[slotCount];
+    bits = new int[slotCount];
     int existence = plan.existenceBits();
     for (Roster roster : rosters) {
       if (missingSites.contains(roster.site)) {
@@ -34,39 +31,37 @@ final class Holdings {
 
   private void add(Roster roster, int settling) {
     for (int row = 0; row < roster.size(); row++) {
-      int slot = roster.slot(row);
-      atSeveral[slot] |= (byte) (anywhere[slot] & roster.held(row));
-      anywhere[slot] |= (byte) roster.held(row);
-      if (settling != 0) {
-        settled[slot] |= (byte) (roster.held(row) & settling);
-      }
+      int before = bits[roster.slot(row)];
+      int held = roster.held(row);
+      bits[roster.slot(row)] =
+          before | held | (before & held) << AT_SEVERAL | (held & settling) << SETTLED;
     }
   }
 
   private void addMissing(Roster roster) {
     for (int row = 0; row < roster.size(); row++) {
-      knownToMissingSite.set(roster.slot(row));
-      atSeveral[roster.slot(row)] = -1;
+      bits[roster.slot(row)] |= KNOWN_TO_MISSING_SITE | 0xff << AT_SEVERAL;
     }
     roster.retainSlots(_ -> false);
   }
 
   /** What some reachable site may hold. */
   int anywhere(int slot) {
-    return anywhere[slot] & 0xff;
+    return bits[slot] & 0xff;
   }
 
   /** What may be held away from a site that may hold {@code heldHere}. */
   int elsewhere(int slot, int heldHere) {
-    return atSeveral[slot] | (anywhere[slot] & ~heldHere);
+    return (bits[slot] >>> AT_SEVERAL & 0xff) | (anywhere(slot) & ~heldHere);
   }
 
+  /** The selectors that the patient surely has, where nothing else about them counts. */
   int settled(int slot) {
-    return settled[slot] & 0xff;
+    return bits[slot] >>> SETTLED & 0xff;
   }
 
   boolean isKnownToMissingSite(int slot) {
-    return knownToMissingSite.get(slot);
+    return (bits[slot] & KNOWN_TO_MISSING_SITE) != 0;
   }
 
   /** Decides the patients whose verdict follows from presence alone, judging each kind once. */

@@ -20,14 +20,16 @@ final class Leaders {
 
   private final Plan plan;
   private final Holders holders;
+  private final boolean withClaims;
 
-  private Leaders(Plan plan, Holders holders) {
+  private Leaders(Plan plan, Holders holders, boolean withClaims) {
+    this.withClaims = withClaims;
     this.plan = plan;
     this.holders = holders;
   }
 
-  static List<Integer> choose(Plan plan, Holders holders) {
-    return new Leaders(plan, holders).choose();
+  static List<Integer> choose(Plan plan, Holders holders, boolean withClaims) {
+    return new Leaders(plan, holders, withClaims).choose();
   }
 
   private List<Integer> choose() {
@@ -57,8 +59,10 @@ final class Leaders {
    * A negated selector leads only if having it at all is what counts: its sites may then decide.
    */
   private boolean leads(int selector, long rarestHolders) {
+    // Claims settle most members, so the first runs of their selectors would go unread.
+    boolean waitsForClaims = withClaims && !plan.hasOnlyShortWindows();
     return plan.usage(selector).positive()
-        ? !isDense(selector) || holders.count(selector) <= rarestHolders
+        ? !isDense(selector) || (holders.count(selector) <= rarestHolders && !waitsForClaims)
         : plan.usage(selector).extent() == Extent.EXISTENCE;
   }
 

@@ -1,5 +1,8 @@
 package org.halvern.match.merge;
 
+import com.google.common.annotations.VisibleForTesting;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -13,7 +16,6 @@ import org.halvern.match.wire.Task;
 import org.halvern.model.Timelines.Extent;
 import org.halvern.model.query.Selector;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.BitSetUtil;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -28,6 +30,9 @@ public final class Presence {
 
   /** Commoner selectors than these would rule out few more patients, for a bitmap each. */
   private static final int SECOND_ROUND_SELECTORS = 12;
+
+  /** The most selectors whose holders are gathered. */
+  public static final int MOST_SELECTORS = Plan.MAX_TRACKED + SECOND_ROUND_SELECTORS;
 
   /** Translating this many holders costs about as much as leaving one more patient to a share. */
   private static final int HOLDERS_WORTH_A_PATIENT = 4;
@@ -54,7 +59,8 @@ public final class Presence {
   private final Scatter scatter;
   private final Holders holders;
   private final Catalog catalog;
-  private final RoaringBitmap feasible;
+  private final long[] feasible;
+  private final int feasibleCount;
 
   /**
    * Asks the sites that are not {@code missing}, and waits for them.
@@ -87,31 +93,31 @@ public final class Presence {
     catalog = Catalog.of(codes, catalogs);
     catalogs.forEach(result -> holders.addEvents(result.getEventsList()));
     take(jobs, results, plan.tracked());
-    RoaringBitmap left = narrowByTracked();
-
+    long[] left = narrowByTracked();
     List<Integer> rest =
         plan.positives().stream()
             .skip(plan.tracked().size())
             .sorted(holders.byRarity())
             .limit(SECOND_ROUND_SELECTORS)
             .toList();
-    if (!rest.isEmpty() && left.getCardinality() >= secondRoundFromPatients) {
+    if (!rest.isEmpty() && Bitmaps.count(left) >= secondRoundFromPatients) {
       askAmong(left, rest);
       holders.translate(rest);
-      left = RoaringBitmap.and(left, holders.feasible());
+      left = holders.feasible();
     }
     feasible = left;
+    feasibleCount = (int) Bitmaps.count(left);
   }
 
   /** Takes the rarest selectors first, while that pays. The shares rule out by the others. */
-  private RoaringBitmap narrowByTracked() {
-    RoaringBitmap left = holders.feasible();
+  private long[] narrowByTracked() {
+    long[] left = holders.feasible();
     for (int selector :
         plan.positives().stream()
             .limit(plan.tracked().size())
             .sorted(Comparator.comparingLong(holders::count))
             .toList()) {
-      if (holders.count(selector) > HOLDERS_WORTH_A_PATIENT * left.getLongCardinality()) {
+      if (holders.count(selector) > HOLDERS_WORTH_A_PATIENT * Bitmaps.count(left)) {
         break;
       }
       holders.translate(List.of(selector));
@@ -120,17 +126,12 @@ public final class Presence {
     return left;
   }
 
-  private void askAmong(RoaringBitmap patients, List<Integer> selectors) {
+  private void askAmong(long[] patients, List<Integer> selectors) {
     Dealer dealer = new Dealer(network, patients);
     RoaringBitmap[] locals = new RoaringBitmap[reachable.size()];
     network
         .workers()
-        .run(
-            locals.length,
-            site -> {
-              long[] everyone = Bitmaps.allOf(network.patientCount(reachable.get(site)));
-              locals[site] = BitSetUtil.bitmapOf(dealer.keepWanted(reachable.get(site), everyone));
-            });
+        .run(locals.length, site -> locals[site] = dealer.wantedAt(reachable.get(site)));
     List<Scatter.Job> jobs = new ArrayList<>();
     for (int site = 0; site < locals.length; site++) {
       addJobs(jobs, reachable.get(site), selectors, locals[site]);
@@ -163,13 +164,18 @@ public final class Presence {
   }
 
   private void take(List<Scatter.Job> jobs, List<Result> results, List<Integer> selectors) {
+    ListMultimap<String, Result> bySite = ArrayListMultimap.create();
     for (int job = 0; job < jobs.size(); job++) {
-      Result result = results.get(job);
-      holders.markLoose(jobs.get(job).site(), result.getLoose());
-      for (int i = 0; i < result.getHoldersCount(); i++) {
-        holders.add(jobs.get(job).site(), selectors.get(i), Bitmaps.read(result.getHolders(i)));
+      if (jobs.get(job).task().hasPresence()) {
+        bySite.put(jobs.get(job).site(), results.get(job));
       }
     }
+    List<String> sites = network.largestSitesFirst().stream().filter(bySite::containsKey).toList();
+    network
+        .workers()
+        .run(
+            sites.size(),
+            site -> holders.add(sites.get(site), selectors, bySite.get(sites.get(site))));
   }
 
   public Catalog catalog() {
@@ -178,7 +184,7 @@ public final class Presence {
 
   /** How many patients the shares must decide. */
   public int feasibleCount() {
-    return feasible.getCardinality();
+    return feasibleCount;
   }
 
   /** Roughly how much work that is, in patients of an everyday query. */
@@ -205,15 +211,26 @@ public final class Presence {
   }
 
   /** Deals the patients who could match into shares, which any nodes may merge, and merge again. */
-  public List<ShareRequest> shares(int count, Refinement refinement) {
+  public List<ShareRequest> shares(int count, Refinement refinement, boolean countOnly) {
+    return shares(count, refinement, countOnly, instantsPerPatient() > SPARSE_INSTANTS);
+  }
 
+  /** Thrift is otherwise only for dense patients, whom tests have few of. */
+  @VisibleForTesting
+  public List<ShareRequest> shares(
+      int count, Refinement refinement, boolean countOnly, boolean thrifty) {
+    List<Integer> maxRuns = refinement.maxRunsFor(plan);
+    // A claim takes a limited round of its own, and says nothing of the index.
+    boolean withClaims = thrifty && plan.hasNegation() && !plan.wantsIndex() && maxRuns.size() > 2;
     ShareRequest.Builder common =
         ShareRequest.newBuilder()
             .setPlan(plan.bytes())
-            .addAllMaxRuns(refinement.maxRunsFor(plan))
-            .setThrifty(instantsPerPatient() > SPARSE_INSTANTS)
+            .addAllMaxRuns(maxRuns)
+            .setThrifty(thrifty)
+            .setWithClaims(withClaims)
+            .setCountOnly(countOnly)
             .addAllMissingSites(missing)
-            .addAllLeading(Leaders.choose(plan, holders));
+            .addAllLeading(Leaders.choose(plan, holders, withClaims));
     return new Dealer(network, feasible).deal(plan, holders, common.build(), count);
   }
 

@@ -80,32 +80,32 @@ public final class ShareMerge {
       }
     }
     return slots
-        .report()
+        .report(request.getCountOnly())
         .setRounds(scatter.rounds())
         .setSummaryBytes(scatter.replyBytes())
         .setInstantsRevealed(instantsRevealed)
         .build();
   }
 
-  /** Asks every site that may hold a leading selector, telling it what the others may hold. */
+  /** Asks every site that may have a summary or a claim, telling it what the others may hold. */
   private void open(int maxRuns) {
 
-    int leading =
-        request.getLeadingList().stream()
-            .mapToInt(plan::trackingBit)
-            .reduce(0, (left, right) -> left | right);
+    int leading = plan.trackingBits(request.getLeadingList());
+    int toClaim = request.getWithClaims() ? plan.trackingBits(plan.positives()) : -1;
     Answers answers =
         ask(
             SummaryTask.newBuilder()
                 .setMaxRuns(maxRuns)
                 .addAllLeading(request.getLeadingList())
-                .setWithClaims(wantsClaims())
+                .setWithClaims(request.getWithClaims())
                 .build(),
             (roster, questions) -> {
               for (int row = 0; row < roster.size(); row++) {
                 int slot = roster.slot(row);
                 int held = roster.held(row);
-                if ((held & leading & ~holdings.settled(slot)) != 0 && slots.isOpen(slot)) {
+                boolean hasNews =
+                    (held & leading & ~holdings.settled(slot)) != 0 || (held & toClaim) == toClaim;
+                if (hasNews && slots.isOpen(slot)) {
                   questions
                       .add(roster.local(row), slot, held)
                       .writeByte(holdings.elsewhere(slot, held));
@@ -113,14 +113,6 @@ public final class ShareMerge {
               }
             });
     rounds.add(new Stitcher.Round(new byte[0][], answers));
-  }
-
-  /** A claim takes a round of its own, and says nothing of the index. */
-  private boolean wantsClaims() {
-    return request.getThrifty()
-        && plan.hasNegation()
-        && !plan.wantsIndex()
-        && request.getMaxRunsCount() > 2;
   }
 
   private void refine(Stitcher.Doubts doubts) {

@@ -1,6 +1,7 @@
 package org.halvern.match.merge;
 
-import com.carrotsearch.hppc.IntArrayList;
+import static com.google.common.base.Preconditions.checkState;
+
 import java.util.Arrays;
 import org.halvern.match.plan.Plan;
 import org.halvern.match.wire.Bitmaps;
@@ -44,13 +45,13 @@ final class Slots {
   }
 
   int[] open() {
-    IntArrayList open = new IntArrayList();
+    int[] open = new int[depths.length + 1];
+    int count = 0;
     for (int slot = 0; slot < depths.length; slot++) {
-      if (isOpen(slot)) {
-        open.add(slot);
-      }
+      open[count] = slot;
+      count += isOpen(slot) ? 1 : 0;
     }
-    return open.toArray();
+    return Arrays.copyOf(open, count);
   }
 
   boolean isOpen(int slot) {
@@ -68,27 +69,30 @@ final class Slots {
     depths[slot] = UNDETERMINED;
   }
 
-  ShareReply.Builder report() {
+  ShareReply.Builder report(boolean countOnly) {
     int stages = plan.stages().size();
-    ShareReply.Builder reply = ShareReply.newBuilder();
+    int[] byOutcome = new int[stages + 1 - UNDETERMINED];
+    for (short depth : depths) {
+      byOutcome[depth - UNDETERMINED]++;
+    }
+    checkState(byOutcome[OPEN - UNDETERMINED] == 0, "a patient has no verdict");
+    ShareReply.Builder reply = ShareReply.newBuilder().setUndeterminedCount(byOutcome[0]);
+    for (int stage = 1; stage <= stages; stage++) {
+      reply.addStageCounts(Arrays.stream(byOutcome, stage - UNDETERMINED, byOutcome.length).sum());
+    }
+    return countOnly ? reply : addMembers(reply);
+  }
+
+  private ShareReply.Builder addMembers(ShareReply.Builder reply) {
+    int stages = plan.stages().size();
     long[] members = new long[words.length];
-    long[] atDepth = new long[stages + 1];
     for (int word = 0, slot = 0; word < words.length; word++) {
       for (long left = words[word]; left != 0; left &= left - 1, slot++) {
-        int depth = depths[slot];
-        if (depth == UNDETERMINED) {
-          reply.setUndeterminedCount(reply.getUndeterminedCount() + 1);
-          continue;
-        }
-        atDepth[depth]++;
-        members[word] |= depth == stages ? Long.lowestOneBit(left) : 0;
-        if (plan.wantsIndex() && depth == stages) {
+        members[word] |= depths[slot] == stages ? Long.lowestOneBit(left) : 0;
+        if (plan.wantsIndex() && depths[slot] == stages) {
           reply.addIndexTimes(indexTimes[slot]);
         }
       }
-    }
-    for (int stage = 1; stage <= stages; stage++) {
-      reply.addStageCounts(Arrays.stream(atDepth, stage, stages + 1).sum());
     }
     return reply.setMembers(Bitmaps.write(members));
   }

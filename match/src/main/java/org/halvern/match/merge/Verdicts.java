@@ -1,5 +1,7 @@
 package org.halvern.match.merge;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import java.util.List;
 import java.util.stream.IntStream;
 import org.halvern.match.wire.Bitmaps;
@@ -40,6 +42,9 @@ public final class Verdicts {
   public <E extends Exception> void forEachMember(MemberVisitor<E> visitor) throws E {
     for (ShareReply share : shares) {
       RoaringBitmap members = Bitmaps.read(share.getMembers());
+      checkState(
+          members.getLongCardinality() == share.getStageCountsList().getLast(),
+          "only the count was asked for");
       int member = 0;
       for (var numbers = members.getIntIterator(); numbers.hasNext(); member++) {
         visitor.visit(

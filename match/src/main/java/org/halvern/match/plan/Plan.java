@@ -186,10 +186,14 @@ public final class Plan {
 
   /** The bits of the tracked selectors of which nothing counts but whether a patient has them. */
   public int existenceBits() {
-    return tracked.stream()
-        .filter(selector -> usages.get(selector).extent() == Extent.EXISTENCE)
-        .mapToInt(this::trackingBit)
-        .sum();
+    return trackingBits(
+        tracked.stream()
+            .filter(selector -> usages.get(selector).extent() == Extent.EXISTENCE)
+            .toList());
+  }
+
+  public int trackingBits(List<Integer> selectors) {
+    return selectors.stream().mapToInt(this::trackingBit).reduce(0, (left, right) -> left | right);
   }
 
   /** The codes and prefixes that the plan names, each once, in a fixed order. */

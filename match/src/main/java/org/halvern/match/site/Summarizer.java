@@ -51,15 +51,14 @@ final class Summarizer {
   private final ByteSink claim = new ByteSink();
   private final ByteSink details = new ByteSink();
 
-  private final boolean readsBeyondLeading;
+  private final boolean leadsWithAll;
   private int triesLeft = TRIES_PER_MATCH;
 
   Summarizer(Plan plan, SummaryTask task, IntFunction<Timelines.Selection> selections) {
     this.plan = plan;
     this.task = task;
     leading = task.getLeadingList().stream().mapToInt(Integer::intValue).toArray();
-    readsBeyondLeading =
-        !task.getWithClaims() && !task.getLeadingList().containsAll(plan.positives());
+    leadsWithAll = task.getLeadingList().containsAll(plan.positives());
     questions = new ByteSource(task.getQuestions().toByteArray());
     checkArgument(task.getPatientCount() <= task.getPatients().size(), "a task lacks patients");
     patients = new int[task.getPatientCount()];
@@ -113,7 +112,7 @@ final class Summarizer {
 
   private int open() {
     boolean decided = judge.judge();
-    if (readsBeyondLeading && !fragment.isExact()) {
+    if (!leadsWithAll && !task.getWithClaims() && !fragment.isExact()) {
       triesLeft += judge.sureDepth() > 0 ? TRIES_PER_MATCH : -1;
       if (triesLeft == 0) {
         fragment.stopSeekingSharedMatches();
@@ -127,7 +126,7 @@ final class Summarizer {
     for (int selector : leading) {
       lossy |= !writeSelector(selector, fragment.sure(selector));
     }
-    if (lossy && task.getWithClaims() && claims.findClaim()) {
+    if (task.getWithClaims() && (lossy || !leadsWithAll) && claims.findClaim()) {
       return finishWithClaim();
     }
     // Exact selectors imply every other piece, and a member's summary need only bound the index.

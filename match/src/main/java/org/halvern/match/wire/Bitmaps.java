@@ -30,6 +30,30 @@ public final class Bitmaps {
     words[bit >>> 6] |= 1L << bit;
   }
 
+  public static long count(long[] words) {
+    long count = 0;
+    for (long word : words) {
+      count += Long.bitCount(word);
+    }
+    return count;
+  }
+
+  /** Adds the bits of another bitmap of the same length, and returns the first. */
+  public static long[] uniteInto(long[] words, long[] other) {
+    for (int word = 0; word < words.length; word++) {
+      words[word] |= other[word];
+    }
+    return words;
+  }
+
+  /** Likewise keeps only the bits that both have. */
+  public static long[] intersectInto(long[] words, long[] other) {
+    for (int word = 0; word < words.length; word++) {
+      words[word] &= other[word];
+    }
+    return words;
+  }
+
   public static ByteString write(long[] words) {
     return write(BitSetUtil.bitmapOf(words));
   }

@@ -14,7 +14,8 @@ import org.halvern.model.Times;
  * </pre>
  *
  * A later run's offset counts from the end of the run before. A piece's first is zigzag-coded, from
- * the start of the piece before or from 2020-01-01. {@code inDays} makes the unit a day.
+ * the start of the piece before or from 2020-01-01. {@code inDays} makes the unit a day. A lone
+ * long run of length 0 is all of time.
  */
 public final class PieceCodec {
   /** The instant that is cheapest to write. */
@@ -35,6 +36,10 @@ public final class PieceCodec {
 
   public void write(ByteSink out, int piece, Runs runs) {
     if (runs.isEmpty()) {
+      return;
+    }
+    if (runs.size() == 1 && runs.from(0) == Times.EARLIEST && runs.to(0) == Times.LATEST) {
+      out.writeUnsigned(2L * piece).writeUnsigned(1).writeUnsigned(0);
       return;
     }
     boolean inDays = isWholeDays(runs);
@@ -68,7 +73,14 @@ public final class PieceCodec {
     for (long run = 0; run <= lastRun; run++) {
       long head = in.readUnsigned();
       long from = previous + (run == 0 ? CodedInputStream.decodeZigZag64(head >>> 1) : head >>> 1);
-      previous = (head & 1) == 0 ? from : from + in.readUnsigned();
+      previous = from;
+      if ((head & 1) != 0) {
+        previous += in.readUnsigned();
+        if (previous == from) {
+          runs.add(Times.EARLIEST, Times.LATEST);
+          return (int) (header >>> 1);
+        }
+      }
       runs.add(from * unit, previous * unit);
     }
     origin = runs.earliest();

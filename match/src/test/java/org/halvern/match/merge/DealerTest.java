@@ -3,6 +3,7 @@ package org.halvern.match.merge;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -14,6 +15,8 @@ import java.util.stream.IntStream;
 import org.halvern.language.ParsedQuery;
 import org.halvern.match.MemoryNetwork;
 import org.halvern.match.plan.Plan;
+import org.halvern.match.wire.Bitmaps;
+import org.halvern.match.wire.Result;
 import org.halvern.match.wire.ShareRequest;
 import org.halvern.match.wire.SitePresence;
 import org.halvern.model.Directory;
@@ -71,7 +74,7 @@ class DealerTest {
 
       Map<Integer, Integer> shareOfPatient = new HashMap<>();
       for (int site = 0; site < counts.size(); site++) {
-        int[] numbers = known.networkNumbers(network.siteNames().get(site));
+        int[] numbers = known.networkNumbers(network.largestSitesFirst().get(site));
         List<Integer> dealt = new ArrayList<>();
         for (int share = 0; share < shares.size(); share++) {
           for (int local : locals(shares.get(share).getSites(site), network)) {
@@ -81,7 +84,7 @@ class DealerTest {
         }
         assertThat(dealt.stream().sorted().toList())
             .isEqualTo(
-                IntStream.range(0, counts.get(network.siteNames().get(site)))
+                IntStream.range(0, counts.get(network.largestSitesFirst().get(site)))
                     .filter(local -> wanted.contains(numbers[local]))
                     .boxed()
                     .toList());
@@ -111,9 +114,10 @@ class DealerTest {
   private static List<ShareRequest> deal(Network network, RoaringBitmap wanted, int shares) {
     Holders holders = new Holders(PLAN, network, Set.of());
     for (String site : network.siteNames()) {
-      holders.add(site, 0, RoaringBitmap.bitmapOfRange(0, network.patientCount(site)));
+      ByteString all = Bitmaps.write(Bitmaps.allOf(network.patientCount(site)));
+      holders.add(site, List.of(0), List.of(Result.newBuilder().addHolders(all).build()));
     }
-    return new Dealer(network, wanted)
+    return new Dealer(network, Bitmaps.toWords(wanted, network.directory().patientCount()))
         .deal(PLAN, holders, ShareRequest.getDefaultInstance(), shares);
   }
 

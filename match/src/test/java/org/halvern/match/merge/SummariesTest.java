@@ -209,9 +209,17 @@ class SummariesTest {
   void aNegatedSelectorIsRevealedOnlyInsideItsWindow() {
     add("north", "A", 100);
     add("south", "X", 1, 2, 3, 99, 200, 201);
-    Verdicts verdicts = run("\"A\" AND NOT \"X\" WITHIN 5 DAYS BEFORE IT");
+    Plan plan =
+        MemoryNetwork.plan(
+            ParsedQuery.parse("\"A\" AND NOT \"X\" WITHIN 5 DAYS BEFORE IT"), false, false);
+    Verdicts verdicts =
+        new MemoryNetwork(events).thrifty(false).run(plan, Refinement.DEFAULT, 1, Set.of());
     assertThat(verdicts.memberCount()).isZero();
     assertThat(verdicts.instantsRevealed()).isEqualTo(2);
+    Verdicts claimed =
+        new MemoryNetwork(events).thrifty(true).run(plan, Refinement.DEFAULT, 1, Set.of());
+    assertThat(claimed.memberCount()).isZero();
+    assertThat(claimed.instantsRevealed()).as("at most the window's ends for A").isBetween(2L, 3L);
   }
 
   @Test

@@ -3,6 +3,7 @@ package org.halvern.match.site;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Suppliers;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -110,6 +111,7 @@ public final class SiteWork {
             ? RoaringBitmap.bitmapOfRange(task.getFromPatient(), task.getToPatient())
             : Bitmaps.read(task.getAmong());
     Result.Builder result = Result.newBuilder();
+    long[] words = Bitmaps.wordsFor(task.getToPatient());
     long positiveHolders = 0;
     for (int selector : task.getSelectorsList()) {
       Timelines.Selection selection = selections.get(selector).get();
@@ -117,9 +119,12 @@ public final class SiteWork {
       boolean loose = isHeldByNearlyAll(selector, events, task);
       RoaringBitmap holders = among;
       if (!loose) {
-        long[] words = Bitmaps.wordsFor(task.getToPatient());
+        Arrays.fill(words, task.getFromPatient() / Long.SIZE, words.length, 0);
         selection.markPatients(task.getFromPatient(), task.getToPatient(), words);
-        holders = RoaringBitmap.and(BitSetUtil.bitmapOf(words), among);
+        holders = BitSetUtil.bitmapOf(words);
+        if (!task.getAmong().isEmpty()) {
+          holders.and(among);
+        }
       }
       if (plan.usage(selector).positive()) {
         positiveHolders += holders.getCardinality();

@@ -26,6 +26,14 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
   private static final List<String> CHEAPER_COMPILATION =
       List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000", "-XX:MaxInlineLevel=9");
 
+  /**
+   * Much of a replica's code runs once a call, and by default stays unoptimized for thousands of
+   * queries. Compiling it sooner adds about 2 s of CPU to a start, which needs cores to spare.
+   */
+  private static final String EARLY_COMPILATION = "-XX:CompileThresholdScaling=0.1";
+
+  private static final int MOST_NODES_A_CORE_TO_COMPILE_EARLY = 3;
+
   /** Other systems' JVMs refuse the option. It saves even a small node 5 to 8% of its CPU. */
   private static final boolean HAS_HUGE_PAGES =
       Files.isDirectory(Path.of("/sys/kernel/mm/transparent_hugepage"));
@@ -62,6 +70,9 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
     if (System.getProperty("os.name").equals("Linux")) {
       options.addAll(LINUX_PRIORITIES);
     }
+    if (nodesOnMachine.size() <= MOST_NODES_A_CORE_TO_COMPILE_EARLY * machineCores) {
+      options.add(EARLY_COMPILATION);
+    }
     if (2 * nodesOnMachine.size() > machineCores) {
       options.addAll(CHEAPER_COMPILATION);
     }
@@ -91,6 +102,9 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
    * pages. So one that has been given a large heap takes most of it at the start.
    */
   private static List<String> heapStart(NodeConfig node, long heapMiB) {
+    if (node.role() == Role.SITE && node.heapMiB() != 0) {
+      return siteHeapStart(heapMiB);
+    }
     if (node.role() != Role.GATEWAY || node.heapMiB() < LARGE_GATEWAY_MIB) {
       return List.of("-Xms" + Math.min(heapMiB / 4, 256) + "m");
     }
@@ -99,6 +113,17 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
         "-Xmn" + heapMiB / 4 + "m",
         "-XX:+AlwaysPreTouch",
         "-XX:G1HeapRegionSize=32m");
+  }
+
+  /**
+   * Every round waits for the replica that is collecting. A serial heap that starts small keeps a
+   * small young generation until it is full, and takes its fresh pages during pauses. In G1's small
+   * regions a query's arrays would be humongous, and keep starting cycles.
+   */
+  private static List<String> siteHeapStart(long heapMiB) {
+    return heapMiB < CONCURRENT_GC_FROM_MIB
+        ? List.of("-Xms" + heapMiB + "m", "-XX:+AlwaysPreTouch", "-XX:MaxTenuringThreshold=1")
+        : List.of("-Xms" + heapMiB / 2 + "m", "-XX:G1HeapRegionSize=8m");
   }
 
   /**

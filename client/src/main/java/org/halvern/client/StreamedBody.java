@@ -14,8 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A request body that is written while it is sent, afresh for each attempt, in bounded memory. */
 final class StreamedBody implements Flow.Publisher<ByteBuffer> {
-  private static final int CHUNK_BYTES = 64 * 1024;
-  private static final int BUFFERED_CHUNKS = 16;
+  /** Each chunk wakes several threads, which at 64 KiB was a tenth of a load's CPU. */
+  private static final int CHUNK_BYTES = 512 * 1024;
+
+  private static final int BUFFERED_CHUNKS = 4;
 
   private final HalvernClient.BodyWriter writer;
   private final Executor executor;

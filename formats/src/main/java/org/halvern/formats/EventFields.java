@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
+import org.halvern.formats.table.CellText;
 import org.halvern.model.Event;
 import org.halvern.model.Times;
 import org.jspecify.annotations.Nullable;
@@ -185,7 +186,7 @@ public final class EventFields {
 
   private static long parseRevision(String text) {
     try {
-      return text.isEmpty()
+      return text.isEmpty() || text.equals("1")
           ? 1
           : Long.parseLong(text.endsWith(".0") ? text.substring(0, text.length() - 2) : text);
     } catch (NumberFormatException e) {
@@ -194,8 +195,11 @@ public final class EventFields {
   }
 
   private static boolean parseDeleted(String text) {
+    if (text.isEmpty()) {
+      return false;
+    }
     return switch (Ascii.toLowerCase(text)) {
-      case "", "false", "f", "no", "n", "0" -> false;
+      case "false", "f", "no", "n", "0" -> false;
       case "true", "t", "yes", "y", "1" -> true;
       default -> throw new BadField(Field.DELETED, text, "is neither true nor false");
     };
@@ -225,7 +229,7 @@ public final class EventFields {
   }
 
   private static String trim(@Nullable String text) {
-    return text == null ? "" : text.strip();
+    return text == null ? "" : CellText.isBare(text) ? text : text.strip();
   }
 
   private static BadField badRevision(String text) {

@@ -1,9 +1,13 @@
 package org.halvern.formats;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
 import org.halvern.formats.table.CellText;
 import org.halvern.formats.table.DelimitedRows;
 import org.halvern.formats.table.WrittenTimes;
@@ -23,7 +27,14 @@ public final class EventFileReader implements EventSource {
   private final String name;
   private final Notation notation;
   private final int[] positions = new int[LABELS.size()];
+  private final LongSupplier timeOfRow = this::time;
+  private final DoubleSupplier valueOfRow = this::value;
   private @Nullable DelimitedRows rows;
+
+  /** A visit's events follow one another, and share their time. */
+  private @Nullable String lastTimeText;
+
+  private long lastTime;
 
   /** Whether the header shows that the file pads its cells, so that a space marks nothing. */
   private boolean padded;
@@ -83,12 +94,26 @@ public final class EventFileReader implements EventSource {
           text(row, Field.DELETED),
           text(row, Field.PATIENT),
           text(row, Field.CODE),
-          () -> WrittenTimes.parse(text(row, Field.TIME), notation),
-          () -> row.numbers().parse(text(row, Field.VALUE)),
+          timeOfRow,
+          valueOfRow,
           text(row, Field.UNIT));
     } catch (BadField e) {
       throw row.bad(Math.max(0, position(e.field())), String.valueOf(e.getMessage()));
     }
+  }
+
+  private long time() {
+    String text = text(requireNonNull(rows), Field.TIME);
+    if (!text.equals(lastTimeText)) {
+      lastTime = WrittenTimes.parse(text, notation);
+      lastTimeText = text;
+    }
+    return lastTime;
+  }
+
+  private double value() {
+    DelimitedRows row = requireNonNull(rows);
+    return row.numbers().parse(text(row, Field.VALUE));
   }
 
   /**

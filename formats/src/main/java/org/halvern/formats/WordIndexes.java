@@ -1,17 +1,20 @@
 package org.halvern.formats;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * The words that an {@link EventStreamWriter} has spelled out. A short Latin-1 word lies in its
- * slot of a hash table, so finding it costs one cache miss, where a map of strings takes five.
+ * The words that an {@link EventStreamWriter} has spelled out. A short word lies in its slot of a
+ * hash table, so finding it costs one cache miss, where a map of strings takes five.
  */
 final class WordIndexes {
   static final int ABSENT = -1;
 
-  /** A slot is the word's characters, then its length above its index plus one; or all zeros. */
+  /** A slot is the word's UTF-8, then its length above its index plus one; or all zeros. */
   private static final int TEXT_LONGS = 3;
 
   private static final int SLOT_LONGS = TEXT_LONGS + 1;
@@ -21,23 +24,25 @@ final class WordIndexes {
 
   private final Map<String, Integer> others = new HashMap<>();
   private final long[] text = new long[TEXT_LONGS];
+  private final ByteBuffer padded = ByteBuffer.allocate(TEXT_LONGS * Long.BYTES);
   private long[] slots = new long[8 * SLOT_LONGS];
   private int size;
 
   /** The word's index. If it has none, it gets the next one while there is room. */
   int findOrAdd(String word) {
-    if (!pack(word)) {
+    byte[] utf8 = word.getBytes(UTF_8);
+    if (!pack(utf8)) {
       Integer known = others.get(word);
       if (known == null && size < EventStream.MAX_WORDS) {
         others.put(word, size++);
       }
       return known == null ? ABSENT : known;
     }
-    int at = slotOf(text, 0, word.length());
+    int at = slotOf(text, 0, utf8.length);
     int known = (int) slots[at + TEXT_LONGS] - 1;
     if (known == ABSENT && size < EventStream.MAX_WORDS) {
       System.arraycopy(text, 0, slots, at, TEXT_LONGS);
-      slots[at + TEXT_LONGS] = (long) word.length() << Integer.SIZE | ++size;
+      slots[at + TEXT_LONGS] = (long) utf8.length << Integer.SIZE | ++size;
       if (size * 4 > slots.length / SLOT_LONGS * 3) {
         grow();
       }
@@ -46,17 +51,15 @@ final class WordIndexes {
   }
 
   /** Puts the word in {@link #text}, if it fits. */
-  private boolean pack(String word) {
-    int allBits = 0;
-    for (int part = 0; part < TEXT_LONGS; part++) {
-      long chars = 0;
-      for (int i = part * Long.BYTES; i < Math.min(word.length(), (part + 1) * Long.BYTES); i++) {
-        chars = chars << Byte.SIZE | word.charAt(i);
-        allBits |= word.charAt(i);
-      }
-      text[part] = chars;
+  private boolean pack(byte[] utf8) {
+    if (utf8.length > TEXT_LONGS * Long.BYTES) {
+      return false;
     }
-    return allBits <= 0xFF && word.length() <= TEXT_LONGS * Long.BYTES;
+    padded.putLong(0, 0).putLong(Long.BYTES, 0).putLong(2 * Long.BYTES, 0).put(0, utf8);
+    for (int part = 0; part < TEXT_LONGS; part++) {
+      text[part] = padded.getLong(part * Long.BYTES);
+    }
+    return true;
   }
 
   /** The slot that has the packed text, or else the free one where it belongs. */

@@ -1,5 +1,6 @@
 package org.halvern.storage;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.halvern.storage.codec.KeyIndex;
@@ -17,6 +18,12 @@ final class RowBuffer implements AutoCloseable {
   private final OffHeap patients;
   private final OffHeap times;
   private final OffHeap seriesAndRecords;
+
+  /**
+   * Kept from segment to segment, since the system's fresh pages cost more than sorting in them.
+   */
+  private final OffHeap[] working = {OffHeap.shared(Long.BYTES), OffHeap.shared(Long.BYTES)};
+
   private final SeriesDrafts series = new SeriesDrafts();
   private int size;
   private int timedRows;
@@ -94,6 +101,17 @@ final class RowBuffer implements AutoCloseable {
     return (int) seriesAndRecords.getLong(row);
   }
 
+  /** One of two memories, 0 or 1, with a long for each row. It is not zeroed. */
+  OffHeap workingMemory(int number) {
+    working[number].reserve((long) size * Long.BYTES);
+    return working[number];
+  }
+
+  /** A third such memory, once no row's time is needed any more. */
+  OffHeap giveUpTimes() {
+    return times;
+  }
+
   void clear() {
     size = 0;
     timedRows = 0;
@@ -107,5 +125,6 @@ final class RowBuffer implements AutoCloseable {
     patients.close();
     times.close();
     seriesAndRecords.close();
+    Arrays.stream(working).forEach(OffHeap::close);
   }
 }

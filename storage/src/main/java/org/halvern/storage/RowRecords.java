@@ -61,10 +61,12 @@ final class RowRecords implements AutoCloseable {
     return record;
   }
 
-  /** Brings a record into the processor's cache, and returns a meaningless number. */
-  long touch(int record) {
-    return memory.longAt(record)
-        + memory.intAt(Math.min(record + USUAL_BYTES, end) - Integer.BYTES);
+  /** Brings the first {@code count} records into the cache, using as much of the list again. */
+  void prefetch(int[] records, int count) {
+    for (int i = 0; i < count; i++) {
+      records[count + i] = Math.min(records[i] + USUAL_BYTES, end) - Long.BYTES;
+    }
+    memory.prefetch(records, 2 * count);
   }
 
   double value(int record) {

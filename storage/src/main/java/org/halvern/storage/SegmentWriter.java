@@ -11,9 +11,7 @@ import org.halvern.storage.codec.ValueColumn;
 
 /** Writes a buffer's rows as a {@link Segment}. */
 final class SegmentWriter implements AutoCloseable {
-  /**
-   * Records are touched this many at a time, by a loop so short that their cache misses overlap.
-   */
+  /** Records are prefetched this many at a time. */
   private static final int GATHER = 256;
 
   private final RowBuffer rows;
@@ -24,19 +22,20 @@ final class SegmentWriter implements AutoCloseable {
   private final FoldedKills.Writer kills = new FoldedKills.Writer();
   private final PackedColumnWriter postings = new PackedColumnWriter();
   private final ValueColumn.Writer values = new ValueColumn.Writer();
+  private final int[] gathered = new int[2 * GATHER];
   private byte[] id = new byte[0];
   private long oldestStamp = Long.MAX_VALUE;
 
-  @SuppressWarnings("UnusedVariable") // Without a use, the compiler would drop the loads.
-  private long touched;
-
   private SegmentWriter(RowBuffer rows) {
     this.rows = rows;
-    order = OffHeap.confined((long) rows.size() * Long.BYTES);
-    keys = OffHeap.confined((long) rows.size() * Long.BYTES);
+    order = rows.workingMemory(0);
+    keys = rows.workingMemory(1);
   }
 
-  /** Writes and syncs a new file. No row, of which there is at least one, is newer than said. */
+  /**
+   * Writes and syncs a new file. It spoils the buffer's rows. No row, of which there is at least
+   * one, is newer than said.
+   */
   static FileRef write(RowBuffer rows, long newestStamp, Path folder) {
     String name = StoreFiles.newName("segment");
     Path file = folder.resolve(name);
@@ -50,9 +49,7 @@ final class SegmentWriter implements AutoCloseable {
     try (Moments.Writer moments = sorter.sortInto(order, keys);
         var out = new SealedFileWriter(file, StoreFiles.SEGMENT)) {
       writeIdsAndFillColumns(out);
-      try (OffHeap scratch = OffHeap.confined((long) rows.size() * Long.BYTES)) {
-        KeyIndex.write(keys, rows.size(), scratch, out);
-      }
+      KeyIndex.write(keys, rows.size(), rows.giveUpTimes(), out);
       revisions.writeTo(out);
       out.putSection(oldestStamp, newestStamp);
       births.writeTo(out);
@@ -87,10 +84,11 @@ final class SegmentWriter implements AutoCloseable {
   private void addRows(int from, int to, IdColumn.Writer ids) {
     RowRecords records = rows.records;
     for (int row = from; row < to; row++) {
-      touched += records.touch(recordOf(row));
+      gathered[row - from] = recordOf(row);
     }
+    records.prefetch(gathered, to - from);
     for (int row = from; row < to; row++) {
-      int record = recordOf(row);
+      int record = gathered[row - from];
       int idLength = records.idLength(record);
       id = idLength <= id.length ? id : new byte[idLength];
       records.copyId(record, id);
@@ -110,8 +108,6 @@ final class SegmentWriter implements AutoCloseable {
 
   @Override
   public void close() {
-    order.close();
-    keys.close();
     revisions.close();
     births.close();
     kills.close();

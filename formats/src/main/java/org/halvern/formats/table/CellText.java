@@ -20,9 +20,13 @@ public final class CellText {
   private CellText() {}
 
   public static String trim(String cell) {
-    boolean bare =
-        cell.isEmpty() || (isGraphic(cell.charAt(0)) && isGraphic(cell.charAt(cell.length() - 1)));
-    return bare ? cell : PADDING.trimFrom(cell);
+    return isBare(cell) ? cell : PADDING.trimFrom(cell);
+  }
+
+  /** A quick test, which most text passes, that there is nothing to trim. */
+  public static boolean isBare(String text) {
+    return text.isEmpty()
+        || (isGraphic(text.charAt(0)) && isGraphic(text.charAt(text.length() - 1)));
   }
 
   private static boolean isGraphic(char c) {

@@ -78,6 +78,11 @@ public final class OffHeap implements AutoCloseable {
     region.setIntAt(offset, value);
   }
 
+  /** Brings the bytes at the first {@code count} offsets into the processor's cache. */
+  public void prefetch(int[] offsets, int count) {
+    region.gather(offsets, count, 1, 0, Prefetcher.ofThisThread().sink(count), 0);
+  }
+
   public void copyTo(int offset, byte[] target, int length) {
     region.copyTo(offset, target, 0, length);
   }

@@ -121,17 +121,33 @@ final class Connection implements Transport.Watched {
    * @throws IOException only what a listener threw
    */
   void run() throws IOException {
+    runUntil(() -> false);
+  }
+
+  /**
+   * Like {@link #run}, but stops once the condition holds after a message. The connection then
+   * stays open and watched, and any one thread may run it again.
+   */
+  void runUntil(BooleanSupplier done) throws IOException {
     reader = Thread.currentThread();
     transport.watch(this);
+    boolean stays = false;
     try {
-      if (dial()) {
-        for (Message message = next(); message != null; message = next()) {
+      if (established || dial()) {
+        Message message;
+        while (!stays && (message = next()) != null) {
           deliver(message);
+          stays = done.getAsBoolean();
         }
       }
     } finally {
-      close();
-      transport.forget(this);
+      reader = null;
+      if (stays) {
+        awaitingFrames = true;
+      } else {
+        close();
+        transport.forget(this);
+      }
     }
   }
 
@@ -221,6 +237,7 @@ final class Connection implements Transport.Watched {
   private void end(RuntimeException cause) {
     if (ending.compareAndSet(null, cause)) {
       link.close();
+      transport.forget(this);
       calls.values().forEach(call -> fail(call, cause));
     }
   }

@@ -96,6 +96,8 @@ class Query:
     text: str
     mixes_units: bool = False
     """It compares a code that is stored in several units, and so has to be refused."""
+    shortcut: str = ""
+    """Which of the shortcuts it is aimed at, if any."""
 
 
 @dataclass

@@ -67,6 +67,8 @@ class AnswerJudge:
             if answer.status == 200:
                 yield "mixed-units", "the sites store that code in different units, and it was not refused"
         elif answer.status == 200:
+            if shortcut := self._queries[answer.query].shortcut:
+                self._counts[f"exact answers: {shortcut}"] += 1
             yield from self._check_unmatched(answer, self._queries[answer.query].tree)
             yield from (("exact", detail) for detail in self._check_complete(answer, self._queries[answer.query].tree))
         else:
@@ -82,6 +84,7 @@ class AnswerJudge:
         self._counts["exact answers"] += 1
         self._counts["exact answers with members"] += bool(exact)
         self._counts["exact answers on earlier snapshots"] += bool(answer.asked_snapshot)
+        self._counts["exact answers: count only"] += not answer.options
         if "members" in answer.options and sorted(body.get("members", [])) != sorted(exact):
             yield self._difference(body.get("members", []), set(exact))
         elif body.get("count") != len(exact):

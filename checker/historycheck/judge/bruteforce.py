@@ -1,6 +1,7 @@
 """The query language's meaning, by trying every choice of events. Written from docs/language.md alone."""
 
 import operator
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
@@ -68,15 +69,18 @@ class Timeline:
 
     def _sequence(self, pattern: Json) -> set[Match]:
         first, *rest = pattern["steps"]
-        found = {(start, end) for start, end in self._matches(first["of"]) if self._guarded(first, start, start)}
+        starts_by_end: dict[int, set[int]] = defaultdict(set)
+        for start, end in self._matches(first["of"]):
+            if self._guarded(first, start, start):
+                starts_by_end[end].add(start)
         for step in rest:
-            following = self._matches(step["of"]) if found else set()
-            found = {
-                (start, next_end)
-                for start, end in found
-                for next_start, next_end in following
-                if _in_range(next_start - end, step["gap"]) and self._guarded(step, end, next_start)
-            }
+            following = self._matches(step["of"]) if starts_by_end else set()
+            so_far, starts_by_end = starts_by_end, defaultdict(set)
+            for end, starts in so_far.items():
+                for next_start, next_end in following:
+                    if _in_range(next_start - end, step["gap"]) and self._guarded(step, end, next_start):
+                        starts_by_end[next_end] |= starts
+        found = {(start, end) for end, starts in starts_by_end.items() for start in starts}
         return {(start, end) for start, end in found if not pattern["within"] or end - start <= pattern["within"]}
 
     def _guarded(self, step: Json, previous: int, instant: int) -> bool:

@@ -16,7 +16,7 @@ from .snapshots import check_chain, check_snapshots
 from .visibility import Visibility
 from .writes import check_writes
 
-LEAST_PER_MINUTE = {"acknowledged writes": 120, "exact answers with members": 30, "corrections in effect": 1}
+LEAST_PER_MINUTE = {"acknowledged writes": 125, "exact answers with members": 36, "corrections in effect": 1.2}
 _SHOWN_PER_PROMISE = 4
 _PARTS_OF_OTHER_FAULTS = ("pause for a copy", "loss not yet accepted")
 

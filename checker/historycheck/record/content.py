@@ -3,11 +3,13 @@
 import itertools
 import threading
 from collections import defaultdict
+from collections.abc import Sequence
 from random import Random
 
 from ..history import Event
 from ..names import DAY, FIRST_DAY, MARKER_PATIENTS, Names, seconds_of
 from ..queries import BIRTH_CODE, MIXED_CODE, PLAIN_CODES, SPAN_DAYS, UNITS, UNITS_CODE, VALUED_CODES
+from ..shortcuts import DENSE_VALUED_CODE
 
 _EVENTS_PER_PATIENT = 16
 _ACTIVE_PATIENTS = 30
@@ -17,6 +19,9 @@ _BIRTH_YEARS = [seconds_of(f"{year}-01-01T00:00:00Z") for year in (1954, 1955, 1
 
 class Content:
     """Never hands out one id and revision twice, so the only conflicts are those that a client makes on purpose."""
+
+    _codes: Sequence[str] = (*PLAIN_CODES, *VALUED_CODES)
+    _id_prefix = ""
 
     def __init__(self, names: Names, sites: list[str]) -> None:
         self._names = names
@@ -36,20 +41,22 @@ class Content:
         ]
         return [*events, self._for_studies(site, random)]
 
-    def new(self, site: str, random: Random) -> Event:
-        event = self.fixed(site, random)
+    def new(self, site: str, random: Random, codes: Sequence[str] = ()) -> Event:
+        event = self.fixed(site, random, codes)
         with self._lock:
             self._revisions[event.id] = 1
             self._revisable[site].append(event.id)
         return event
 
-    def fixed(self, site: str, random: Random) -> Event:
+    def fixed(self, site: str, random: Random, codes: Sequence[str] = ()) -> Event:
         """A new event that is never revised."""
         self._events_made += 1
-        code = random.choice(PLAIN_CODES + VALUED_CODES)
-        value = random.randrange(20) / 2 if code in VALUED_CODES and random.random() < 0.9 else None
+        code = random.choice(codes or self._codes)
+        value = (
+            random.randrange(20) / 2 if code in (*VALUED_CODES, DENSE_VALUED_CODE) and random.random() < 0.9 else None
+        )
         time = FIRST_DAY + random.randrange(SPAN_DAYS) * DAY + random.choice([0] * 8 + [1, -1])
-        event_id = self._names.event_id(site, next(self._serial))
+        event_id = self._names.event_id(site, f"{self._id_prefix}{next(self._serial)}")
         return Event(event_id, 1, self._patient(site, random), self._names.code(code), time, value)
 
     def revision(self, site: str, random: Random, retract_share: float = 0.4) -> Event:
@@ -86,10 +93,14 @@ class Content:
         """A birth, on which sites often disagree, or a value in one of several units."""
         event = self.new(site, random)
         if random.random() < 0.35:
-            return event._replace(code=BIRTH_CODE, time=event.time - FIRST_DAY + random.choice(_BIRTH_YEARS))
+            return self._birth(event, random)
         return event._replace(
             code=self._names.code(UNITS_CODE), value=random.randrange(3, 8), unit=random.choice(UNITS)
         )
+
+    @staticmethod
+    def _birth(event: Event, random: Random) -> Event:
+        return event._replace(code=BIRTH_CODE, time=event.time - FIRST_DAY + random.choice(_BIRTH_YEARS))
 
     def _dense(self, site: str, random: Random) -> list[Event]:
         """Many instants of one code, which a site cannot summarize in one round."""

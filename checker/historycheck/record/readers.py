@@ -7,10 +7,13 @@ from ..cluster import Cluster
 from ..history import Answer, Export, History, Json, Query
 from ..names import Names, censuses_for
 from ..queries import QueryMaker, StudyQueryMaker, text_of
+from ..shortcuts import ExistenceQueryMaker
+from .dense import dense_queries
 from .writers import Writers
 
 _QUERIES = 40
 _STUDY_QUERIES = 20
+_EXISTENCE_QUERIES = 10
 _CENSUS_REACH = 400
 DEFAULT_TIMEOUT_MS = 9000
 
@@ -34,14 +37,23 @@ class Readers:
         self.queries += [self.note(study.cohort()) for _ in range(_STUDY_QUERIES)]
         if len(writers.sites) > 1:
             self.queries.append(self.note(study.mixed_units(), mixes_units=True))
+        random = Random(f"shortcuts {history.header.seed}")
+        existence = ExistenceQueryMaker(self._names, random, history.header.began_empty)
+        self.shortcuts = [self.note(existence.cohort(), shortcut="existence") for _ in range(_EXISTENCE_QUERIES)]
+        self.shortcuts += [self.note(tree, shortcut=kind) for kind, tree in dense_queries(self._names, random)]
 
-    def note(self, tree: Json, mixes_units: bool = False) -> Query:
-        query = Query(len(self._history.all(Query)), tree, text_of(tree), mixes_units)
+    def note(self, tree: Json, mixes_units: bool = False, shortcut: str = "") -> Query:
+        query = Query(len(self._history.all(Query)), tree, text_of(tree), mixes_units, shortcut)
         self._history.add(query)
         return query
 
     def query(self, random: Random) -> None:
-        query = random.choice(self.queries)
+        self._ask_newest(random.choice(self.queries), random)
+
+    def query_shortcut(self, random: Random) -> None:
+        self._ask_newest(random.choice(self.shortcuts), random)
+
+    def _ask_newest(self, query: Query, random: Random) -> None:
         answer = self.ask(query, random)
         if "snapshot" not in answer.body:
             return
@@ -81,7 +93,8 @@ class Readers:
         self.export(site, random.choice(self._cluster.groups[site]), snapshot)
 
     def ask(self, query: Query, random: Random, snapshot: str | None = None) -> Answer:
-        options = [name for name, share in [("members", 0.9), ("attrition", 0.25)] if random.random() < share]
+        members_share = 0.7 if query.shortcut else 0.9
+        options = [name for name, share in [("members", members_share), ("attrition", 0.25)] if random.random() < share]
         if "members" in options and random.random() < 0.25:
             options.append("index")
         timeout_ms = random.choice([4000, DEFAULT_TIMEOUT_MS])

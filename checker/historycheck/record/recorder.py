@@ -52,6 +52,7 @@ class Recorder:
         writers, readers = self.writers, self.readers
         for site in writers.sites:
             writers.first_load(site, self._random)
+        writers.first_visits(Random(f"visits {self._history.header.seed}"))
         own_vocabulary = self._history.header.began_empty
         if own_vocabulary:
             self.admin.load_vocabulary(self._random)
@@ -73,6 +74,9 @@ class Recorder:
             (readers.walk_away, 0.5, 2),
             (readers.export_any, 0.15, 2),
             (lambda random: self.admin.issue_and_revoke(self._cluster.nodes_of(writers.sites), random), 0.12, 2),
+            (writers.visit, 0.4, 4),
+            (writers.dense_correction, 0.2 if len(writers.sites) > 1 else 0, 3),
+            (readers.query_shortcut, 2, 20),
         ]:
             if per_second:
                 self.every(turn, per_second * self._pace, at_once)
@@ -121,7 +125,8 @@ class Recorder:
         self._history.mark("final")
         self.settle_doubts()
         with ThreadPoolExecutor(4) as clients:
-            list(clients.map(lambda query: self.readers.ask(query, Random(query.number)), self.readers.queries))
+            queries = [*self.readers.queries, *self.readers.shortcuts]
+            list(clients.map(lambda query: self.readers.ask(query, Random(query.number)), queries))
             replicas = [(site, node) for site in self.writers.sites for node in self._cluster.groups[site]]
             list(clients.map(lambda replica: self.readers.export(replica[0], replica[1], None), replicas))
         self.settle_doubts()

@@ -13,6 +13,9 @@ from ..cluster import Cluster
 from ..history import NO_ANSWER, Attempt, Event, History, Json, Withdrawal, Write
 from ..names import Names, iso
 from .content import Content
+from .dense import DenseContent
+
+_FIRST_VISITS = 12
 
 
 class Writers:
@@ -25,6 +28,7 @@ class Writers:
         self._history = history
         self._names = Names(history.header.tag)
         self._content = Content(self._names, self.sites)
+        self._dense = DenseContent(self._names, self.sites)
         self._numbers = itertools.count()
         self._probes = itertools.count()
         self._recent: deque[Write] = deque(maxlen=500)
@@ -32,6 +36,19 @@ class Writers:
 
     def first_load(self, site: str, random: Random) -> None:
         self._deliver(self._note(site, "first", self._content.first_load(site, random)), random)
+
+    def first_visits(self, random: Random) -> None:
+        for site in self.sites * _FIRST_VISITS:
+            self._deliver(self._note(site, "visit", self._dense.visit(site, random)), random)
+
+    def visit(self, random: Random) -> None:
+        """Adds to a dense patient, and corrects or retracts some such events."""
+        site = random.choice(self.sites)
+        events = [*(self._dense.revision(site, random) for _ in range(4)), *self._dense.visit(site, random)]
+        self._deliver(self._note(site, "visit", _highest(events)), random)
+
+    def dense_correction(self, random: Random) -> None:
+        self.correction(random, self._dense)
 
     def probe(self, _: Random) -> None:
         """One try at each replica in turn, whatever became of the last: this is what times an outage."""
@@ -75,15 +92,16 @@ class Writers:
             self._deliver(first, random)
         self._together([first, self._rival(site, event, random)], random)
 
-    def correction(self, random: Random) -> None:
+    def correction(self, random: Random, content: Content | None = None) -> None:
         """Moves events between sites, and then completes, withdraws, or races the last part with a withdrawal."""
+        source = content or self._content
         sites = sorted(sorted(self.sites, key=lambda _: random.random())[: random.randint(2, 3)])
         name = f"{self._names.tag}c{random.getrandbits(48):x}"
         ending = random.choice(["complete", "complete", "leave", "withdraw", "race"])
         *early_sites, last_site = random.sample(sites, len(sites))
 
         def part(site: str) -> Write:
-            events = [self._content.fixed(site, random), self._content.revision(site, random, retract_share=0.8)]
+            events = [source.fixed(site, random), source.revision(site, random, retract_share=0.8)]
             return self._note(site, "part", events, name, sites)
 
         early = [part(site) for site in early_sites]

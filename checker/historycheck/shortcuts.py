@@ -51,7 +51,7 @@ class DenseQueryMaker(QueryMaker):
     def within_an_hour(self) -> Json:
         ranges = [[0, 0], [1, 1], [1, _HOUR], [0, _HOUR]]
         guard = {**super()._guard(False), "range": self._random.choice(ranges)}
-        steps = [
+        steps: list[Json] = [
             {"of": self._selector(), "gap": self._random.choice(ranges) if position else None, "guards": []}
             for position in range(self._random.choice([2, 3]))
         ]

@@ -4,7 +4,7 @@ import unittest
 
 from historycheck.history import Write
 
-from .story import NAMES, Story, event, plants
+from .story import GROUPS, NAMES, Story, event, plants
 
 
 class Planted(unittest.TestCase):
@@ -76,6 +76,28 @@ def a_lost_write_that_is_sent_again_is_ignored(story: Story, planted: bool) -> N
     kept, lost = lose_a_write(story)
     story.reply(lost, 200, 4)
     story.census(4, 0, kept, *[] if planted else [lost])
+
+
+def site_b_loses_version_two(story: Story) -> None:
+    story.write("b", 1)
+    story.act("backup", site="b")
+    story.write("b", 2)
+    story.act("accept-loss", site="b", version=3)
+
+
+@plants(Planted, "incomplete-soon", faults_known=True)
+def a_lost_version_is_waited_for(story: Story, planted: bool) -> None:
+    site_b_loses_version_two(story)
+    story.ask_without_b(0, 2, [], 0, seconds=3 if planted else 1.5).asked_snapshot = "0.2"
+
+
+@plants(Planted, "incomplete-soon", faults_known=True)
+def only_a_version_that_was_kept_shows_a_restored_site_to_be_down(story: Story, planted: bool) -> None:
+    site_b_loses_version_two(story)
+    story.fault("down", GROUPS["b"], 20)
+    version = 1 if planted else 2
+    story.ask_without_b(0, version, [], 0).asked_snapshot = f"0.{version}"
+    story.ask_without_b(0, 1, [], 0, seconds=5).asked_snapshot = "0.1"
 
 
 @plants(Planted, "needs-majority", faults_known=True)

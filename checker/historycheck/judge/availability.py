@@ -22,7 +22,7 @@ from ..history import (
     Withdrawal,
     Write,
 )
-from .eras import lost_versions
+from .eras import lost_versions, surely_lost_versions
 from .outages import SETTLE_SECONDS, Outages
 from .visibility import Visibility
 
@@ -89,6 +89,7 @@ class AvailabilityJudge:
         self._outages = Outages(history)
         self._sites = history.header.sites
         self._lost, self._loss = lost_versions(history), history.act("accept-loss")
+        self._surely_lost = surely_lost_versions(history)
         self._begin = history.time_of("load-start") or 0
         self._end = history.time_of("load-end") or 0
         self._answers = [answer for answer in history.all(Answer) if answer.start >= self._begin]
@@ -165,8 +166,7 @@ class AvailabilityJudge:
         elif answer.status == 503 and "snapshot" not in answer.body:
             yield Finding("stays-available", answer.start, f"{what}, though the ledger was up")
         for site in answer.body.get("missingSites", []):
-            after_loss = self._loss and self._loss.start < answer.end
-            if after_loss and answer.body["snapshot"]["versions"].get(site) in self._lost.get(site, ()):
+            if self._may_be_lost(site, answer):
                 continue
             faults = self._outages.touching(self._outages.groups[site], answer.start, answer.end)
             if self._outages.has_majority(site, answer.start, answer.end):
@@ -175,6 +175,18 @@ class AvailabilityJudge:
                 yield Finding("survivor-serves", answer.start, f"{what}, though a replica of {site} had that version")
             elif all(fault.effect == "slow" for fault in faults) and seconds < deadline - TRANSIT_SECONDS:
                 yield Finding("waits-for-slow", answer.start, f"{what}, though {site} was only slow")
+
+    def _may_be_lost(self, site: str, answer: Answer) -> bool:
+        after_loss = self._loss is not None and self._loss.start < answer.end
+        return after_loss and answer.body["snapshot"]["versions"].get(site) in self._lost.get(site, ())
+
+    def _is_known_lost(self, site: str, answer: Answer) -> bool:
+        after_loss = self._loss is not None and self._loss.end < answer.start and "snapshot" in answer.body
+        return (
+            after_loss
+            and answer.body["snapshot"]["versions"].get(site) in self._surely_lost.get(site, ())
+            and self._outages.sound(answer.node, answer.start, answer.end)
+        )
 
     def _sites_of(self, answer: Answer) -> list[str]:
         return list(answer.body["snapshot"]["versions"]) if "snapshot" in answer.body else self._sites
@@ -195,20 +207,24 @@ class AvailabilityJudge:
         )
 
     def _check_known_down(self) -> Iterator[Finding]:
-        """A gateway knows that a site is down once it has given up on it early, or has waited 5 s for it."""
+        """A gateway knows that a site is down once it has given up on it early, or has waited 5 s for it.
+
+        A lost version is given up at once however the site is, so that shows nothing, and is itself never waited for.
+        """
         outages = self._outages
         reported: dict[tuple[str, str], list[Answer]] = defaultdict(list)
         for answer in self._answers:
             for site in answer.body.get("missingSites", []):
                 reported[answer.node, site].append(answer)
 
-        def knowing_from(answer: Answer) -> float:
+        def knowing_from(site: str, answer: Answer) -> float:
             gave_up = answer.end - answer.start < answer.timeout_ms / 1000 - TRANSIT_SECONDS
-            return min(answer.end if gave_up else inf, answer.start + SILENCE_SECONDS)
+            shows_down = gave_up and not self._may_be_lost(site, answer)
+            return min(answer.end if shows_down else inf, answer.start + SILENCE_SECONDS)
 
         def known_down(site: str, answer: Answer) -> bool:
             return any(
-                knowing_from(earlier) < answer.start
+                knowing_from(site, earlier) < answer.start
                 and outages.sound(answer.node, earlier.start, answer.end)
                 and outages.down_throughout(site, earlier.start, min(answer.end, answer.start + KNOWN_DOWN_SECONDS))
                 == len(outages.groups[site])
@@ -217,10 +233,16 @@ class AvailabilityJudge:
             )
 
         for answer in self._answers:
-            troubled = [
-                site for site in self._sites_of(answer) if not outages.has_majority(site, answer.start, answer.end)
+            sites = self._sites_of(answer)
+            lost = [site for site in sites if self._is_known_lost(site, answer)]
+            down = [
+                site for site in sites if site not in lost and not outages.has_majority(site, answer.start, answer.end)
             ]
-            if troubled and self._has_ledger(answer) and all(known_down(site, answer) for site in troubled):
+            if (
+                (troubled := lost + down)
+                and self._has_ledger(answer)
+                and all(known_down(site, answer) for site in down)
+            ):
                 seconds = answer.end - answer.start
                 self._timings["answer without a site known to be down"].append(seconds)
                 if seconds > KNOWN_DOWN_SECONDS:

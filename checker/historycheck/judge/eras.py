@@ -54,6 +54,16 @@ def lost_versions(history: History) -> dict[str, range]:
     return {loss.site: range(max((each.body.get("version", 0) for each in saved), default=0) + 1, loss.version)}
 
 
+def surely_lost_versions(history: History) -> dict[str, range]:
+    """The versions that hold a write which was first sent after the backup had ended."""
+    loss, backup = history.act("accept-loss"), history.act("backup")
+    if not loss or not backup or loss.version is None:
+        return {}
+    later = {write.number for write in history.all(Write) if write.site == loss.site and write.sent > backup.end}
+    acknowledged = (each for each in history.all(Attempt) if each.write in later and "version" in each.body)
+    return {loss.site: range(min((each.body["version"] for each in acknowledged), default=loss.version), loss.version)}
+
+
 def is_leaving(history: History, sites: list[str], moment: float) -> bool:
     retired = history.act("retire-site")
     return retired is not None and retired.site in sites and retired.start < moment

@@ -1,11 +1,18 @@
 package org.halvern.storage;
 
+import com.google.common.base.Throwables;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.halvern.storage.codec.SealedFile;
 
 /**
@@ -87,16 +94,48 @@ record Checkpoint(StoreState state, List<StoreHead.Release> releases, List<FileR
     for (int left = version == 1 ? 1 : in.readInt(); left > 0; left--) {
       patients.add(FileRef.read(in));
     }
+    List<Supplier<Layer>> openers = new ArrayList<>();
     for (int left = in.readInt(); left > 0; left--) {
       FileRef ref = FileRef.read(in);
       long adoptedAt = in.readLong();
       Kills kills = Kills.read(in);
-      Segment segment = Segment.borrow(folder, ref, workFolder);
-      segment.adoptAt(adoptedAt);
-      segments.add(Layer.of(segment, kills));
+      openers.add(
+          () -> {
+            Segment segment = Segment.borrow(folder, ref, workFolder);
+            segment.adoptAt(adoptedAt);
+            return Layer.of(segment, kills);
+          });
     }
+    openAll(openers, segments);
     List<Layer> tails = List.of(Layer.emptyTail());
     var state = new StoreState(List.copyOf(segments), tails, waiting, withdrawn, stamp, horizon);
     return new Checkpoint(state, releases, patients);
+  }
+
+  /**
+   * Opening verifies and repacks a segment, so a large store does it on every core. All that open
+   * are in the list before any failure is thrown, for the caller to release.
+   */
+  private static void openAll(List<Supplier<Layer>> openers, List<Layer> opened) {
+    List<CompletableFuture<Layer>> results;
+    try (ExecutorService threads =
+        Executors.newFixedThreadPool(
+            Runtime.getRuntime().availableProcessors(),
+            Thread.ofPlatform().name("store-open-", 1).daemon().factory())) {
+      results = openers.stream().map(open -> CompletableFuture.supplyAsync(open, threads)).toList();
+    }
+    Throwable failure = null;
+    for (CompletableFuture<Layer> result : results) {
+      if (result.state() == Future.State.SUCCESS) {
+        opened.add(result.resultNow());
+      } else if (failure == null) {
+        failure =
+            result.isDone() ? result.exceptionNow() : new CancellationException("interrupted");
+      }
+    }
+    if (failure != null) {
+      Throwables.throwIfUnchecked(failure);
+      throw new IllegalStateException(failure);
+    }
   }
 }

@@ -18,6 +18,9 @@ final class IdJoin {
 
   /** Puts the others in groups first, unless that would cost more than it saves. */
   static void join(Segment added, List<Segment> stored, IdGroups groups, Match match) {
+    if (stored.isEmpty()) {
+      return;
+    }
     List<Segment> ungrouped = groups.ungrouped(stored);
     long ungroupedRows = ungrouped.stream().mapToLong(segment -> segment.rows).sum();
     if ((long) added.rows * ungrouped.size() * KEYS_PER_LOOKUP > ungroupedRows) {

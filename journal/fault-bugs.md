@@ -34,7 +34,7 @@ Seeds 1016 and 1030 were first put down to load and to a race in the gateway. Li
 **Seed 1030 was no race.** The late query had not been alone. Since an accepted loss 12 s before, nearly every query on a lost version above 200 had waited to its deadline, and the quick ones all named versions below 160.
 A replica says that it will never have a version once its own history has passed that position with another hash. Short of the position it cannot tell a lost version from one that it lags behind, and lag is awaited.
 The judge times an answer only while some site is known to be down, which is why one of about 30 such waits counted. On a site that gets few writes they would have gone on for good.
-Only an accepted loss moves a site back in the ledger, so the ledger now names the site whenever a snapshot's position is beyond its present one. The guess of a race came from neighbours that named the same missing sites and were quick; their versions had not been compared.
+The ledger knows how far back the site went, so it now names the site whenever an earlier snapshot's position is beyond that. The guess of a race came from neighbours that named the same missing sites and were quick; their versions had not been compared.
 
 **Seed 1016, the late answers.** A site fell silent, and for 5 s every query waited for it. A query began its fallback only after it had itself waited for two fifths of its time, so most had none.
 When the site was declared down, some 50 queries began theirs in the same tick, on JVMs 20 s old. The queries that came next queued for a second behind them. Each waiting query also pinged the site's replicas 25 times a second.

@@ -126,7 +126,7 @@ class ReportsTest extends ThreeSites {
   }
 
   @Test
-  void aLostVersionIsMarkedWhileItsSiteIsShortOfIt() {
+  void aLostVersionIsMarkedAndNoOtherIs() {
     a.write();
     Snapshot kept = ledger.newest();
     SiteLog restored = a.fork(new SiteCalls(ledger, "a"));
@@ -139,7 +139,19 @@ class ReportsTest extends ThreeSites {
     restored.write();
     assertThat(goneIn(lost)).containsExactly("a");
     assertThat(goneIn(kept)).isEmpty();
-    assertThat(goneIn(ledger.newest())).isEmpty();
+    Snapshot between = ledger.newest();
+    assertThat(goneIn(between)).isEmpty();
+
+    SiteLog restoredAgain = restored.fork(new SiteCalls(ledger, "a"));
+    restored.write();
+    long lostAgain = restored.write().version().version();
+    Snapshot later = ledger.newest();
+    ledger.restartFromCheckpoint();
+    assertThat(goneIn(lost)).as("though the site has passed its position").containsExactly("a");
+
+    ledger.admin.acceptLoss("admin", "a", lostAgain, left(restoredAgain));
+    assertThat(goneIn(later)).containsExactly("a");
+    assertThat(goneIn(between)).as("between the two losses").isEmpty();
   }
 
   private List<String> goneIn(Snapshot snapshot) {

@@ -2,6 +2,7 @@ package org.halvern.ledger.state;
 
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.halvern.ledger.wire.Outcome;
 import org.halvern.ledger.wire.Point;
@@ -25,6 +26,7 @@ final class Site {
   int losses;
   long lossPosition;
   long lossSequence;
+  OptionalLong latestLossPosition = OptionalLong.empty();
   private Version version;
 
   Site(String name) {
@@ -44,6 +46,9 @@ final class Site {
     losses = standing.getLosses();
     lossPosition = stored.getLossPosition();
     lossSequence = stored.getLossSequence();
+    if (stored.hasLatestLossPosition()) {
+      latestLossPosition = OptionalLong.of(stored.getLatestLossPosition());
+    }
   }
 
   Version version() {
@@ -76,7 +81,9 @@ final class Site {
   }
 
   StoredSite stored() {
-    return StoredSite.newBuilder()
+    StoredSite.Builder stored = StoredSite.newBuilder();
+    latestLossPosition.ifPresent(stored::setLatestLossPosition);
+    return stored
         .setStanding(standing())
         .setLossPosition(lossPosition)
         .setLossSequence(lossSequence)

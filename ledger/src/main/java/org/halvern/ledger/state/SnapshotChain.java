@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.halvern.ledger.wire.Cut;
 import org.halvern.ledger.wire.Pin;
@@ -77,7 +78,7 @@ final class SnapshotChain {
     Cut cut = retained(id);
     Cut.Builder found = cut.toBuilder().setId(id);
     for (Version version : cut.getVersionsList()) {
-      if (!sites.isActive(version.getSite()) || isAheadOfItsSite(version)) {
+      if (!sites.isActive(version.getSite()) || isKnownLost(cut, version)) {
         found.addGoneSites(version.getSite());
       }
     }
@@ -85,11 +86,15 @@ final class SnapshotChain {
   }
 
   /**
-   * Only an accepted loss moves a site back. Its replicas would take such a version for one that
-   * they lag behind, and can tell that it is lost only once their new history has passed it.
+   * Whether the site has since gone back to before the version. Its replicas could not say so while
+   * they are silent, nor until their new history has passed it. Of a version that only an earlier
+   * loss took, they do.
    */
-  private boolean isAheadOfItsSite(Version version) {
-    return version.getPoint().getPosition() > sites.active(version.getSite()).point.getPosition();
+  private boolean isKnownLost(Cut cut, Version version) {
+    Site site = sites.active(version.getSite());
+    long keptPosition = site.latestLossPosition.orElse(site.point.getPosition());
+    return cut.getSequence() <= site.lossSequence
+        && version.getPoint().getPosition() > keptPosition;
   }
 
   void pin(Pin pin) {
@@ -141,6 +146,7 @@ final class SnapshotChain {
   void noteLoss(Site site) {
     long position = site.point.getPosition();
     site.lossPosition = lossIsRetained(site) ? Math.min(site.lossPosition, position) : position;
+    site.latestLossPosition = OptionalLong.of(position);
     site.lossSequence = newest.getSequence();
   }
 

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
 
@@ -15,6 +16,9 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
   private static final int CONCURRENT_GC_FROM_MIB = 1536;
 
   private static final int LARGE_GATEWAY_MIB = 8192;
+
+  /** A replica that the configuration gives this much is taken to have that memory to itself. */
+  private static final int SIZED_REPLICA_MIB = 640;
 
   /** Enough for the largest site to keep pace, where hundreds of nodes share the cores. */
   private static final int FEWEST_CORES = 4;
@@ -27,10 +31,24 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
       List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000", "-XX:MaxInlineLevel=9");
 
   /**
-   * Much of a replica's code runs once a call, and by default stays unoptimized for thousands of
-   * queries. Compiling it sooner adds about 2 s of CPU to a start, which needs cores to spare.
+   * The code that a query's call runs. Much of it runs once a call, and by default stays
+   * unoptimized for thousands of queries. Compiling all code sooner would double a start's CPU.
    */
-  private static final String EARLY_COMPILATION = "-XX:CompileThresholdScaling=0.1";
+  private static final List<String> COMPILED_EARLY =
+      List.of(
+          "org.halvern.match.",
+          "org.halvern.model.",
+          "org.halvern.node.rpc.",
+          "org.halvern.node.summaries.",
+          "org.halvern.node.work.",
+          "org.halvern.site.query.",
+          "org.halvern.storage.",
+          "com.github.benmanes.",
+          "com.google.common.",
+          "com.google.protobuf.",
+          "java.util.concurrent.",
+          "java.util.stream.",
+          "sun.nio.ch.");
 
   private static final int MOST_NODES_A_CORE_TO_COMPILE_EARLY = 3;
 
@@ -62,16 +80,14 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
     if (heapMiB >= CONCURRENT_GC_FROM_MIB) {
       options.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=50"));
     } else {
-      options.add("-XX:+UseSerialGC");
+      // Threads shorten the pauses, but grow a heap eagerly, so they suit one that starts whole.
+      options.add(isSizedReplica(node) ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC");
     }
     if (HAS_HUGE_PAGES) {
       options.add("-XX:+UseTransparentHugePages");
     }
     if (System.getProperty("os.name").equals("Linux")) {
       options.addAll(LINUX_PRIORITIES);
-    }
-    if (nodesOnMachine.size() <= MOST_NODES_A_CORE_TO_COMPILE_EARLY * machineCores) {
-      options.add(EARLY_COMPILATION);
     }
     if (2 * nodesOnMachine.size() > machineCores) {
       options.addAll(CHEAPER_COMPILATION);
@@ -90,6 +106,9 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
             "-XX:ArchiveRelocationMode=0",
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow"));
+    if (nodesOnMachine.size() <= MOST_NODES_A_CORE_TO_COMPILE_EARLY * machineCores) {
+      options.addAll(earlyCompilation());
+    }
     // The launcher has picked the ahead-of-time cache that suits this Java, if there is one.
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(option -> option.startsWith("-XX:AOTCache="))
@@ -97,12 +116,25 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
     return options;
   }
 
+  /** The cache's profiles are of a start, and replaying them would optimize that code instead. */
+  private static List<String> earlyCompilation() {
+    return Stream.concat(
+            Stream.of("-XX:-AOTReplayTraining", "-XX:CompileCommand=quiet"),
+            COMPILED_EARLY.stream()
+                .map("-XX:CompileCommand=CompileThresholdScaling,%s*::*,0.1"::formatted))
+        .toList();
+  }
+
+  private static boolean isSizedReplica(NodeConfig node) {
+    return node.role() == Role.SITE && node.heapMiB() >= SIZED_REPLICA_MIB;
+  }
+
   /**
    * A busy gateway allocates a gigabyte a second, and a growing heap makes queries wait for fresh
    * pages. So one that has been given a large heap takes most of it at the start.
    */
   private static List<String> heapStart(NodeConfig node, long heapMiB) {
-    if (node.role() == Role.SITE && node.heapMiB() != 0) {
+    if (isSizedReplica(node)) {
       return siteHeapStart(heapMiB);
     }
     if (node.role() != Role.GATEWAY || node.heapMiB() < LARGE_GATEWAY_MIB) {
@@ -116,13 +148,13 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
   }
 
   /**
-   * Every round waits for the replica that is collecting. A serial heap that starts small keeps a
-   * small young generation until it is full, and takes its fresh pages during pauses. In G1's small
+   * Every round waits for the replica that is collecting. A heap that starts small keeps a small
+   * young generation until it is full, and takes its fresh pages during pauses. In G1's small
    * regions a query's arrays would be humongous, and keep starting cycles.
    */
   private static List<String> siteHeapStart(long heapMiB) {
     return heapMiB < CONCURRENT_GC_FROM_MIB
-        ? List.of("-Xms" + heapMiB + "m", "-XX:+AlwaysPreTouch", "-XX:MaxTenuringThreshold=1")
+        ? List.of("-Xms" + heapMiB + "m", "-XX:+AlwaysPreTouch")
         : List.of("-Xms" + heapMiB / 2 + "m", "-XX:G1HeapRegionSize=8m");
   }
 

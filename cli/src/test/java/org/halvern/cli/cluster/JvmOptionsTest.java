@@ -23,7 +23,8 @@ class JvmOptionsTest {
     var options = new JvmOptions(128_000, 32, nodes);
 
     assertThat(options.of(nodes.getLast()))
-        .contains("-Xmx512m", "-XX:+UseSerialGC", "-XX:ActiveProcessorCount=4");
+        .contains("-Xmx512m", "-XX:+UseSerialGC", "-XX:ActiveProcessorCount=4")
+        .doesNotContain("-XX:+AlwaysPreTouch", "-XX:CompileCommand=quiet");
     assertThat(nodes.stream().mapToLong(options::heapMiB).sum()).isLessThan(110_000);
   }
 
@@ -39,6 +40,13 @@ class JvmOptionsTest {
     NodeConfig node = replica(300, 1);
     assertThat(new JvmOptions(16_384, 4, List.of(node)).of(node))
         .contains("-Xmx300m", "-XX:ActiveProcessorCount=1");
+  }
+
+  @Test
+  void aReplicaThatWasGivenAHeapStartsWithAllOfIt() {
+    NodeConfig node = replica(944, 4);
+    assertThat(new JvmOptions(16_384, 4, List.of(node)).of(node))
+        .contains("-Xms944m", "-XX:+AlwaysPreTouch", "-XX:+UseParallelGC");
   }
 
   private static NodeConfig replica(int heapMiB, int cores) {

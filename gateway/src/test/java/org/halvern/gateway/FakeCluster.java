@@ -76,6 +76,9 @@ final class FakeCluster implements Snapshots, AutoCloseable {
   /** The distinct requests that far sites have held. */
   final Set<ByteString> waitingShares = ConcurrentHashMap.newKeySet();
 
+  /** The shares that have reached the second gateway. */
+  final AtomicInteger helpedShares = new AtomicInteger();
+
   final AtomicInteger heldCalls = new AtomicInteger();
   volatile ImmutableSet<String> goneSites = ImmutableSet.of();
 
@@ -100,7 +103,10 @@ final class FakeCluster implements Snapshots, AutoCloseable {
     for (NodeConfig gateway : config.nodes(Role.GATEWAY)) {
       String name = gateway.name();
       Directories directories =
-          (_, _) -> frozenGateways.contains(name) ? never : CompletableFuture.completedFuture(data);
+          (_, _) -> {
+            helpedShares.addAndGet(name.equals("gateway-1") ? 0 : 1);
+            return frozenGateways.contains(name) ? never : CompletableFuture.completedFuture(data);
+          };
       gateways.put(
           name,
           Node.start(

@@ -107,6 +107,15 @@ class GatewayTest {
     }
   }
 
+  private void assertThatJustItsSharesAreReassigned() throws Exception {
+    int givenBefore = cluster.helpedShares.get();
+    double reassignedBefore = shares("reassigned");
+    assertExact(members());
+    double reassigned = shares("reassigned") - reassignedBefore;
+    assertThat(reassigned).isGreaterThanOrEqualTo(2);
+    await(() -> cluster.helpedShares.get() - givenBefore == reassigned);
+  }
+
   private double shares(String outcome) {
     return metrics.counter("halvern.gateway.remote.shares", "outcome", outcome).count();
   }
@@ -205,19 +214,17 @@ class GatewayTest {
   }
 
   @Test
-  void theShareOfAPausedGatewayIsReassigned() throws IOException {
+  void theShareOfAPausedGatewayIsReassigned() throws Exception {
     awaitSecondGateway();
     cluster.frozenGateways.add("gateway-2");
-    assertExact(members());
-    assertThat(shares("reassigned")).as("all that it was given").isGreaterThanOrEqualTo(2);
+    assertThatJustItsSharesAreReassigned();
   }
 
   @Test
-  void theShareOfAGatewayCutOffFromTheSitesIsReassigned() throws IOException {
+  void theShareOfAGatewayCutOffFromTheSitesIsReassigned() throws Exception {
     awaitSecondGateway();
     cluster.stalledGateways.add("gateway-2");
-    assertExact(members());
-    assertThat(shares("reassigned")).as("all that it was given").isGreaterThanOrEqualTo(2);
+    assertThatJustItsSharesAreReassigned();
   }
 
   @Test

@@ -51,3 +51,47 @@ and a third of that was finding each time's block in the column's directory: a s
 
 **What did not help.** Handing a cursor's buffers from segment to segment, decoding two postings a load, listing a bitset's bits eight at a time, and scaling times in the loop that fetches them,
 tried together: 1.80, 23.4 and 20.5 ms became 1.81, 25.3 and 21.2. All four were dropped. The largest cost left is one miss for each time, 18% of the profile.
+
+## Reading by rows
+
+**Problem.** At full size, reading timelines was 42% of a replica's query CPU. The aim was to halve it.
+
+**Method.** `Reads` asks every selector for every candidate, which real rounds do not. So we recorded the requests that 400 benchmark queries sent to the three largest of 60 sites (600,000 patients), and replayed only their
+calls to storage. The stores had taken 400,000 live writes, and so had kills, small segments and a tail. JVMs running side by side differed by 10% for no reason, so the variants ran in one JVM and took turns on each query.
+Classes of queries then repeated within about 5%, and single shapes within 15%. That harness was not kept.
+
+**What a miss costs.** On this machine a cache miss takes 240 ns alone. Among others it takes 7 to 12 ns in huge pages, and about twice that in small ones. How many overlap depends on the length of the loop: fetching scattered packed times
+took 23 ns each when the loop also decoded them, and 12 when it only loaded words and a second loop decoded.
+
+**The design.** The cursor went by patients: for each selector and segment it found every asked patient's range of moments, so four small segments cost as much as the large one. Presence turned each row's moment into a
+patient, a miss each. Both need a row's patient, so segments now keep that in memory, one number for each run of rows: 0.7 bytes an event, and about 6 ns a row when a segment is opened. A cursor now scans a selector's rows against a set of patients.
+The same column made it cheap to correct stored bitmaps for dead rows, so presence became exact.
+
+Mean ms of one thread's CPU. The last row has later rounds than the others, which ask less, so it has its own "before".
+
+| | Everyday | Heavy | Adversarial |
+| --- | --- | --- | --- |
+| Before | 6.6 | 79 | 62 |
+| By rows | 3.9 | 74 | 50 |
+| With loads in loops of their own, and repeats dropped while decoding | 3.6 | 66 | 49 |
+| With filters' outcomes cached between rounds | 7.1 became 3.4 | 71 became 55 | 63 became 47 |
+
+`Reads 600000 moments live` shows less, side by side: 1.72, 23.2 and 20.2 ms became 1.15, 21.0 and 16.0, and after live writes 2.31, 38.1 and 26.6 became 1.47, 34.0 and 21.0.
+
+**So the aim was met for everyday queries, and missed for the rest.** Lists of 400 to 15,000 codes and chains of 12 to 60 steps gained 16% at most, and some nothing. Their profiles are flat, and no longer mostly misses: a wide selector costs 2.4 ns an instant to decode,
+1.5 to bring in, and about 35 ns a patient. A chain fetches up to 2.5 times the instants that it reads, because a window is fetched before anyone knows which patients will reach its step. What is left needs vector instructions, which are still
+an incubating module in Java 25, or a matcher that asks for less than a whole timeline.
+
+| Tried | Outcome |
+| --- | --- |
+| Raw addresses in place of checked buffers | 10% faster. Refused: a read after a view has closed would crash the node or give a wrong answer. |
+| Buffers with bounds but no check for being closed | No gain |
+| Every allocation in huge pages | 2%, for up to 2 MiB wasted on each |
+| Fetching patients with over 1,024 instants only when they are read | No gain, though we expected a quarter for chains |
+| Small segments in windows of their own | No gain |
+| Two postings a load; no prefetching where most patients are asked; smaller batches | No gain |
+
+**Two mistakes.** The first cost model forgot that a rollup decodes no rows, and sent `"LOINC:*"` through its postings at four times the cost. And scanning neighbouring short series as one range put one patient's rows
+of two codes in one group, out of order. The model test caught that at once, but the commit had gone in before its result was read.
+
+**At full size** the first version made nearly half of a replica's garbage, as every cursor grew lists of its own. Those that live only within one call now belong to the thread.

@@ -2,13 +2,18 @@ package org.halvern.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.carrotsearch.hppc.LongArrayList;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.halvern.model.Event;
+import org.halvern.model.Timelines;
 import org.halvern.model.query.Selector;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,6 +51,29 @@ final class LargeReadTest {
           for (int i = 0; i < 15; i++) {
             ViewCheck.checkSelector(view, expected, data.selector(i % 3), data);
           }
+        }
+      }
+    }
+  }
+
+  @Test
+  void aWindowWithTooManyInstantsIsHalvedAndLosesNone() {
+    int each = 90_000;
+    int[] patients = {0, 1, 2, 3};
+    List<Event> events =
+        IntStream.range(0, patients.length * each)
+            .mapToObj(i -> Fixtures.event("e" + i, 1, i / each, "X:1", i))
+            .toList();
+    try (EventStore store = EventStore.create(folder.resolve("work"), OPTIONS)) {
+      Fixtures.load(store, 1, Fixtures.bulk(folder.resolve("bulk"), events, OPTIONS));
+      try (StoreView view = store.view(1, List.of())) {
+        Timelines.Cursor cursor =
+            view.select(new Selector.Code("X:1")).cursor(patients, Timelines.Extent.ALL);
+        var instants = new LongArrayList();
+        for (int patient : patients) {
+          cursor.read(patient, instants);
+          long first = (long) patient * each;
+          assertThat(instants.toArray()).isEqualTo(LongStream.range(first, first + each).toArray());
         }
       }
     }

@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.halvern.gateway.admission.Admission;
 import org.halvern.gateway.admission.Cost;
+import org.halvern.gateway.admission.Ticket;
 import org.halvern.gateway.codes.Vocabularies;
 import org.halvern.gateway.run.Findings;
 import org.halvern.gateway.run.QueryRun;
@@ -60,7 +61,7 @@ record Coordinator(
     sites.recheckDown();
     ParsedQuery written = parse(request.text());
     Cost guess = costs.guess(written);
-    try (Admission.Ticket ticket = admission.enter(token, guess, deadline, abandoned)) {
+    try (Ticket ticket = admission.enter(token, guess, deadline, abandoned)) {
       long admitted = System.nanoTime();
       // From now, not from its arrival: queries of a burst then finish in the order they started.
       Priority priority = Priority.fresh();
@@ -108,7 +109,7 @@ record Coordinator(
     }
   }
 
-  private static void reclassify(Admission.Ticket ticket, Priority priority, Cost cost)
+  private static void reclassify(Ticket ticket, Priority priority, Cost cost)
       throws InterruptedException {
     priority.expect(cost.nanos());
     long start = System.nanoTime();

@@ -116,10 +116,9 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
     return options;
   }
 
-  /** The cache's profiles are of a start, and replaying them would optimize that code instead. */
   private static List<String> earlyCompilation() {
     return Stream.concat(
-            Stream.of("-XX:-AOTReplayTraining", "-XX:CompileCommand=quiet"),
+            Stream.of("-XX:CompileCommand=quiet"),
             COMPILED_EARLY.stream()
                 .map("-XX:CompileCommand=CompileThresholdScaling,%s*::*,0.1"::formatted))
         .toList();

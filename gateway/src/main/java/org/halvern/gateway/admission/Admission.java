@@ -1,21 +1,16 @@
 package org.halvern.gateway.admission;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.CountDownLatch;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
 import org.halvern.node.work.MemoryBudget;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Decides when queries start, so that under overload as many as possible finish in time. There is a
@@ -35,18 +30,13 @@ import org.slf4j.LoggerFactory;
  * wait for a restarting site, and every estimate is then wrong, so nobody is held back for long.
  */
 public final class Admission {
-  private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
   private static final long SHORTEST_POLL_NANOS = MILLISECONDS.toNanos(10);
 
-  /**
-   * It is a surge once the light queries, still without an answer, are this many to a sure place.
-   */
+  /** It is a surge once unanswered light queries outnumber the sure places this many times. */
   private static final int SURGE_PER_PLACE = 4;
 
   /** Fewer waiting queries than this are a chance of timing, and no backlog. */
   private static final int LEAST_BACKLOG = 3;
-
-  private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
 
   /**
    * A lane's limits.
@@ -57,13 +47,13 @@ public final class Admission {
    */
   public record Limits(int surePlaces, int places, int queueLength) {}
 
-  private final Lane light;
-  private final Lane heavy;
-  private final MemoryBudget memory;
-  private final Congestion congestion;
-  private final long calmWaitNanos;
-  private long lastSurgeNanos = System.nanoTime() - 1;
-  private final Throughput throughput = new Throughput();
+  final Lane light;
+  final Lane heavy;
+  final MemoryBudget memory;
+  final Congestion congestion;
+  final long calmWaitNanos;
+  long lastSurgeNanos = System.nanoTime() - 1;
+  final Throughput throughput = new Throughput();
   private long lastAdmitNanos = System.nanoTime();
 
   /**
@@ -95,7 +85,7 @@ public final class Admission {
    */
   public Ticket enter(String token, Cost cost, Deadline deadline, BooleanSupplier abandoned)
       throws InterruptedException {
-    Ticket ticket = new Ticket(token, cost, deadline);
+    Ticket ticket = new Ticket(this, token, cost, deadline);
     boolean entered = false;
     try {
       synchronized (this) {
@@ -123,14 +113,14 @@ public final class Admission {
   }
 
   /** The time, up to which the throughput is then reckoned. Call it before any query moves. */
-  private long now() {
+  long now() {
     long now = System.nanoTime();
     throughput.advance(now, !light.running.isEmpty() || !heavy.running.isEmpty());
     return now;
   }
 
   /** Starts whatever may start. */
-  private void admit() {
+  void admit() {
     long now = now();
     lastAdmitNanos = now;
     if (light.unanswered() > SURGE_PER_PLACE * light.limits.surePlaces()) {
@@ -141,6 +131,13 @@ public final class Admission {
       congestion.noteBacklog(now);
     }
     while (startNext(heavy, now)) {}
+  }
+
+  /** Cores or memory may have come free. Every waiting query asks, so most are passed over. */
+  void poll() {
+    if (System.nanoTime() - lastAdmitNanos > SHORTEST_POLL_NANOS) {
+      admit();
+    }
   }
 
   private boolean startNext(Lane lane, long now) {
@@ -170,177 +167,5 @@ public final class Admission {
       return lane.running.isEmpty() && !next.isBehindALightOne();
     }
     return isSure || (lane.hasSettled(now) && congestion.hasRoomFor(lane == heavy));
-  }
-
-  /** A place in a queue, and then in its lane. {@link Admission}'s lock guards it. */
-  public final class Ticket implements AutoCloseable {
-    final String token;
-    Cost cost;
-    boolean done;
-    private final Deadline deadline;
-    private final long allowedNanos;
-    private final long arrivalNanos = System.nanoTime();
-    private long startNanos;
-    private boolean hasWaited;
-    private boolean closed;
-    private volatile CountDownLatch turn = new CountDownLatch(1);
-
-    private Ticket(String token, Cost cost, Deadline deadline) {
-      this.cost = cost;
-      this.token = token;
-      this.deadline = deadline;
-      this.allowedNanos = deadline.left().toNanos();
-    }
-
-    /**
-     * Replaces the estimate of its cost. It waits its turn again if it has proved heavy, or if
-     * cheaper queries are waiting and there is memory to keep what it has found meanwhile.
-     *
-     * @throws Refusal like {@link #enter}
-     */
-    public void revise(Cost revised) throws InterruptedException {
-      synchronized (Admission.this) {
-        if (!closed && !done && turn.getCount() == 0) {
-          long now = now();
-          boolean provedHeavy = revised.isHeavy() && !cost.isHeavy();
-          lane().remove(this);
-          cost = revised;
-          if (provedHeavy || (isBehindALightOne() && mayGiveWay(now))) {
-            log("gives way");
-            queue();
-          } else {
-            lane().start(this, now);
-            admit();
-          }
-        }
-      }
-      await(() -> false);
-    }
-
-    /** It has an answer, and is no more load, though it may wait for a site to allow a better. */
-    public void finished() {
-      synchronized (Admission.this) {
-        if (!done && !closed) {
-          var _ = now();
-          done = true;
-          throughput.add(cost.size());
-          log("ends");
-          admit();
-        }
-      }
-    }
-
-    @Override
-    public void close() {
-      synchronized (Admission.this) {
-        var _ = now();
-        closed = true;
-        lane().remove(this);
-        turn.countDown();
-        admit();
-      }
-    }
-
-    private Lane lane() {
-      return cost.isHeavy() ? heavy : light;
-    }
-
-    /** Whether its turn comes before the other's. */
-    boolean precedes(Ticket other) {
-      return arrivalNanos + cost.handicapNanos() - (other.arrivalNanos + other.cost.handicapNanos())
-          < 0;
-    }
-
-    private boolean isOverdue(long now) {
-      return !hasMetSurge() && now - arrivalNanos > calmWaitNanos;
-    }
-
-    private boolean hasMetSurge() {
-      return lastSurgeNanos - arrivalNanos >= 0;
-    }
-
-    /** A first round that took long was held up by a site, and has no time left to give. */
-    private boolean mayGiveWay(long now) {
-      return !isOverdue(now) && now - startNanos < allowedNanos / 6 && !memory.isTight();
-    }
-
-    private boolean isBehindALightOne() {
-      return light.waiting.stream().anyMatch(other -> other.precedes(this));
-    }
-
-    private void queue() {
-      turn = new CountDownLatch(1);
-      lane().waiting.add(this);
-      admit();
-      hasWaited |= turn.getCount() > 0;
-    }
-
-    private void start(long now) {
-      lane().start(this, now);
-      startNanos = now;
-      turn.countDown();
-      log("starts");
-    }
-
-    /**
-     * Whether it would finish beside the running queries, which are half done on average. A stalled
-     * site makes the throughput look tiny, so half of the time limit is always deemed enough.
-     */
-    private boolean isInTime() {
-      long leftNanos = deadline.left().toNanos();
-      return !hasWaited
-          || leftNanos > allowedNanos / 2
-          || leftNanos > throughput.nanosFor(cost.size() + lane().loadBeside(cost.size()) / 2) / 2;
-    }
-
-    /** It is refused once it would not finish even alone, and no other gateway could do better. */
-    private long patienceNanos() {
-      synchronized (Admission.this) {
-        long leastNanos = Math.min(throughput.nanosFor(cost.size()) / 2, allowedNanos / 4);
-        return deadline.left().toNanos() - leastNanos;
-      }
-    }
-
-    private void await(BooleanSupplier abandoned) throws InterruptedException {
-      while (!turn.await(Math.min(POLL_NANOS, patienceNanos()), NANOSECONDS)) {
-        if (abandoned.getAsBoolean()) {
-          throw new CancellationException();
-        }
-        synchronized (Admission.this) {
-          if (turn.getCount() > 0 && patienceNanos() <= 0) {
-            throw overloaded();
-          }
-          if (System.nanoTime() - lastAdmitNanos > SHORTEST_POLL_NANOS) {
-            admit(); // Cores or memory may have come free.
-          }
-        }
-      }
-    }
-
-    private Refusal overloaded() {
-      log("is refused");
-      return new Refusal(
-          Refusal.Kind.UNAVAILABLE,
-          "overloaded: this gateway has no room in time for another %s query; try again shortly"
-              .formatted(lane().kind));
-    }
-
-    private void log(String event) {
-      if (LOG.isDebugEnabled()) {
-        LOG.debug(
-            "Query %08x of size %.1f %s with %d ms left; %d+%d run, %d+%d wait; %.1f done a second; sites wait %d ms"
-                .formatted(
-                    hashCode(),
-                    cost.size(),
-                    event,
-                    deadline.left().toMillis(),
-                    light.running.size(),
-                    heavy.running.size(),
-                    light.waiting.size(),
-                    heavy.waiting.size(),
-                    throughput.perSecond(),
-                    NANOSECONDS.toMillis(congestion.siteWaitNanos())));
-      }
-    }
   }
 }

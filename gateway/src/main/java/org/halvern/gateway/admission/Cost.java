@@ -20,6 +20,11 @@ public record Cost(long nanos, double size) {
 
   private static final long LONGEST_HANDICAP_NANOS = MILLISECONDS.toNanos(4500);
 
+  private static final int GAPS_PER_COST = 8;
+
+  private static final long SHORTEST_GAP_NANOS = MILLISECONDS.toNanos(40);
+  private static final long LONGEST_GAP_NANOS = MILLISECONDS.toNanos(800);
+
   /** On a network where a usual query's patients cost {@code usualNanos}. */
   public static Cost of(long nanos, long usualNanos) {
     double commonNanos = CALLS_NANOS + usualNanos / 2.0;
@@ -29,6 +34,12 @@ public record Cost(long nanos, double size) {
   /** It queues as if it had arrived this much later: a second for each doubling of its size. */
   long handicapNanos() {
     return Math.min(LONGEST_HANDICAP_NANOS, (long) (1e9 * Math.log(size) / Math.log(2)));
+  }
+
+  /** The time for its load to show once it has started, in which no further place is given. */
+  long gapNanos() {
+    long gap = Math.max(nanos / GAPS_PER_COST, (long) (size * SHORTEST_GAP_NANOS));
+    return Math.clamp(gap, SHORTEST_GAP_NANOS, LONGEST_GAP_NANOS);
   }
 
   boolean isHeavy() {

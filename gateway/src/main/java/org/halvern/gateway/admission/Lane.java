@@ -1,13 +1,10 @@
 package org.halvern.gateway.admission;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import org.halvern.gateway.admission.Admission.Ticket;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,12 +15,6 @@ import org.jspecify.annotations.Nullable;
  * queue, so a newcomer need not wait for another's long query to end.
  */
 final class Lane {
-  /** After a start, this part of the query's cost is the time for its load to show. */
-  private static final int GAPS_PER_COST = 8;
-
-  private static final long SHORTEST_GAP_NANOS = MILLISECONDS.toNanos(40);
-  private static final long LONGEST_GAP_NANOS = MILLISECONDS.toNanos(800);
-
   final String kind;
   final Admission.Limits limits;
   final List<Ticket> running = new ArrayList<>();
@@ -86,7 +77,7 @@ final class Lane {
     waiting.remove(ticket);
     running.add(ticket);
     runningTokens.add(ticket.token);
-    gapEndNanos = now + gapNanos(ticket.cost);
+    gapEndNanos = now + ticket.cost.gapNanos();
   }
 
   /** Takes it out of the queue, or out of its place. */
@@ -96,11 +87,6 @@ final class Lane {
     } else {
       waiting.remove(ticket);
     }
-  }
-
-  private static long gapNanos(Cost cost) {
-    long nanos = Math.max(cost.nanos() / GAPS_PER_COST, (long) (cost.size() * SHORTEST_GAP_NANOS));
-    return Math.clamp(nanos, SHORTEST_GAP_NANOS, LONGEST_GAP_NANOS);
   }
 
   private static int share(int total) {

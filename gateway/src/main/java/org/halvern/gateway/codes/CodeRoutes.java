@@ -11,6 +11,7 @@ import java.util.concurrent.Semaphore;
 import org.halvern.formats.vocabulary.VocabularyFile;
 import org.halvern.gateway.admission.Admission;
 import org.halvern.gateway.admission.Cost;
+import org.halvern.gateway.admission.Ticket;
 import org.halvern.gateway.privacy.Disclosure;
 import org.halvern.ledger.Act;
 import org.halvern.ledger.AuditTrail;
@@ -81,8 +82,7 @@ public final class CodeRoutes {
     String wanted = request.queryParam("limit");
     int limit = wanted == null ? DEFAULT_HITS : (int) Parameters.number("limit", wanted, MOST_HITS);
     Deadline deadline = Deadline.after(SEARCH_TIMEOUT);
-    try (Admission.Ticket _ =
-        admission.enter(principal.name(), Cost.SLIGHT, deadline, () -> false)) {
+    try (Ticket _ = admission.enter(principal.name(), Cost.SLIGHT, deadline, () -> false)) {
       Snapshot snapshot = snapshots.newest(deadline.left()).join();
       long version = snapshot.vocabularyVersion();
       CodeCensus.Count count = census.at(snapshot, deadline);

@@ -17,7 +17,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.halvern.gateway.admission.Admission.Limits;
-import org.halvern.gateway.admission.Admission.Ticket;
 import org.halvern.node.Deadline;
 import org.halvern.node.work.MemoryBudget;
 import org.halvern.node.work.Priority;

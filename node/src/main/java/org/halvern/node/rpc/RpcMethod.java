@@ -52,11 +52,6 @@ public final class RpcMethod<Q, R> {
     return new RpcMethod<>(name, /* streaming= */ true, request, reply, callers);
   }
 
-  public static <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> streaming(
-      String name, Parser<Q> request, Parser<R> reply, Role... callers) {
-    return streaming(name, Codec.of(request), Codec.of(reply), callers);
-  }
-
   public String name() {
     return name;
   }

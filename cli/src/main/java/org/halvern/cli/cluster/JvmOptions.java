@@ -148,13 +148,13 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
 
   /**
    * Every round waits for the replica that is collecting. A heap that starts small keeps a small
-   * young generation until it is full, and takes its fresh pages during pauses. In G1's small
-   * regions a query's arrays would be humongous, and keep starting cycles.
+   * young generation until it is full, and takes its fresh pages during pauses. G1 would keep a
+   * small one so full that it marks it every few seconds.
    */
   private static List<String> siteHeapStart(long heapMiB) {
     return heapMiB < CONCURRENT_GC_FROM_MIB
         ? List.of("-Xms" + heapMiB + "m", "-XX:+AlwaysPreTouch")
-        : List.of("-Xms" + heapMiB / 2 + "m", "-XX:G1HeapRegionSize=8m");
+        : List.of("-Xms" + heapMiB / 2 + "m");
   }
 
   /**

@@ -87,3 +87,22 @@ We had expected more than twice that gain. The older code had measured 27.4 s wh
 | 120 to 130 (f0dbc8f) | 371,000 | 494,000 |
 
 So the goal is met for a large file into warm nodes, and missed for 10 million events, where starting and compiling weigh more.
+
+### A third pass
+
+This time the profile came from `perf`, which also sees the compilers and the kernel. At a load average of 12 the file of 10 million events took the command 13.2 s of CPU and the nodes 15.3, or 354,000 events a second for each core.
+Compiling was 3.4 s of the command and 2.7 of the replica, and fresh pages 1.9 s of the replica.
+
+| Change | Outcome |
+| --- | --- |
+| The command compiles only what is very hot, and does not replay the start-up cache's profiles | Kept: 14.5 s became 12.2 |
+| It sends chunks of 512 KiB instead of 64, and does less for each cell | Kept: its main thread went from 8.1 s to 6.3-7.0, with the row above |
+| Huge pages for the command | At first 4 s in the kernel, for a young generation that grew without need. Kept with one of 64 MiB: 0.4 to 1.1 s. |
+| The builder keeps its working memory between segments, and prefetches records in a loop that only loads | Kept: its thread went from 8.8 s to 7.8-8.2 |
+| A CSV handler that reuses equal cells, this time measured alone | Dropped again: 40% less garbage, and 538 ns a row either way |
+| A young generation that fits the processor's cache | Dropped: 530 ns a row became 527 to 578 |
+| Higher compile thresholds in the nodes | Saved about 2 s, and was not taken: queries need lower ones. Raising them for the builder's classes alone gained nothing. |
+
+Six runs then gave 434,000 to 499,000, at load averages of 17 to 71. So the goal is still missed for this file, by up to 13%. The command is down to 7.5-8.8 s, but the nodes only to 12.5-15.0: about 4 s of that is
+compiling in the three new JVMs, 1.6 s fresh pages, and no method is over 0.8 s. The command and the builder also still take turns, since the builder stops reading while it writes a segment. Overlapping them would shorten a load
+and save almost no CPU, and was not built.

@@ -48,6 +48,7 @@ public final class Conversation {
 
   private volatile @Nullable Round current;
   private @Nullable Round last;
+  private int rounds;
 
   public Conversation(SiteCaller caller, RpcMethod<SummaryCall, SummaryReply> method, Terms terms) {
     this.method = method;
@@ -73,6 +74,7 @@ public final class Conversation {
       return List.of();
     }
 
+    rounds++;
     Round round = new Round(this, requests);
     current = round;
     last = round;
@@ -92,6 +94,11 @@ public final class Conversation {
   public Map<String, Long> waits() {
     Round round = current;
     return round == null ? Map.of() : round.waits();
+  }
+
+  /** The same for the present round of each of a query's shares, and seldom for another query's. */
+  String kindOfRound() {
+    return terms.snapshot.id() + "/" + terms.priority.costMicros() + "/" + rounds;
   }
 
   SummaryCall envelope(SiteRequest request, int patienceMillis) {

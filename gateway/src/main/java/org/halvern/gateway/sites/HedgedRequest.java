@@ -54,6 +54,8 @@ final class HedgedRequest {
   /** Replicas that will never have the version. */
   private final List<Replica> lacking = new ArrayList<>(0);
 
+  private volatile boolean started;
+  private long startNanos;
   private volatile boolean hopeless;
   private long pauseNanos;
   private long pauseEnd;
@@ -77,6 +79,15 @@ final class HedgedRequest {
 
   long weight() {
     return request.weight();
+  }
+
+  long bodyBytes() {
+    return request.body().size();
+  }
+
+  /** For how long a reply has been owed: 0 until the request is started. */
+  long owedNanos(long now) {
+    return started ? now - startNanos : 0;
   }
 
   boolean isAnswered() {
@@ -119,11 +130,16 @@ final class HedgedRequest {
   }
 
   void start() {
-    pauseEnd = System.nanoTime();
+    startNanos = System.nanoTime();
+    pauseEnd = startNanos;
+    started = true;
     send(conversation.firstChoice(request), Reason.FIRST);
   }
 
   void tick(long now, long stragglerNanos, long transferNanos) {
+    if (!started) {
+      return;
+    }
     hopeless =
         !lacking.isEmpty()
             && (2 * lacking.size() > replicas().size()
@@ -221,6 +237,10 @@ final class HedgedRequest {
       this.replica = replica;
       this.sent = sent;
       this.future = future;
+    }
+
+    HedgedRequest request() {
+      return HedgedRequest.this;
     }
 
     /** Acts on the outcome, and returns whether it was the request's first reply. */

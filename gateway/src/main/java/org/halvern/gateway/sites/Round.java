@@ -21,6 +21,8 @@ final class Round {
   private static final long SHORTEST_TICK_NANOS = MILLISECONDS.toNanos(10);
   private static final long LONGEST_TICK_NANOS = MILLISECONDS.toNanos(40);
 
+  private static final long WINDOW_POLL_NANOS = MILLISECONDS.toNanos(3);
+
   /** A straggler has taken this many times what the round's finished requests predict for it... */
   private static final int STRAGGLER_FACTOR = 3;
 
@@ -47,6 +49,7 @@ final class Round {
   private final Conversation conversation;
   private final List<HedgedRequest> requests = new ArrayList<>();
   private final ConcurrentLinkedQueue<HedgedRequest.Call> ended = new ConcurrentLinkedQueue<>();
+  private final Departures departures;
   private final AtomicInteger repliesAwaited;
   private final Thread driver = Thread.currentThread();
   private final long start = System.nanoTime();
@@ -59,16 +62,18 @@ final class Round {
         conversation.terms.priority().isHeavy() ? HEAVY_MARGIN_NANOS : LIGHT_MARGIN_NANOS;
     this.repliesAwaited = new AtomicInteger(toSend.size());
     toSend.forEach(each -> requests.add(new HedgedRequest(conversation, each, this::onEnded)));
+    this.departures =
+        new Departures(
+            requests,
+            conversation.caller.bulkWindow,
+            conversation.terms.priority().isHeavy(),
+            conversation.kindOfRound());
   }
 
   List<ByteString> run() {
-    try {
+    try (departures) {
       checkWanted(start);
       conversation.caller.hedgeBudget.earn(requests.size());
-      // The largest first: sending takes a while, and they are the ones that finish last.
-      requests.stream()
-          .sorted(Comparator.comparingLong(HedgedRequest::weight).reversed())
-          .forEach(HedgedRequest::start);
       drive();
       if (!conversation.terms.priority().isHeavy()) {
         conversation.caller.congestion.noteRound(
@@ -81,12 +86,14 @@ final class Round {
   }
 
   Map<String, Long> waits() {
-    long waitedNanos = System.nanoTime() - start;
+    long now = System.nanoTime();
     Map<String, Long> waits = new HashMap<>();
     for (HedgedRequest request : requests) {
       if (!request.isAnswered()) {
         waits.merge(
-            request.site(), request.isHopeless() ? Conversation.IN_VAIN : waitedNanos, Math::max);
+            request.site(),
+            request.isHopeless() ? Conversation.IN_VAIN : request.owedNanos(now),
+            Math::max);
       }
     }
     return waits;
@@ -106,27 +113,35 @@ final class Round {
     while (true) {
       HedgedRequest.Call call;
       while ((call = ended.poll()) != null) {
-        unanswered -= call.settle() ? 1 : 0;
+        if (call.settle()) {
+          unanswered--;
+          departures.answered(call.request());
+        }
       }
       if (unanswered == 0) {
         return;
       }
       long now = System.nanoTime();
       checkWanted(now);
+      boolean someWait = departures.startAllowed(now);
       if (now - nextTick >= 0) {
         tick(now);
         nextTick = now + Math.clamp((now - start) / 8, SHORTEST_TICK_NANOS, LONGEST_TICK_NANOS);
       }
       if (ended.isEmpty()) {
-        LockSupport.parkNanos(nextTick - now);
+        LockSupport.parkNanos(
+            someWait ? Math.min(nextTick - now, WINDOW_POLL_NANOS) : nextTick - now);
       }
     }
   }
 
-  /** A wake-up costs about as much as a reply, so only a failure or the last reply causes one. */
+  /**
+   * A wake-up costs about as much as a reply, so only a failure or the last reply causes one,
+   * unless others wait for the room.
+   */
   private void onEnded(HedgedRequest.Call call, boolean replied) {
     ended.add(call);
-    if (!replied || repliesAwaited.decrementAndGet() <= 0) {
+    if (!replied || repliesAwaited.decrementAndGet() <= 0 || departures.isPaced()) {
       LockSupport.unpark(driver);
     }
   }

@@ -28,6 +28,7 @@ public final class SiteCaller {
   final SiteHealth health;
   final Congestion congestion;
   final HedgeBudget hedgeBudget = new HedgeBudget();
+  final BulkWindow bulkWindow = new BulkWindow();
   private final Map<Reason, Counter> calls = new EnumMap<>(Reason.class);
 
   public SiteCaller(

@@ -99,12 +99,16 @@ class HedgingTest {
   }
 
   private Conversation conversation() {
+    return conversation(Priority.fresh());
+  }
+
+  private Conversation conversation(Priority priority) {
     long now = System.nanoTime();
     long deadline = now + Duration.ofSeconds(20).toNanos();
     return new Conversation(
         caller,
         SiteCalls.SUMMARIZE,
-        new Conversation.Terms(SNAPSHOT, Priority.fresh(), deadline, () -> cancelled, _ -> {}));
+        new Conversation.Terms(SNAPSHOT, priority, deadline, () -> cancelled, _ -> {}));
   }
 
   private static List<SiteRequest> whole(String... sites) {
@@ -124,6 +128,21 @@ class HedgingTest {
 
   private double calls(String reason) {
     return metrics.counter("halvern.gateway.site.calls", "reason", reason).count();
+  }
+
+  @Test
+  void aHeavyRoundThatExceedsTheWindowIsSentInTurnsAndLeavesItFree() {
+    ByteString body = ByteString.copyFrom(new byte[(int) (BulkWindow.BYTES / 7)]);
+    List<SiteRequest> large =
+        SITES.stream().map(site -> new SiteRequest(site, 0, 1, body)).toList();
+    Priority heavy = Priority.fresh();
+    heavy.expect(Priority.HEAVY_COST_NANOS);
+    long start = System.nanoTime();
+    assertThat(conversation(heavy).ask(large))
+        .extracting(reply -> reply.toStringUtf8().substring(0, 1))
+        .isEqualTo(SITES);
+    assertThat((System.nanoTime() - start) / 1_000_000).isGreaterThanOrEqualTo(2 * LINK_MILLIS);
+    assertThat(caller.bulkWindow.tryTake(this, BulkWindow.BYTES, System.nanoTime())).isNotNull();
   }
 
   @Test

@@ -112,7 +112,7 @@ class GatewayTest {
     double reassignedBefore = shares("reassigned");
     assertExact(members());
     double reassigned = shares("reassigned") - reassignedBefore;
-    assertThat(reassigned).isGreaterThanOrEqualTo(2);
+    assertThat(reassigned).isPositive();
     await(() -> cluster.helpedShares.get() - givenBefore == reassigned);
   }
 

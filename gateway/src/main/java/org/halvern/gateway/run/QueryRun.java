@@ -95,7 +95,9 @@ public final class QueryRun implements Run<Findings> {
   private List<ShareReply> mergeShares(Presence presence, long weight) {
     long smallestShares = sharesWorthMaking(weight);
     List<NodeConfig> helpers = starter.peers.pick(smallestShares - 1);
-    int count = ShareQueue.shareCount(smallestShares, helpers.size() + 1);
+    int count =
+        ShareQueue.shareCount(
+            smallestShares, helpers.size() + 1, presence.feasibleCount(), starter.sharePatients);
     List<ShareRequest> dealt = presence.shares(count, starter.refinement, question.countOnly());
     // A lone share goes on with the replicas that have the query's selections at hand.
     return count == 1

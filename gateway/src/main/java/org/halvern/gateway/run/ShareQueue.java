@@ -29,6 +29,9 @@ final class ShareQueue {
 
   private static final int MOST_SHARES = 64;
 
+  /** However much each patient weighs, fewer do not repay a share's own rounds of calls. */
+  private static final int FEWEST_PATIENTS = 250;
+
   /** A share has serial steps between its parallel ones, so one cannot fill a large machine. */
   private static final int WORKING_SHARES =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 4, Desk.SURE_SHARES, 8);
@@ -55,8 +58,9 @@ final class ShareQueue {
   }
 
   /** How many shares to make of work that is worth {@code smallestShares} of the smallest. */
-  static int shareCount(long smallestShares, int gateways) {
-    long queued = Math.min(MOST_SHARES, smallestShares / QUEUED_SHARE_FACTOR);
+  static int shareCount(long smallestShares, int gateways, long patients, int sharePatients) {
+    long byPatients = patients / Math.min(sharePatients, FEWEST_PATIENTS);
+    long queued = Math.min(MOST_SHARES, Math.min(smallestShares, byPatients) / QUEUED_SHARE_FACTOR);
     return (int) Math.max(Math.clamp(smallestShares, 1, gateways), queued);
   }
 

@@ -92,8 +92,8 @@ Eight sites of two replicas with 120 million events, 30 s of the mix at 60,000 q
 | 944 MiB heap | Paused, ms | Longest, ms | CPU, s |
 | --- | --- | --- | --- |
 | Serial, starting at a quarter | 625, 283 | 201, 48 | 24.0, 13.5 |
-| Serial, whole and touched at the start | 144, 124 | 19, 38 | 18.6, 13.9 |
-| **Parallel, likewise** | 54, 59 | 12, 19 | 14.5, 13.1 |
+| Serial, whole and touched at the start, tenuring at once | 144, 124 | 19, 38 | 18.6, 13.9 |
+| **Parallel, whole and touched** | 54, 59 | 12, 19 | 14.5, 13.1 |
 | Generational Shenandoah, likewise | 1, 3 | 0, 2 | 20.1, 19.1 |
 
 Shenandoah removes the pauses for about a third more CPU, which a burst cannot spare. Taking a whole heap at once would not fit 185 nodes on one machine, so it is done only for a replica whose heap is configured.

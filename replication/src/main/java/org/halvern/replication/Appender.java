@@ -20,6 +20,7 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.LifeCycle;
 import org.halvern.node.Deadline;
 import org.halvern.replication.wire.Append;
 import org.halvern.replication.wire.AppendState;
@@ -38,6 +39,7 @@ final class Appender extends LogAppenderBase {
   private static final Logger LOG = LoggerFactory.getLogger(Appender.class);
   private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(4);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
+  private static final long STOP_WAIT_MILLIS = 100;
   private static final int MAX_BATCH_ENTRIES = 2048;
 
   private final Member member;
@@ -112,6 +114,21 @@ final class Appender extends LogAppenderBase {
         var _ = wakeUps.tryAcquire(nextHeartbeat.left().toNanos(), TimeUnit.NANOSECONDS);
       }
     }
+  }
+
+  /**
+   * A leader that steps down waits up to 5 s for its appenders while it holds the server's lock,
+   * which they may need before they can end. It neither votes nor follows meanwhile. So it waits
+   * only briefly: a stopped appender sends nothing that it has not already read from the log.
+   */
+  @Override
+  public CompletableFuture<LifeCycle.State> stopAsync() {
+    CompletableFuture<LifeCycle.State> stopped = super.stopAsync();
+    return Thread.holdsLock(getServer())
+        ? stopped
+            .copy()
+            .completeOnTimeout(LifeCycle.State.CLOSING, STOP_WAIT_MILLIS, TimeUnit.MILLISECONDS)
+        : stopped;
   }
 
   /** Ratis's own signal is lost if it comes just before the wait, which would cost a heartbeat. */

@@ -167,13 +167,20 @@ final class HedgedRequest {
     }
     if (allSilent) {
       send(spare(), Reason.SILENCE);
-    } else if (now - running.getLast().sent - running.getLast().replica.fastestNanos()
+    } else if (now - running.getLast().sent - travelAllowed(replicas)
         > transferNanos + stragglerNanos * running.size()) {
       Replica spare = spare();
       if (spare != null && !spare.isDown() && caller.hedgeBudget.trySpend()) {
         send(spare, Reason.STRAGGLER);
       }
     }
+  }
+
+  /** When a whole site has become far, a sibling is no nearer, and second calls only fill the link. */
+  private long travelAllowed(List<Replica> replicas) {
+    long fastest = running.getLast().replica.fastestNanos();
+    long grown = Math.max(0, SiteHealth.nearestNanos(replicas) - fastest);
+    return fastest + grown + grown / 2;
   }
 
   void cancelCalls() {

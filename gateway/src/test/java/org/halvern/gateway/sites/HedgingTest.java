@@ -146,6 +146,22 @@ class HedgingTest {
   }
 
   @Test
+  void aSiteThatHasBecomeFarAsAWholeIsNotCalledTwice() throws InterruptedException {
+    replicasOf("a").forEach(replica -> replica.linkMillis = 5 * LINK_MILLIS);
+    while (caller.roundTripNanos("a") < 4.5 * LINK_MILLIS * 1_000_000) {
+      health.recheck(SITES);
+      awaitPongs();
+    }
+    var request = new HedgedRequest(conversation(), whole("a").getFirst(), (_, _) -> {});
+    long beforeStart = System.nanoTime();
+    request.start();
+    request.tick(beforeStart + Duration.ofMillis(5 * LINK_MILLIS).toNanos(), 0, 0);
+    assertThat(calls("straggler")).isZero();
+    request.tick(System.nanoTime() + Duration.ofMinutes(1).toNanos(), 0, 0);
+    assertThat(calls("straggler") + calls("silence")).isOne();
+  }
+
+  @Test
   void workThatIsHeavyAtEverySiteHasNoStraggler() {
     replicas.values().forEach(replica -> replica.workMillis = 600);
     assertThat(repliers(whole("a", "b", "c"))).containsExactly("a-1", "b-1", "c-1");

@@ -176,7 +176,9 @@ final class HedgedRequest {
     }
   }
 
-  /** When a whole site has become far, a sibling is no nearer, and second calls only fill the link. */
+  /**
+   * When a whole site has become far, a sibling is no nearer, and second calls only fill the link.
+   */
   private long travelAllowed(List<Replica> replicas) {
     long fastest = running.getLast().replica.fastestNanos();
     long grown = Math.max(0, SiteHealth.nearestNanos(replicas) - fastest);

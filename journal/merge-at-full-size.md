@@ -82,15 +82,43 @@ Here the sites were the limit, so all were soon running, and all met the deadlin
 With the largest site 500 ms away, every everyday query finished, and 15 of 67 wider ones did not. We take that for the queue's price, since three or four waves of shares each pay four or five round trips.
 A gateway should take on more shares at once while they only wait. That was not tried.
 
+## The third time at full size
+
+The sites had 168 cores and the gateways 64, and [heavy queries had become cheaper](claims-and-leaders.md). Each row is 150 s of the same 834 queries, unchecked, run once, so the everyday p99 is the seventh slowest and the heavy one the second.
+Rows marked † began about two minutes after every node had restarted, and the others after only the gateways had.
+
+| step | everyday p50 / p99 ms | heavy p99 ms | adversarial p99 ms |
+| --- | --- | --- | --- |
+| claims, exact presence, faster reads; no restart | 379 / 1,082 | 3,944 | 3,919 |
+| presence unpacked in parallel, no members for a count, no dense runs beside claims † | 343 / 1,184 | 5,026 | 4,894 |
+| connections between gateways kept | 319 / 905 | 3,117 | 3,931 |
+| a window of 10 MB for heavy calls | 298 / 862 | 5,666 | 4,737 |
+| a window of 16 MB that learns each round's replies once; other garbage collectors † | 297 / 829 | 3,239 | 3,915 |
+
+Two of those came from things that we were not looking for.
+
+**Every share dialled a new connection.** A gateway's profile had 0.5% of its samples in TLS handshakes, in a steady state. That was nothing in CPU, but each remote share also began with cold TCP windows for its megabytes,
+and a helper's first round started 60 ms after the asker's own at the median. With kept connections it is under 5.
+
+**Light replies queued behind heavy ones, on another connection.** Some rounds took 250 to 570 ms although the slowest site had computed for 2 ms and waited for nothing, and `dense-negation` ran beside ten of the twelve slowest everyday queries.
+Its shares each ask for 27 MB at once, which a gateway's link needs a fifth of a second to carry. Priorities for threads and a second connection do nothing about that, so a gateway now limits the bytes that heavy queries have on their way.
+The first limit cost the heavy queries too much: every round began by guessing that replies are 12 times their requests, and waited a tenth of a second to learn that they were not. Now a query's first share learns it for the others.
+The last row changed two things at once and the gains are within the noise of one run, so the window is justified more by those rounds than by the table.
+
+**The burst** was [cured in admission](bursts-and-priorities.md).
+
+**The far site was not.** Shares that only wait now [make room for others](hedging-and-deadlines.md), yet with the largest site 500 ms away 22 of 417 queries still met the deadline. The log showed nearly every call to it being sent three times:
+a straggler was measured from the link's best round trip, which rises only slowly. With that mended half of the slowest calls were sent once, and 20 queries still missed. What remains is TCP. A reply of 1 kB waited 2.5 s behind others,
+and the site's kernel (BBR) was pacing its connections at 12 to 52 Mbit/s after the round trip had jumped. The widest queries need about 7 MB from each of that site's connections, over four or five rounds of 540 ms.
+
 ## What is left
 
-Profiles under the mix. At a gateway, stitching is 70% of the time, and 42 of those points are decoding and uniting summaries; dealing is 10%. At a replica, reading timelines is 42%, most of it cache misses,
-and the sweeps are most of the rest. Matching used 35 of the sites' 138 cores and 14 of the gateways' 72 on average, but a giant query (1 to 3 GB of summaries) wants all of them for several seconds.
-The everyday queries over 1 s were the widest ones (50 to 130 MB), or began while two or three giants ran. The slowest calls then came from sites whose three replicas all sat on slow machines, where no routing helps.
+At a gateway, stitching is 61% of the time, and 34 of those points are decoding and uniting summaries; dealing is 10%. At a replica, reading timelines is half, mostly cache misses, and the sweeps are most of the rest.
+The slowest everyday queries are the widest (4 to 8 million patients left after presence), beside a giant, with a share on the slowest gateway. Presence takes them 100 to 200 ms, and dealing on one gateway as long again.
 
 ## Not tried
 
+- Shares in proportion to each gateway's speed. One machine of the eight was last in four of ten slow queries.
 - Sites could decide their single-site patients in the first round, if they followed the directory. Those are about half of all patients, and would never reach a gateway.
-- For windows of seconds, a site could first send only coarse times at which any selector held. Patients whose sites never overlap would then be decided alone, for perhaps a fifth of the bytes.
-- Exact presence would spare a round for the tenth of everyday queries that ask only whether events exist.
+- Several connections to a far site, or fewer rounds for it.
 - A shared patient's main site could do the merge, which would move it to where the idle cores are. It would also show one hospital another's instants, which the threat model rules out.

@@ -50,6 +50,32 @@ Reading every wait for one that could outlast its reason found three more, which
 - A share whose gateway was cut off from a site was taken back only as a straggler, and stragglers are not doubled under load. The answer could then name a site missing that the asking gateway could reach. A helper now says which awaited sites it cannot hear.
 - A version that two replicas had lost was still awaited from the third while that one was paused.
 
+## On starved machines
+
+To find the next rarest failures we ran 129 seeds on virtual machines of 4 cores, where the checker asks for 6. The median was 5.2 runnable threads a core, against 1.8 in the pass before.
+None gave a wrong answer or lost a write. 27 broke a promise about time: 2 of the 37 that ran under 4 threads a core, 8 of 46 between 4 and 6, and 17 of 46 above.
+Seeds still running when the machines were given up are not counted, and most failures above 6 were not looked into.
+
+| Commit | Seeds | Failed |
+| --- | --- | --- |
+| b9d98fc | 46, with 1016 and 1030, which passed | 3021, 3038, 3042, 3049, 3054, 3058 |
+| 40549cb | 27, of which 12 had only kills, pauses and network faults | 4007, 4016, 4032, 4039 |
+| 87599bb | 34 | 5006, 5014, 5022, 5024, 5026, 5028, 5038 |
+| 0366e09 | 9 | 6002, 6006, 6008 |
+| dfa484a | 13, with `--acts` and the checker's new long chains | 7015, 7018, 7031, 7034, 7042, 7071, 7155 |
+
+| Symptom | Seeds | Outcome |
+| --- | --- | --- |
+| **A deposed leader neither voted nor followed for 5 s.** Ratis steps down holding the server's lock, and waits that long for its appenders. One of them needs the lock to report the higher term. A second pause, of the new leader, then stopped the ledger for 6 s. | 7042 | Fixed: that wait is 0.1 s. `StepDownTest` fails on the old code. The warning had been in the logs of passing seeds all along, unread. |
+| With some 20 queries in flight, a light one was refused as overloaded. Sites had just restarted, and admission kept putting cheaper newcomers first. | 3021, and probably 3049 | Fixed: short of a surge, no query is held back for long ([bursts](bursts-and-priorities.md)). |
+| A write was refused after 11.2 s. Its own wait was the whole of the promised 10 s. | 3058 | It now waits 9 s. |
+| With a site missing, a long chain missed its 4 s limit. At the checker's tiny share size such a query became 64 shares of some 35 patients, each with five rounds of calls. | 7018, 7031, 7034, 7042 | Queued shares now have a least number of patients. That the calls were the cost is inferred from queries beside them. |
+| The judge took a quick answer on a lost version to show that the gateway knew the site to be down. | 4007 | A false alarm, fixed in the checker. It now also demands that such answers be quick. |
+| When the ledger returns, the dozens of queries that waited for it start together, and some answers or refusals came 1 to 2 s past their deadline. | 3038, 4039, and by their faults 4032, 6002, 6006, 6008 | **Open.** It was seen from 4.5 threads a core. We guessed that the two carriers of virtual threads were the limit, but with eight the latest answer was no sooner (0.8 to 1.7 s late, against 0.4 to 4.2; six and seven runs), and no fewer were late. |
+
+Seed 7042 showed one more wait that is still there. The deposed leader had fallen behind the purged log, and asked the new leader for a checkpoint just as that was paused. It gives a silent source 10 s,
+and cannot take the next leader's entries meanwhile. If the group needs it for a majority, writes stop for that long.
+
 ## A leader checked against an old floor
 
 This one came from a module's own test. `aLeaderThatLearnsLateThatItLacksTheFloorGivesWay` lost an acknowledged write once in CI. With four copies

@@ -30,6 +30,8 @@ Other runs of one shape differed by up to a factor of 2 in CPU, so read bytes as
 
 ## Why 1, 8, 256
 
+The second K [later became 32](claims-and-leaders.md#k), and claims replaced the sites' witnesses.
+
 At this size and 60 ms, one lossless round has the best everyday median and matches the best p99. But its costs grow with the data and a round trip does not:
 thirty times the patients is 110 MB for an everyday query and 2.9 GB for a heavy one. The chosen schedule reveals 6% of the instants for everyday queries and 5% for heavy ones.
 

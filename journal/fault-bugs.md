@@ -26,6 +26,7 @@ A seed fixes the schedule but not the timing. "Replay" gives the command, and sa
 | **Queries on a lost version waited to their deadline**, for as long as the restored site's new history was shorter than the lost one. | `incomplete-soon`, seed 1030 on 3794ee8 | Any seed with `--acts` has the wait; it is judged only while another site is down | Fixed in the ledger: [below](#two-late-answers-and-a-refusal). |
 | When a silent site was declared down, the next answers took up to 2.3 s. | `incomplete-soon`, seed 1016 on 3794ee8 | A partition of a whole site, with cold JVMs on few cores | The fallback now starts early: below. |
 | With two sites missing and the third slow, a query was refused at its 4 s deadline. | `stays-available`, seed 1016 on 3794ee8 | Needs all three faults at once | The same, and shares that wait make room: below. |
+| A healthy site was named missing. One gateway's three connections to it had gone mute, with no reset, as a fault ended. The site counted as down after 5 s of silence, but a mute connection was replaced only after 7. | `hides-a-replica`, seed 20012 on 3509eb4 | A race with the end of `delayed-messages` | Fixed: after 2 s of silence a replica is pinged over a new connection too, and if it answers, the mute one is dropped. |
 
 ## Two late answers and a refusal
 

@@ -169,6 +169,11 @@ final class Replica {
     return isDown() || silentBeats > 1;
   }
 
+  /** Whether it has been silent for two seconds or more, but is not yet down. */
+  synchronized boolean isAboutToBeGivenUp() {
+    return silentBeats > 2 && !isDown();
+  }
+
   synchronized boolean wasUnreachableSince(long since) {
     return unreachable && failedCallSent - since >= 0;
   }

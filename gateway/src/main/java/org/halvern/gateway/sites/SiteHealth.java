@@ -31,6 +31,7 @@ public final class SiteHealth implements SiteWatch {
   public static final Duration BEAT = Duration.ofSeconds(1);
 
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration FRESH_PING_TIMEOUT = Duration.ofSeconds(3);
   private static final long PATIENCE_MARGIN_NANOS = MILLISECONDS.toNanos(40);
   private static final byte[] EMPTY = {};
 
@@ -64,6 +65,9 @@ public final class SiteHealth implements SiteWatch {
       for (Replica replica : replicas) {
         replica.beat();
         ping(replica);
+        if (replica.isAboutToBeGivenUp()) {
+          pingAfresh(replica);
+        }
       }
     }
   }
@@ -163,6 +167,17 @@ public final class SiteHealth implements SiteWatch {
                       && rpcFailure.kind() == RpcException.Kind.TIMED_OUT)) {
                     replica.unreachable(sent);
                   }
+                });
+  }
+
+  /** It may be only the connection that is dead, as when a firewall has forgotten it. */
+  private void pingAfresh(Replica replica) {
+    var _ =
+        rpc.callAfresh(replica.node(), SiteCalls.PING, EMPTY, FRESH_PING_TIMEOUT)
+            .thenRun(
+                () -> {
+                  replica.heard(System.nanoTime());
+                  rpc.dropSilentConnections(replica.node());
                 });
   }
 

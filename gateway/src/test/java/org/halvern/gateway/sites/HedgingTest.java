@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -267,6 +271,15 @@ class HedgingTest {
     assertThat(repliers(whole("a"))).containsExactly("a-2");
   }
 
+  /** A link that has noticed its peer's silence sends a frame with no body. */
+  private static void awaitLinkPing(Socket socket) throws IOException {
+    var frames = new DataInputStream(socket.getInputStream());
+    int restOfHeader = 9;
+    for (int length = frames.readInt(); length > 0; length = frames.readInt()) {
+      frames.skipNBytes(restOfHeader + (long) length);
+    }
+  }
+
   private void restart(String name) throws IOException {
     replicas.put(name, new FakeReplica(transport, cluster.node(name).orElseThrow(), cluster));
   }
@@ -280,6 +293,36 @@ class HedgingTest {
       health.beat();
     }
     assertThat(health.downAmong(List.of("a"))).containsExactly("a");
+  }
+
+  @Test
+  void aReplicaBehindADeadConnectionIsReachedOverANewOneAndIsNeverDown() throws Exception {
+    NodeConfig node = cluster.replicas("a").getFirst();
+    replicas.get("a-1").close();
+    try (RpcClient client = new RpcClient(transport)) {
+      SiteHealth watcher = new SiteHealth(client, cluster);
+      Replica watched = watcher.replicas("a").getFirst();
+      Socket mute;
+      try (ServerSocket port = new ServerSocket()) {
+        port.setReuseAddress(true);
+        port.bind(new InetSocketAddress(node.host().address(), node.rpcPort()));
+        watcher.beat();
+        mute = port.accept();
+      }
+      try (mute) {
+        restart("a-1");
+        var stuck = client.callDirect(node, SiteCalls.PING, new byte[0], Duration.ofMinutes(1));
+        awaitLinkPing(mute);
+        watcher.beat();
+        watcher.beat();
+        // Left alone, the connection would end later, as one that "has stopped answering".
+        assertThatThrownBy(stuck::join).hasMessageEndingWith("the connection was closed");
+        assertThat(watched.isQuiet()).isFalse();
+        assertThat(
+                client.callDirect(node, SiteCalls.PING, new byte[0], Duration.ofMinutes(1)).join())
+            .isTrue();
+      }
+    }
   }
 
   @Test

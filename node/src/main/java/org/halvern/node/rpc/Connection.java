@@ -85,6 +85,11 @@ final class Connection implements Transport.Watched {
     return usable && node.rpcPort() == other.rpcPort() && node.host().equals(other.host());
   }
 
+  /** Whether it has been awaited, and has said nothing, for a whole tick or more. */
+  boolean isSilent() {
+    return link.silentTicks() > 1;
+  }
+
   Call start(String method, byte[] request, Duration timeout, Listener listener) {
     int timeoutMillis = Math.clamp(timeout.plusNanos(999_999).toMillis(), 0, Integer.MAX_VALUE);
     ByteBuffer body = ByteBuffer.allocate(Integer.BYTES + 1 + method.length() + request.length);

@@ -77,6 +77,10 @@ final class Link {
     return silentTicks.incrementAndGet();
   }
 
+  int silentTicks() {
+    return silentTicks.get();
+  }
+
   /** Also makes {@link #receive} throw. */
   void close() {
     outbox.close();

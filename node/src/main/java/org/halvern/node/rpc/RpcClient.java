@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.halvern.node.config.NodeConfig;
 
 /**
@@ -57,6 +58,22 @@ public final class RpcClient implements AutoCloseable {
   public <Q, R> CompletableFuture<R> callBulk(
       NodeConfig node, RpcMethod<Q, R> method, Q request, Duration timeout) {
     return call(bulkConnections, node, method, request, timeout, Runnable::run);
+  }
+
+  /** Like {@link #callDirect}, over a new connection that serves no other call. */
+  public <Q, R> CompletableFuture<R> callAfresh(
+      NodeConfig node, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    Map<String, Connection> own = new ConcurrentHashMap<>();
+    CompletableFuture<R> result = call(own, node, method, request, timeout, Runnable::run);
+    var _ = result.whenComplete((_, _) -> own.values().forEach(Connection::close));
+    return result;
+  }
+
+  /** For a node that is known to answer: fails the calls on its connections that do not. */
+  public void dropSilentConnections(NodeConfig node) {
+    Stream.of(connections.get(node.name()), bulkConnections.get(node.name()))
+        .filter(connection -> connection != null && connection.isSilent())
+        .forEach(Connection::close);
   }
 
   /**

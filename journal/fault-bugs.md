@@ -26,7 +26,7 @@ A seed fixes the schedule but not the timing. "Replay" gives the command, and sa
 | **Queries on a lost version waited to their deadline**, for as long as the restored site's new history was shorter than the lost one. | `incomplete-soon`, seed 1030 on 3794ee8 | Any seed with `--acts` has the wait; it is judged only while another site is down | Fixed in the ledger: [below](#two-late-answers-and-a-refusal). |
 | When a silent site was declared down, the next answers took up to 2.3 s. | `incomplete-soon`, seed 1016 on 3794ee8 | A partition of a whole site, with cold JVMs on few cores | The fallback now starts early: below. |
 | With two sites missing and the third slow, a query was refused at its 4 s deadline. | `stays-available`, seed 1016 on 3794ee8 | Needs all three faults at once | The same, and shares that wait make room: below. |
-| A healthy site was named missing. One gateway's three connections to it had gone mute, with no reset, as a fault ended. The site counted as down after 5 s of silence, but a mute connection was replaced only after 7. | `hides-a-replica`, seed 20012 on 3509eb4 | A race with the end of `delayed-messages` | Fixed: after 2 s of silence a replica is pinged over a new connection too, and if it answers, the mute one is dropped. |
+| A healthy site was named missing. One gateway's three connections to it had gone mute, with no reset, as a fault ended. The site counted as down after 5 s of silence, but a mute connection was replaced only after 7. | `hides-a-replica`, seed 20012 on 3509eb4 | A race with the end of `delayed-messages`. Nine such faults of 0.4 to 0.8 s on whole sites, with TLS, showed it four times, and never after the fix. | Fixed: after 2 s of silence a replica is pinged over a new connection too, and if it answers, the mute one is dropped. |
 
 ## Two late answers and a refusal
 
@@ -105,6 +105,8 @@ When a run failed we first asked whether the promise says what the judge demande
 | Around an accepted loss, other sites' exports were left out of the earlier half of the history, so one snapshot could not be rebuilt. | They are split by time. Snapshots on both sides must also form one chain. | Sound; the chain was its addition. |
 | `stops-work` had been skipping itself ever since the engine got faster, and the flood filled no queue. | Its queries nest `ALL WITHIN`, the report shows the cores in use before they are given up, and a query that is too light fails the run. Surges outnumber the queues. | |
 | A partition left out a site that was being retired. It still reached the ledger's majority, and its acknowledgments were taken for ones without a majority (seed 738). | It is cut off like any other site. The judge is unchanged. | |
+| Patients had some 16 events, too few for claims, and hardly a query was a long chain or settled by presence. | Dense patients and queries for them run beside the old clients, and the floors of `progress` rose in proportion. A count of method calls showed that claims are then made. | |
+| A quick answer on a lost version was taken to show that the site was known to be down (seed 4007). | It shows nothing, and has the 2 s limit itself. | No objection. |
 
 ## Not explained
 

@@ -97,8 +97,11 @@ class WireFuzzTest {
         };
     Network network =
         new Network(honest.snapshot(), honest.directory(), honest.bands(), sites, honest.workers());
-    Presence.gather(plan, Set.of(), network, Set.of())
-        .shares(1, EVERY_ROUND, false)
+    Presence presence = Presence.gather(plan, Set.of(), network, Set.of());
+    presence.shares(1, EVERY_ROUND, false).forEach(share -> ShareMerge.run(share, network));
+    // Again with claims, which such small timelines are otherwise seldom worth.
+    presence
+        .shares(1, EVERY_ROUND, false, /* thrifty= */ true)
         .forEach(share -> ShareMerge.run(share, network));
   }
 

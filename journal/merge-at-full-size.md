@@ -80,7 +80,7 @@ Here the sites were the limit, so all were soon running, and all met the deadlin
 115 queries still started and did not finish, so the sure places (8 at each of 9 gateways) are probably too many as well. The limit should follow the sites' queues, which gateways do not yet see.
 
 With the largest site 500 ms away, every everyday query finished, and 15 of 67 wider ones did not. We take that for the queue's price, since three or four waves of shares each pay four or five round trips.
-A gateway should take on more shares at once while they only wait. That was not tried.
+A gateway should take on more shares at once while they only wait.
 
 ## The third time at full size
 
@@ -110,6 +110,9 @@ The last row changed two things at once and the gains are within the noise of on
 **The far site was not.** Shares that only wait now [make room for others](hedging-and-deadlines.md), yet with the largest site 500 ms away 22 of 417 queries still met the deadline. The log showed nearly every call to it being sent three times:
 a straggler was measured from the link's best round trip, which rises only slowly. With that mended half of the slowest calls were sent once, and 20 queries still missed. What remains is TCP. A reply of 1 kB waited 2.5 s behind others,
 and the site's kernel (BBR) was pacing its connections at 12 to 52 Mbit/s after the round trip had jumped. The widest queries need about 7 MB from each of that site's connections, over four or five rounds of 540 ms.
+
+We blamed BBR, and were wrong. The final code missed 17 queries with it, and 21 with Cubic and no slow start after idling. Under Cubic the delayed link was resending 4 to 8% of its bytes, with windows as small as 7 packets,
+and a bare socket on it took 2.2 s for its first 300 kB and 2.2 to 2.7 s for 7 MB. One connection for each replica is too few for such a link, and more were not tried.
 
 ## What is left
 

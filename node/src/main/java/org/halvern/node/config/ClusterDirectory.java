@@ -10,6 +10,7 @@ import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.Base64;
 import org.halvern.model.Fsync;
+import org.halvern.model.Refusal;
 
 /**
  * A cluster's folder, the {@code --dir} of every command.
@@ -51,7 +52,14 @@ public record ClusterDirectory(Path root) {
 
   /** A node's data folder, with a relative path taken from the cluster's folder. */
   public Path dataDir(NodeConfig node) {
-    return root.resolve(node.dataDir());
+    Path folder = root.resolve(node.dataDir());
+    // Ratis takes a comma for the end of one storage folder and the start of another.
+    if (folder.toAbsolutePath().toString().contains(",")) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT,
+          "the data folder " + folder + " has a comma in its path; use one without");
+    }
+    return folder;
   }
 
   /**

@@ -58,9 +58,9 @@ public final class DataChecks {
     addComparisons(query);
     Sensitivity sensitivity = new Sensitivity(query.cohort());
     readsAbsence = sensitivity.toAbsence();
-    if (!sensitivity.spans().isEmpty()) {
+    if (!sensitivity.readAsSpans().isEmpty()) {
       notesByProbe.put(
-          probe(new Selector.Having(new Selector.AnyOf(sensitivity.spans()), Trait.NO_END)),
+          probe(new Selector.Having(new Selector.AnyOf(sensitivity.readAsSpans()), Trait.NO_END)),
           "Some events that are read as spans have no end. They are no spans: nothing is during them, and they have no END OF.");
     }
     if (!askedOfTables.isEmpty()) {

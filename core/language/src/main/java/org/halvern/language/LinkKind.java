@@ -13,8 +13,14 @@ enum LinkKind {
   AND,
   EXCEPT;
 
+  /** An operand that has at most a count and a tally is a cohort. All else after AND is a guard. */
   static boolean isGuard(TestContext test) {
-    return test.operand() == null || test.DURING() != null || !test.place().isEmpty();
+    return !test.children.stream()
+        .allMatch(
+            part ->
+                part instanceof QueryParser.OperandContext
+                    || part instanceof QueryParser.CountContext
+                    || part instanceof QueryParser.TallyContext);
   }
 
   static LinkKind of(LinkContext link) {

@@ -2,14 +2,10 @@ package org.halvern.language;
 
 import static java.util.stream.Collectors.joining;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import org.halvern.language.Outline.Condition;
 import org.halvern.language.Outline.Pick;
-import org.halvern.language.Outline.Side;
 import org.halvern.model.Times;
-import org.halvern.model.query.Anchor;
 import org.halvern.model.query.Cohort;
 import org.halvern.model.query.Comparison;
 import org.halvern.model.query.Exit;
@@ -72,90 +68,11 @@ record Outliner(Origins origins, TimeWords times) {
   }
 
   private Condition condition(Guard guard) {
-    Condition plain = unnamed(guard);
+    Condition plain = GuardWords.of(guard, times).band().apply(this);
     String name = origins.nameOf(guard);
     return name == null
         ? plain
         : new Condition(plain.side(), plain.forbids(), QueryTokens.shorten(name), plain.window());
-  }
-
-  private Condition unnamed(Guard guard) {
-    return switch (guard) {
-      case Guard.Counted counted -> counted(counted);
-      case Guard.Intervening(Pattern term, Guard.Count count, Guard.Tally tally) ->
-          counted(Side.SINCE_LAST_STEP, count, label(term, tally), "in between");
-      case Guard.During(Pattern spans, Anchor _, Range offsets) ->
-          new Condition(
-              Side.DURING,
-              false,
-              "during " + label(spans),
-              offsets.equals(new Range(0, 0)) ? "" : times.brief(offsets, "after"));
-      case Guard.Timed(Anchor edge, Range range, boolean relative) ->
-          new Condition(
-              Side.AT,
-              false,
-              edge == Anchor.END ? "ends" : "starts",
-              relative ? times.brief(range, "after") : TimeWords.times(range));
-      case Guard.Some(Guard.Count count, List<Guard> guards)
-          when count.equals(Guard.Count.NONE) && guards.size() == 1 -> {
-        Condition inner = unnamed(guards.getFirst());
-        yield new Condition(inner.side(), true, "not " + inner.label(), inner.window());
-      }
-      case Guard.Some(Guard.Count count, List<Guard> guards) ->
-          new Condition(
-              Side.AT,
-              count.equals(Guard.Count.NONE),
-              QueryTokens.shorten(
-                  howMany(count, guards.size())
-                      + " of: "
-                      + guards.stream().map(each -> unnamed(each).label()).collect(joining(", "))),
-              "");
-      case Guard.Around(Selector term, Guard.Count count, Range offsets) ->
-          counted(side(offsets), count, label(term), times.brief(offsets, "after"));
-      case Guard.Between(Selector term, Guard.Count count) ->
-          counted(Side.SINCE_LAST_STEP, count, label(term), "in between");
-      case Guard.Age(Comparison comparison, double years, Guard.Age.Turns turns) ->
-          new Condition(
-              Side.AT,
-              false,
-              "age" + compared(comparison, years),
-              turns == Guard.Age.Turns.AT_NEW_YEAR ? "by year" : "");
-    };
-  }
-
-  private static Side side(Range offsets) {
-    if (offsets.min() < 0) {
-      return offsets.max() > 0 ? Side.AROUND : Side.BEFORE;
-    }
-    return offsets.max() > 0 ? Side.AFTER : Side.AT;
-  }
-
-  static String howMany(Guard.Count count, int guards) {
-    if (count.equals(Guard.Count.NONE)) {
-      return "none";
-    }
-    return count.atLeast() && count.limit() == guards
-        ? "all"
-        : (count.atLeast() ? "at least " : "at most ") + Limits.grouped(count.limit());
-  }
-
-  private Condition counted(Guard.Counted guard) {
-    List<String> places = new ArrayList<>();
-    for (Guard.Window window : guard.windows()) {
-      places.add(
-          (window.edge() == Anchor.END ? "ending " : "")
-              + times.brief(window.offsets(), "after")
-              + (window.from() == Anchor.END ? " its end" : ""));
-    }
-    if (guard.sameVisit()) {
-      places.add("same visit");
-    }
-    guard.clips().forEach(clip -> places.add("same " + label(clip.spans())));
-    return counted(
-        guard.windows().isEmpty() ? Side.AROUND : side(guard.windows().getFirst().offsets()),
-        guard.count(),
-        label(guard.term(), guard.tally()),
-        places.isEmpty() ? "any time" : String.join(", ", places));
   }
 
   private String label(Exit exit) {
@@ -166,12 +83,7 @@ record Outliner(Origins origins, TimeWords times) {
     };
   }
 
-  private String label(Pattern term, Guard.Tally tally) {
-    return (tally == Guard.Tally.INSTANTS ? "" : tally.name().toLowerCase(Locale.ROOT) + " of ")
-        + label(term);
-  }
-
-  private String label(Pattern step) {
+  String label(Pattern step) {
     String events = list(Patterns.heads(step).toList());
     return switch (step) {
       case Pattern.Each each -> label(each.selector());
@@ -179,12 +91,6 @@ record Outliner(Origins origins, TimeWords times) {
       case Pattern.Periods _ -> "periods of " + events;
       default -> "certain " + events;
     };
-  }
-
-  private Condition counted(Side side, Guard.Count count, String term, String window) {
-    boolean forbids = !count.atLeast() && count.limit() == 0;
-    String amount = (count.atLeast() ? "at least " : "at most ") + Limits.grouped(count.limit());
-    return new Condition(side, forbids, (forbids ? "no" : amount) + " " + term, window);
   }
 
   private String label(Selector selector) {
@@ -260,7 +166,7 @@ record Outliner(Origins origins, TimeWords times) {
     };
   }
 
-  private static String compared(Comparison comparison, double threshold) {
+  static String compared(Comparison comparison, double threshold) {
     return switch (comparison) {
           case LESS -> " < ";
           case LESS_OR_EQUAL -> " ≤ ";

@@ -22,10 +22,10 @@ import org.jspecify.annotations.Nullable;
  * word alone is a keyword unless the query defines it and it stands where a name can.
  */
 final class Phrases {
-  private record Phrase(int type, List<String> words) {}
+  record Phrase(int type, List<String> words) {}
 
   /** The tokens that the lexer lacks, each named by its words. The longest come first. */
-  private static final List<Phrase> ALL =
+  static final List<Phrase> ALL =
       IntStream.rangeClosed(1, QueryParser.VOCABULARY.getMaxTokenType())
           .filter(type -> QueryLexer.VOCABULARY.getSymbolicName(type) == null)
           .mapToObj(

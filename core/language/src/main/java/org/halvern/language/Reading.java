@@ -19,7 +19,7 @@ import org.halvern.model.query.Selector;
  */
 final class Reading {
   /** Rules that are stated once, at the end, if the query uses them. */
-  private enum Note {
+  enum Note {
     ANY_CHOICE("Any choice of events counts, and other events may lie between the steps."),
     EDGE("First and last are taken over the patient's whole history, before any guard applies."),
     COUNT("Events at the same %s count as one."),
@@ -87,7 +87,7 @@ final class Reading {
     }
   }
 
-  private void pattern(Pattern pattern, int depth, String lead) {
+  void pattern(Pattern pattern, int depth, String lead) {
     switch (pattern) {
       case Pattern.Each(Selector selector) ->
           add(depth, lead + "an event " + selectors.of(selector));
@@ -96,8 +96,12 @@ final class Reading {
         pattern(operand, depth, lead);
         for (Guard guard : guards) {
           String name = origins.nameOf(guard);
-          guard(
-              guard, depth + 1, name == null ? "and " : "and (" + QueryTokens.shorten(name) + ") ");
+          GuardWords.of(guard, times)
+              .sentence()
+              .addTo(
+                  this,
+                  depth + 1,
+                  name == null ? "and " : "and (" + QueryTokens.shorten(name) + ") ");
         }
       }
       case Pattern.Births(Selector selector) -> {
@@ -184,7 +188,7 @@ final class Reading {
     }
   }
 
-  private void spans(Pattern spans, int depth, String lead) {
+  void spans(Pattern spans, int depth, String lead) {
     notes.add(Note.SPANS);
     if (spans instanceof Pattern.Each(Selector selector)) {
       add(depth, lead + "among the spans " + selectors.of(selector));
@@ -193,120 +197,11 @@ final class Reading {
     }
   }
 
-  private void guard(Guard guard, int depth, String lead) {
-    String between =
-        "strictly between the step before and it (the same %s as either does not count), "
-            .formatted(times.tick());
-    switch (guard) {
-      case Guard.Around(Selector term, Guard.Count count, Range offsets) ->
-          add(depth, lead + times.range(offsets, "it") + ", " + count(count) + selectors.of(term));
-      case Guard.Between(Selector term, Guard.Count count) ->
-          add(depth, lead + between + count(count) + selectors.of(term));
-      case Guard.Intervening(Pattern term, Guard.Count count, Guard.Tally tally) ->
-          term(term, count, tally, depth, lead + between);
-      case Guard.Counted counted -> counted(counted, depth, lead);
-      case Guard.During(Pattern spans, Anchor from, Range offsets) ->
-          spans(
-              spans,
-              depth,
-              lead
-                  + "one span holds "
-                  + (offsets.equals(new Range(0, 0))
-                      ? edgeWords(from)
-                      : "all the time " + times.range(offsets, edgeWords(from)))
-                  + ", ");
-      case Guard.Timed(Anchor edge, Range range, boolean relative) ->
-          add(
-              depth,
-              lead
-                  + edgeWords(edge)
-                  + " lies "
-                  + (relative
-                      ? times.range(range, "it")
-                      : "in the time " + TimeWords.times(range) + " (that counts)"));
-      case Guard.Some(Guard.Count count, List<Guard> guards)
-          when count.equals(Guard.Count.NONE) && guards.size() == 1 ->
-          guard(guards.getFirst(), depth, lead + "it is not so that ");
-      case Guard.Some(Guard.Count count, List<Guard> guards) -> {
-        add(depth, lead + Outliner.howMany(count, guards.size()) + " of these:");
-        guards.forEach(each -> guard(each, depth + 1, "- "));
-      }
-      case Guard.Age age -> {
-        notes.add(Note.AGE);
-        add(
-            depth,
-            lead
-                + (age.turns() == Guard.Age.Turns.AT_NEW_YEAR
-                    ? "its year minus the year of birth is "
-                    : "the age at it, in completed years (the birthday itself counts), is ")
-                + SelectorWords.compared(age.comparison(), age.years()));
-      }
-    }
-  }
-
-  private void counted(Guard.Counted guard, int depth, String lead) {
-    List<String> places = new ArrayList<>();
-    for (Guard.Window window : guard.windows()) {
-      String ending = window.edge() == Anchor.END ? "ending " : "";
-      edgeWords(window.edge());
-      places.add(ending + times.range(window.offsets(), edgeWords(window.from())));
-    }
-    if (guard.sameVisit()) {
-      notes.add(Note.VISIT);
-      places.add("in the same visit");
-    }
-    String where = places.isEmpty() ? "at any time" : String.join(" and ", places);
-    term(guard.term(), guard.count(), guard.tally(), depth, lead + where + ", ");
-    for (Guard.Clip clip : guard.clips()) {
-      spans(
-          clip.spans(),
-          depth + 1,
-          "counting only what %s in the span that holds the step, "
-              .formatted(clip.wholly() ? "starts and ends" : "starts"));
-    }
-  }
-
-  private void term(Pattern term, Guard.Count count, Guard.Tally tally, int depth, String lead) {
-    String counted =
-        switch (tally) {
-          case INSTANTS -> count(count);
-          case EVENTS -> amount(count, " stored event");
-          case CODES -> amount(count, " code") + "of events ";
-          case DATES -> amount(count, " local date") + "of events ";
-        };
-    if (tally == Guard.Tally.EVENTS || tally == Guard.Tally.CODES) {
-      notes.add(Note.EVENTS);
-    }
-    if (term instanceof Pattern.Each(Selector selector)) {
-      add(depth, lead + counted + selectors.of(selector));
-    } else {
-      add(depth, lead + counted + "of this kind:");
-      pattern(term, depth + 1, "- ");
-    }
-  }
-
-  private String edgeWords(Anchor edge) {
+  String edgeWords(Anchor edge) {
     if (edge == Anchor.END) {
       notes.add(Note.OWN_END);
     }
     return edge == Anchor.END ? "its end" : "it";
-  }
-
-  private String count(Guard.Count count) {
-    if (!count.atLeast() && count.limit() == 0) {
-      return "no event ";
-    }
-    if (!count.atLeast() || count.limit() > 1) {
-      notes.add(Note.COUNT);
-    }
-    return amount(count, " event");
-  }
-
-  private static String amount(Guard.Count count, String thing) {
-    return (count.atLeast() ? "at least " : "at most ")
-        + Limits.grouped(count.limit())
-        + thing
-        + (count.limit() == 1 ? " " : "s ");
   }
 
   private static boolean isOneInstant(Pattern pattern) {
@@ -324,7 +219,15 @@ final class Reading {
     };
   }
 
-  private void add(int depth, String line) {
+  String of(Selector selector) {
+    return selectors.of(selector);
+  }
+
+  void note(Note note) {
+    notes.add(note);
+  }
+
+  void add(int depth, String line) {
     lines.add("  ".repeat(depth) + line);
   }
 }

@@ -10,7 +10,7 @@ import org.halvern.model.query.Selector;
 import org.halvern.model.query.Selectors;
 
 /** Which flaws of the data could change a cohort. */
-final class Sensitivity {
+final class Sensitivity implements Guard.Parts {
   private boolean toTimes;
   private boolean toAbsence;
 
@@ -31,7 +31,7 @@ final class Sensitivity {
   }
 
   /** The selectors whose events are read as spans, less those AS WRITTEN, which are given ends. */
-  List<Selector> spans() {
+  List<Selector> readAsSpans() {
     return spans;
   }
 
@@ -71,7 +71,7 @@ final class Sensitivity {
       case Pattern.Edge edge -> toAbsence |= !edge.first();
       case Pattern.Guarded(Pattern operand, List<Guard> guards) -> {
         visit(operand);
-        guards.forEach(this::visit);
+        guards.forEach(guard -> guard.map(this));
       }
       case Pattern.Sequence sequence -> {
         toTimes = true;
@@ -79,28 +79,6 @@ final class Sensitivity {
       }
       case Pattern.Alternatives(List<Pattern> branches) -> branches.forEach(this::visit);
       case Pattern.Spanned spanned -> visit(spanned.pattern());
-    }
-  }
-
-  private void visit(Guard guard) {
-    switch (guard) {
-      case Guard.Around around -> visit(around.count());
-      case Guard.Between between -> visit(between.count());
-      case Guard.Age _, Guard.Timed _ -> {}
-      case Guard.Counted counted -> {
-        visit(counted.count());
-        visit(counted.term());
-        counted.clips().forEach(clip -> visitSpans(clip.spans()));
-      }
-      case Guard.Intervening between -> {
-        visit(between.count());
-        visit(between.term());
-      }
-      case Guard.During during -> visitSpans(during.spans());
-      case Guard.Some some -> {
-        toAbsence |= !some.count().atLeast();
-        some.guards().forEach(this::visit);
-      }
     }
   }
 
@@ -122,8 +100,28 @@ final class Sensitivity {
     }
   }
 
-  private void visit(Guard.Count count) {
+  @Override
+  public Selector selector(Selector term) {
     toTimes = true;
+    return term;
+  }
+
+  @Override
+  public Pattern term(Pattern term) {
+    toTimes = true;
+    visit(term);
+    return term;
+  }
+
+  @Override
+  public Pattern spans(Pattern spans) {
+    visitSpans(spans);
+    return spans;
+  }
+
+  @Override
+  public Guard.Count count(Guard.Count count) {
     toAbsence |= !count.atLeast();
+    return count;
   }
 }

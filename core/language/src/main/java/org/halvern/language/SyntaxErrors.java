@@ -5,7 +5,6 @@ import static org.halvern.language.grammar.QueryParser.AFTER;
 import static org.halvern.language.grammar.QueryParser.AGE;
 import static org.halvern.language.grammar.QueryParser.ALL;
 import static org.halvern.language.grammar.QueryParser.ANY;
-import static org.halvern.language.grammar.QueryParser.AT;
 import static org.halvern.language.grammar.QueryParser.BEFORE;
 import static org.halvern.language.grammar.QueryParser.BEYOND;
 import static org.halvern.language.grammar.QueryParser.BY;
@@ -61,6 +60,16 @@ final class SyntaxErrors extends BaseErrorListener {
 
   private static final String EXITS =
       "Write LASTING UNTIL and one exit, or THE EARLIEST OF (exit, exit). An exit is IT, ITS END, 30 DAYS AFTER one of those, THE END OF s or THE NEXT x.";
+
+  /** The words that can begin a guard and nothing else. OF needs a count before it. */
+  private static final IntervalSet GUARD_STARTS =
+      starts(QueryParser.RULE_test)
+          .subtract(starts(QueryParser.RULE_operand))
+          .subtract(IntervalSet.of(QueryParser.OF));
+
+  private static IntervalSet starts(int rule) {
+    return QueryParser._ATN.nextTokens(QueryParser._ATN.ruleToStartState[rule]);
+  }
 
   @Override
   public void syntaxError(
@@ -242,13 +251,14 @@ final class SyntaxErrors extends BaseErrorListener {
         case QueryParser.THEN, QueryParser.AND, QueryParser.OR, QueryParser.EXCEPT ->
             "%s cannot follow an exit. Move the exit to the end, or put it in parentheses: (a LASTING UNTIL ITS END) THEN b."
                 .formatted(shown());
-        case NOT, AT, AGE, QueryParser.DURING ->
-            "%s must follow AND. Write AND before it.".formatted(shown());
         case BY -> misplacedByDay();
         case LESS, LESS_OR_EQUAL, EQUAL, GREATER_OR_EQUAL, GREATER, SINCE, UNTIL ->
             "%s cannot stand here. Write a filter right after its code, before any window: \"LOINC:1742-6\" > 120."
                 .formatted(shown());
-        default -> beforeLinkOrEnd();
+        default ->
+            GUARD_STARTS.contains(found.getType())
+                ? "%s must follow AND. Write AND before it.".formatted(shown())
+                : beforeLinkOrEnd();
       };
     }
 

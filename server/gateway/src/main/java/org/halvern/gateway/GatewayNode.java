@@ -19,6 +19,7 @@ import org.halvern.gateway.run.PartService;
 import org.halvern.gateway.run.Question;
 import org.halvern.gateway.run.RpcPinger;
 import org.halvern.gateway.run.SystemClock;
+import org.halvern.language.Keywords;
 import org.halvern.language.ParsedQuery;
 import org.halvern.ledger.BlurKeys;
 import org.halvern.ledger.Directories;
@@ -58,7 +59,7 @@ public final class GatewayNode implements AutoCloseable {
             FlowSettings.defaults(Runtime.getRuntime().maxMemory() / 2));
     gateway.serveCodes(ledger, vocabularies, census);
     new SharedIdsRoute(ledger.snapshots(), directories, ledger.audit()).addTo(node.http());
-    new Workbench().addTo(node.http());
+    new Workbench(Keywords.reserved(), Keywords.phrases()).addTo(node.http());
     return () -> {
       census.close();
       gateway.close();

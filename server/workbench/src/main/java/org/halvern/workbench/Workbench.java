@@ -13,6 +13,7 @@ import java.net.URL;
 import java.security.SecureRandom;
 import java.util.Collections;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -35,9 +36,18 @@ public final class Workbench {
   private final SecureRandom random = new SecureRandom();
   private final Supplier<Map<String, String>> libraries = Suppliers.memoize(Workbench::libraries);
 
+  private final List<String> keywords;
+  private final List<String> phrases;
+
+  /** Takes the language's words, which the editor colours and completes. */
+  public Workbench(List<String> keywords, List<String> phrases) {
+    this.keywords = keywords;
+    this.phrases = phrases;
+  }
+
   public void addTo(HttpServer http) {
     http.openRoute(HandlerType.GET, "/", this::page);
-    http.openRoute(HandlerType.GET, "/workbench/{file}", Workbench::file);
+    http.openRoute(HandlerType.GET, "/workbench/{file}", this::file);
     http.openRoute(HandlerType.GET, "/_static/<path>", this::library);
     http.openRoute(
         HandlerType.GET,
@@ -59,13 +69,20 @@ public final class Workbench {
         .result(html.replace("NONCE", nonce).replace("IMPORT_MAP", importMap).getBytes(UTF_8));
   }
 
-  private static void file(Context request) throws IOException {
+  private void file(Context request) throws IOException {
     String name = request.pathParam("file");
     String type = TYPES.get(name.replaceFirst("^[a-z-]+\\.", ""));
     if (type == null) {
       throw notFound();
     }
-    send(request, type, read(name));
+    send(request, type, name.equals("keywords.js") ? keywordsModule() : read(name));
+  }
+
+  private byte[] keywordsModule() throws IOException {
+    return "export const KEYWORDS = %s;\nexport const PHRASES = %s;\n"
+        .formatted(
+            Json.MAPPER.writeValueAsString(keywords), Json.MAPPER.writeValueAsString(phrases))
+        .getBytes(UTF_8);
   }
 
   private void library(Context request) throws IOException {

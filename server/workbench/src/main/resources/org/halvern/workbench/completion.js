@@ -4,7 +4,8 @@ import { autocompletion } from "@codemirror/autocomplete";
 import { hoverTooltip } from "@codemirror/view";
 import { findCodes } from "./api.js";
 import { counted, element } from "./dom.js";
-import { KEYWORDS, NAME, PHRASES, UNITS } from "./highlighting.js";
+import { NAME, UNITS } from "./highlighting.js";
+import { KEYWORDS, PHRASES } from "./keywords.js";
 import { quote, quotedIn } from "./quoted.js";
 
 /** @import { CompletionContext } from "@codemirror/autocomplete" */

@@ -2,14 +2,8 @@
 
 import { HighlightStyle, StreamLanguage, syntaxHighlighting } from "@codemirror/language";
 import { tags } from "@lezer/highlight";
+import { KEYWORDS, PHRASES } from "./keywords.js";
 
-export const KEYWORDS = `AFTER AGE ALL AND ANY AT BEFORE BEYOND BY DEFINE EVER EXCEPT FIRST FROM IT
-  LAST LEAST MOST NOT ON OR SINCE THEN TO UNDER UNIT UNTIL WITH WITHIN YEAR`.split(/\s+/);
-/** Longer ones first. Alone, most of their words are ordinary names. */
-export const PHRASES = `WHOLLY IN THE SAME SPAN OF, IN THE SAME SPAN OF, IN THE SAME VISIT,
-  THE EARLIEST OF, THE END OF, THE NEXT, NO EARLIER THAN, NO LATER THAN, AT ANY TIME, AS WRITTEN,
-  CODES OF, DATES OF, EVENTS OF, END OF, ITS END, MAPPED TO, CALLED, CLIPPED, DURING, ENDING, IN,
-  JOINED, LASTING, OF, TIMES, WHERE`.split(/,\s+/);
 export const UNITS = ["SECOND", "MINUTE", "HOUR", "DAY", "WEEK"];
 
 /** A code, unit or time, which may lack its closing quote. */

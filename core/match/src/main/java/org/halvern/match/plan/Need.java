@@ -16,22 +16,15 @@ record Need(Leaf.Ends ends, Leaf.Key key, boolean visits) {
   /** What a guard reads of its own step. */
   static Need of(Guard guard) {
     return switch (guard) {
-      case Guard.Around _, Guard.Between _, Guard.Intervening _, Guard.Age _ -> NOTHING;
-      case Guard.During during -> during.from() == Anchor.END ? ENDS : NOTHING;
-      case Guard.Timed(Anchor edge, Range range, boolean relative) ->
-          edge == Anchor.START
-              ? NOTHING
-              : relative && range.min() <= 0 && range.max() >= FOREVER
-                  ? new Need(Leaf.Ends.IF_EARLY, Leaf.Key.NONE, false)
-                  : ENDS;
-      case Guard.Counted counted ->
-          new Need(
-              counted.windows().stream().anyMatch(window -> window.from() == Anchor.END)
-                  ? Leaf.Ends.OWN
-                  : Leaf.Ends.NONE,
-              Leaf.Key.NONE,
-              counted.sameVisit());
       case Guard.Some some -> NOTHING.and(some.guards());
+      case Guard.Timed(Anchor edge, Range range, boolean relative)
+          when edge == Anchor.END && relative && range.min() <= 0 && range.max() >= FOREVER ->
+          new Need(Leaf.Ends.IF_EARLY, Leaf.Key.NONE, false);
+      default ->
+          new Need(
+              guard.readsEnd() ? Leaf.Ends.OWN : Leaf.Ends.NONE,
+              Leaf.Key.NONE,
+              guard instanceof Guard.Counted counted && counted.sameVisit());
     };
   }
 

@@ -54,6 +54,59 @@ public sealed interface Guard {
   /** Counts the guards that hold. None of them counts between steps. */
   record Some(Count count, List<Guard> guards) implements Guard {}
 
+  /** Replaces each kind of part that a guard can have. */
+  interface Parts {
+    Selector selector(Selector term);
+
+    Pattern term(Pattern term);
+
+    default Pattern spans(Pattern spans) {
+      return term(spans);
+    }
+
+    default Count count(Count count) {
+      return count;
+    }
+  }
+
+  /** This guard with its parts replaced, from left to right. Every walk of a query uses this. */
+  default Guard map(Parts parts) {
+    return switch (this) {
+      case Age _, Timed _ -> this;
+      case Around(Selector term, Count count, Range offsets) ->
+          new Around(parts.selector(term), parts.count(count), offsets);
+      case Between(Selector term, Count count) ->
+          new Between(parts.selector(term), parts.count(count));
+      case Counted counted ->
+          new Counted(
+              parts.term(counted.term),
+              parts.count(counted.count),
+              counted.tally,
+              counted.windows,
+              counted.sameVisit,
+              counted.clips.stream()
+                  .map(clip -> new Clip(parts.spans(clip.spans), clip.wholly))
+                  .toList());
+      case Intervening(Pattern term, Count count, Tally tally) ->
+          new Intervening(parts.term(term), parts.count(count), tally);
+      case During(Pattern spans, Anchor from, Range offsets) ->
+          new During(parts.spans(spans), from, offsets);
+      case Some(Count count, List<Guard> guards) ->
+          new Some(parts.count(count), guards.stream().map(each -> each.map(parts)).toList());
+    };
+  }
+
+  /** Whether it depends on when its own step ends. */
+  default boolean readsEnd() {
+    return switch (this) {
+      case Around _, Between _, Intervening _, Age _ -> false;
+      case Counted counted -> counted.windows.stream().anyMatch(each -> each.from == Anchor.END);
+      case During during -> during.from == Anchor.END;
+      case Timed timed -> timed.edge == Anchor.END;
+      case Some some -> some.guards.stream().anyMatch(Guard::readsEnd);
+    };
+  }
+
   /**
    * What a count counts. Events are stored rows: see {@link org.halvern.model.Details#rowCodes}.
    */

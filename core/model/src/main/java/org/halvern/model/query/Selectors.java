@@ -113,29 +113,18 @@ public final class Selectors {
   }
 
   private static Guard rewrite(Guard guard, UnaryOperator<Selector> change) {
-    return switch (guard) {
-      case Guard.Around(Selector term, Guard.Count count, Range offsets) ->
-          new Guard.Around(change.apply(term), count, offsets);
-      case Guard.Between(Selector term, Guard.Count count) ->
-          new Guard.Between(change.apply(term), count);
-      case Guard.Age _, Guard.Timed _ -> guard;
-      case Guard.Counted counted ->
-          new Guard.Counted(
-              rewrite(counted.term(), change),
-              counted.count(),
-              counted.tally(),
-              counted.windows(),
-              counted.sameVisit(),
-              map(
-                  counted.clips(),
-                  clip -> new Guard.Clip(rewrite(clip.spans(), change), clip.wholly())));
-      case Guard.Intervening(Pattern term, Guard.Count count, Guard.Tally tally) ->
-          new Guard.Intervening(rewrite(term, change), count, tally);
-      case Guard.During(Pattern spans, Anchor from, Range offsets) ->
-          new Guard.During(rewrite(spans, change), from, offsets);
-      case Guard.Some(Guard.Count count, List<Guard> guards) ->
-          new Guard.Some(count, map(guards, each -> rewrite(each, change)));
-    };
+    return guard.map(
+        new Guard.Parts() {
+          @Override
+          public Selector selector(Selector term) {
+            return change.apply(term);
+          }
+
+          @Override
+          public Pattern term(Pattern term) {
+            return rewrite(term, change);
+          }
+        });
   }
 
   private static Exit rewrite(Exit exit, UnaryOperator<Selector> change) {

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.halvern</groupId>
     <artifactId>halvern</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>halvern-gateway</artifactId>

@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.halvern.cli.common.ExitCode;
 import org.halvern.cli.common.ShapeOptions;
 import org.halvern.cli.query.VerifyCommand;
@@ -27,6 +29,20 @@ class UsageTest {
     assertThat(Run.of("--help").succeeded().out()).contains(command);
     assertThat(Run.of(command, "--help").succeeded().out())
         .contains("Usage: halvern " + command, "Exit codes");
+  }
+
+  @Test
+  void thePackagesAndTheChangelogHaveThePomsVersion() throws IOException {
+    Matcher revision =
+        Pattern.compile("<revision>(.*)</revision>")
+            .matcher(Files.readString(Path.of("../pom.xml")));
+    assertThat(revision.find()).isTrue();
+    String version = revision.group(1);
+    assertThat(Path.of("../clients/python/pyproject.toml"))
+        .content()
+        .contains("version = \"" + version + "\"");
+    assertThat(Path.of("../clients/r/DESCRIPTION")).content().contains("Version: " + version);
+    assertThat(Path.of("../CHANGELOG.md")).content().contains("\n## " + version + "\n");
   }
 
   @Test

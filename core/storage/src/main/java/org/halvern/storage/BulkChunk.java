@@ -4,16 +4,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.carrotsearch.hppc.LongArrayList;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Arrays;
 import org.halvern.model.Event;
+import org.halvern.model.NameList;
 import org.halvern.model.NameTable;
+import org.halvern.model.Ranges;
 import org.halvern.storage.files.FileRef;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The stretch of a bulk load that is being collected, with its patients still known by name. */
 final class BulkChunk implements AutoCloseable {
   private static final int MAX_PATIENTS = 1 << 19;
+
+  /**
+   * About a segment's patients. A later file that lists them in the same order then still falls
+   * into segments that hardly overlap.
+   */
+  private static final int MOST_IN_A_GROUP = 1 << 15;
 
   private final int usualRows;
   private final RowBuffer rows = new RowBuffer(1 << 12);
@@ -52,9 +59,7 @@ final class BulkChunk implements AutoCloseable {
   BulkManifest.Chunk writeTo(Path folder, PatientNumbers registry) {
     int[] numbers = new int[0];
     if (names.size() > 0) {
-      List<String> distinct =
-          IntStream.range(0, names.size()).mapToObj(names.names()::get).toList();
-      int[] registered = registry.numbersOf(distinct);
+      int[] registered = number(registry);
       rows.renumberPatients(patient -> registered[patient]);
       numbers = registered;
     }
@@ -66,6 +71,28 @@ final class BulkChunk implements AutoCloseable {
     names = new NameTable();
     lastPatient = 0;
     return chunk;
+  }
+
+  /**
+   * Has new patients numbered in the order of their ranges, a group at a time. Each part of a query
+   * asks for some ranges, and so finds its patients side by side in every column.
+   */
+  private int[] number(PatientNumbers registry) {
+    NameList list = names.names();
+    int groupSize = Math.ceilDiv(list.size(), Math.ceilDiv(list.size(), MOST_IN_A_GROUP));
+    long[] order = new long[list.size()];
+    for (int name = 0; name < order.length; name++) {
+      long place = (long) (name / groupSize) * Ranges.COUNT + Ranges.of(list.utf8(name));
+      order[name] = place << Integer.SIZE | name;
+    }
+    Arrays.sort(order);
+    int[] inOrder =
+        registry.numbersOf(Arrays.stream(order).mapToObj(entry -> list.get((int) entry)).toList());
+    int[] numbers = new int[order.length];
+    for (int at = 0; at < order.length; at++) {
+      numbers[(int) order[at]] = inOrder[at];
+    }
+    return numbers;
   }
 
   /** Writes the rows alone, and clears them. */

@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
 import org.halvern.node.work.Priority;
@@ -27,16 +28,22 @@ import org.halvern.node.work.Priority;
  * tells them apart: from then on, a query that cannot start soon is refused.
  */
 final class Admission {
-  private final class Entry {
+  interface Place {
+    /** A query that only waits for a stalled site takes no cores, so others may run meanwhile. */
+    void lend(boolean lent);
+  }
+
+  private final class Entry implements Place {
     final Demand demand;
     final double places;
     final CompletableFuture<?> outcome;
-    final Runnable start;
+    final Consumer<Place> start;
     final boolean metOverload = loop.now() - overloadEnd < 0;
     final long expiry;
     final long rank;
+    boolean lent;
 
-    Entry(Demand demand, double places, CompletableFuture<?> outcome, Runnable start) {
+    Entry(Demand demand, double places, CompletableFuture<?> outcome, Consumer<Place> start) {
       this.demand = demand;
       this.places = places;
       this.outcome = outcome;
@@ -44,7 +51,18 @@ final class Admission {
       long arrival = demand.arrivalNanos();
       expiry = arrival + demand.nanosOf(metOverload ? OVERLOAD_WAIT_SHARE : LONGEST_WAIT_SHARE);
       long byCost = new Priority(arrival, demand.costNanos()).rank();
-      rank = arrival + Math.min(byCost - arrival, demand.nanosOf(1)) - origin;
+      long left = demand.nanosOf(1);
+      // Of two that are alike, the one that is short of time goes first.
+      rank = arrival + Math.min(byCost - arrival, left) + Math.min(left, 2 * OVERLOAD) - origin;
+    }
+
+    @Override
+    public void lend(boolean lent) {
+      boolean freed = lent && !this.lent;
+      this.lent = lent;
+      if (freed) {
+        admit();
+      }
     }
   }
 
@@ -69,7 +87,7 @@ final class Admission {
   }
 
   /** Starts the query in its turn, or fails its outcome. It keeps its place until that is done. */
-  void enter(Demand demand, double places, CompletableFuture<?> outcome, Runnable start) {
+  void enter(Demand demand, double places, CompletableFuture<?> outcome, Consumer<Place> start) {
     Entry entry = new Entry(demand, places, outcome, start);
     long ofToken = waiting.stream().filter(e -> e.demand.token().equals(demand.token())).count();
     if (waiting.size() >= settings.queueLength()
@@ -109,7 +127,7 @@ final class Admission {
         each.remove();
         running.add(entry);
         runningByToken.add(entry.demand.token());
-        loop.run(entry.start);
+        loop.run(() -> entry.start.accept(entry));
       }
     }
   }
@@ -122,6 +140,9 @@ final class Admission {
     double cost = 1 + entry.demand.costNanos();
     double places = 0;
     for (Entry other : running) {
+      if (other.lent) {
+        continue;
+      }
       double share = cost / (1 + other.demand.costNanos());
       places += other.places * (share <= 1 ? share : other.rank <= entry.rank ? 1 : 0);
     }

@@ -88,9 +88,13 @@ final class Batch<R> {
     onReview.accept(this);
   }
 
+  long ageNanos() {
+    return loop.now() - start;
+  }
+
   /** An older batch gains less from a prompt look. */
   long pause() {
-    return Math.clamp((loop.now() - start) / 8, MARGIN / 2, TICK / 2);
+    return Math.clamp(ageNanos() / 8, MARGIN / 2, TICK / 2);
   }
 
   private void reviewAndRepeat() {

@@ -76,7 +76,7 @@ public final class FlowControl {
               demand,
               settings.placesFor(demand, count),
               outcome,
-              () -> new Supervisor<>(this, demand, count, sender, outcome).start());
+              place -> new Supervisor<>(this, demand, count, place, sender, outcome).start());
         });
     return outcome;
   }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -49,6 +50,7 @@ public final class Health {
   private final RandomGenerator random;
   private final Pinger pinger;
   private final String self;
+  private final Map<String, Long> lastFailed = new HashMap<>();
   private Map<NodeConfig, Peer> peers = Map.of();
   private Map<String, List<Peer>> replicas = Map.of();
 
@@ -137,6 +139,20 @@ public final class Health {
                     || waited > (peer.silence > DOWN ? TICK : GRACE));
   }
 
+  /** The site was down or stalled just now. */
+  void failed(String site) {
+    lastFailed.put(site, loop.now());
+  }
+
+  /**
+   * A site that returns is cold, and meets all the queries that waited for it. Until it has been
+   * back for a while, its slowness is part of its failure, and says nothing of the network's load.
+   */
+  boolean hasJustFailed(String site) {
+    Long time = lastFailed.get(site);
+    return time != null && loop.now() - time < DOWN;
+  }
+
   void tick() {
     long now = loop.now();
     for (Peer peer : peers.values()) {
@@ -215,6 +231,10 @@ public final class Health {
 
   private void change(Peer peer, Runnable change) {
     boolean wasDown = peer.isDown();
+    String site = peer.node.site();
+    if (wasDown && site != null && Iterables.all(replicas(site), Peer::isDown)) {
+      failed(site);
+    }
     change.run();
     if (peer.isDown() != wasDown) {
       watchers.forEach(loop::run);

@@ -98,9 +98,11 @@ final class HedgedRequest<R> {
             || group.stream().allMatch(peer -> lacking.contains(peer) || peer.isDown()));
   }
 
-  /** By the word of the newest attempt. */
+  /** By the word of any attempt, since a newer one has not had the time to find out. */
   Progress.Stalls stalls() {
-    return going.isEmpty() ? Progress.Stalls.NONE : going.getLast().stalls;
+    return going.stream()
+        .map(attempt -> attempt.stalls)
+        .reduce(Progress.Stalls.NONE, Progress.Stalls::and);
   }
 
   void start() {

@@ -1,5 +1,6 @@
 package org.halvern.gateway.flow;
 
+import com.google.common.collect.Sets;
 import java.util.Set;
 
 /** What a node says of a request before its reply. */
@@ -17,5 +18,9 @@ public sealed interface Progress {
    */
   record Stalls(Set<String> stalled, Set<String> lost) implements Progress {
     static final Stalls NONE = new Stalls(Set.of(), Set.of());
+
+    Stalls and(Stalls other) {
+      return new Stalls(Sets.union(stalled, other.stalled), Sets.union(lost, other.lost));
+    }
   }
 }

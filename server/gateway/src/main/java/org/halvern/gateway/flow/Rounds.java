@@ -6,6 +6,7 @@ import static org.halvern.gateway.flow.FlowSettings.COST_OF_A_REQUEST_BYTE;
 import static org.halvern.gateway.flow.FlowSettings.COST_WORTH_SPREADING;
 import static org.halvern.gateway.flow.FlowSettings.FAR;
 import static org.halvern.gateway.flow.FlowSettings.HEAVY_UNASKED_SHARE;
+import static org.halvern.gateway.flow.FlowSettings.STUCK;
 import static org.halvern.gateway.flow.FlowSettings.TICK;
 
 import com.google.common.collect.Iterables;
@@ -19,6 +20,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.halvern.node.work.Priority;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -131,13 +133,22 @@ public final class Rounds {
       HedgedRequest<?> request = batch.requests.get(i);
       if (request.isOpen() && request.isLost()) {
         lost.add(sites.get(i));
-      } else if (request.isOpen()
-          && (request.idleNanos() > assignment.stallNanos()
-              || Iterables.all(request.group, Peer::isQuiet))) {
+      } else if (request.isOpen() && hasStalled(sites.get(i), request, batch)) {
         stalled.add(sites.get(i));
       }
     }
     return new Progress.Stalls(stalled, lost);
+  }
+
+  private boolean hasStalled(String site, HedgedRequest<?> request, Batch<?> batch) {
+    boolean silent =
+        request.idleNanos() > assignment.stallNanos()
+            || Iterables.all(request.group, Peer::isQuiet);
+    // A silence that the other sites' waits come near may be mere load.
+    if (silent && 2 * flow.load.recentWait() < assignment.stallNanos()) {
+      flow.health.failed(site);
+    }
+    return silent || (flow.health.hasJustFailed(site) && batch.ageNanos() > STUCK);
   }
 
   private void report(Progress.Stalls stalls) {
@@ -162,7 +173,12 @@ public final class Rounds {
       return;
     }
     report(Progress.Stalls.NONE);
-    long[] waits = batch.requests.stream().mapToLong(Rounds::waited).sorted().toArray();
+    long[] waits =
+        IntStream.range(0, sites.size())
+            .mapToLong(
+                i -> flow.health.hasJustFailed(sites.get(i)) ? 0 : waited(batch.requests.get(i)))
+            .sorted()
+            .toArray();
     // Not the longest, which is one machine's trouble and no reason to start fewer queries.
     flow.load.waited(waits[(waits.length - 1) * 9 / 10]);
     Map<String, R> replies = new HashMap<>();

@@ -1,5 +1,6 @@
 package org.halvern.gateway.flow;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.halvern.gateway.flow.FlowSettings.MOST_RUNS;
 import static org.halvern.gateway.flow.FlowSettings.PARTS_AT_ONCE;
 import static org.halvern.gateway.flow.FlowSettings.REDIAL;
@@ -11,9 +12,7 @@ import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -22,6 +21,8 @@ import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
 import org.halvern.node.work.Priority;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Gets the best answer that the sites allow by the deadline.
@@ -36,13 +37,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>No run is stopped because a site's health has changed, since it may change back. At the
  * deadline the fullest answer of any run is given. Every run is right for its own set of missing
- * sites, so timing picks among true answers. A site that is working has not stalled, so a query
- * that is only too costly has no answer to give, and is refused.
+ * sites, so timing picks among true answers. A site that has been working all along has not
+ * stalled, so a query that is only too costly has no answer to give, and is refused.
  */
 final class Supervisor<R> {
   private final class Run {
     final Set<String> missing;
     final Batch<R> parts;
+    final long start = loop.now();
     Set<String> stalled = Set.of();
     boolean answered;
 
@@ -50,7 +52,8 @@ final class Supervisor<R> {
       this.missing = missing;
       parts = new Batch<>(flow.parts, priority.rank(), _ -> review(), (_, failure) -> end(failure));
       List<Peer> gateways = flow.health.gateways();
-      long stallNanos = Math.max(STUCK, demand.nanosOf(STALL_SHARE));
+      long stallNanos =
+          Math.max(STUCK, (long) (STALL_SHARE * (demand.deadlineNanos() - loop.now())));
       for (int part = 0; part < partCount; part++) {
         Assignment assignment = new Assignment(part, partCount, missing, priority, stallNanos);
         var _ =
@@ -82,12 +85,24 @@ final class Supervisor<R> {
         fail(failure);
       }
     }
+
+    @Override
+    public String toString() {
+      return "without %s from %d ms, %s"
+          .formatted(
+              missing,
+              NANOSECONDS.toMillis(start - demand.arrivalNanos()),
+              answered ? "answered" : "stalled by " + stalled);
+    }
   }
+
+  private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
 
   private final FlowControl flow;
   private final Loop loop;
   private final Demand demand;
   private final int partCount;
+  private final Admission.Place place;
   private final Sender<Assignment, R> sender;
   private final CompletableFuture<FlowControl.Outcome<R>> outcome;
   private final Priority priority;
@@ -96,8 +111,8 @@ final class Supervisor<R> {
   /** Sites that have been retired, or have lost the version. */
   private final Set<String> gone;
 
-  /** When each site was last down, or stalled a run while the network was not busy. */
-  private final Map<String, Long> lastFailed = new HashMap<>();
+  /** Sites that have failed the query at some time, and that its answer may therefore lack. */
+  private final Set<String> failed = new TreeSet<>();
 
   /** Oldest first, and at most one for each set of missing sites. */
   private final List<Run> runs = new ArrayList<>();
@@ -108,11 +123,13 @@ final class Supervisor<R> {
       FlowControl flow,
       Demand demand,
       int partCount,
+      Admission.Place place,
       Sender<Assignment, R> sender,
       CompletableFuture<FlowControl.Outcome<R>> outcome) {
     this.flow = flow;
     this.demand = demand;
     this.partCount = partCount;
+    this.place = place;
     this.sender = sender;
     this.outcome = outcome;
     loop = flow.loop;
@@ -153,11 +170,8 @@ final class Supervisor<R> {
     }
     Set<String> down = flow.health.downAmong(demand.patients().keySet());
     down.addAll(gone);
-    for (String site : Sets.union(down, stalled())) {
-      if (down.contains(site) || !flow.load.isHigh() || lastFailed.containsKey(site)) {
-        lastFailed.put(site, loop.now());
-      }
-    }
+    failed.addAll(down);
+    stalled().stream().filter(flow.health::hasJustFailed).forEach(failed::add);
     boolean due = loop.now() - demand.deadlineNanos() >= 0;
     Optional<Run> best =
         runs.stream()
@@ -171,6 +185,7 @@ final class Supervisor<R> {
               outcome.complete(
                   new FlowControl.Outcome<>(replies, best.get().missing, priority.startNanos())));
     } else if (due) {
+      logFailure();
       fail(
           new Refusal(
               ErrorCode.OUT_OF_TIME,
@@ -179,23 +194,15 @@ final class Supervisor<R> {
       startUnlessCovered(down);
       startFallback(down);
       trim(down);
+      place.lend(
+          runs.stream().anyMatch(run -> run.answered)
+              && runs.stream().allMatch(run -> run.answered || !run.stalled.isEmpty()));
     }
   }
 
-  /**
-   * On starved machines a healthy site may show no sign for a while, and that proves nothing. But
-   * one that failed for most of the time stays to blame, though the queries that waited for it make
-   * the network busy as it returns.
-   */
+  /** On starved machines a healthy site may show no sign for a while, and that proves nothing. */
   private boolean mayBlame(Run run) {
-    Set<String> blamed = stalled();
-    lastFailed.forEach(
-        (site, time) -> {
-          if (loop.now() - time <= time - priority.startNanos()) {
-            blamed.add(site);
-          }
-        });
-    return blamed.containsAll(run.missing) || !flow.load.isHigh();
+    return Sets.union(failed, stalled()).containsAll(run.missing) || !flow.load.isHigh();
   }
 
   private Set<String> stalled() {
@@ -255,6 +262,14 @@ final class Supervisor<R> {
         run.parts.cancel();
         runs.remove(run);
       }
+    }
+  }
+
+  /** A refusal beside failing sites is rare, and only the runs can explain it. */
+  private void logFailure() {
+    if (!failed.isEmpty() || runs.size() > 1) {
+      String line = "A query ran out of time; failed sites: %s; runs: %s".formatted(failed, runs);
+      loop.outside(() -> LOG.info(line));
     }
   }
 

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.halvern.model.ErrorCode;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The settings that the flow control is for, at full size and in simulated time. {@code -Dseed=N}
@@ -184,21 +186,38 @@ class FlowSimulationTest {
   }
 
   @Test
-  void aSiteThatStalledButNowWorksIsBlamedOnlyIfTheNetworkHasRoom() {
+  void aSilenceAmidLongWaitsIsNoFailureOfTheSite() {
     network.replicas(SITE).forEach(node -> node.slowness = 20_000);
     network.replicas(SITE).forEach(node -> node.pause(3 * SECOND));
-    assertThat(alone(PLAIN).missing()).containsExactly(SITE);
-    network.replicas(SITE).forEach(node -> node.pause(3 * SECOND));
-    network.time.after(8 * SECOND, () -> network.gateways.getFirst().flow.waited(2 * SECOND));
+    for (int second = 0; second < 9; second++) {
+      network.time.after(second * SECOND, this::reportALongWait);
+    }
     assertThat(alone(PLAIN).refusal()).isEqualTo(ErrorCode.OUT_OF_TIME);
   }
 
-  @Test
-  void aSiteThatReturnsJustBeforeTheDeadlineIsBlamedThoughTheNetworkIsBusy() {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 8})
+  void aSiteThatStalledIsBlamedThoughTheNetworkIsBusyOnceItReturns(int seconds) {
     network.replicas(SITE).forEach(node -> node.slowness = 20_000);
-    network.replicas(SITE).forEach(node -> node.pause(8 * SECOND));
-    network.time.after(8 * SECOND, () -> network.gateways.getFirst().flow.waited(2 * SECOND));
+    network.replicas(SITE).forEach(node -> node.pause(seconds * SECOND));
+    network.time.after(8 * SECOND, this::reportALongWait);
     assertThat(alone(PLAIN).missing()).containsExactly(SITE);
+  }
+
+  @Test
+  void aSiteThatReturnedJustBeforeTheQueryAndIsStillColdIsBlamed() {
+    network.replicas(SITE).forEach(SimulatedNode::kill);
+    network.time.pass(3 * SECOND);
+    network.replicas(SITE).forEach(SimulatedNode::revive);
+    network.replicas(SITE).forEach(node -> node.slowness = 20_000);
+    network.time.pass(2 * SECOND);
+    network.time.after(8 * SECOND, this::reportALongWait);
+    assertThat(alone(PLAIN).missing()).containsExactly(SITE);
+    assertThat(alone(PLAIN).refusal()).isEqualTo(ErrorCode.OUT_OF_TIME);
+  }
+
+  private void reportALongWait() {
+    network.gateways.forEach(gateway -> gateway.flow.waited(2 * SECOND));
   }
 
   @Test

@@ -38,6 +38,20 @@ The death is moved and not refused, because a late result for one dead patient w
 An event does not say which Medication it came from, since a tag for that would have as many values as there are orders on some servers. So the site looks for stored drug events with one of the old codes.
 That can refuse needlessly where two Medications have one code, and `--yes` then loads it. A provider's changed specialty is not refused: old rows keep the one that held when they were loaded.
 
+### When something goes
+
+The first memos covered rows that come or change, and missed those that go.
+
+| Situation | Outcome | By |
+| --- | --- | --- |
+| A stay is deleted, voided, reclassed or shortened, and its wards remain | Refused, unless the new stay still holds each ward | A memo for each ward, with its stay and its end |
+| A visit, report or birth moves or goes, and a row that took its date remains | Refused | The row's tag `written_date`, and the date that went |
+| The events go after which an undated death was put | The death moves back, but not past the date of its record | A scan of those patients' remaining rows |
+| The same in a dealt source | Refused, since no site knows the patient's last event | A memo at every site |
+
+The memo of joined visits could not serve for wards. It asks that the new stay cover the old, and an open stay that ends does not, so the commonest delta of all would have been refused.
+A ward's memo therefore holds its end. The site now finds a patient's last event from the events themselves, and the notice is sent only when dealing: it had also counted outdated versions, which the site ignores.
+
 ### What the input cannot tell
 
 - **A Medication that a first export lacks among others.** Its code is nowhere in the input, and servers do lose them. The order is skipped and reported.

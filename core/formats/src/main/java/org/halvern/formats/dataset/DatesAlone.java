@@ -5,13 +5,17 @@ import static java.lang.Math.min;
 import static org.halvern.model.Times.SECONDS_PER_DAY;
 
 import com.carrotsearch.hppc.ObjectLongHashMap;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.halvern.formats.EventTimes;
 import org.halvern.formats.dataset.Fact.Role;
 import org.halvern.formats.table.When;
+import org.halvern.model.End;
 import org.halvern.model.Event;
+import org.halvern.model.Times;
 
 /**
  * Moves one patient's dates alone from 00:00 UTC, each only as far as the order that the rows show
@@ -58,6 +62,29 @@ public final class DatesAlone {
   public static Event movedTo(Event event, long date, long time) {
     When when = at(When.day(date), time);
     return event.at(when.time(), event.details().withDating(EventMaker.dayShift(when), true));
+  }
+
+  /** The last local date that the event shows the patient alive on. */
+  public static long lastDateOf(Event event) {
+    End end = event.details().end();
+    long start = Times.localDate(event.time(), event.details().dayShift());
+    if (end == null || !end.isOpen()) {
+      return end == null ? start : end.localDate();
+    }
+    long written = dateIn(event, Tags.WRITTEN_END);
+    return written < SoundDates.YEAR_3000 ? max(start, written) : start;
+  }
+
+  /** The date before which a death with no date is not put, or the least long. */
+  public static long recordedDateOf(Event death) {
+    return dateIn(death, Tags.RECORDED);
+  }
+
+  private static long dateIn(Event event, String tag) {
+    String text = event.details().tags().getOrDefault(tag, Tags.NONE);
+    return text.equals(Tags.NONE)
+        ? Long.MIN_VALUE
+        : EventTimes.parseDated(text, ZoneOffset.UTC).localDate();
   }
 
   private void learn(Happening happening) {

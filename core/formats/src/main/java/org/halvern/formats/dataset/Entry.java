@@ -9,6 +9,7 @@ import org.halvern.formats.dataset.Fact.Role;
 import org.halvern.formats.source.Memos;
 import org.halvern.formats.source.NeededRows;
 import org.halvern.formats.source.ResourceVersions;
+import org.halvern.formats.source.Ward;
 import org.halvern.formats.table.When;
 import org.halvern.model.Event;
 import org.halvern.model.Times;
@@ -116,6 +117,13 @@ public final class Entry {
       needs.add(Memos.ofLacking(otherTable, otherId));
     }
     return this;
+  }
+
+  /** Says that the resource gives no admission only because it lies within that visit. */
+  public void wardOf(String whole, @Nullable When end) {
+    if (version != null && table.equals("Encounter")) {
+      needs.add(Ward.memo(rowKey, version, whole, end));
+    }
   }
 
   /** Tells the user of something that was assumed or left out of a row that is saved. */

@@ -6,6 +6,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import org.halvern.formats.dataset.Fact.Role;
+import org.halvern.formats.source.Memos;
 import org.halvern.formats.source.Notice;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
@@ -29,7 +30,7 @@ record History(EventMaker maker, SiteChooser siteChooser, boolean isDelta) {
     endPeriods(happenings);
     DatesAlone.settle(happenings);
     if (!happenings.isEmpty()) {
-      entries.getFirst().needs.add(endOfLife(happenings));
+      tellOfDeath(happenings, entries.getFirst().needs);
     }
 
     var events = new IdentityHashMap<Entry, List<Event>>(entries.size());
@@ -53,19 +54,25 @@ record History(EventMaker maker, SiteChooser siteChooser, boolean isDelta) {
   }
 
   /** What becomes of a death with no date that an earlier load had. */
-  private static Event endOfLife(List<Happening> happenings) {
+  private void tellOfDeath(List<Happening> happenings, List<Event> told) {
     String patient = happenings.getFirst().entry.patient;
     long date = Long.MIN_VALUE;
     long time = Long.MIN_VALUE;
     for (Happening known : happenings) {
       if (known.fact.role == Role.DEATH) {
-        return Notice.DEATH.asEvent(patient, 0, Details.NONE);
+        told.add(Notice.DEATH.asEvent(patient, 0, Details.NONE));
+        if (known.comesLast && siteChooser.hasChoice()) {
+          told.add(Memos.ofDealtDeath(known.entry.table, patient));
+        }
+        return;
       }
       date = Math.max(date, (known.end == null ? known.start : known.end).date());
       time = Math.max(time, known.start.time());
     }
-    Event notice = Notice.AFTER_LAST_EVENT.asEvent(patient, 0, Details.NONE);
-    return DatesAlone.movedTo(notice, date, Math.max(date, time) + 1);
+    if (siteChooser.hasChoice()) {
+      Event notice = Notice.LAST_EVENT.asEvent(patient, 0, Details.NONE);
+      told.add(DatesAlone.movedTo(notice, date, Math.max(date, time)));
+    }
   }
 
   private static void endPeriods(List<Happening> happenings) {

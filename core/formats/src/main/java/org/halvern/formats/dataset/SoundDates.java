@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives one patient's facts sound dates in place of missing, partial and placeholder ones. */
 final class SoundDates {
-  private static final long YEAR_3000 = When.of(LocalDate.of(3000, 1, 1), DAY).date();
+  static final long YEAR_3000 = When.of(LocalDate.of(3000, 1, 1), DAY).date();
   private static final int OLDEST_AGE = 150;
 
   private final List<Entry> entries;
@@ -218,6 +218,7 @@ final class SoundDates {
     When recorded = sound(fact.fallback);
     if (recorded != null) {
       date = Math.max(date, recorded.date());
+      fact.tag(Tags.RECORDED, written(recorded));
     }
     entry.needs(NeededRows.HISTORY, date);
     if (recorded == null && dated.isEmpty()) {

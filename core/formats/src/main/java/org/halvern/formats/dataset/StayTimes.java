@@ -35,6 +35,11 @@ public record StayTimes(When start, @Nullable When end, boolean open) {
     return end.date() > other.end.date() || end.equals(other.end);
   }
 
+  /** Whether a ward that ends then would leave the stay's end as it is. */
+  public boolean lastsUntil(@Nullable When wardEnd) {
+    return end == null || wardEnd == null || !Stays.endsLater(wardEnd, end);
+  }
+
   /** Whether the stay lasts on that local date. */
   public boolean holdsDate(long date) {
     return start.date() <= date && (end == null || date <= end.date());

@@ -113,18 +113,24 @@ final class Stays {
 
   /**
    * A resource's later version replaces its events, and those of a joined stay depend on all of its
-   * visits. Wards that lie within the whole that they name change nothing.
+   * visits. Wards that lie within the whole that they name change nothing while it stands.
    */
   private static void leaveMemos(Stay stay) {
     Happening admission = stay.admission;
-    if (admission.entry.version == null
-        || (Objects.equals(stay.end, admission.end)
-            && stay.visits.stream().allMatch(v -> v == admission || !v.fact.partOf.isEmpty()))) {
+    if (admission.entry.version == null) {
       return;
     }
-    for (Entry entry : stay.visits.stream().map(visit -> visit.entry).distinct().toList()) {
-      if (entry.table.equals("Encounter") && entry.needs.stream().noneMatch(Memos::isMemo)) {
+    boolean hasOnlyWards =
+        Objects.equals(stay.end, admission.end)
+            && stay.visits.stream().allMatch(v -> v == admission || !v.fact.partOf.isEmpty());
+    for (Happening visit : stay.visits) {
+      Entry entry = visit.entry;
+      if (!entry.table.equals("Encounter") || entry.needs.stream().anyMatch(Memos::isMemo)) {
+        continue;
+      } else if (!hasOnlyWards) {
         entry.needs.add(Memos.ofJoinedVisit(entry.table, entry.rowKey, admission.entry.rowKey));
+      } else if (!entry.equals(admission.entry)) {
+        entry.wardOf(admission.entry.rowKey, visit.end);
       }
     }
   }
@@ -192,7 +198,7 @@ final class Stays {
   }
 
   /** On one date, a time says more than the date alone. */
-  private static boolean endsLater(When end, When other) {
+  static boolean endsLater(When end, When other) {
     return other.isBefore(end) || (end.date() == other.date() && end.isTimed() && !other.isTimed());
   }
 

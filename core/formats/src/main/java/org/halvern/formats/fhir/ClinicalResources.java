@@ -79,6 +79,11 @@ record ClinicalResources(References references, Notation notation) {
     var facts = new Facts(resource, kind, dates(kind, resource, container), qualifier, entry);
     if (type.equals("Observation") && facts.dates.start == null) {
       entry.needs(NeededRows.REPORTS);
+    } else if (type.equals("Observation")
+        && !resource.has("effectiveDateTime")
+        && resource.equals(container)
+        && first(resource, EFFECTIVE.toArray(String[]::new)).isMissingNode()) {
+      entry.tag(Tags.WRITTEN_DATE, Tags.NONE); // It has its report's.
     }
     if (type.startsWith("Medication")) {
       JsonNode supply =

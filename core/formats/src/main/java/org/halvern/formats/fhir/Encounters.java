@@ -65,7 +65,10 @@ record Encounters(
       // Only a load to one site can have that site confirm that it has the whole stay.
       if (isDelta && !isDealt && from != null) {
         visit.admittedEarlier();
-        entry.needs(NeededRows.STAY, from.date());
+        entry.needs(NeededRows.STAY, from.date()).wardOf(whole, end);
+        if (end != null && end.date() > from.date()) {
+          entry.needs(NeededRows.STAY, end.date());
+        }
       } else {
         entry.needs(NeededRows.VISITS);
       }

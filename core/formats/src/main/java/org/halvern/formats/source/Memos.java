@@ -16,13 +16,15 @@ public final class Memos {
   /** The meaning of a row of which it only matters that it was there. */
   public static final String PRESENT = "yes";
 
-  private static final String TAG = "memo";
+  static final String TAG = "memo";
   private static final String LACKING = "lacking";
   private static final String JOINED = "joined.";
   private static final int DIGEST_CHARS = 8;
 
   /** Far past the events of any Encounter, so that counting them up never meets it. */
   private static final int JOINED_ORDINAL = 4095;
+
+  static final int WARD_ORDINAL = 4094;
 
   private Memos() {}
 
@@ -42,6 +44,15 @@ public final class Memos {
   /** Says that this patient was merged into another. */
   public static Event ofMerge(String patient) {
     return of("Patient", "merged " + patient, "", PRESENT);
+  }
+
+  /** Says that the patient has a death with no date, and events that may be at other sites. */
+  public static Event ofDealtDeath(String table, String patient) {
+    return memo(idOfDealtDeath(patient), table, "", PRESENT);
+  }
+
+  public static String idOfDealtDeath(String patient) {
+    return RowIds.ofResource("dealt death", patient, 0);
   }
 
   /** Says that a visit is one of several in a stay, which is named by the visit that admits. */
@@ -83,7 +94,7 @@ public final class Memos {
     return isOfLacking(memo) || meaningOf(memo).equals(NOTHING);
   }
 
-  private static Event memo(String id, String table, String versionId, String meaning) {
+  static Event memo(String id, String table, String versionId, String meaning) {
     var tags = ImmutableSortedMap.<String, String>naturalOrder();
     tags.put(Declared.TABLE_TAG, table).put(TAG, meaning);
     if (!ResourceVersions.tagOf(versionId).isEmpty()) {

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * Notices travel as events, and are never stored.
  */
 public enum Notice {
-  /** The time and local date that a death with no date would have in this load. */
-  AFTER_LAST_EVENT,
+  /** The last time and local date of the patient in a dealt load. */
+  LAST_EVENT,
   /** The load has the patient's death. */
   DEATH,
   /** Rows of the visit that its details name are dealt to another site. */

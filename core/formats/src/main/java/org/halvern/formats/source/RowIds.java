@@ -97,6 +97,11 @@ public final class RowIds {
     return id + BEFORE_FORMER + EventFields.importedId(origin, patient, code, time, value, unit);
   }
 
+  /** What all ids of one resource's events share. */
+  public static String resourceOf(String id) {
+    return id.substring(1, 1 + RESOURCE_CHARS);
+  }
+
   static String suffix(int ordinal) {
     String last = DIGITS.substring(ordinal % DIGITS.length(), ordinal % DIGITS.length() + 1);
     return ordinal < DIGITS.length() ? last : suffix(ordinal / DIGITS.length()) + last;

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Optional;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.dataset.Codes;
-import org.halvern.formats.dataset.StayTimes;
 import org.halvern.formats.source.Declared;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.Memos;
@@ -48,15 +47,16 @@ final class BatchComparison {
   private final Shared shared;
   private final LoadRequest request;
   private final NewestRows.Finder finder;
+  private final StoredResources resources;
   private String lastId = "";
   private String lastPatient = "";
-  private String lastResource = "";
-  private List<Row> rowsOfLastResource = List.of();
+  private int lastNumber;
 
   private BatchComparison(Shared shared, NewestRows.Finder finder) {
     this.shared = shared;
     this.request = shared.request;
     this.finder = finder;
+    resources = new StoredResources(shared, this);
   }
 
   static BatchComparison of(List<Event> events, Shared shared) {
@@ -90,7 +90,9 @@ final class BatchComparison {
     Event event = asStored(sent, ids.stored());
     if (Memos.isOfLacking(event)) {
       takeLacking(event);
-    } else if (!ids.resource().isEmpty() && !request.replaces() && !overtakes(event, ids)) {
+    } else if (!ids.resource().isEmpty()
+        && !request.replaces()
+        && !resources.overtakes(event, ids, sent.id())) {
       findings.outdated += event.deleted() ? 0 : 1;
     } else if (Memos.isMemo(event)) {
       findOwnId(event.id())
@@ -101,6 +103,7 @@ final class BatchComparison {
     } else if (event.deleted()) {
       takeResourceWithoutEvents(event, ids);
     } else if (isCorrected(ids.former())) {
+      noteStanding(event);
       findings.outranked++;
       finder.find(event.id()).filter(this::isOwn).ifPresent(shared.overtaken::add);
       if (!ids.resource().isEmpty()) {
@@ -108,7 +111,15 @@ final class BatchComparison {
         compare(placeholder(event, ResourceVersions.of(event)));
       }
     } else {
+      noteStanding(event);
       compare(event);
+    }
+  }
+
+  private void noteStanding(Event event) {
+    if (!shared.isFresh) {
+      findings.undatedDeaths.noteStanding(lastNumber, event);
+      findings.borrowedDates.noteStanding(event);
     }
   }
 
@@ -118,7 +129,7 @@ final class BatchComparison {
     // The load lacks this Patient, and so any link to another.
     if (need == NeededRows.BIRTH
         && request.order().kind() == LoadOrder.Kind.RESOURCES
-        && !replaces("Patient")) {
+        && !request.replaces("Patient")) {
       String memo = shared.ids.of(Memos.ofMerge(sent.patient()).id()).stored();
       if (finder.find(memo).isPresent()) {
         findings.omissions.noteMergedPatient();
@@ -132,8 +143,12 @@ final class BatchComparison {
       return;
     }
     switch (notice) {
-      case AFTER_LAST_EVENT -> findings.undatedDeaths.noteEarliest(patient, sent);
-      case DEATH -> findings.undatedDeaths.noteDeath(patient);
+      case LAST_EVENT -> findings.undatedDeaths.noteDealt(patient, sent);
+      case DEATH -> {
+        findings.undatedDeaths.noteDeath(patient);
+        findOwnId(shared.ids.of(Memos.idOfDealtDeath(sent.patient())).stored())
+            .ifPresent(shared.overtaken::add);
+      }
       case VISIT_ELSEWHERE ->
           findings.dependents.noteVisitElsewhere(patient, sent.details().visit());
       case STAY_ELSEWHERE -> findings.omissions.noteNewStay(patient, sent);
@@ -143,7 +158,7 @@ final class BatchComparison {
   /** A Medication's lack is stored, since it may come later without what referred to it. */
   private void takeLacking(Event memo) {
     boolean isKnown =
-        !replaces(Differences.tableOf(memo))
+        !request.replaces(Differences.tableOf(memo))
             && findOwnId(memo.id()).filter(row -> !Memos.isOfLacking(row.event())).isPresent();
     if (request.order().kind() == LoadOrder.Kind.TABLES) {
       if (isKnown) {
@@ -158,10 +173,6 @@ final class BatchComparison {
     return Memos.isMemo(old)
         && !Memos.meaningOf(old).equals(Memos.meaningOf(memo))
         && !(Memos.gaveNothing(old) && Memos.gaveNothing(memo));
-  }
-
-  private boolean replaces(String table) {
-    return request.replaces() && request.order().tables().contains(table);
   }
 
   private void compare(Event event) {
@@ -205,72 +216,9 @@ final class BatchComparison {
     findings.reliedOn.add(source.isEmpty() ? SourceNames.LEGACY : source);
   }
 
-  /** Whether the event's version of its resource takes the place of the stored one, if any. */
-  private boolean overtakes(Event event, StoredIds.Ids ids) {
-    if (shared.isFresh) {
-      return true;
-    }
-    List<Row> rows = rowsOf(ids.resource());
-    int version = ResourceVersions.of(event);
-    int storedVersion = versionOf(rows);
-    String subject = ResourceVersions.subjectOf(event);
-    String patient = subject.isEmpty() ? event.patient() : request.patient(subject);
-    for (Row row : rows) {
-      if (version <= storedVersion && !row.event().deleted() && !patient.isEmpty()) {
-        requireSamePatient(event, patient, row);
-      }
-    }
-    if (version > 0 && version < storedVersion) {
-      return false;
-    }
-    if (ids.isFirstOfResource()) {
-      rows.forEach(shared.overtaken::add);
-    }
-    if (Differences.tableOf(event).equals("Encounter")
-        && (ids.isFirstOfResource() || event.code().equals(Codes.STAY))) {
-      findOwnId(Memos.idOfJoinedVisit(ids.resource()))
-          .ifPresent(memo -> overtakeJoinedVisit(event, ids.resource(), memo, rows));
-    }
-    return true;
-  }
-
-  private void overtakeJoinedVisit(Event event, String resource, Row memo, List<Row> rows) {
-    shared.overtaken.add(memo);
-    findings.dependents.noteJoinedVisit(resource, memo.event());
-    if (event.code().equals(Codes.STAY)
-        && rows.stream()
-            .map(Row::event)
-            .filter(old -> old.code().equals(Codes.STAY) && old.patient().equals(event.patient()))
-            .anyMatch(old -> StayTimes.of(event).covers(StayTimes.of(old)))) {
-      keep(memo);
-      findings.dependents.noteWholeStay(resource);
-    }
-  }
-
-  private void requireSamePatient(Event event, String patient, Row row) {
-    String stored = row.event().patient();
-    String successor = request.order().successors().get(request.idOf(stored));
-    if (!stored.equals(patient)
-        && (successor == null || !request.patient(successor).equals(patient))) {
-      throw new Refusal(
-          Refusal.Kind.BAD_INPUT,
-          ("the source %s already has a %s with the id of one in this export, but of another"
-                  + " patient, and this one has no higher versionId. Ids are unique only within a"
-                  + " server: if this export is another server's, give it a name of its own with"
-                  + " --source NAME. If it is the same server's and whole, give --replace")
-              .formatted(request.name(), Differences.tableOf(event)));
-    }
-  }
-
   /** Leaves a row behind only where it has a version, which keeps an older export out. */
   private void takeResourceWithoutEvents(Event event, StoredIds.Ids ids) {
-    int version = ResourceVersions.of(event);
-    if (version == 0 && !request.replaces()) {
-      List<Row> rows = rowsOf(ids.resource());
-      int known = rows.stream().mapToInt(row -> ResourceVersions.of(row.event())).max().orElse(0);
-      boolean live = rows.stream().anyMatch(row -> !row.event().deleted());
-      version = live && known > 0 ? known + 1 : known;
-    }
+    int version = resources.versionWithoutEvents(event, ids);
     if (version > 1) {
       compare(placeholder(event, version));
     }
@@ -286,27 +234,7 @@ final class BatchComparison {
     return Event.retraction(event.id(), 1).with(details.withSource(event.details().source()));
   }
 
-  private static int versionOf(List<Row> rows) {
-    return rows.stream().mapToInt(row -> ResourceVersions.of(row.event())).reduce(1, Math::max);
-  }
-
-  private List<Row> rowsOf(String resource) {
-    if (!resource.equals(lastResource)) {
-      List<Row> rows = new ArrayList<>();
-      for (int ordinal = 0; ; ordinal++) {
-        Optional<Row> row = findOwnId(StoredIds.ofResource(resource, ordinal));
-        if (row.isEmpty()) {
-          break;
-        }
-        row.filter(this::isOwn).ifPresent(rows::add);
-      }
-      lastResource = resource;
-      rowsOfLastResource = rows;
-    }
-    return rowsOfLastResource;
-  }
-
-  private Optional<Row> findOwnId(String id) {
+  Optional<Row> findOwnId(String id) {
     return shared.isFresh ? Optional.empty() : finder.find(id);
   }
 
@@ -326,7 +254,7 @@ final class BatchComparison {
         : !emptied.isEmpty() && emptied.equals(stored.details().source());
   }
 
-  private void keep(Row row) {
+  void keep(Row row) {
     if (shared.kept.add(row) && !row.event().deleted()) {
       findings.keptByTable.addTo(Differences.tableOf(row.event()), 1);
     }
@@ -368,8 +296,8 @@ final class BatchComparison {
         throw new Refusal(Refusal.Kind.BAD_INPUT, "a patient's id is too long for --ids local");
       }
       // The first release knew no local ids, so its events are filed under the bare one.
-      for (String name : List.of(id, lastPatient)) {
-        int number = shared.patients.numberOf(name);
+      lastNumber = shared.patients.numberOf(lastPatient);
+      for (int number : new int[] {shared.patients.numberOf(id), lastNumber}) {
         if (number != PatientTable.ABSENT) {
           findings.patients.add(number);
         }

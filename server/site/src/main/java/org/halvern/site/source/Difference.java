@@ -98,10 +98,11 @@ public final class Difference implements Closeable {
               stored.new Marks());
       compare(load, shared, progress);
       legacyComparison = LegacyEvents.check(request, stored, findings);
-      shared.overtaken().forEachNotIn(shared.kept(), this::remove);
+      Consumer<Row> lose = row -> lose(row, shared.patients());
+      shared.overtaken().forEachNotIn(shared.kept(), lose);
       shared.kept().addAll(shared.overtaken());
       if (request.replaces()) {
-        scanRest(shared, inTables(), _ -> true, this::remove);
+        scanRest(shared, inTables(), _ -> true, lose);
         requireHalfOfEachTable();
       } else if (request.order().kind() == LoadOrder.Kind.TABLES
           && request.order().mode() == LoadOrder.Mode.UNSAID) {
@@ -111,7 +112,9 @@ public final class Difference implements Closeable {
         requireNothingOmitted(shared);
       }
       followMerges(shared);
-      followUndatedDeaths(shared);
+      if (request.isDataSet() && !shared.isFresh()) {
+        new DeathMoves(shared, findings.undatedDeaths, this).make();
+      }
     }
     added.finish();
     removed.finish();
@@ -237,43 +240,12 @@ public final class Difference implements Closeable {
 
   private void requireNothingOmitted(BatchComparison.Shared shared) {
     Omissions.Rest rest =
-        (table, patient, action) ->
-            scanRest(
-                shared,
-                notReplaced().and(details -> table.test(Differences.tableOf(details))),
-                patient,
-                row -> action.accept(row.event()));
+        (variant, patient, action) ->
+            scanStanding(shared, variant, patient, row -> action.accept(row.event()));
     findings.omissions.check(request, shared.patients(), rest);
     findings.dependents.check(request, shared.patients(), rest);
-  }
-
-  private void followUndatedDeaths(BatchComparison.Shared shared) {
-    UndatedDeaths deaths = findings.undatedDeaths;
-    if (deaths.isEmpty()) {
-      return;
-    }
-    scanRest(
-        shared,
-        notReplaced().and(UndatedDeaths::mayBeOne),
-        deaths::concerns,
-        row -> {
-          Event old = row.event();
-          int patient = shared.patients().numberOf(old.patient());
-          if (!UndatedDeaths.isDeath(old)) {
-            return;
-          } else if (!deaths.isToldAgain(patient)) {
-            replace(row, deaths.afterTheLoad(patient, old));
-          } else if (request.order().kind() == LoadOrder.Kind.TABLES) {
-            remove(row);
-          }
-        });
-  }
-
-  private void replace(Row row, Event event) {
-    if (!event.equals(row.event())) {
-      remove(row);
-      add(event);
-    }
+    findings.wards.check(request, rest);
+    findings.borrowedDates.check(request, rest);
   }
 
   /** Earlier loads filed events under records that have been merged into others since. */
@@ -284,15 +256,18 @@ public final class Difference implements Closeable {
         .filter(number -> number != PatientTable.ABSENT)
         .forEach(merged::add);
     if (!merged.isEmpty()) {
-      scanRest(shared, notReplaced(), merged::contains, this::moveToSuccessor);
+      scanRest(shared, notReplaced(), merged::contains, row -> moveToSuccessor(row, shared));
     }
   }
 
-  private void moveToSuccessor(Row row) {
+  private void moveToSuccessor(Row row, BatchComparison.Shared shared) {
     Event old = row.event();
     String successor = request.order().successors().get(request.idOf(old.patient()));
     if (successor != null && !old.deleted()) {
       remove(row);
+      shared.kept().add(row);
+      findings.undatedDeaths.noteStanding(
+          shared.patients().numberOf(request.patient(successor)), old);
       // The record that lives on has a birth and a sex of its own.
       add(
           old.code().startsWith(OF_THE_PERSON)
@@ -308,6 +283,15 @@ public final class Difference implements Closeable {
                   old.unit(),
                   old.details()));
     }
+  }
+
+  /** Passes on the source's rows that will stand beside the load's. */
+  void scanStanding(
+      BatchComparison.Shared shared,
+      Predicate<Details> details,
+      IntPredicate patient,
+      Consumer<Row> action) {
+    scanRest(shared, notReplaced().and(details), patient, action);
   }
 
   /** Passes on the source's rows that the load has neither kept nor overtaken. */
@@ -340,7 +324,7 @@ public final class Difference implements Closeable {
         : details -> tables.contains(Differences.tableOf(details));
   }
 
-  private void add(Event event) {
+  void add(Event event) {
     keepsAdded = keepsAdded || !early.test(event);
     if (keepsAdded) {
       write(added, event);
@@ -349,7 +333,17 @@ public final class Difference implements Closeable {
     addedPlaceholders += event.deleted() && request.isDataSet() ? 1 : 0;
   }
 
-  private void remove(Row row) {
+  /** Removes a row that others may have depended on. */
+  private void lose(Row row, PatientTable patients) {
+    remove(row);
+    Event event = row.event();
+    if (request.isDataSet() && !event.deleted()) {
+      findings.undatedDeaths.noteGone(patients.numberOf(event.patient()), event);
+      findings.borrowedDates.noteGone(event);
+    }
+  }
+
+  void remove(Row row) {
     Event event = row.event();
     write(removed, Event.retraction(event.id(), 1));
     removes = true;

@@ -31,6 +31,8 @@ final class Differences {
 
   final Omissions omissions = new Omissions();
   final Dependents dependents = new Dependents();
+  final Wards wards = new Wards();
+  final BorrowedDates borrowedDates = new BorrowedDates();
   final UndatedDeaths undatedDeaths = new UndatedDeaths();
 
   static String tableOf(Event event) {
@@ -51,6 +53,8 @@ final class Differences {
     patients.or(more.patients);
     omissions.add(more.omissions);
     dependents.add(more.dependents);
+    wards.add(more.wards);
+    borrowedDates.add(more.borrowedDates);
     undatedDeaths.add(more.undatedDeaths);
     reliedOn.addAll(more.reliedOn);
   }

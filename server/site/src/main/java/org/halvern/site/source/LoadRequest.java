@@ -75,6 +75,10 @@ public record LoadRequest(String site, String name, Source source, LoadOrder ord
     return order.mode() == Mode.REPLACE;
   }
 
+  boolean replaces(String table) {
+    return replaces() && order.tables().contains(table);
+  }
+
   /** Whether a replace covers the source's other tables too, whose patients would be misnamed. */
   boolean coversEveryTable() {
     return !isDataSet() || changesIds(source, order);

@@ -18,6 +18,7 @@ import org.halvern.formats.dataset.StayTimes;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.Memos;
 import org.halvern.formats.source.NeededRows;
+import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 import org.halvern.model.Times;
@@ -28,13 +29,16 @@ import org.halvern.storage.PatientTable;
  * parts never gives other events than loading the whole. For one thread at a time.
  */
 final class Omissions {
-  private static final Set<String> VISITS =
-      Set.of("Encounter", "visit_occurrence", "encounters", "data");
+  static final Set<String> VISITS = Set.of("Encounter", "visit_occurrence", "encounters", "data");
   private static final Set<String> PERSONS = Set.of("Patient", "person", "patients", "data");
 
   /** Passes on the source's stored rows that will stand beside the load's. */
   interface Rest {
-    void scan(Predicate<String> table, IntPredicate patient, Consumer<Event> action);
+    void scanWhere(Predicate<Details> variant, IntPredicate patient, Consumer<Event> action);
+
+    default void scan(Predicate<String> table, IntPredicate patient, Consumer<Event> action) {
+      scanWhere(details -> table.test(Differences.tableOf(details)), patient, action);
+    }
   }
 
   private final Set<NeededRows> ofAll = EnumSet.noneOf(NeededRows.class);
@@ -131,7 +135,10 @@ final class Omissions {
           }
         });
     if (!wardDates.isEmpty()) {
-      throw refusal(request, "has a ward whose stay is neither in it nor at the site", "Encounter");
+      throw refusal(
+          request,
+          "has a ward whose stay is neither in it nor at the site, or ends before the ward",
+          "Encounter");
     }
   }
 

@@ -1,6 +1,7 @@
 package org.halvern.site.source;
 
 import com.carrotsearch.hppc.IntLongHashMap;
+import java.util.Arrays;
 import java.util.Set;
 import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.dataset.DatesAlone;
@@ -8,19 +9,47 @@ import org.halvern.formats.dataset.Tags;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.model.Times;
+import org.halvern.storage.PatientTable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Keeps a stored death that had no date after all that its source knows of the patient. For one
- * thread at a time.
+ * Keeps a stored death that had no date right after all that its source knows of the patient, as
+ * events come and go. For one thread at a time.
  */
 final class UndatedDeaths {
   private static final Set<String> TABLES =
       Set.of("death", "person", "Patient", "patients", "data");
+  private static final long NEVER = Long.MIN_VALUE;
 
-  private final IntLongHashMap dates = new IntLongHashMap();
-  private final IntLongHashMap times = new IntLongHashMap();
+  /** For each patient, the last local date and the last time of some events. */
+  private static final class Last {
+    final IntLongHashMap dates = new IntLongHashMap();
+    final IntLongHashMap times = new IntLongHashMap();
+
+    void note(int patient, long date, long time) {
+      dates.put(patient, Math.max(date, date(patient)));
+      times.put(patient, Math.max(time, time(patient)));
+    }
+
+    void note(int patient, Event event) {
+      if (patient != PatientTable.ABSENT && !event.deleted() && !isDeath(event)) {
+        note(patient, DatesAlone.lastDateOf(event), event.time());
+      }
+    }
+
+    long date(int patient) {
+      return dates.getOrDefault(patient, NEVER);
+    }
+
+    long time(int patient) {
+      return times.getOrDefault(patient, NEVER);
+    }
+  }
+
+  private final Last standing = new Last();
+  private final Last gone = new Last();
   private final RoaringBitmap toldAgain = new RoaringBitmap();
+  private final RoaringBitmap dealt = new RoaringBitmap();
 
   /** A death whose stored date is not the written one had no sound date. */
   static boolean mayBeOne(Details details) {
@@ -33,27 +62,40 @@ final class UndatedDeaths {
     return row.code().equals(Codes.DEATH) || Differences.tableOf(row).equals("death");
   }
 
-  void noteEarliest(int patient, Event notice) {
-    dates.put(patient, dateOf(notice));
-    times.put(patient, notice.time());
+  /** An event that the source has after the load. */
+  void noteStanding(int patient, Event event) {
+    standing.note(patient, event);
+  }
+
+  /** The last of a dealt load's events, at whichever site. */
+  void noteDealt(int patient, Event notice) {
+    standing.note(patient, notice);
+    dealt.add(patient);
+  }
+
+  void noteGone(int patient, Event row) {
+    gone.note(patient, row);
   }
 
   void noteDeath(int patient) {
     toldAgain.add(patient);
   }
 
+  /** Adds what a batch has shown, which removes nothing. */
   void add(UndatedDeaths more) {
-    dates.putAll(more.dates);
-    times.putAll(more.times);
+    for (var date : more.standing.dates) {
+      standing.note(date.key, date.value, more.standing.time(date.key));
+    }
     toldAgain.or(more.toldAgain);
+    dealt.or(more.dealt);
   }
 
   boolean isEmpty() {
-    return dates.isEmpty() && toldAgain.isEmpty();
+    return standing.dates.isEmpty() && gone.dates.isEmpty() && toldAgain.isEmpty();
   }
 
   boolean concerns(int patient) {
-    return dates.containsKey(patient) || isToldAgain(patient);
+    return standing.dates.containsKey(patient) || losesLast(patient) || isToldAgain(patient);
   }
 
   /** Whether the load has the death too, which then takes the stored one's place. */
@@ -61,13 +103,32 @@ final class UndatedDeaths {
     return toldAgain.contains(patient);
   }
 
-  /** The death itself, if it need not move. */
-  Event afterTheLoad(int patient, Event death) {
-    long date = Math.max(dateOf(death), dates.get(patient));
-    return DatesAlone.movedTo(death, date, Math.max(death.time(), times.get(patient)));
+  boolean isDealt(int patient) {
+    return dealt.contains(patient);
   }
 
-  private static long dateOf(Event event) {
-    return Times.localDate(event.time(), event.details().dayShift());
+  /** Whether an event goes that is later than all which are noted as standing. */
+  boolean losesLast(int patient) {
+    return gone.date(patient) > standing.date(patient)
+        || gone.time(patient) > standing.time(patient);
+  }
+
+  int[] losingLast() {
+    return Arrays.stream(gone.dates.keys().toArray()).filter(this::losesLast).toArray();
+  }
+
+  /**
+   * The death itself, if it need not move.
+   *
+   * @param allAreNoted whether every event of the patient that stands has been noted
+   */
+  Event afterTheLoad(int patient, Event death, boolean allAreNoted) {
+    long date = Math.max(standing.date(patient), DatesAlone.recordedDateOf(death));
+    long time = Math.max(date, standing.time(patient)) + 1;
+    if (allAreNoted && date != NEVER) {
+      return DatesAlone.movedTo(death, date, time);
+    }
+    long ownDate = Times.localDate(death.time(), death.details().dayShift());
+    return DatesAlone.movedTo(death, Math.max(ownDate, date), Math.max(death.time(), time));
   }
 }

@@ -1,0 +1,45 @@
+package org.halvern.formats.source;
+
+import com.google.common.base.Splitter;
+import java.util.List;
+import org.halvern.formats.table.When;
+import org.halvern.model.Details;
+import org.halvern.model.Event;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A FHIR visit that gave no admission because it lies within another. It is stored as one of the
+ * {@link Memos}, since it may have no event at all.
+ *
+ * @param whole the other visit, as {@link RowIds#resourceOf} names it
+ */
+public record Ward(String whole, @Nullable When end) {
+  private static final String TYPE = "Encounter";
+  private static final String PREFIX = "ward ";
+
+  public static Event memo(String id, String versionId, String wholeId, @Nullable When end) {
+    String meaning = PREFIX + RowIds.resourceOf(RowIds.ofResource(TYPE, wholeId, 0));
+    if (end != null) {
+      meaning += " " + end.date() + (end.isTimed() ? " " + end.time() : "");
+    }
+    return Memos.memo(RowIds.ofResource(TYPE, id, Memos.WARD_ORDINAL), TYPE, versionId, meaning);
+  }
+
+  /** The stored id of the memo, for {@link StoredIds.Ids#resource}. */
+  public static String memoIdOf(String resource) {
+    return StoredIds.ofResource(resource, Memos.WARD_ORDINAL);
+  }
+
+  public static boolean isMemo(Details details) {
+    return details.tags().getOrDefault(Memos.TAG, "").startsWith(PREFIX);
+  }
+
+  public static Ward of(Event memo) {
+    List<String> words = Splitter.on(' ').splitToList(Memos.meaningOf(memo));
+    When end = words.size() < 3 ? null : When.day(Long.parseLong(words.get(2)));
+    if (end != null && words.size() > 3) {
+      end = new When(Long.parseLong(words.get(3)), end.date(), When.Precision.TIME);
+    }
+    return new Ward(words.get(1), end);
+  }
+}

@@ -18,7 +18,7 @@ from machine import NETWORK, Machine, hosts_of
 from settings import SETTINGS, SITE, Clock
 
 QUICK_CHECKS = {"--checks-per-shape": "1", "--check-answers": "20", "--check-patients": "5000", "--check-chronic": "8"}
-PROFILED = ("gateway-1", "ledger-", "site-01-", "site-30-1")
+PROFILED = ("gateway-", "ledger-1", "site-01-1", "site-15-1")
 # From its launch until the client asks its first query.
 CLIENT_START_SECONDS = 3
 SHAPE_ROW = re.compile(r"  [a-z][\w-]* +\d")
@@ -91,17 +91,23 @@ def main() -> None:
     parser.add_argument("host", help="this machine's name in the kit")
     parser.add_argument("work", type=Path, help="its folder for programs and data, which `start` makes")
     parser.add_argument("out", type=Path, help="its folder for results")
-    parser.add_argument("step", choices=["start", "load", "status", "stop", *SETTINGS])
+    parser.add_argument("step", choices=["start", "restart", "load", "status", "stop", *SETTINGS])
     parser.add_argument("--seconds", type=int, help="of the timed part, in place of the setting's own")
     parser.add_argument("--warm-up", type=int, default=5, help="seconds of writes before the timed part")
     parser.add_argument("--label", help="names the results, in place of the setting's name")
     parser.add_argument("--profile", action="store_true", help="records some nodes with JFR")
+    parser.add_argument("--at", type=float, default=0, help="waits until this Unix time, so that steps can be queued")
     options, words = parser.parse_known_args()
+    time.sleep(max(0, options.at - time.time()))
     machine = Machine(options.host, options.work.resolve())
     if options.step == "start":
         machine.start()
         if machine.is_client:
             print(machine.run("status", "net", "--wait", SERVING_SECONDS).splitlines()[-1])
+    elif options.step == "restart":
+        machine.stop()
+        if not machine.is_client:
+            machine.up()
     elif options.step == "load":
         load(machine)
     elif options.step == "status" and machine.is_client:

@@ -8,7 +8,6 @@ import json
 import math
 import shutil
 import subprocess
-import tarfile
 import tempfile
 import uuid
 from pathlib import Path
@@ -59,32 +58,28 @@ def lay_out(options: argparse.Namespace) -> list[dict[str, object]]:
     return nodes
 
 
-def write_network(kit: Path, options: argparse.Namespace) -> None:
+def write_network(kit: Path, launcher: Path, options: argparse.Namespace) -> None:
     nodes = lay_out(options)
     hosts = dict.fromkeys(node["host"] for node in nodes)
     lines = ["version: 1", f"cluster: {uuid.uuid4()}", "tls: true", "hosts:"]
     lines += ["- " + json.dumps({"name": h, "address": h, "bind": options.bind or h}) for h in hosts]
     lines += ["nodes:", *("- " + json.dumps(node) for node in nodes)]
-    (kit / "net").mkdir(mode=0o700)
+    (kit / "net").mkdir(mode=0o700, parents=True)
     (kit / "net/cluster.yaml").write_text("\n".join(lines) + "\n")
-    with tempfile.TemporaryDirectory() as unpacked, tarfile.open(kit / "nodes.tar.gz") as package:
-        package.extractall(unpacked)
-        bundle = ["bundle", "--dir", kit / "net", "--out", kit / "bundles"]
-        subprocess.run([f"{unpacked}/halvern/bin/halvern", *bundle], check=True, stdout=subprocess.DEVNULL)
+    bundle = ["bundle", "--dir", kit / "net", "--out", kit / "bundles"]
+    subprocess.run([launcher, *bundle], check=True, stdout=subprocess.DEVNULL)
     network = {"patients": options.patients, "client": options.client_host, "nodes": nodes}
     (kit / "network.json").write_text(json.dumps(network | {"shares": site_shares(options.sites)}))
 
 
-def write_programs(kit: Path, nodes_package: Path | None) -> None:
-    own = subprocess.check_output([HERE.parents[1] / "halvern", "package"], text=True).strip()
-    shutil.copy(own, kit / "client.tar.gz")
-    (kit / "nodes.tar.gz").unlink(missing_ok=True)
-    if nodes_package:
-        shutil.copy(nodes_package, kit / "nodes.tar.gz")
-    else:
-        (kit / "nodes.tar.gz").symlink_to("client.tar.gz")
-    for script in HERE.glob("*.py"):
-        shutil.copy(script, kit)
+def write_program(kit: Path, name: str, unpacked: Path) -> None:
+    """Libraries are nearly all of its size and seldom change, so they are kept apart."""
+    libraries = {jar.name for jar in unpacked.glob("lib/*.jar") if not jar.name.startswith("halvern-")}
+    shutil.copytree(unpacked, kit / "programs" / name, ignore=lambda _, names: libraries.intersection(names))
+    (kit / "libraries").mkdir(exist_ok=True)
+    for library in libraries:
+        if not (kit / "libraries" / library).exists():
+            shutil.copy(unpacked / "lib" / library, kit / "libraries")
 
 
 def main() -> None:
@@ -102,12 +97,18 @@ def main() -> None:
     options = parser.parse_args()
     if options.site_hosts and not (options.gateway_hosts and options.ledger_hosts and options.client_host):
         parser.error("a network needs hosts for sites, gateways, the ledger and the client")
-    if bool(options.site_hosts) == (options.kit / "net").exists():
+    if bool(options.site_hosts) == (options.kit / "network").exists():
         parser.error("give hosts for a new kit, and none for one that exists")
-    options.kit.mkdir(parents=True, exist_ok=True)
-    write_programs(options.kit, options.package)
-    if options.site_hosts:
-        write_network(options.kit, options)
+    own = subprocess.check_output([HERE.parents[1] / "halvern", "package"], text=True).strip()
+    shutil.rmtree(options.kit / "programs", ignore_errors=True)
+    with tempfile.TemporaryDirectory() as unpacked:
+        for name, package in {"client": own, "nodes": options.package or own}.items():
+            shutil.unpack_archive(package, Path(unpacked, name))
+            write_program(options.kit, name, Path(unpacked, name, "halvern"))
+        if options.site_hosts:
+            write_network(options.kit / "network", Path(unpacked, "nodes/halvern/bin/halvern"), options)
+    for script in HERE.glob("*.py"):
+        shutil.copy(script, options.kit / "programs")
 
 
 if __name__ == "__main__":

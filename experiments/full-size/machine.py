@@ -5,12 +5,11 @@ import os
 import shutil
 import signal
 import subprocess
-import tarfile
 from dataclasses import dataclass
 from pathlib import Path
 
-KIT = Path(__file__).resolve().parent
-NETWORK = json.loads((KIT / "network.json").read_text())
+KIT = Path(__file__).resolve().parents[1]
+NETWORK = json.loads((KIT / "network/network.json").read_text())
 
 
 def hosts_of(**fields: str) -> list[str]:
@@ -47,13 +46,13 @@ class Machine:
         """Installs the kit's program and starts the nodes, which are stopped first if they run."""
         first = not self.work.exists()
         if first:
-            shutil.copytree(KIT / "net", self.work / "net")
+            shutil.copytree(KIT / "network/net", self.work / "net")
             if not self.is_client:
-                shutil.copytree(KIT / "bundles" / self.name, self.work / "nodes")
+                shutil.copytree(KIT / "network/bundles" / self.name, self.work / "nodes")
         self.stop()
         shutil.rmtree(self.work / "halvern", ignore_errors=True)
-        with tarfile.open(KIT / ("client.tar.gz" if self.is_client else "nodes.tar.gz")) as package:
-            package.extractall(self.work)
+        shutil.copytree(KIT / "programs" / ("client" if self.is_client else "nodes"), self.work / "halvern")
+        shutil.copytree(KIT / "libraries", self.work / "halvern/lib", dirs_exist_ok=True)
         subprocess.run([self.work / "halvern/bin/halvern", "prepare"])
         if not self.is_client:
             self.up(*(["--bootstrap"] if first else []))

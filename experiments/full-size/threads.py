@@ -32,7 +32,9 @@ def seconds_so_far(pids: dict[str, int]) -> dict[tuple[str, str, str], float]:
             for task in (process / "task").iterdir():
                 with contextlib.suppress(OSError):
                     kind = re.sub(r"(?<![CG])[-#@ \d]*\d[-@\d]*", "", (task / "comm").read_text().strip())
-                    spent[role, kind, task.name] = int((task / "schedstat").read_text().split()[0]) / 1e9
+                    ran, waited = map(int, (task / "schedstat").read_text().split()[:2])
+                    spent[role, kind, task.name] = ran / 1e9
+                    spent[f"{role}-waiting-for-a-core", kind, task.name] = waited / 1e9
     return spent
 
 

@@ -88,6 +88,8 @@ public final class Merger {
   CompletableFuture<Findings> start(
       Setting setting, Assignment assignment, Consumer<Progress> progress) {
     Merging merging = new Merging(setting, flow.rounds(assignment, setting.patients(), progress));
+    merging.event.age = assignment.priority().ageNanos();
+    merging.event.part = assignment.part();
     THREADS.execute(() -> merging.run(setting.part(assignment)));
     return merging.findings;
   }
@@ -98,9 +100,14 @@ public final class Merger {
     private final MemoryBudget.Account memory = budget.open();
     private final CompletableFuture<Findings> findings = new CompletableFuture<>();
 
+    private final MergeEvent event = new MergeEvent();
+    private int roundsAsked;
+
     Merging(Setting setting, Rounds rounds) {
       this.setting = setting;
       this.rounds = rounds;
+      event.query = Long.hashCode(setting.salt());
+      event.begin();
     }
 
     void run(Part part) {
@@ -115,6 +122,7 @@ public final class Merger {
               System::nanoTime);
       try (memory) {
         findings.complete(merge.run(part));
+        event.commit();
       } catch (Throwable failure) {
         findings.completeExceptionally(Failures.unwrap(failure));
       }
@@ -125,6 +133,8 @@ public final class Merger {
       Scheduler.Job job = scheduler.job(rounds.priority(), findings::isDone);
       job.run(count, task);
       flow.waited(job.waitedNanos());
+      event.coreTime += job.spentNanos();
+      event.waitedForCores += job.waitedNanos();
     }
 
     @Override
@@ -134,6 +144,7 @@ public final class Merger {
       if (!charge(HEAP_PER_REQUEST_BYTE * bytes)) {
         throw new CancellationException();
       }
+      roundsAsked++;
       CompletableFuture<Map<String, Served>> round =
           rounds.ask(
               requests.keySet(),
@@ -146,6 +157,7 @@ public final class Merger {
 
     private CompletableFuture<Served> call(
         NodeConfig replica, Rounds.Call call, Slice request, Consumer<Progress> progress) {
+      SiteCallEvent traced = trace(replica, call, request);
       SummaryCall envelope =
           SummaryCall.newBuilder()
               .setSite(call.site())
@@ -169,15 +181,28 @@ public final class Merger {
                 int offered = SiteCalls.offeredBytes(note);
                 charge((long) HEAP_PER_REPLY_BYTE * offered);
                 progress.accept(
-                    offered == 0 ? new Progress.Working() : new Progress.Offer(offered, consent));
+                    offered == 0 ? new Progress.Working() : new Progress.Offer(offered, traced.timed(consent)));
               });
       return Futures.map(
           reply,
           served -> {
+            traced.commit(served);
             int size = served.getReply().size();
             charge(size > call.unaskedBytes() ? 0 : (long) HEAP_PER_REPLY_BYTE * size);
             return new Served(served);
           });
+    }
+
+    private SiteCallEvent trace(NodeConfig replica, Rounds.Call call, Slice request) {
+      SiteCallEvent traced = new SiteCallEvent();
+      traced.query = event.query;
+      traced.part = event.part;
+      traced.round = roundsAsked;
+      traced.heavy = call.priority().isHeavy();
+      traced.replica = replica.name();
+      traced.requestBytes = request.size();
+      traced.begin();
+      return traced;
     }
 
     /** A shortage here ends the part. It is no failure of the replica. */

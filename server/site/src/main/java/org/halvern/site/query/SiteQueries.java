@@ -127,6 +127,7 @@ public final class SiteQueries implements AutoCloseable {
             MICROSECONDS.toNanos(envelope.getAgeMicros()),
             MICROSECONDS.toNanos(envelope.getCostMicros()));
     Scheduler.Job job = scheduler.job(priority, () -> working.isCancelled(call));
+    long arrival = System.nanoTime();
     SiteVersion version = SiteCalls.decode(envelope.getVersion());
     try (StoreView view = open(version, Duration.ofMillis(envelope.getPatienceMillis()))) {
       working.add(call);
@@ -135,6 +136,8 @@ public final class SiteQueries implements AutoCloseable {
           .setReply(match(envelope.getRequest(), version, view, job))
           .setSpentMicros(NANOSECONDS.toMicros(job.spentNanos()))
           .setLeastMicros(NANOSECONDS.toMicros(System.nanoTime() - start - job.waitedNanos()))
+          .setOpeningMicros(NANOSECONDS.toMicros(start - arrival))
+          .setHeldMicros(NANOSECONDS.toMicros(System.nanoTime() - arrival))
           .build();
     } catch (CorruptStoreException e) {
       views.reportDamage(String.valueOf(e.getMessage()));

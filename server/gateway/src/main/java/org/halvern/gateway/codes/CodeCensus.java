@@ -23,9 +23,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Follows the totals that sites publish, and sums them over the network. Both are reused for a time
- * that grows with their cost: none to speak of on a small network, and five minutes for 60 sites of
- * 50,000 codes, unless much has changed.
+ * Follows the totals that sites publish, and sums them over the network. The sum is reused for a
+ * time that grows with their cost: none to speak of on a small network, and five minutes for 60
+ * sites of 50,000 codes, unless much has changed.
  */
 public final class CodeCensus implements KnownTotals, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CodeCensus.class);
@@ -92,7 +92,7 @@ public final class CodeCensus implements KnownTotals, AutoCloseable {
 
   /** It takes what there is once a site has had its time, and the sum as long again. */
   Count at(Snapshot snapshot, Duration patience) {
-    Set<String> missing = new TreeSet<>(published.renew(snapshot, reuse(), patience));
+    Set<String> missing = new TreeSet<>(published.renew(snapshot, patience));
     Deadline deadline = Deadline.after(patience);
     while (isOutdated() && !deadline.passed()) {
       sumAgain()

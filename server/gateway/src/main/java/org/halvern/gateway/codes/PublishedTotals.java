@@ -27,8 +27,8 @@ import org.halvern.node.summaries.SiteCalls;
 import org.halvern.node.summaries.StoredCodes;
 import org.halvern.node.summaries.Totals;
 import org.halvern.node.summaries.TotalsCall;
+import org.halvern.node.summaries.TotalsReuse;
 import org.halvern.node.summaries.TotalsWanted;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,14 +40,15 @@ final class PublishedTotals {
   /** A replica has this long before the next is asked too. */
   private static final Duration HEAD_START = Duration.ofSeconds(1);
 
-  /** Totals are renewed early once a site has changed one row for this many of its patients. */
-  private static final int PATIENTS_PER_CHANGE = 50;
-
   /** Bounds the replies in memory at once. */
   private static final int SITES_AT_ONCE = 8;
 
   /** What is on disk for a site. */
-  record Held(SiteVersion version, int codeCount, long sinceNanos) {}
+  record Held(TotalsReuse reuse, int codeCount) {
+    SiteVersion version() {
+      return reuse.listed();
+    }
+  }
 
   private record Fetch(CompletableFuture<Boolean> succeeded, long startNanos) {}
 
@@ -101,12 +102,11 @@ final class PublishedTotals {
   /**
    * Asks the sites that have changed, and returns those that have not answered.
    *
-   * @param reuse how long totals stand while a site has changed only a little
    * @param patience counted from when a site was asked, which may be before this call
    */
-  Set<String> renew(Snapshot snapshot, Duration reuse, Duration patience) {
+  Set<String> renew(Snapshot snapshot, Duration patience) {
     Set<String> silent = new TreeSet<>();
-    startDue(snapshot, reuse)
+    startDue(snapshot)
         .forEach(
             (site, fetch) -> {
               long left = fetch.startNanos + patience.toNanos() - System.nanoTime();
@@ -121,7 +121,7 @@ final class PublishedTotals {
     return silent;
   }
 
-  private synchronized Map<String, Fetch> startDue(Snapshot snapshot, Duration reuse) {
+  private synchronized Map<String, Fetch> startDue(Snapshot snapshot) {
     if (snapshot.sequence() >= newestSequence) {
       newestSequence = snapshot.sequence();
       for (String retired : Sets.difference(held().keySet(), snapshot.sites().keySet())) {
@@ -135,22 +135,13 @@ final class PublishedTotals {
         .sites()
         .forEach(
             (site, version) -> {
-              if (isDue(held.get(site), version, snapshot.sequence() == newestSequence, reuse)) {
+              Held known = held.get(site);
+              if (snapshot.sequence() == newestSequence
+                  && (known == null || !known.reuse.covers(version))) {
                 due.put(site, fetches.computeIfAbsent(site, _ -> start(site, version)));
               }
             });
     return due;
-  }
-
-  private static boolean isDue(
-      @Nullable Held held, SiteVersion version, boolean isNewest, Duration reuse) {
-    if (!isNewest || (held != null && held.version.equals(version))) {
-      return false;
-    }
-    return held == null
-        || System.nanoTime() - held.sinceNanos > reuse.toNanos()
-        || version.rowsChangedSince(held.version).orElse(Long.MAX_VALUE)
-            > version.patientCount() / PATIENTS_PER_CHANGE;
   }
 
   private Fetch start(String site, SiteVersion version) {
@@ -208,6 +199,8 @@ final class PublishedTotals {
     opened.invalidate(site);
     held.put(
         site,
-        new Held(SiteCalls.decode(totals.getVersion()), totals.getCodeCount(), System.nanoTime()));
+        new Held(
+            TotalsReuse.of(totals, Duration.ofMillis(totals.getReuseMillis())),
+            totals.getCodeCount()));
   }
 }

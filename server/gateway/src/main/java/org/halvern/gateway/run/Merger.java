@@ -181,7 +181,9 @@ public final class Merger {
                 int offered = SiteCalls.offeredBytes(note);
                 charge((long) HEAP_PER_REPLY_BYTE * offered);
                 progress.accept(
-                    offered == 0 ? new Progress.Working() : new Progress.Offer(offered, traced.timed(consent)));
+                    offered == 0
+                        ? new Progress.Working()
+                        : new Progress.Offer(offered, traced.timed(consent)));
               });
       return Futures.map(
           reply,

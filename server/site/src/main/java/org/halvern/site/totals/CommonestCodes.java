@@ -30,11 +30,6 @@ final class CommonestCodes {
     }
   }
 
-  /** Of all the codes that were offered. */
-  long events() {
-    return events;
-  }
-
   private void add(CodeUsage usage) {
     events += usage.events();
 
@@ -67,6 +62,7 @@ final class CommonestCodes {
             .build();
     return Totals.newBuilder()
         .setCodes(codes.toByteString())
+        .setEvents(events)
         .setCodeCount(kept.size())
         .setUnlistedPatients(unlistedPatients);
   }

@@ -1,0 +1,37 @@
+package org.halvern.node.summaries;
+
+import java.time.Duration;
+import org.halvern.model.SiteVersion;
+import org.halvern.node.Deadline;
+
+/**
+ * For how long a site's totals stand in for those of its later versions. The site and the gateways
+ * go by the same rule, so a gateway asks again only when it will get a new list.
+ */
+public record TotalsReuse(SiteVersion listed, long events, Deadline end) {
+  private static final Duration PER_CODE = Duration.ofMillis(1);
+  private static final Duration PER_EVENT = Duration.ofNanos(400);
+  private static final int EVENTS_PER_CHANGE = 10;
+
+  /** The time grows with the cost: 50 s for 50,000 codes, or for 125 million events. */
+  public static TotalsReuse ofNew(Totals totals) {
+    return of(
+        totals,
+        PER_CODE
+            .multipliedBy(totals.getCodeCount())
+            .plus(PER_EVENT.multipliedBy(totals.getEvents())));
+  }
+
+  public static TotalsReuse of(Totals totals, Duration left) {
+    return new TotalsReuse(
+        SiteCalls.decode(totals.getVersion()), totals.getEvents(), Deadline.after(left));
+  }
+
+  /** The reuse ends early if much has changed, as in a load. */
+  public boolean covers(SiteVersion version) {
+    return listed.equals(version)
+        || (!end.passed()
+            && version.rowsChangedSince(listed).orElse(Long.MAX_VALUE)
+                <= events / EVENTS_PER_CHANGE);
+  }
+}

@@ -78,13 +78,12 @@ final class DerivedSelection implements Timelines.Selection {
   @Override
   public void markPatients(int from, int to, long[] bits) {
     for (Part part : parts) {
-      long[] held = Bits.none(to);
-      part.stored.markPatients(from, to, held);
       if (part.keepsStarts() || (!part.derivation.written() && part.derivation.tests().isEmpty())) {
-        IntStream.range(from >>> 6, Math.ceilDiv(to, Long.SIZE))
-            .forEach(word -> bits[word] |= held[word]);
+        part.stored.markPatients(from, to, bits);
         continue;
       }
+      long[] held = Bits.none(to);
+      part.stored.markPatients(from, to, held);
       int[] holders = Bits.list(held, 0);
       int[] lanes = IntStream.range(0, Entries.MOST_LANES).toArray();
       for (int first = 0; first < holders.length; first += lanes.length) {

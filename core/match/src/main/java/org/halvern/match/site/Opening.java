@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Opening {
   private static final int SLICE_PATIENTS = 1 << 15;
 
-  private static final int SAMPLE_RUN = 256;
+  /** A sample has a patient of each range, on average, for so many of the site's. */
   private static final int SAMPLE_EVERY = 1 << 16;
 
   /**
@@ -203,10 +203,7 @@ final class Opening {
     return IntStream.iterate(0, from -> from < scope.sitePatients, from -> from + SAMPLE_EVERY)
         .flatMap(
             from ->
-                IntStream.of(
-                    Bits.list(
-                        scope.between(from, Math.min(from + SAMPLE_RUN, scope.sitePatients)),
-                        from)))
+                scope.first(scope.ranges, from, Math.min(from + SAMPLE_EVERY, scope.sitePatients)))
         .toArray();
   }
 
@@ -219,7 +216,7 @@ final class Opening {
       int[][] ordinals = holders.get(tracked);
       if (ordinals != null) {
         int selector = prepared.tracked.get(tracked);
-        long[] bits = Bits.and(selections.holders(selector, from, to), everyone);
+        long[] bits = selections.holders(selector, from, everyone);
         held.put(selector, bits);
         ordinals[slice] = Bits.list(bits, from);
       }

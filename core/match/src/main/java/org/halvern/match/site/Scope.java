@@ -1,7 +1,9 @@
 package org.halvern.match.site;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.halvern.match.wire.Bits;
 import org.halvern.match.wire.ByteSink;
 import org.halvern.match.wire.Sections;
@@ -43,6 +45,11 @@ final class Scope {
   long[] between(int from, int to) {
     return Bits.and(
         Bits.all(to - from), Arrays.copyOfRange(mask, from >>> 6, Math.ceilDiv(to, Long.SIZE)));
+  }
+
+  /** The first so many of those {@link #between} two ordinals. */
+  IntStream first(int most, int from, int to) {
+    return BitSet.valueOf(between(from, to)).stream().limit(most).map(at -> from + at);
   }
 
   /** Says more of a member of a set, given its slice and its place there. */

@@ -67,11 +67,10 @@ final class Selections {
   }
 
   /**
-   * Who has the selector, of the ordinals in one of {@link Opening}'s slices, counted from its
-   * first.
+   * Those of the wanted who have the selector. Both sets are of one of {@link Opening}'s slices,
+   * counted from its first ordinal.
    */
-  long[] holders(int selector, int from, int to) {
-    return shared.holders(
-        selector, from, to, sitePatients, bits -> of(selector, false).markPatients(from, to, bits));
+  long[] holders(int selector, int from, long[] wanted) {
+    return shared.holders(selector, from, wanted, sitePatients, () -> of(selector, false));
   }
 }

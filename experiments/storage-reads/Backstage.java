@@ -3,6 +3,7 @@ package org.halvern.storage;
 import com.github.benmanes.caffeine.cache.Cache;
 import java.lang.reflect.Field;
 import java.time.Duration;
+import org.halvern.storage.read.ReadCache;
 
 /** What the experiment needs of a store's insides. */
 public final class Backstage {

@@ -47,8 +47,9 @@ public final class Replay {
   /** Each query is run between a call of {@code begin} and one of {@code end}. */
   public static void run(String title, String[] args, Runnable begin, Runnable end) throws IOException {
     Path work = Files.createTempDirectory(Path.of(args[0]), "work");
-    var replay = new Replay(Trace.SITES.parallelStream().map(site -> EventStore.open(work.resolve(site), Path.of(args[0], site, "saved"), OPTIONS)).toList());
-    long rows = replay.stores.stream().mapToLong(store -> store.stats().rows()).sum();
+    var replay = new Replay(IntStream.range(0, Trace.SITES.size() * Trace.REPLICAS).parallel()
+        .mapToObj(at -> EventStore.open(work.resolve("store" + at), Path.of(args[0], Trace.SITES.get(at / Trace.REPLICAS), "saved"), OPTIONS)).toList());
+    long rows = replay.stores.stream().mapToLong(store -> store.stats().rows()).sum() / Trace.REPLICAS;
     List<Path> traces;
     try (Stream<Path> files = Files.list(Path.of(args[1]))) {
       traces = new ArrayList<>(files.filter(file -> file.getFileName().toString().matches("(.*_)?(" + args[2] + ")_.*")).sorted().toList());
@@ -82,8 +83,8 @@ public final class Replay {
       double[] mean = Arrays.stream(sum).map(value -> value / sum[BYTES + 1]).toArray();
       System.out.printf("%-24s %8.0f %8.0f %8.0f %8.0f %8.1f %8.1f %8.0f%n", label, total(mean), mean[OTHER], mean[MARK], mean[READ], mean[KEYS], mean[ASKED], mean[BYTES]);
     });
-    System.out.printf("%d segments, %.2f bytes a row in memory and %.2f on disk; checksum %x%n", replay.stores.stream().mapToInt(store -> store.stats().segments()).sum(),
-        replay.stores.stream().mapToDouble(store -> store.stats().queryBytes()).sum() / rows, replay.stores.stream().mapToDouble(store -> store.stats().diskBytes()).sum() / rows, replay.checksum);
+    System.out.printf("%d segments, %.2f bytes a row in memory and %.2f on disk; checksum %x%n", replay.stores.stream().mapToInt(store -> store.stats().segments()).sum() / Trace.REPLICAS,
+        replay.stores.stream().mapToDouble(store -> store.stats().queryBytes()).sum() / rows / Trace.REPLICAS, replay.stores.stream().mapToDouble(store -> store.stats().diskBytes()).sum() / rows / Trace.REPLICAS, replay.checksum);
     end.run();
     replay.stores.forEach(EventStore::close);
   }
@@ -178,6 +179,7 @@ public final class Replay {
         case EXISTENCE, EARLIEST -> first;
         case LATEST -> last;
         case BOTH_ENDS -> first || last;
+        case SOME -> false;
         case ALL -> true;
       };
       checksum = !needed ? checksum : 31 * checksum + (extent == Timelines.Extent.EXISTENCE ? Keys.lane(key) : key);

@@ -18,6 +18,8 @@ import org.halvern.model.query.Selector;
 public final class Trace {
   static final List<String> SITES = List.of("site-01", "site-02", "site-03");
 
+  static final int REPLICAS = 3;
+
   enum Call { VIEW, SELECTOR, SELECT, ESTIMATE, MARK, READ, HAS, UNITS, LATEST }
 
   public record Boxed(Selector selector) {}
@@ -56,11 +58,11 @@ public final class Trace {
     return selectors.get(selector);
   }
 
-  Timelines around(String site, Timelines view) {
+  Timelines around(String site, int replica, Timelines view) {
     if (!SITES.contains(site)) {
       return view;
     }
-    write(Call.VIEW, SITES.indexOf(site));
+    write(Call.VIEW, SITES.indexOf(site) * REPLICAS + replica);
     return new Timelines() {
       public Selection select(Selector selector) {
         write(Call.SELECT, numberOf(selector), 0);

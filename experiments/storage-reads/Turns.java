@@ -7,20 +7,20 @@ import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Runs several {@link Replay}s in one process, taking turns on each query, so that a busy machine slows them alike.
- * Arguments: the libraries' class path, the traces, a pattern of shapes, and for each "CLASSES STORES key=value...".
+ * Arguments: the libraries' class path, a pattern of shapes, and for each "CLASSES STORES TRACES key=value...".
  */
 public final class Turns {
   public static void main(String[] args) throws Exception {
     var turn = new ReentrantLock(true);
     List<Thread> threads = new ArrayList<>();
-    for (String variant : List.of(args).subList(3, args.length)) {
+    for (String variant : List.of(args).subList(2, args.length)) {
       String[] words = variant.split(" ");
       List<URL> path = new ArrayList<>();
       for (String entry : (words[0] + ":" + args[0]).split(":")) {
         path.add(Path.of(entry).toUri().toURL());
       }
       Class<?> replay = new URLClassLoader(path.toArray(URL[]::new), ClassLoader.getPlatformClassLoader()).loadClass("Replay");
-      List<String[]> settings = List.of(words).subList(2, words.length).stream().map(word -> word.split("=")).toList();
+      List<String[]> settings = List.of(words).subList(3, words.length).stream().map(word -> word.split("=")).toList();
       Runnable begin = () -> {
         turn.lock();
         settings.forEach(setting -> System.setProperty(setting[0], setting[1]));
@@ -31,7 +31,7 @@ public final class Turns {
       };
       threads.add(Thread.ofPlatform().start(() -> {
         try {
-          replay.getMethod("run", String.class, String[].class, Runnable.class, Runnable.class).invoke(null, variant, new String[] {words[1], args[1], args[2]}, begin, end);
+          replay.getMethod("run", String.class, String[].class, Runnable.class, Runnable.class).invoke(null, variant, new String[] {words[1], words[2], args[1]}, begin, end);
         } catch (ReflectiveOperationException e) {
           e.printStackTrace();
           System.exit(1);

@@ -54,7 +54,7 @@ public final class Rehearsal {
 
   private static void rehearse(ClusterDirectory directory)
       throws IOException, GeneralSecurityException {
-    // With TLS, whose classes are nearly a superset, and with which commands need no pid files.
+    // Uses TLS, which loads nearly every class that a plain cluster does, and needs no pid files.
     ClusterConfig config =
         LoopbackLayout.of(null, Set.of()).cluster(new Layout.Shape(SITES, 2, 1, 1), true);
     directory.writeConfig(config);

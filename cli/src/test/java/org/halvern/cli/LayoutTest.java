@@ -48,8 +48,8 @@ class LayoutTest {
       --sites=a --hosts=x=db,y=DB,z --ledger-hosts=h1,h2,h3      | site a would have 2 of its 3 nodes on db
       --sites=north,south --hosts=n1,n2,n3,n4,s1,s2,s3           | cannot be divided evenly
       """)
-  void aRiskyOrAmbiguousLayoutIsRefused(String options, String complaint) {
-    assertThat(layOut(options).expect(ExitCode.BAD_INPUT).err()).contains(complaint);
+  void aRiskyOrAmbiguousLayoutIsRefused(String options, String message) {
+    assertThat(layOut(options).expect(ExitCode.BAD_INPUT).err()).contains(message);
     assertThat(folder.resolve("cluster.yaml")).doesNotExist();
   }
 

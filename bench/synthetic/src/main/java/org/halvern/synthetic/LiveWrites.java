@@ -38,7 +38,7 @@ public final class LiveWrites {
   }
 
   /** The only other patient whose timeline a write about this one can change. */
-  public static int namesake(int patient) {
+  public static int mistakenFor(int patient) {
     return patient ^ 1;
   }
 
@@ -108,9 +108,9 @@ public final class LiveWrites {
       List<Event> moved = refile(wrong, revision, population.name(patient.index));
       return ImmutableMap.of(site, retractions, population.sites().get(rightSite), moved);
     }
-    if (percent < 10 && namesake(patient.index) < population.patients()) {
+    if (percent < 10 && mistakenFor(patient.index) < population.patients()) {
       return ImmutableMap.of(
-          site, refile(wrong, revision, population.name(namesake(patient.index))));
+          site, refile(wrong, revision, population.name(mistakenFor(patient.index))));
     }
     if (percent < 35) {
       return ImmutableMap.of(site, retractions);

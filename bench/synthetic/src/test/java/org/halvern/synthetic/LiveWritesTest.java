@@ -37,7 +37,7 @@ class LiveWritesTest {
                       .isIn(
                           "",
                           population.name(subject),
-                          population.name(LiveWrites.namesake(subject)));
+                          population.name(LiveWrites.mistakenFor(subject)));
                 }
               });
       corrections += write.parts().values().iterator().next().getFirst().revision() > 1 ? 1 : 0;

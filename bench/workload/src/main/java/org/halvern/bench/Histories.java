@@ -33,7 +33,7 @@ public final class Histories {
       LiveWrites stream = manifest.stream(run);
       for (long number = run.first(); number < run.end(); number++) {
         int subject = stream.subject(number);
-        for (int patient : new int[] {subject, LiveWrites.namesake(subject)}) {
+        for (int patient : new int[] {subject, LiveWrites.mistakenFor(subject)}) {
           if (wanted.test(patient)) {
             writesByPatient.put(patient, new Sent(stream, number));
           }

@@ -32,7 +32,7 @@ final class Writer {
 
   private static final int MOST_RESENT_AT_ONCE = 512;
   private static final int RESERVED_SECONDS = 2;
-  private static final Duration PATIENCE = Duration.ofSeconds(20);
+  private static final Duration RETRY_TIME = Duration.ofSeconds(20);
   private static final Duration PART_POLL = Duration.ofMillis(10);
 
   private final HalvernClient client;
@@ -97,7 +97,7 @@ final class Writer {
     stopping = true;
     scheduler.close();
     senders.shutdown();
-    if (!senders.awaitTermination(PATIENCE.toNanos(), TimeUnit.NANOSECONDS)) {
+    if (!senders.awaitTermination(RETRY_TIME.toNanos(), TimeUnit.NANOSECONDS)) {
       senders.shutdownNow();
     }
     senders.close();
@@ -176,7 +176,7 @@ final class Writer {
   /** One acknowledged part is enough, since every snapshot holds all parts or none. */
   private Map<String, Long> sendParts(Write write) throws InterruptedException {
     Correction correction = new Correction(write.id(), List.copyOf(write.parts().keySet()));
-    long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+    long deadlineNanos = System.nanoTime() + RETRY_TIME.toNanos();
     while (System.nanoTime() - deadlineNanos < 0) {
       for (var part : write.parts().entrySet()) {
         String site = part.getKey();
@@ -193,7 +193,7 @@ final class Writer {
   private <T> T call(String site, Supplier<T> request) throws InterruptedException {
     int mostOpen = Math.clamp(MOST_OPEN / before.sites().size(), 1, MOST_OPEN_PER_SITE);
     Semaphore open = openBySite.computeIfAbsent(site, _ -> new Semaphore(mostOpen, true));
-    if (!open.tryAcquire(PATIENCE.toNanos(), TimeUnit.NANOSECONDS)) {
+    if (!open.tryAcquire(RETRY_TIME.toNanos(), TimeUnit.NANOSECONDS)) {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "site " + site + " has too many writes open");
     }
     try {

@@ -41,7 +41,7 @@ public final class RebuildLedgerCommand extends LedgerCommand {
   private static final Duration POLL = Duration.ofMillis(200);
 
   /** How long to wait for the remaining sites once none has made progress. */
-  private static final Duration SITE_PATIENCE = Duration.ofSeconds(20);
+  private static final Duration MOST_WAIT_WITHOUT_PROGRESS = Duration.ofSeconds(20);
 
   @Mixin private final NodeSelection selection = new NodeSelection();
 
@@ -131,7 +131,7 @@ public final class RebuildLedgerCommand extends LedgerCommand {
 
   /** Waits while running sites report, and returns those that the ledger still lacks. */
   private Set<String> awaitSites(Inspector inspector) throws IOException, InterruptedException {
-    Deadline patience = Deadline.after(SITE_PATIENCE);
+    Deadline patience = Deadline.after(MOST_WAIT_WITHOUT_PROGRESS);
     JsonNode last = null;
     while (true) {
       JsonNode ledger = admin("GET", null, "ledger");
@@ -139,7 +139,7 @@ public final class RebuildLedgerCommand extends LedgerCommand {
       ledger.path("missingSites").fieldNames().forEachRemaining(missing::add);
       if (!ledger.path("missingSites").equals(last)) {
         last = ledger.path("missingSites");
-        patience = Deadline.after(SITE_PATIENCE);
+        patience = Deadline.after(MOST_WAIT_WITHOUT_PROGRESS);
       }
       if (patience.passed() || missing.stream().noneMatch(site -> mostAnswer(inspector, site))) {
         return missing;

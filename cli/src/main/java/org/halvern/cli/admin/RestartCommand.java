@@ -71,7 +71,8 @@ public final class RestartCommand extends HalvernCommand {
     }
   }
 
-  private static void awaitGroup(Inspector inspector, NodeConfig node, Duration limit, String fate)
+  private static void awaitGroup(
+      Inspector inspector, NodeConfig node, Duration limit, String consequence)
       throws InterruptedException {
     ClusterHealth health =
         inspector.await(groupOf(inspector.config(), node), ClusterHealth::isWhole, limit);
@@ -81,7 +82,7 @@ public final class RestartCommand extends HalvernCommand {
           "stopping here: %s %s, and not all of %s serves:%n  %s"
               .formatted(
                   node.name(),
-                  fate,
+                  consequence,
                   node.group(),
                   String.join(System.lineSeparator() + "  ", health.problems())));
     }

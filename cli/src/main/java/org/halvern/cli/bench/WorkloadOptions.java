@@ -112,9 +112,9 @@ public final class WorkloadOptions {
   }
 
   /** Refuses the command line unless the condition holds. */
-  public static void require(boolean condition, String complaint) {
+  public static void require(boolean condition, String message) {
     if (!condition) {
-      throw new Refusal(Refusal.Kind.BAD_INPUT, complaint);
+      throw new Refusal(Refusal.Kind.BAD_INPUT, message);
     }
   }
 

@@ -25,7 +25,7 @@ public record ClusterHealth(List<NodeReport> reports) {
   /** Whether there are outages, and only an admin can end any of them. */
   boolean awaitsAdmin() {
     List<GroupHealth> failing = groups().stream().filter(group -> !group.serves()).toList();
-    // One group's outage shows in others too, so those that may be its cause decide.
+    // One group's outage makes others fail too, so only groups that may be the cause are judged.
     Role suspect = isLedgerOut() ? Role.LEDGER : Role.SITE;
     List<GroupHealth> causes = failing.stream().filter(group -> group.role() == suspect).toList();
     return !failing.isEmpty()

@@ -84,7 +84,7 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
             "-XX:TrimNativeHeapInterval=30000",
             // Writing counters to a mapped file stalls collections when the disk is busy.
             "-XX:+PerfDisableSharedMem",
-            // A dead replica is passed over at once; one that limps is waited for.
+            // Gateways skip a dead replica at once, but wait for one that is short of memory.
             "-XX:+ExitOnOutOfMemoryError",
             // Mapped where it was made, the class cache is shared by all nodes, not copied by each.
             "-XX:+UnlockDiagnosticVMOptions",

@@ -13,7 +13,7 @@ import org.halvern.node.config.ClusterDirectory;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** Which cluster a command is for, and as whom it speaks. */
+/** Which cluster a command is for, and with which token. */
 public final class ClusterOptions {
   private static final String TOKEN_VARIABLE = "HALVERN_TOKEN";
   private static final int MAX_TOKEN_FILE_BYTES = 4096;

@@ -25,13 +25,13 @@ public final class ProgressDisplay implements AutoCloseable {
   private static final int WIDTH = 79;
 
   private final LongAdder done = new LongAdder();
-  private final Thread painter;
+  private final Thread drawer;
   private String shown = "";
 
   private ProgressDisplay(
       PrintWriter err, String task, long total, Consumer<ProgressBarBuilder> unit) {
-    painter = Thread.ofPlatform().daemon().unstarted(() -> paint(err, task, total, unit));
-    painter.start();
+    drawer = Thread.ofPlatform().daemon().unstarted(() -> paint(err, task, total, unit));
+    drawer.start();
   }
 
   /** Counts things, such as nodes or events. */
@@ -84,7 +84,7 @@ public final class ProgressDisplay implements AutoCloseable {
 
   @Override
   public void close() {
-    painter.interrupt();
-    Uninterruptibles.joinUninterruptibly(painter);
+    drawer.interrupt();
+    Uninterruptibles.joinUninterruptibly(drawer);
   }
 }

@@ -77,7 +77,9 @@ record EventFileLoad(
     return copy;
   }
 
-  /** From the content, so that a second try has the same name and a file's own says nothing. */
+  /**
+   * Made from the content, so that a retry gets the same name and the file's name is not stored.
+   */
   private static String nameOf(Path file) throws IOException {
     String hash = MoreFiles.asByteSource(file).hash(Hashing.murmur3_128()).toString();
     return "file-" + hash.substring(0, NAME_HEX_DIGITS);

@@ -15,7 +15,7 @@ import org.halvern.model.Refusal;
  * which arrives late cannot undo a later one.
  */
 public record SiteSource(HalvernClient client, String site, String name) {
-  /** An attempt is lost only to another that succeeded, so this many may run side by side. */
+  /** An attempt fails only if another load succeeded, so this many loads may run at once. */
   private static final int MAX_ATTEMPTS = 32;
 
   /**

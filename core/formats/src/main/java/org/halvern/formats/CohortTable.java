@@ -48,13 +48,13 @@ public sealed interface CohortTable {
     @Override
     public List<String> row(String patient, long indexTime, long indexDate) {
       return List.of(
-          inert(patient), EventTimes.formatDate(indexDate), EventTimes.format(indexTime));
+          escapeFormula(patient), EventTimes.formatDate(indexDate), EventTimes.format(indexTime));
     }
 
     @Override
     public List<String> row(String patient, Period period) {
       return List.of(
-          inert(patient),
+          escapeFormula(patient),
           EventTimes.formatDate(period.startDate()),
           period.isOpen() ? "" : EventTimes.formatDate(period.endDate()),
           EventTimes.format(period.start()),
@@ -62,7 +62,7 @@ public sealed interface CohortTable {
     }
 
     /** A leading space stops the formula. Pseudonyms are trimmed, so no other has that name. */
-    private static String inert(String patient) {
+    private static String escapeFormula(String patient) {
       return CellText.startsFormula(patient) ? " " + patient : patient;
     }
   }

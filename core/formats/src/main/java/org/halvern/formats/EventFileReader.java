@@ -157,7 +157,7 @@ public final class EventFileReader implements EventSource {
     return isOrdinary(cell) ? cell : cleaned(field, cell);
   }
 
-  /** One pass that most cells survive, and that spares them all of {@link #cleaned}. */
+  /** A quick test that most cells pass, and then skip {@link #cleaned}. */
   private static boolean isOrdinary(String cell) {
     boolean ordinary = cell.length() > CellText.LONGEST_WORD;
     for (int i = 0; i < cell.length(); i++) {

@@ -41,7 +41,7 @@ public final class EventFileWriter implements EventSink, Closeable {
       String[] cells = new String[FIELDS.length];
       for (int at = 0; at < cells.length; at++) {
         String text = FIELDS[at].textOf(event);
-        cells[at] = FIELDS[at].isText() ? inert(text) : text;
+        cells[at] = FIELDS[at].isText() ? keptLiteral(text) : text;
       }
       csv.writeRecord(cells);
     } catch (UncheckedIOException e) {
@@ -58,7 +58,7 @@ public final class EventFileWriter implements EventSink, Closeable {
    * A leading space stops a spreadsheet from running the text, and {@link EventFileReader} from
    * taking it for anything but itself. Loading trims it off again.
    */
-  private static String inert(String text) {
+  private static String keptLiteral(String text) {
     boolean misread =
         !text.isEmpty()
             && (CellText.startsFormula(text)

@@ -10,9 +10,7 @@ import java.util.Set;
 import org.halvern.model.query.Measure;
 import org.jspecify.annotations.Nullable;
 
-/**
- * An OMOP row as OHDSI's tools read it, had back from the tags that the loader gives its events.
- */
+/** An OMOP row as OHDSI's tools read it, rebuilt from the tags that the loader gives its events. */
 public final class AsWritten {
   public static final String TABLE = "table";
   public static final String COLUMN = "column";

@@ -88,7 +88,7 @@ public interface Timelines {
       return new PlainRow(event, visit);
     }
 
-    /** One that lasts. */
+    /** A copy that stays valid after the reader moves on. */
     default Row copy() {
       return of(event(), visit());
     }
@@ -101,7 +101,7 @@ public interface Timelines {
     EARLIEST,
     LATEST,
     BOTH_ENDS,
-    /** A few true ones, from the start of a history, in the hope that they hold a match. */
+    /** A few real instants from the start of a history, which may be enough for a match. */
     SOME,
     ALL
   }

@@ -34,7 +34,7 @@ final class CompactionPolicy {
   /** At 12 bytes each, kills may take a twelfth of the heap. */
   private static final long MAX_KILLS_ON_HEAP = Runtime.getRuntime().maxMemory() / 144;
 
-  private static final Duration SHORT_LULL = Duration.ofSeconds(5);
+  private static final Duration SHORT_IDLE_TIME = Duration.ofSeconds(5);
   private static final long ROWS_MERGED_PER_SECOND = 2_000_000;
 
   private final int segmentRows;
@@ -48,11 +48,15 @@ final class CompactionPolicy {
   }
 
   /** The most useful rewrite, if any, given how long ago a bulk load was last seen. */
-  Optional<List<Layer>> next(List<Layer> segments, Duration lull) {
+  Optional<List<Layer>> next(List<Layer> segments, Duration idleTime) {
     List<Layer> base = Overlap.base(segments);
     return fullTier(Overlap.without(segments, base))
         .or(() -> smallNeighbours(base))
-        .or(() -> lull.compareTo(SHORT_LULL) < 0 ? Optional.empty() : overlapping(segments, lull))
+        .or(
+            () ->
+                idleTime.compareTo(SHORT_IDLE_TIME) < 0
+                    ? Optional.empty()
+                    : overlapping(segments, idleTime))
         .or(() -> mostKilled(segments).map(List::of));
   }
 
@@ -120,8 +124,8 @@ final class CompactionPolicy {
    * During a run of loads, overlap is merged only when it has doubled the rows. Less is merged once
    * the lull has lasted as long as the merge would, since the next load could undo the work.
    */
-  private Optional<List<Layer>> overlapping(List<Layer> segments, Duration lull) {
-    long mostRows = lull.minus(SHORT_LULL).toSeconds() * ROWS_MERGED_PER_SECOND;
+  private Optional<List<Layer>> overlapping(List<Layer> segments, Duration idleTime) {
+    long mostRows = idleTime.minus(SHORT_IDLE_TIME).toSeconds() * ROWS_MERGED_PER_SECOND;
     return Overlap.groups(segments).stream()
         .filter(group -> rowsOf(group) >= 2 * rowsOf(Overlap.base(group)) && !areSiblings(group))
         .findFirst()

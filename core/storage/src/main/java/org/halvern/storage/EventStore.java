@@ -145,9 +145,9 @@ public final class EventStore implements AutoCloseable {
   /** Likewise, for a load that removes rows first. */
   public PreparedBulk prepare(Path bulkFolder, Removal removal) {
     maintenance.noteBulkLoad();
-    var victims = new PreparedRemoval(removal, patients);
+    var removedRows = new PreparedRemoval(removal, patients);
     return new PreparedBulk(
-        bulkFolder, victims, folder, head, idGroups, pendingSegments, maintenance);
+        bulkFolder, removedRows, folder, head, idGroups, pendingSegments, maintenance);
   }
 
   /**

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class LiveBatch {
   private record Revision(String id, long number) {}
 
-  private record Admitted(Event event, Content content, LongArrayList killers) {}
+  private record Admitted(Event event, Content content, LongArrayList killStamps) {}
 
   private final StoreState state;
   private final RevisionRules admission;
@@ -61,9 +61,9 @@ final class LiveBatch {
         return event;
       }
       if (verdict == RevisionRules.Verdict.NEW && highest.remove(event.id(), event.revision())) {
-        var killers = new LongArrayList(0);
-        admission.supersede(event.revision(), state.stamp(), killers::add);
-        admitted.add(new Admitted(event, content, killers));
+        var killStamps = new LongArrayList(0);
+        admission.supersede(event.revision(), state.stamp(), killStamps::add);
+        admitted.add(new Admitted(event, content, killStamps));
       }
     }
     return null;
@@ -80,8 +80,8 @@ final class LiveBatch {
     Tail tail = open.tail();
     for (Admitted row : admitted) {
       int number = tail.append(row.event.id(), row.event.revision(), state.stamp(), row.content);
-      for (long killer : row.killers.toArray()) {
-        admission.kill(tail, number, killer);
+      for (long killStamp : row.killStamps.toArray()) {
+        admission.kill(tail, number, killStamp);
       }
     }
     var grown = new Layer(tail, open.rows() + admitted.size(), open.kills());

@@ -63,7 +63,7 @@ final class Maintenance implements Compactor.Disk, AutoCloseable {
     if (options.background()) {
       repeat(this::groupIds, Duration.ZERO);
       repeat(this::flush, TICK);
-      repeat(this::patrol, TICK);
+      repeat(this::verifyTouchedFiles, TICK);
       repeat(this::compactAsNeeded, TICK);
     }
   }
@@ -126,7 +126,7 @@ final class Maintenance implements Compactor.Disk, AutoCloseable {
   }
 
   /** Verifies the files that something has written to, so that a repair starts at once. */
-  void patrol() {
+  void verifyTouchedFiles() {
     try (StoreHead.Pin pin = head.pin()) {
       pin.state.segmentFiles().forEach(segment -> head.watch(segment.file::verifyIfTouched));
     }
@@ -146,8 +146,8 @@ final class Maintenance implements Compactor.Disk, AutoCloseable {
   /**
    * Does the rewrite that the policy asks for after such a lull, and says whether there was one.
    */
-  boolean compactOnce(Duration lull) {
-    return rewriteAll(segments -> policy.next(segments, lull).stream().toList());
+  boolean compactOnce(Duration idleTime) {
+    return rewriteAll(segments -> policy.next(segments, idleTime).stream().toList());
   }
 
   private void compactAsNeeded() {

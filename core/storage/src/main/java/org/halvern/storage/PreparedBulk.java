@@ -64,7 +64,7 @@ public final class PreparedBulk implements AutoCloseable {
         comparedAt = pin.state.stamp();
         comparedWith = sourcesOf(pin.state);
         removal.search(pin.state, groups);
-        StoreState cleared = kill(pin.state, removal.victimsAfter(pin.state), NOT_YET);
+        StoreState cleared = kill(pin.state, removal.rowsRemovedAfter(pin.state), NOT_YET);
         for (PreparedChunk chunk : chunks) {
           chunk.compareWith(cleared, earlier, groups);
         }
@@ -85,13 +85,13 @@ public final class PreparedBulk implements AutoCloseable {
       throw new IllegalStateException("this bulk load was already adopted or closed");
     }
     StoreState before = head.state().at(stamp);
-    Map<RowSource, RoaringBitmap> victims = removal.victimsAfter(before);
-    victims.values().removeIf(RoaringBitmap::isEmpty);
-    if (head.lastRemoval > comparedAt || !victims.isEmpty()) {
+    Map<RowSource, RoaringBitmap> removedRows = removal.rowsRemovedAfter(before);
+    removedRows.values().removeIf(RoaringBitmap::isEmpty);
+    if (head.lastRemoval > comparedAt || !removedRows.isEmpty()) {
       chunks.forEach(PreparedChunk::suspectStale);
     }
-    long removed = eventsAmong(victims, before);
-    StoreState state = kill(before, victims, stamp);
+    long removed = eventsAmong(removedRows, before);
+    StoreState state = kill(before, removedRows, stamp);
     chunks.forEach(chunk -> patients.load(folder, chunk.files.patients()));
     spent = true;
     List<Segment> changed =
@@ -110,17 +110,17 @@ public final class PreparedBulk implements AutoCloseable {
     long stored = 0;
     List<Layer> added = new ArrayList<>();
     for (PreparedChunk chunk : chunks) {
-      RoaringBitmap stillborn = chunk.stillborn();
-      int newRows = chunk.segment.rows - stillborn.getCardinality();
+      RoaringBitmap neverLive = chunk.neverLive();
+      int newRows = chunk.segment.rows - neverLive.getCardinality();
       if (newRows > 0 && chunk.segment.tryRetain()) {
         chunk.segment.adoptAt(stamp);
-        added.add(Layer.of(chunk.segment, Kills.NONE.with(stamp, stillborn)));
+        added.add(Layer.of(chunk.segment, Kills.NONE.with(stamp, neverLive)));
         stored += newRows;
       }
     }
     StoreState killed = stored == 0 ? state : state.mapLayers(layer -> supersede(layer, stamp));
     head.publish(killed.plusSegments(added).mapLayers(admission::addKills));
-    if (!victims.isEmpty()) {
+    if (!removedRows.isEmpty()) {
       head.lastRemoval = stamp;
     }
     return new BatchOutcome.Applied(stored, removed);
@@ -165,9 +165,9 @@ public final class PreparedBulk implements AutoCloseable {
   }
 
   private Layer supersede(Layer layer, long stamp) {
-    var victims = new RoaringBitmap();
-    chunks.forEach(chunk -> victims.or(chunk.victimsIn(layer.source())));
-    return layer.with(layer.kills().with(stamp, victims));
+    var removedRows = new RoaringBitmap();
+    chunks.forEach(chunk -> removedRows.or(chunk.rowsRemovedIn(layer.source())));
+    return layer.with(layer.kills().with(stamp, removedRows));
   }
 
   private static Set<RowSource> sourcesOf(StoreState state) {

@@ -19,7 +19,7 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class PreparedChunk {
   /** Rows of a stored segment that this chunk supersedes, and the rows that do so. */
-  private record Superseded(RoaringBitmap victims, RoaringBitmap successors) {}
+  private record Superseded(RoaringBitmap removedRows, RoaringBitmap successors) {}
 
   final Segment segment;
   final BulkManifest.Chunk files;
@@ -36,7 +36,7 @@ final class PreparedChunk {
   void compareWith(StoreState state, List<Segment> pending, IdGroups groups) {
     Set<Segment> stored = Set.copyOf(state.segmentFiles());
     var standing = new StandingRows(state);
-    Set<Segment> strangers = new HashSet<>(pending);
+    Set<Segment> sharingNoId = new HashSet<>(pending);
     List<Segment> all =
         Stream.concat(state.segmentFiles().stream(), pending.stream()).distinct().toList();
     IdJoin.join(
@@ -44,14 +44,14 @@ final class PreparedChunk {
         all,
         groups,
         (row, other, itsRow) -> {
-          strangers.remove(other);
+          sharingNoId.remove(other);
           if (stored.contains(other) && standing.stands(other, itsRow)) {
             compare(row, other, itsRow, state);
           }
         });
-    for (Segment stranger : strangers) {
-      stranger.strangers.add(segment.serial);
-      segment.strangers.add(stranger.serial);
+    for (Segment unrelated : sharingNoId) {
+      unrelated.sharingNoId.add(segment.serial);
+      segment.sharingNoId.add(unrelated.serial);
     }
     suspectTails(state);
   }
@@ -68,7 +68,7 @@ final class PreparedChunk {
       Superseded rows =
           superseded.computeIfAbsent(
               stored, _ -> new Superseded(new RoaringBitmap(), new RoaringBitmap()));
-      rows.victims.add(storedRow);
+      rows.removedRows.add(storedRow);
       rows.successors.add(row);
     }
   }
@@ -77,7 +77,7 @@ final class PreparedChunk {
   void catchUp(StoreState state, List<Segment> changed, Set<RowSource> present) {
     suspectTails(state);
     for (Segment other : changed) {
-      if (!segment.strangers.contains(other.serial)) {
+      if (!segment.sharingNoId.contains(other.serial)) {
         IdJoin.joinDirectly(segment, other, (row, _, itsRow) -> suspects.add(row));
       }
     }
@@ -116,7 +116,8 @@ final class PreparedChunk {
         case STALE -> stale.add(row);
         case NEW -> {
           if (!files.shadowed().contains(row)) {
-            admission.supersede(revision, stamp, killer -> admission.kill(segment, row, killer));
+            admission.supersede(
+                revision, stamp, killStamp -> admission.kill(segment, row, killStamp));
           }
         }
       }
@@ -125,12 +126,12 @@ final class PreparedChunk {
   }
 
   /** The rows that are never live: they are killed at their own birth. */
-  RoaringBitmap stillborn() {
+  RoaringBitmap neverLive() {
     return RoaringBitmap.or(stale, files.shadowed());
   }
 
-  RoaringBitmap victimsIn(RowSource stored) {
+  RoaringBitmap rowsRemovedIn(RowSource stored) {
     Superseded rows = superseded.get(stored);
-    return rows == null ? new RoaringBitmap() : rows.victims;
+    return rows == null ? new RoaringBitmap() : rows.removedRows;
   }
 }

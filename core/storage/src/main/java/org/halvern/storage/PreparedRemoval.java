@@ -23,7 +23,7 @@ final class PreparedRemoval implements AutoCloseable {
   private final List<Segment> lists = new ArrayList<>();
 
   /** For each segment that was searched, its rows that stood then and are to go. */
-  private final Map<RowSource, RoaringBitmap> victims = new ConcurrentHashMap<>();
+  private final Map<RowSource, RoaringBitmap> removedRows = new ConcurrentHashMap<>();
 
   /** Those of them that a waiting part had killed. If it is released, they go without this. */
   private final Map<RowSource, int[]> doubtful = new HashMap<>();
@@ -53,18 +53,18 @@ final class PreparedRemoval implements AutoCloseable {
     if (isEmpty()) {
       return;
     }
-    state.segments().parallelStream().forEach(l -> victims.put(l.source(), wholeIn(l, state)));
+    state.segments().parallelStream().forEach(l -> removedRows.put(l.source(), wholeIn(l, state)));
     var standing = new StandingRows(state);
     for (Segment list : lists) {
       IdJoin.join(
           list,
           state.segmentFiles(),
           groups,
-          (_, stored, row) -> addListed(standing, stored, row, victimsIn(stored)));
+          (_, stored, row) -> addListed(standing, stored, row, rowsRemovedIn(stored)));
     }
     if (!state.waiting().equals(Stamps.NONE)) {
       LongPredicate waits = state.waiting()::contains;
-      victims.forEach(
+      removedRows.forEach(
           (source, rows) ->
               doubtful.put(
                   source,
@@ -73,14 +73,14 @@ final class PreparedRemoval implements AutoCloseable {
   }
 
   /** The rows of each layer that go, if the removal comes after this state. */
-  Map<RowSource, RoaringBitmap> victimsAfter(StoreState state) {
+  Map<RowSource, RoaringBitmap> rowsRemovedAfter(StoreState state) {
     Map<RowSource, RoaringBitmap> found = new HashMap<>();
     if (isEmpty()) {
       return found;
     }
     var standing = new StandingRows(state);
     for (Layer layer : state.layers()) {
-      RoaringBitmap searched = victims.get(layer.source());
+      RoaringBitmap searched = removedRows.get(layer.source());
       RoaringBitmap rows = searched == null ? searchNow(layer, state, standing) : searched.clone();
       layer.kills().removeKilled(rows, standing::isSettled);
       for (int row : doubtful.getOrDefault(layer.source(), new int[0])) {
@@ -130,8 +130,8 @@ final class PreparedRemoval implements AutoCloseable {
     }
   }
 
-  private RoaringBitmap victimsIn(Segment stored) {
-    return Objects.requireNonNull(victims.get(stored));
+  private RoaringBitmap rowsRemovedIn(Segment stored) {
+    return Objects.requireNonNull(removedRows.get(stored));
   }
 
   @Override

@@ -54,10 +54,10 @@ final class RevisionRules implements AutoCloseable {
    * Kills what the event that was just judged {@link Verdict#NEW} supersedes, and passes on the
    * stamps of the waiting parts that will supersede it in turn if they are released.
    */
-  void supersede(long revision, long stamp, LongConsumer killers) {
+  void supersede(long revision, long stamp, LongConsumer killStamps) {
     for (Found found : history) {
       if (found.revision > revision) {
-        killers.accept(found.born);
+        killStamps.accept(found.born);
       } else if (found.waiting || found.revision == storedRevision) {
         kill(found.source, found.row, stamp);
       }

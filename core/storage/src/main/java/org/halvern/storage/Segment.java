@@ -98,7 +98,7 @@ public final class Segment extends RowSource {
   public volatile IdGroup.@Nullable Place place;
 
   /** The serials of segments, loaded at the same time, that share no id with this one. */
-  final Set<Long> strangers = ConcurrentHashMap.newKeySet();
+  final Set<Long> sharingNoId = ConcurrentHashMap.newKeySet();
 
   private Segment(SegmentFile file) {
     this.file = file;

@@ -72,7 +72,7 @@ final class IdGroupsTest {
       assertThat(store.adopt(2, second)).isEqualTo(new BatchOutcome.Applied(400));
       assertThat(store.adopt(3, first)).isEqualTo(new BatchOutcome.Applied(500));
     }
-    assertThat(store.head().state().segmentFiles().getLast().strangers).hasSize(1);
+    assertThat(store.head().state().segmentFiles().getLast().sharingNoId).hasSize(1);
   }
 
   private Path bulk(String name, List<Event> events) {

@@ -159,12 +159,12 @@ final class LiveDamageTest {
   }
 
   @Test
-  void thePatrolVerifiesAFileThatWasTouched() throws IOException {
+  void aFileThatWasTouchedIsVerified() throws IOException {
     Files.setLastModifiedTime(segment, FileTime.fromMillis(1000));
-    store.maintenance().patrol();
+    store.maintenance().verifyTouchedFiles();
     Damage.FLIP.inflictSilently(segment);
     Files.setLastModifiedTime(segment, FileTime.fromMillis(2000));
-    assertFindsDamage(store.maintenance()::patrol);
+    assertFindsDamage(store.maintenance()::verifyTouchedFiles);
     assertRefusesAll();
   }
 

@@ -24,10 +24,10 @@ import org.halvern.node.auth.Permission;
 import org.halvern.node.auth.Principal;
 import org.jspecify.annotations.Nullable;
 
-/** One request's holder of a token: how their query is planned, and what they may be told of it. */
+/** Whoever sent a request: how their query is planned, and what their token lets them see. */
 final class Asker {
   /** How long a site that has changed may hold a blurred query up with its totals. */
-  private static final Duration TOTALS_PATIENCE = Duration.ofSeconds(1);
+  private static final Duration MOST_WAIT_FOR_TOTALS = Duration.ofSeconds(1);
 
   /**
    * Virtual threads are not preempted. On those, a surge's planning would keep its later requests
@@ -86,7 +86,7 @@ final class Asker {
       Future<byte[]> key = keys.spendQuery(principal.name());
       NetworkCodes codes =
           totals.renewedFor(
-              snapshot, Comparators.min(TOTALS_PATIENCE, deadline.left().dividedBy(8)));
+              snapshot, Comparators.min(MOST_WAIT_FOR_TOTALS, deadline.left().dividedBy(8)));
       blurring = new Blurring(Disclosure.blurred(BlurKeys.await(key, deadline)), codes.common());
     }
     return blurring;

@@ -51,7 +51,7 @@ record Coordinator(
   private static final int HEAP_PER_CODE = 200;
 
   /** Runs outlast the deadline, so that it is always the supervisor that ends them. */
-  private static final long RUN_OVERTIME_NANOS = SECONDS.toNanos(1);
+  private static final long RUN_PAST_DEADLINE_NANOS = SECONDS.toNanos(1);
 
   private static final long CLIENT_WATCH_MILLIS = 100;
 
@@ -106,7 +106,7 @@ record Coordinator(
             SALTS.nextLong(),
             snapshot,
             directory,
-            new Deadline(deadline.endNanos() + RUN_OVERTIME_NANOS));
+            new Deadline(deadline.endNanos() + RUN_PAST_DEADLINE_NANOS));
     long queued = System.nanoTime();
     Demand demand =
         new Demand(

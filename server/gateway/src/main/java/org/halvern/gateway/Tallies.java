@@ -43,7 +43,9 @@ final class Tallies {
         whole());
   }
 
-  /** It counts no set of patients, unless it has come down to one of the others. */
+  /**
+   * The upper bound is not the size of a set of patients, unless it equals one of the other counts.
+   */
   Tally most(long maxCount) {
     return maxCount == possible().count()
         ? possible()

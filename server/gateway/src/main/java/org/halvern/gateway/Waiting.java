@@ -16,7 +16,7 @@ import org.halvern.node.Deadline;
  * @param anyDown whether asking some sites now would be in vain
  */
 record Waiting(Predicate<Set<String>> anyDown) {
-  private static final Duration GLANCE = Duration.ofMillis(200);
+  private static final Duration POLL_PERIOD = Duration.ofMillis(200);
 
   interface Attempt {
     QueryResult on(String snapshotId) throws InterruptedException;
@@ -28,14 +28,14 @@ record Waiting(Predicate<Set<String>> anyDown) {
       throws InterruptedException {
     QueryResult answer = first;
     // Each attempt is a whole query, so one that fails though its sites are up makes the next wait.
-    Duration pause = GLANCE;
+    Duration pause = POLL_PERIOD;
     Deadline next = Deadline.now();
     // A snapshot with an unknown site can never be finished.
     while (!answer.isComplete()
         && !answer.snapshot().hasUnknownSites()
         && !deadline.passed()
         && !abandoned.getAsBoolean()) {
-      Thread.sleep(deadline.leftAtMost(GLANCE));
+      Thread.sleep(deadline.leftAtMost(POLL_PERIOD));
       if (next.passed() && !anyDown.test(answer.missingSites())) {
         try {
           answer = attempt.on(answer.snapshot().id());

@@ -98,7 +98,7 @@ final class HighestSeen {
       saved = seen;
       failing = false;
     } catch (IOException e) {
-      // The answer is true all the same; this node is just a weaker witness until it can write.
+      // The mark stays in memory, so this node forgets it only if it restarts before it can write.
       if (!failing) {
         LOG.warn("Could not write {}", file, e);
       }

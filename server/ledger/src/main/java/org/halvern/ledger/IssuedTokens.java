@@ -48,7 +48,7 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(IssuedTokens.class);
   private static final Nothing NOTHING = Nothing.getDefaultInstance();
   private static final Duration RENEW_WHILE_USED_WITHIN = Duration.ofMinutes(10);
-  private static final Duration STATUS_PATIENCE = Duration.ofMillis(500);
+  private static final Duration MOST_WAIT_FOR_STATUS = Duration.ofMillis(500);
 
   /** However many unknown tokens arrive, they reach the ledger no more often than this. */
   private static final Duration CHECK_SPACING = Duration.ofMillis(100);
@@ -115,7 +115,7 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
     CompletableFuture<Copy> check = Objects.requireNonNull(nextCheck.get());
     demand.release();
     try {
-      return Deadline.after(anyCopyWillDo ? STATUS_PATIENCE : Ledger.TIMEOUT)
+      return Deadline.after(anyCopyWillDo ? MOST_WAIT_FOR_STATUS : Ledger.TIMEOUT)
           .await(check, "this node cannot check the token, since the ledger does not answer");
     } catch (Refusal ledgerIsAway) {
       if (anyCopyWillDo) {

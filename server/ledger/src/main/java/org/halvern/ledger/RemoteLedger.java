@@ -29,11 +29,11 @@ import org.jspecify.annotations.Nullable;
  * Later they are asked to relay, in case only this caller cannot reach the leader.
  */
 final class RemoteLedger implements Ledger {
-  private static final long PATIENCE_MILLIS = 200;
-  private static final long BULK_PATIENCE_MILLIS = 2000;
-  private static final int ROUNDS_PER_PATIENCE = 2;
-  private static final int RELAY_AFTER_PATIENCES = 5;
-  private static final int ATTEMPT_PATIENCES = 10;
+  private static final long HEDGE_MILLIS = 200;
+  private static final long BULK_HEDGE_MILLIS = 2000;
+  private static final int ROUNDS_PER_HEDGE_TIME = 2;
+  private static final int RELAY_AFTER_HEDGE_TIMES = 5;
+  private static final int HEDGE_TIMES_PER_ATTEMPT = 10;
 
   /** Sends one request to one node. */
   @FunctionalInterface
@@ -48,7 +48,7 @@ final class RemoteLedger implements Ledger {
   private final Witnessing witnessing;
 
   /** The node that last answered. If it only relayed, {@link #relayingFor} names the leader. */
-  private volatile String favourite = "";
+  private volatile String lastAnswered = "";
 
   private volatile String relayingFor = "";
 
@@ -76,20 +76,20 @@ final class RemoteLedger implements Ledger {
     private final Command command;
     private final Duration timeout;
     private final long startNanos = System.nanoTime();
-    private final long patienceNanos;
+    private final long hedgeNanos;
     private final Map<String, CompletableFuture<Reply>> pending = new HashMap<>();
     private final BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
-    private final Map<String, String> troubles = new TreeMap<>();
+    private final Map<String, String> failures = new TreeMap<>();
 
     Search(Command command, Duration timeout) {
       this.command = command;
       this.timeout = timeout;
       boolean bulk = LedgerMethods.isBulk(command);
-      patienceNanos = MILLISECONDS.toNanos(bulk ? BULK_PATIENCE_MILLIS : PATIENCE_MILLIS);
+      hedgeNanos = MILLISECONDS.toNanos(bulk ? BULK_HEDGE_MILLIS : HEDGE_MILLIS);
     }
 
     Result run() throws InterruptedException {
-      String first = favourite;
+      String first = lastAnswered;
       String leader = relayingFor;
       for (NodeConfig node : nodes.get()) {
         if (node.name().equals(first) || node.name().equals(leader)) {
@@ -97,13 +97,13 @@ final class RemoteLedger implements Ledger {
         }
       }
       boolean searching = false;
-      long nextRoundNanos = patienceNanos;
+      long nextRoundNanos = hedgeNanos;
       while (elapsedNanos() < timeout.toNanos()) {
         if (elapsedNanos() >= nextRoundNanos || (!searching && pending.isEmpty())) {
           searching = true;
-          boolean relay = elapsedNanos() >= patienceNanos * RELAY_AFTER_PATIENCES;
+          boolean relay = elapsedNanos() >= hedgeNanos * RELAY_AFTER_HEDGE_TIMES;
           nodes.get().forEach(node -> ask(node, relay));
-          nextRoundNanos = elapsedNanos() + patienceNanos / ROUNDS_PER_PATIENCE;
+          nextRoundNanos = elapsedNanos() + hedgeNanos / ROUNDS_PER_HEDGE_TIME;
         }
         long waitNanos = Math.min(nextRoundNanos, timeout.toNanos()) - elapsedNanos();
         Answer answer = answers.poll(waitNanos, NANOSECONDS);
@@ -112,7 +112,7 @@ final class RemoteLedger implements Ledger {
           return result;
         }
       }
-      throw Messages.noAnswer(timeout, " (" + String.join("; ", troubles.values()) + ")");
+      throw Messages.noAnswer(timeout, " (" + String.join("; ", failures.values()) + ")");
     }
 
     private void ask(NodeConfig node, boolean relay) {
@@ -126,10 +126,10 @@ final class RemoteLedger implements Ledger {
               .setRelay(relay)
               .build();
       // A slow node gets longer as the search goes on, so that slowness alone never fails a call.
-      Duration limit = Duration.ofNanos(patienceNanos * ATTEMPT_PATIENCES + elapsedNanos());
+      Duration limit = Duration.ofNanos(hedgeNanos * HEDGE_TIMES_PER_ATTEMPT + elapsedNanos());
       CompletableFuture<Reply> attempt = link.call(node, request, limit);
       pending.put(node.name(), attempt);
-      troubles.putIfAbsent(node.name(), node.name() + " is silent");
+      failures.putIfAbsent(node.name(), node.name() + " is silent");
       var _ =
           attempt.whenComplete(
               (reply, failure) -> answers.add(new Answer(node.name(), reply, failure)));
@@ -142,19 +142,19 @@ final class RemoteLedger implements Ledger {
       Throwable failure = answer.failure();
       if (reply != null && reply.hasResult()) {
         relayingFor = reply.getLeader().equals(node) ? "" : reply.getLeader();
-        favourite = node;
+        lastAnswered = node;
         witnessing.note(command, reply);
         return reply.getResult();
       }
       if (failure == null) {
-        troubles.put(node, node + " does not lead");
+        failures.put(node, node + " does not lead");
       } else if (Failures.unwrap(failure) instanceof Refusal refusal) {
         if (refusal.kind() != Refusal.Kind.UNAVAILABLE) {
           throw refusal;
         }
-        troubles.put(node, node + ": " + refusal.getMessage());
+        failures.put(node, node + ": " + refusal.getMessage());
       } else {
-        troubles.put(node, node + " cannot be reached");
+        failures.put(node, node + " cannot be reached");
       }
       return null;
     }

@@ -165,7 +165,10 @@ public final class DataFolder implements AutoCloseable {
     }
   }
 
-  /** The first release left its folders open to every user. A volume's root may be another's. */
+  /**
+   * The first release left its folders open to every user. The root of a volume may belong to
+   * another user.
+   */
   private static void shutOthersOut(Path path) throws IOException {
     UserPrincipal self = Files.getOwner(path.resolve(LOCK));
     for (Path folder : List.of(path, path.resolve(HISTORY))) {

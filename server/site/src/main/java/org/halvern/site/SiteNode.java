@@ -141,7 +141,10 @@ public final class SiteNode implements AutoCloseable {
     return replica.applied();
   }
 
-  /** What the log says of the ledger. Until it is replayed, the replica speaks only for itself. */
+  /**
+   * What the log says of the ledger. Until it is replayed, the replica reports only what it has
+   * seen itself.
+   */
   private Testimony.Builder testimony() {
     boolean serving = replica.isServing();
     return progress()

@@ -8,7 +8,7 @@ import org.halvern.site.state.Contents;
 import org.halvern.site.state.SiteState;
 import org.halvern.storage.CorruptStoreException;
 
-/** Every replica's chores for its own files. */
+/** A replica's regular checks and clean-up of its own files. */
 final class StoreUpkeep {
   private static final Duration CHECKPOINT_SPACING = Duration.ofSeconds(5);
 

@@ -100,7 +100,7 @@ final class Fields {
     return has(name) ? whole(name) : otherwise;
   }
 
-  /** For what has no meaning here if it is negative. */
+  /** Refuses a negative number. */
   long natural(String name) {
     long number = whole(name, 0);
     if (number < 0) {

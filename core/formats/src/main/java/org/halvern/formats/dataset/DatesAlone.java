@@ -142,7 +142,10 @@ public final class DatesAlone {
     return day.last;
   }
 
-  /** Before the timed events of its date, but for those of a stay that a clock ended that day. */
+  /**
+   * Before the timed events of its date, except those of a stay whose timed discharge is on that
+   * day.
+   */
   private long admission(Happening admission, Day day, long floor) {
     long time = min(max(admission.start.time(), floor), day.firstTimed - 1);
     Stays.Stay before = admission.stay == null ? null : admission.stay.previous;

@@ -24,8 +24,8 @@ import org.halvern.model.Event;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes every row of a data set, and keeps the accounts. When all have been read, it passes each
- * patient's events to their sites.
+ * Takes every row of a data set, and counts what becomes of it. When all have been read, it passes
+ * each patient's events to their sites.
  */
 public final class Intake {
   /** A row that has been checked, and encoded unless it is skipped. */
@@ -113,7 +113,7 @@ public final class Intake {
         (ready, line) -> take(tally, line, ready));
   }
 
-  /** Opens a file's account, so that it is reported even if it has no rows. */
+  /** Starts a file's counts, so that it is reported even if it has no rows. */
   public RowCounts begin(Path file) {
     return tallies.computeIfAbsent(file, _ -> new RowCounts(tallies.size()));
   }

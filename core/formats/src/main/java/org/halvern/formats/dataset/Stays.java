@@ -34,7 +34,10 @@ final class Stays {
       visits.add(first);
     }
 
-    /** A stay that ends on the date on which another starts is over by then, unless clocks say. */
+    /**
+     * A stay that ends on the date on which another starts is over by then, unless their times of
+     * day overlap.
+     */
     private boolean holdsStartOf(Stay later) {
       When start = later.admission.start;
       boolean isWard = later.admission.fact.intensiveCare;

@@ -24,7 +24,7 @@ import org.halvern.model.Times;
 import org.halvern.model.Vocabulary;
 import org.jspecify.annotations.Nullable;
 
-/** A site's own word on what its visit codes mean, and an account of those that need one. */
+/** What a site says that its visit codes mean, and a count of the codes that still lack a kind. */
 public final class VisitMap {
   /** One visit in so many is "many". */
   private static final int MANY = 50;
@@ -117,7 +117,7 @@ public final class VisitMap {
     return (is.contains(VisitKind.INTENSIVE_CARE) ? visit.intensiveCare() : visit).until(end);
   }
 
-  /** The code of the most telling of these kinds. */
+  /** The code of the most specific of these kinds. */
   public static String codeOf(Set<VisitKind> kinds) {
     if (kinds.contains(VisitKind.INPATIENT) || kinds.contains(VisitKind.INTENSIVE_CARE)) {
       return Codes.ADMISSION;

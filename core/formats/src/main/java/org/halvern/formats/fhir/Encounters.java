@@ -50,7 +50,7 @@ record Encounters(
     Phase emergency = firstOf(VisitKind.EMERGENCY, history);
     Phase admitted = firstOf(VisitKind.INPATIENT, history);
     Set<VisitKind> usual = kindsOf(encounter.path("class"));
-    // A stay that was later classed as outpatient was none.
+    // An encounter that was later classed as outpatient is not a stay.
     if (admitted != null && !usual.contains(VisitKind.OUTPATIENT)) {
       usual = Set.of(VisitKind.INPATIENT);
     }

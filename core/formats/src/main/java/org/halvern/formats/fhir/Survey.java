@@ -17,7 +17,7 @@ final class Survey implements AutoCloseable {
   private static final int ONCE = 0;
   private static final int REPEATED = 1;
 
-  private record Glance(
+  private record FirstPass(
       String type,
       String id,
       boolean deleted,
@@ -39,11 +39,11 @@ final class Survey implements AutoCloseable {
     export.read(
         _ -> true,
         (_, field) -> FIELDS.contains(field),
-        Survey::glance,
-        (glance, place) -> {
-          note(glance, place.file());
-          if (!glance.id.isEmpty() && isRepeat(glance.type + "/" + glance.id)) {
-            repeatedTypes.add(glance.type);
+        Survey::firstPass,
+        (firstPass, place) -> {
+          note(firstPass, place.file());
+          if (!firstPass.id.isEmpty() && isRepeat(firstPass.type + "/" + firstPass.id)) {
+            repeatedTypes.add(firstPass.type);
           }
         });
     repeatedTypes.forEach(type -> filesWithRepeats.or(filesOf(type)));
@@ -89,19 +89,19 @@ final class Survey implements AutoCloseable {
     resources.close();
   }
 
-  private void note(Glance glance, int file) {
-    filesOfType.computeIfAbsent(glance.type, _ -> new BitSet()).set(file);
-    hasDeletions |= glance.deleted;
-    if (!glance.deleted) {
-      counts.merge(glance.type, 1L, Long::sum);
+  private void note(FirstPass firstPass, int file) {
+    filesOfType.computeIfAbsent(firstPass.type, _ -> new BitSet()).set(file);
+    hasDeletions |= firstPass.deleted;
+    if (!firstPass.deleted) {
+      counts.merge(firstPass.type, 1L, Long::sum);
     }
-    if (glance.subject.type().equals("Patient") && !glance.subject.id().isEmpty()) {
-      servers.note(glance.subject, glance.visit);
+    if (firstPass.subject.type().equals("Patient") && !firstPass.subject.id().isEmpty()) {
+      servers.note(firstPass.subject, firstPass.visit);
     }
-    if (glance.needsVisit) {
+    if (firstPass.needsVisit) {
       helpers.add("Encounter");
     }
-    if (glance.needsDate) {
+    if (firstPass.needsDate) {
       helpers.add("DiagnosticReport");
     }
   }
@@ -112,13 +112,13 @@ final class Survey implements AutoCloseable {
     return isKnown;
   }
 
-  private static Glance glance(JsonNode resource) {
+  private static FirstPass firstPass(JsonNode resource) {
     String type = Elements.type(resource);
     FhirReference subject = FhirReference.of(Patients.subjectElement(resource));
     FhirReference visit =
         FhirReference.of(
             type.equals("Encounter") ? resource.path("partOf") : References.visitElement(resource));
-    return new Glance(
+    return new FirstPass(
         type,
         Elements.id(resource),
         resource.has(Bundles.DELETED),

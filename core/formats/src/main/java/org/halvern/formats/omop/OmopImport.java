@@ -130,7 +130,7 @@ public final class OmopImport {
         List.of("observation_period_start_date", "observation_period_end_date"),
         (row, entry) -> {
           people.period(row, entry);
-          if (isStranger(entry.patient())) {
+          if (isNotInPersonTable(entry.patient())) {
             entry.skipIfAlone(NO_PERSON + ", and has no other row");
           }
         });
@@ -212,7 +212,7 @@ public final class OmopImport {
         Stream.concat(Stream.of("person_id"), columns.stream()).toList(),
         row -> {
           var entry = new Entry(name, row.key(idColumn), row.patient("person_id"));
-          if (isStranger(entry.patient())) {
+          if (isNotInPersonTable(entry.patient())) {
             entry.note(NO_PERSON);
           }
           entry.placeAt(intake.siteChooser().siteOf(careSite(row)));
@@ -224,7 +224,7 @@ public final class OmopImport {
   }
 
   /** The person may be known from an earlier load, so their rows are kept. */
-  private boolean isStranger(String person) {
+  private boolean isNotInPersonTable(String person) {
     return personsAreKnown && persons.get(person) == ScratchIndex.ABSENT;
   }
 

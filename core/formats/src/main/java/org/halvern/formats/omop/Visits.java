@@ -70,7 +70,7 @@ record Visits(Concepts concepts, VisitKinds kinds, VisitMap siteKinds) {
     }
   }
 
-  /** The site's own words tell more than the concept that they were mapped to. */
+  /** The site's source value says more than the concept that they were mapped to. */
   private List<String> names(RowCodes columns, Row row) {
     long concept = row.whole(columns.concept());
     long source = row.whole(columns.sourceConcept());

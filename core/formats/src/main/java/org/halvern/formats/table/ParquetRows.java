@@ -168,7 +168,10 @@ final class ParquetRows extends FileRows {
         && !type.isSigned();
   }
 
-  /** A number too large to be an exact id is spelled as a spreadsheet would, so that it is none. */
+  /**
+   * A number too large to be an exact id is spelled as a spreadsheet would, so that it is refused
+   * as an id.
+   */
   private static String real(String text, boolean canBeId) {
     return canBeId ? new BigDecimal(text).toPlainString() : text.replace("E", "E+");
   }

@@ -38,7 +38,7 @@ public final class WrittenNumbers {
     return copy;
   }
 
-  /** Of two that began as one. */
+  /** Whether two readers that began alike would still read every number alike. */
   boolean readsAs(WrittenNumbers other) {
     return known == other.known;
   }

@@ -26,7 +26,7 @@ public final class CodeListing {
   /** Of those skipped, so that a code with countless units still shows. */
   private static final int SAMPLED_SERIES = 100_000;
 
-  private static final int PLENTY_OF_ROWS = 1024;
+  private static final int ENOUGH_ROWS = 1024;
 
   /** The rows of one code and unit in one segment, or in the tails. */
   private record Part(Key key, long events, long patients, LivePatients live) {}
@@ -96,15 +96,15 @@ public final class CodeListing {
   }
 
   private static int leastRowsListed(List<SegmentView> segments, long most) {
-    int[] seriesByRows = new int[PLENTY_OF_ROWS + 1];
+    int[] seriesByRows = new int[ENOUGH_ROWS + 1];
     for (SegmentView view : segments) {
       for (int series = 0; series < view.segment.series.size(); series++) {
-        seriesByRows[Math.min(rowsOf(view.segment.series, series), PLENTY_OF_ROWS)]++;
+        seriesByRows[Math.min(rowsOf(view.segment.series, series), ENOUGH_ROWS)]++;
       }
     }
     int least = 0;
     for (int left = Arrays.stream(seriesByRows).sum();
-        left > most && least < PLENTY_OF_ROWS;
+        left > most && least < ENOUGH_ROWS;
         least++) {
       left -= seriesByRows[least];
     }

@@ -10,7 +10,7 @@ import java.util.Arrays;
  */
 final class KeyRuns {
   /** With so many keys for each of the other run's, it pays to move them a stretch at a time. */
-  private static final int LOPSIDED = 8;
+  private static final int KEY_RATIO_FOR_STRETCHES = 8;
 
   private static final int STRIDE = 64;
   private static final int MOST_SPARE_KEPT = 1 << 16;
@@ -65,9 +65,9 @@ final class KeyRuns {
     System.arraycopy(keys.buffer, first, spare, 0, left);
     long[] out = keys.buffer;
     int end = keys.size();
-    if (left >= LOPSIDED * right) {
+    if (left >= KEY_RATIO_FOR_STRETCHES * right) {
       keys.elementsCount = insert(out, split, end, spare, 0, left, out, first);
-    } else if (right >= LOPSIDED * left) {
+    } else if (right >= KEY_RATIO_FOR_STRETCHES * left) {
       keys.elementsCount = insert(spare, 0, left, out, split, end, out, first);
     } else {
       keys.elementsCount = interleave(spare, left, out, first, split, end);

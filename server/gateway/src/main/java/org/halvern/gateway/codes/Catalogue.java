@@ -50,7 +50,7 @@ record Catalogue(Map<String, StoredCode> stored, StoredNames names, Disclosure d
         concept.descendants());
   }
 
-  /** Totals name nobody, so the code stands for the members. */
+  /** Totals list no patients, so the code alone fixes the noise. */
   private Object count(Concept concept, String kind, long count) {
     long code = 31L * concept.code().hashCode() + kind.hashCode();
     return disclosure.count(new Tally(count, code, code));

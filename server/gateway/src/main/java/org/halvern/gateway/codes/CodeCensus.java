@@ -86,14 +86,14 @@ public final class CodeCensus implements KnownTotals, AutoCloseable {
   }
 
   @Override
-  public NetworkCodes renewedFor(Snapshot snapshot, Duration patience) {
-    return at(snapshot, patience).codes;
+  public NetworkCodes renewedFor(Snapshot snapshot, Duration mostWait) {
+    return at(snapshot, mostWait).codes;
   }
 
-  /** It takes what there is once a site has had its time, and the sum as long again. */
-  Count at(Snapshot snapshot, Duration patience) {
-    Set<String> missing = new TreeSet<>(published.renew(snapshot, patience));
-    Deadline deadline = Deadline.after(patience);
+  /** Waits this long for the sites and as long again for the sum, then returns what it has. */
+  Count at(Snapshot snapshot, Duration mostWait) {
+    Set<String> missing = new TreeSet<>(published.renew(snapshot, mostWait));
+    Deadline deadline = Deadline.after(mostWait);
     while (isOutdated() && !deadline.passed()) {
       sumAgain()
           .thenApply(_ -> true)

@@ -154,7 +154,7 @@ public final class CodeRoutes {
       Snapshot snapshot = snapshots.newest(deadline.left()).join();
       long version = snapshot.vocabularyVersion();
       CodeCensus.Count count =
-          census.at(snapshot, deadline.leftAtMost(PublishedTotals.SITE_PATIENCE));
+          census.at(snapshot, deadline.leftAtMost(PublishedTotals.MOST_WAIT_FOR_SITE));
       if (!count.codes().partialSites.isEmpty() && !allowsPartial) {
         throw new Refusal(
             Refusal.Kind.TOO_LARGE,

@@ -21,7 +21,7 @@ public interface KnownTotals {
   }
 
   /** First waits a little for the sites that have changed by the snapshot. */
-  default NetworkCodes renewedFor(Snapshot snapshot, Duration patience) {
+  default NetworkCodes renewedFor(Snapshot snapshot, Duration mostWait) {
     return latest();
   }
 }

@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
 /** Keeps each site's latest totals on this gateway's disk, for when the site cannot be asked. */
 final class PublishedTotals {
   private static final Logger LOG = LoggerFactory.getLogger(PublishedTotals.class);
-  static final Duration SITE_PATIENCE = Duration.ofSeconds(6);
+  static final Duration MOST_WAIT_FOR_SITE = Duration.ofSeconds(6);
 
   /** A replica has this long before the next is asked too. */
   private static final Duration HEAD_START = Duration.ofSeconds(1);
@@ -102,14 +102,14 @@ final class PublishedTotals {
   /**
    * Asks the sites that have changed, and returns those that have not answered.
    *
-   * @param patience counted from when a site was asked, which may be before this call
+   * @param mostWait counted from when a site was asked, which may be before this call
    */
-  Set<String> renew(Snapshot snapshot, Duration patience) {
+  Set<String> renew(Snapshot snapshot, Duration mostWait) {
     Set<String> silent = new TreeSet<>();
     startDue(snapshot)
         .forEach(
             (site, fetch) -> {
-              long left = fetch.startNanos + patience.toNanos() - System.nanoTime();
+              long left = fetch.startNanos + mostWait.toNanos() - System.nanoTime();
               if (!fetch
                   .succeeded
                   .copy()
@@ -181,7 +181,7 @@ final class PublishedTotals {
       if (!first.isDone()) {
         ends.add(
             node.rpcClient()
-                .call(replica, TotalsCall.METHOD, wanted, SITE_PATIENCE)
+                .call(replica, TotalsCall.METHOD, wanted, MOST_WAIT_FOR_SITE)
                 .handle(
                     (totals, failure) -> failure == null && first.complete(Optional.of(totals))));
         CompletableFuture.anyOf(first, ends.getLast())

@@ -27,7 +27,7 @@ final class Respelling {
   private static final int SHORTEST_WITH_TWO_EDITS = 7;
   private static final LevenshteinDistance UP_TO_TWO = new LevenshteinDistance(2);
 
-  /** {@code letters} counts those typed that the code bears out. */
+  /** {@code letters} counts the typed letters that the code matches. */
   private record Candidate(String search, int letters, int respelt) {}
 
   private static final Comparator<Candidate> BEST_FIRST =

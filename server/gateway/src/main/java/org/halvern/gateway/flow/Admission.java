@@ -151,7 +151,7 @@ final class Admission {
 
   private void adjust() {
     long now = loop.now();
-    // A wait is known only once it is over, so silence may mean the longest waits of all.
+    // A wait is reported only when it ends, so no reports may mean that waits are very long.
     boolean hasNews = load.takeNews();
     if (waiting.isEmpty() || load.isHigh()) {
       limit = Math.max(settings.surePlaces(), limit / LIMIT_STEP);

@@ -92,7 +92,7 @@ final class Batch<R> {
     return loop.now() - start;
   }
 
-  /** An older batch gains less from a prompt look. */
+  /** The older a batch is, the less often it is checked. */
   long pause() {
     return Math.clamp(ageNanos() / 8, MARGIN / 2, TICK / 2);
   }

@@ -176,7 +176,7 @@ public final class Health {
     change(peer, () -> peer.heard(loop.now()));
   }
 
-  /** A call that was doomed before the node was last heard says nothing about it now. */
+  /** Ignores a call that had already failed when the node last answered. */
   void unreachable(Peer peer, long sent) {
     if (sent - peer.lastHeard >= 0) {
       peer.failedCallSent = sent;
@@ -205,7 +205,7 @@ public final class Health {
                   if (failure == null) {
                     ponged(peer, sent, pong.resultNow());
                   } else {
-                    // A prompt refusal is no silence.
+                    // A prompt refusal does not count as silence.
                     peer.silence = loop.now() - sent < SILENT ? 0 : peer.silence;
                     unreachable(peer, sent);
                   }
@@ -223,7 +223,7 @@ public final class Health {
   }
 
   private void ponged(Peer peer, long sent, boolean serving) {
-    // The first word after a pause says nothing of the way.
+    // The first reply after a pause does not measure the round trip.
     peer.pingTook(Math.min(loop.now() - sent, peer.roundTrip + QUIET));
     change(peer, () -> peer.serving = serving);
     heard(peer);

@@ -98,7 +98,7 @@ final class HedgedRequest<R> {
             || group.stream().allMatch(peer -> lacking.contains(peer) || peer.isDown()));
   }
 
-  /** By the word of any attempt, since a newer one has not had the time to find out. */
+  /** Any attempt can show a stall, since the newest has not run long enough to. */
   Progress.Stalls stalls() {
     return going.stream()
         .map(attempt -> attempt.stalls)

@@ -33,7 +33,7 @@ final class Loop {
     return clock.nanos();
   }
 
-  /** From any thread. An event that another raises is handled after it. */
+  /** From any thread. An event that is raised during another is handled after it. */
   void run(Runnable event) {
     if (lock.isHeldByCurrentThread()) {
       events.add(event);
@@ -53,7 +53,7 @@ final class Loop {
     due.forEach(Loop::guarded);
   }
 
-  /** From any thread, for a look that changes nothing. */
+  /** From any thread, for a read that changes nothing. */
   <T> T read(Supplier<T> look) {
     lock.lock();
     try {
@@ -67,7 +67,7 @@ final class Loop {
     clock.after(nanos, () -> run(event));
   }
 
-  /** Leaves what is slow or foreign, such as sending, until the lock is free. */
+  /** Defers slow work and others' code, such as sending, until the lock is released. */
   void outside(Runnable effect) {
     effects.add(effect);
   }

@@ -26,7 +26,7 @@ final class Peer {
   final NodeConfig node;
   final boolean isSelf;
 
-  /** It falls at once and rises slowly, so that a hiccup does not pass for a long way. */
+  /** It falls at once and rises slowly, so that one slow ping is not taken for distance. */
   long roundTrip;
 
   /** That of an idle link. Load must not move it, so it only creeps up. */

@@ -3,7 +3,7 @@ package org.halvern.gateway.flow;
 import java.util.concurrent.CompletableFuture;
 import org.halvern.node.config.NodeConfig;
 
-/** Asks a replica or a gateway for a word that it gives ahead of all work. */
+/** Pings a replica or a gateway, which answers ahead of all other work. */
 @FunctionalInterface
 public interface Pinger {
   /**

@@ -154,7 +154,7 @@ public final class Rounds {
   private void report(Progress.Stalls stalls) {
     if (!stalls.equals(reported)) {
       reported = stalls;
-      // Whichever thread is last says what is newest.
+      // The last thread to get here reports the newest state.
       loop.outside(this::tell);
     }
   }

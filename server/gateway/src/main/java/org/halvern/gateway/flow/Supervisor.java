@@ -151,7 +151,7 @@ final class Supervisor<R> {
     runs.clear();
   }
 
-  /** Time itself brings only the deadline, and the end of a down site's chance to come back. */
+  /** Timers are needed only for the deadline, and for the end of the wait for a down site. */
   private void stepAndRepeat() {
     step();
     if (!ended) {
@@ -175,7 +175,7 @@ final class Supervisor<R> {
     boolean due = loop.now() - demand.deadlineNanos() >= 0;
     Optional<Run> best =
         runs.stream()
-            .filter(run -> run.answered && (due ? mayBlame(run) : cannotBeBettered(run, down)))
+            .filter(run -> run.answered && (due ? mayNameMissing(run) : isBestPossible(run, down)))
             .min(Comparator.comparingInt(run -> run.missing.size()));
     if (best.isPresent()) {
       List<R> replies = best.get().parts.requests.stream().map(HedgedRequest::reply).toList();
@@ -201,7 +201,7 @@ final class Supervisor<R> {
   }
 
   /** On starved machines a healthy site may show no sign for a while, and that proves nothing. */
-  private boolean mayBlame(Run run) {
+  private boolean mayNameMissing(Run run) {
     return Sets.union(failed, stalled()).containsAll(run.missing) || !flow.load.isHigh();
   }
 
@@ -211,7 +211,7 @@ final class Supervisor<R> {
     return stalled;
   }
 
-  private boolean cannotBeBettered(Run run, Set<String> down) {
+  private boolean isBestPossible(Run run, Set<String> down) {
     return down.containsAll(run.missing)
         && flow.health.areStillDown(Sets.difference(run.missing, gone), demand.arrivalNanos());
   }

@@ -43,9 +43,9 @@ public final class Merger {
   private static final int HEAP_PER_REQUEST_BYTE = 16;
 
   /** A lagging replica first gets only a moment, since a sibling probably has the version. */
-  private static final int FIRST_PATIENCE_MILLIS = 50;
+  private static final int FIRST_VERSION_WAIT_MILLIS = 50;
 
-  private static final int LATER_PATIENCE_MILLIS = 1000;
+  private static final int LATER_VERSION_WAIT_MILLIS = 1000;
 
   /**
    * Virtual threads are not preempted, so on those a few merges would hold every carrier, and with
@@ -164,7 +164,7 @@ public final class Merger {
               .setVersion(
                   SiteCalls.encode(requireNonNull(setting.snapshot().sites().get(call.site()))))
               .setPatienceMillis(
-                  call.hasAlternative() ? FIRST_PATIENCE_MILLIS : LATER_PATIENCE_MILLIS)
+                  call.hasAlternative() ? FIRST_VERSION_WAIT_MILLIS : LATER_VERSION_WAIT_MILLIS)
               .setAgeMicros(NANOSECONDS.toMicros(call.priority().ageNanos()))
               .setCostMicros(NANOSECONDS.toMicros(call.priority().costNanos()))
               .setUnaskedBytes(call.unaskedBytes())

@@ -45,7 +45,7 @@ public record PartService(Merger merger, Directories directories, int pieceBytes
   static final Codec<PartNews> NEWS = Codec.sharing(PartNews.parser());
 
   /** A gateway that is still copying the directory declines, and another does the part. */
-  private static final Duration DIRECTORY_PATIENCE = Duration.ofMillis(300);
+  private static final Duration MOST_WAIT_FOR_DIRECTORY = Duration.ofMillis(300);
 
   public void serve(RpcServer server) {
     server.handle(SiteCalls.PING, (_, _) -> CompletableFuture.completedFuture(true));
@@ -108,7 +108,8 @@ public record PartService(Merger merger, Directories directories, int pieceBytes
       call.attach(merging);
       findings = RecordCodec.encode(merging.join());
     } catch (CompletionException e) {
-      // Another gateway may have a larger heap, or a newer directory. The asker's word is final.
+      // Another gateway may have a larger heap, or a newer directory. The gateway that took the
+      // query decides.
       throw e.getCause() instanceof Refusal refusal
           ? new Refusal(ErrorCode.UNAVAILABLE, String.valueOf(refusal.getMessage()))
           : e;
@@ -129,7 +130,7 @@ public record PartService(Merger merger, Directories directories, int pieceBytes
         asked.getListsMembers(),
         asked.getSalt(),
         snapshot,
-        directories.covering(snapshot, DIRECTORY_PATIENCE).join(),
+        directories.covering(snapshot, MOST_WAIT_FOR_DIRECTORY).join(),
         Deadline.after(call.timeLeft()));
   }
 

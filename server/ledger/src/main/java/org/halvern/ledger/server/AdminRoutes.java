@@ -24,7 +24,7 @@ import org.halvern.node.http.Json;
 
 /** The admin's HTTP routes, which any ledger node serves. */
 final class AdminRoutes {
-  private static final Duration REPORT_PATIENCE = Duration.ofSeconds(8);
+  private static final Duration MOST_WAIT_FOR_REPORT = Duration.ofSeconds(8);
   private static final Duration POLL = Duration.ofMillis(100);
   private static final int MAX_BODY_BYTES = 4096;
   private static final long MAX_AGE_SECONDS = Duration.ofDays(36_500).toSeconds();
@@ -119,7 +119,7 @@ final class AdminRoutes {
       }
     }
     // The site gets its new version once it has a leader and has reported what it holds.
-    for (Deadline patience = Deadline.after(REPORT_PATIENCE);
+    for (Deadline patience = Deadline.after(MOST_WAIT_FOR_REPORT);
         now.getBehind() && !patience.passed();
         now = admin.standing(site)) {
       Thread.sleep(POLL);

@@ -29,7 +29,9 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
   private final Reviewer reviewer;
   private final CommandQueue own;
 
-  /** Apart from the leader's, which must not be clogged with relays to its dead predecessor. */
+  /**
+   * Kept apart, so that relays to a dead leader cannot hold up this node's commands once it leads.
+   */
   private final CommandQueue relayed;
 
   CallHandler(
@@ -73,7 +75,8 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
   }
 
   /**
-   * A node that lacks what the caller was told is deposed, or has forgotten. A review finds out.
+   * If this node lacks an entry that the caller has seen, it no longer leads or has lost data. A
+   * review tells which.
    */
   private void requireHeld(Seen seen, NodeConfig caller, boolean leads) {
     if (!leads) {

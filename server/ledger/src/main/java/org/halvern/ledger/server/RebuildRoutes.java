@@ -93,7 +93,7 @@ record RebuildRoutes(
     if (result.hasRefused()) {
       throw new Refusal(Refusal.Kind.CONFLICT, result.getRefused().getMessage());
     }
-    SiteWitness.spread(node, Duration.ofSeconds(1));
+    SiteWitness.tellAllNodes(node, Duration.ofSeconds(1));
     Json.send(request, 200, Map.of("epoch", result.getNumber()));
   }
 }

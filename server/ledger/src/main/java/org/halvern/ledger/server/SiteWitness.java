@@ -41,7 +41,7 @@ final class SiteWitness implements Witness {
   private final LedgerMachine machine;
   private final Continuity continuity;
 
-  /** A mark stays true when its witness falls silent. */
+  /** Kept even if the node that reported it stops answering. */
   private Seen highestHeard = Seen.getDefaultInstance();
 
   private volatile Deadline waiverEnds = Deadline.now();
@@ -146,7 +146,7 @@ final class SiteWitness implements Witness {
   }
 
   /** Makes every node in reach a witness of all that the ledger has committed. */
-  static void spread(NodeContext node, Duration timeout) {
+  static void tellAllNodes(NodeContext node, Duration timeout) {
     var _ = ask(node, node.cluster().nodes(), LedgerMethods.CALL_BACK, timeout);
   }
 

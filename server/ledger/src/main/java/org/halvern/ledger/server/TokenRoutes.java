@@ -75,8 +75,8 @@ record TokenRoutes(NodeContext node, LedgerAdmin admin) {
     String name = name(request);
     admin.revokeToken(who.name(), name);
     Deadline leasesEnd = Deadline.after(IssuedTokens.LEASE.plus(LEASE_MARGIN));
-    // A ledger that forgets the revocation is then found out by any node.
-    SiteWitness.spread(node, IssuedTokens.LEASE);
+    // Any node can then tell if the ledger loses the revocation.
+    SiteWitness.tellAllNodes(node, IssuedTokens.LEASE);
     Thread.sleep(leasesEnd.left());
     Json.send(request, 200, Map.of("revoked", name));
   }

@@ -80,7 +80,7 @@ final class Corrections {
     String id = outcome.getCorrectionId();
     site.parts.remove(outcome.getStamp());
     site.untold.remove(id);
-    // Only then can the ledger be wrong, so at no other time can one site decide for the others.
+    // At any other time the ledger is right, so one site's note must not decide for the others.
     if (!site.unheard) {
       return Set.of();
     }

@@ -35,12 +35,12 @@ public final class LedgerDigest {
   }
 
   private static void add(
-      Store store, KeySpace table, UnaryOperator<byte[]> essence, Hasher hasher) {
+      Store store, KeySpace table, UnaryOperator<byte[]> comparedBytes, Hasher hasher) {
     store.scan(
         table.start(),
         table.end(),
         (key, value) -> {
-          byte[] bytes = essence.apply(value);
+          byte[] bytes = comparedBytes.apply(value);
           hasher.putInt(key.length).putBytes(key).putInt(bytes.length).putBytes(bytes);
           return true;
         });

@@ -62,7 +62,7 @@ final class SnapshotChain {
    * @param vocabulary the id of the blob that the draft's vocabulary version stands for
    */
   Cut publish(Cut.Builder draft, String vocabulary) {
-    // What is handed out under a doubt needs an id of its own, which a rebuild can make void.
+    // A snapshot made while a site is in doubt needs its own id, which a rebuild can make void.
     boolean newDoubt =
         recovery.doubtedFrom().values().stream().anyMatch(from -> from > newest.getSequence());
     if (newest.getSequence() == 0
@@ -81,7 +81,7 @@ final class SnapshotChain {
 
   Cut find(String id) {
     Cut cut = retained(id);
-    // Such a snapshot never gets its missing contents, so it ends once a newer one can do better.
+    // Such a snapshot can never be finished, so it expires once a newer one has the missing site.
     if (hasUnknownSites(cut) && !hasUnknownSites(newest)) {
       throw madeVoid();
     }

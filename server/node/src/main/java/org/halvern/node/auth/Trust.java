@@ -47,7 +47,8 @@ public final class Trust implements X509TrustManager {
     List<CRL> revocations = new ArrayList<>();
     if (Files.exists(revocationFile(directory))) {
       try (InputStream in = Files.newInputStream(revocationFile(directory))) {
-        // Not the call for many lists, to which a file emptied by mistake would revoke nothing.
+        // Reads exactly one list, so that a file emptied by mistake fails instead of revoking
+        // nothing.
         revocations.add(CertificateFactory.getInstance("X.509").generateCRL(in));
       }
     }

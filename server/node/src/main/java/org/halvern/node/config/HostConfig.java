@@ -36,7 +36,7 @@ public record HostConfig(String name, String address, String bind, List<String> 
     return new HostConfig("local", "127.0.0.1", "127.0.0.1");
   }
 
-  /** Judged by spelling alone, so that no name server can talk a cluster out of TLS. */
+  /** Judged by spelling alone, so that a name server's answer cannot turn TLS off. */
   public boolean isLoopback() {
     return LOOPBACK.matcher(address).matches() && LOOPBACK.matcher(bind).matches();
   }

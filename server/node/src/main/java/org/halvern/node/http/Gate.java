@@ -77,7 +77,7 @@ final class Gate {
         () -> new Refusal(Refusal.Kind.UNAUTHENTICATED, "this token is not valid"));
   }
 
-  /** Only a check that has to wait for the ledger makes the gate read anything of a stranger's. */
+  /** An unauthenticated request's body is read only if its check has to wait for the ledger. */
   private static Optional<Principal> within(
       HttpServer.TimeLimit limit, Context request, Supplier<Optional<Principal>> check)
       throws IOException {

@@ -22,7 +22,8 @@ public final class StreamedReply {
   public static void send(Context request, String contentType, Body body) throws IOException {
     request.contentType(contentType);
     if (request.protocol().equals("HTTP/1.0")) {
-      // It has no chunks, and a copy on disk could fill the disk, so the body is made twice.
+      // HTTP/1.0 has no chunks, and a copy could fill the disk, so the body is made twice: first
+      // for its length.
       var counter = new CountingOutputStream(OutputStream.nullOutputStream());
       body.writeTo(leftOpen(counter));
       request.res().setContentLengthLong(counter.getCount());

@@ -59,7 +59,7 @@ final class Connection implements Transport.Watched {
   private volatile boolean awaitingFrames = true;
   private volatile @Nullable Thread reader;
 
-  // The watchdog's own.
+  // Only the watchdog uses it.
   private int idleTicks;
   private int callNumberAtLastTick;
 

@@ -24,7 +24,7 @@ final class Message {
     FAILURE(5),
     PING(6),
     PONG(7),
-    /** The caller's word that a handler which waits after a note may go on. */
+    /** From the caller: a handler that waits after a note may go on. */
     CONSENT(8);
 
     final byte number;

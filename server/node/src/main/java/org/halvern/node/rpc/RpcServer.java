@@ -34,7 +34,9 @@ public final class RpcServer implements AutoCloseable {
 
   private static final Duration ACCEPT_PAUSE = Duration.ofMillis(200);
 
-  /** Bounds the threads that strangers can tie up. More connections wait to be accepted. */
+  /**
+   * Bounds the threads that unauthenticated callers can hold. More connections wait to be accepted.
+   */
   private static final int MAX_UNPROVED_CONNECTIONS = 256;
 
   /**

@@ -63,7 +63,7 @@ final class ServedConnection implements Transport.Watched {
         handle(name, link.receive(MAX_CALL_BYTES));
       }
     } catch (IOException | BufferUnderflowException e) {
-      // The caller has gone, or is no node of this cluster. It is the one to report that.
+      // The caller has gone, or is no node of this cluster. The caller reports that.
     } finally {
       close();
       transport.forget(this);
@@ -87,8 +87,8 @@ final class ServedConnection implements Transport.Watched {
 
   @Override
   public void tick() {
-    boolean lingers = !isProved() && ++ageTicks > TICKS_TO_PROVE_ITSELF;
-    if (lingers || revoked.getAsBoolean() || link.addSilentTick() > SILENT_TICKS_WHEN_LOST) {
+    boolean staysUnproved = !isProved() && ++ageTicks > TICKS_TO_PROVE_ITSELF;
+    if (staysUnproved || revoked.getAsBoolean() || link.addSilentTick() > SILENT_TICKS_WHEN_LOST) {
       close();
     }
   }
@@ -138,7 +138,9 @@ final class ServedConnection implements Transport.Watched {
     return name.get();
   }
 
-  /** Says why, and waits for the caller to hang up: closing first could reset the reason away. */
+  /**
+   * Says why, and waits for the caller to hang up: closing first could lose the reason in a reset.
+   */
   private IOException refuse(Socket secured, Enum<?> kind, String reason) throws IOException {
     link.outbox.send(Failures.encode(0, kind, reason));
     secured.getInputStream().transferTo(OutputStream.nullOutputStream());

@@ -80,10 +80,11 @@ public final class MemoryBudget {
       }
       long otherLarge = largeBytes.get() - largePart(heldBytes);
       long large = largePart(heldBytes + bytes);
-      boolean crowds = large > 0 && otherLarge > 0 && otherLarge + large > limitBytes / 4 * 3;
+      boolean leavesTooLittle =
+          large > 0 && otherLarge > 0 && otherLarge + large > limitBytes / 4 * 3;
       long used = usedBytes.addAndGet(bytes);
       boolean mayOverdraw = tooLarge.isEmpty() && used == heldBytes + bytes;
-      if ((used > limitBytes && !mayOverdraw) || crowds) {
+      if ((used > limitBytes && !mayOverdraw) || leavesTooLittle) {
         usedBytes.addAndGet(-bytes);
         throw heldBytes + bytes > limitBytes && tooLarge.isPresent()
             ? new Refusal(ErrorCode.TOO_COSTLY, tooLarge.get())

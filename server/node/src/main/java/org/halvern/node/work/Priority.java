@@ -10,8 +10,8 @@ public record Priority(long startNanos, long costNanos) {
   /** From this cost on, a query has threads and connections apart from the light ones. */
   public static final long HEAVY_COST_NANOS = 4_000_000_000L;
 
-  /** So that even the costliest query outranks newcomers in the end. */
-  private static final double LONGEST_HANDICAP_NANOS = 8e9;
+  /** So that even the costliest query goes before new ones in the end. */
+  private static final double LONGEST_DELAY_NANOS = 8e9;
 
   /** For work that starts now, and is not known to be costly. */
   public static Priority fresh() {
@@ -34,6 +34,6 @@ public record Priority(long startNanos, long costNanos) {
   /** Earlier goes first. A query gives way to cheaper ones that start within about its cost. */
   public long rank() {
     return startNanos
-        + (long) (LONGEST_HANDICAP_NANOS * costNanos / (LONGEST_HANDICAP_NANOS + costNanos));
+        + (long) (LONGEST_DELAY_NANOS * costNanos / (LONGEST_DELAY_NANOS + costNanos));
   }
 }

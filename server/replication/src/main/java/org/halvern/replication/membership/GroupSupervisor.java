@@ -80,7 +80,7 @@ final class GroupSupervisor {
     if (member().filter(RatisMember::hasIdentity).isEmpty()) {
       enter(new Phase.Outside());
     } else {
-      enter(isNewcomer ? new Phase.Newcomer(appliedIndex()) : new Phase.Seated());
+      enter(isNewcomer ? new Phase.Newcomer(appliedIndex()) : new Phase.FullMember());
     }
   }
 
@@ -101,7 +101,7 @@ final class GroupSupervisor {
 
   void leave() {
     try {
-      heedDistrust();
+      stopIfDistrusted();
       member().ifPresent(member -> member.leadership().handOver());
       starter.stop();
     } catch (IOException | RuntimeException e) {
@@ -109,7 +109,7 @@ final class GroupSupervisor {
     }
   }
 
-  private void heedDistrust() throws IOException {
+  private void stopIfDistrusted() throws IOException {
     Optional<String> distrusted = context.signals().distrusted();
     if (distrusted.isPresent()) {
       starter.distrust(distrusted.get());
@@ -122,7 +122,7 @@ final class GroupSupervisor {
   }
 
   private void step() throws IOException {
-    heedDistrust();
+    stopIfDistrusted();
     Optional<String> breakdown = member().flatMap(RatisMember::breakdown);
     if (breakdown.isPresent()) {
       Optional<Throwable> cause = member().flatMap(RatisMember::applyFailure);
@@ -203,7 +203,9 @@ final class GroupSupervisor {
     boolean trusted = member.filter(RatisMember::isTrusted).isPresent();
     nextSurvey =
         Deadline.after(
-            trusted && phase instanceof Phase.Seated ? SURVEY_PERIOD : SURVEY_PERIOD.dividedBy(4));
+            trusted && phase instanceof Phase.FullMember
+                ? SURVEY_PERIOD
+                : SURVEY_PERIOD.dividedBy(4));
     // A member that wins an election meanwhile needs this thread at once, to verify it.
     BooleanSupplier elected = () -> member.filter(own -> trusted && own.isElected()).isPresent();
     GroupSurvey survey = GroupSurvey.take(context.peers(), standing(), elected);
@@ -213,7 +215,7 @@ final class GroupSupervisor {
     Optional<String> leader = survey.leader().filter(node -> !node.equals(context.peers().self()));
     if (leader.isEmpty()) {
       obstacle.set(survey.whyNoLeader());
-      if (trusted && survey.disowns()) {
+      if (trusted && survey.holdsOtherHistory()) {
         context.signals().distrust("most of its group holds another history");
       }
       // Checked by all, since the choice passes over replicas that are below the floor.
@@ -239,7 +241,7 @@ final class GroupSupervisor {
   }
 
   private void rebuild(String leader, boolean superseded) throws IOException {
-    heedDistrust();
+    stopIfDistrusted();
     enter(new Phase.Copying());
     try {
       starter.rebuildFrom(leader, superseded, this::copied);
@@ -285,7 +287,7 @@ final class GroupSupervisor {
     }
     if (member.isSeated()) {
       LOG.info("{} has caught up, and is a member again", member.id());
-      enter(new Phase.Seated());
+      enter(new Phase.FullMember());
       obstacle.clear();
     } else if (!member.hasLeader() || (!advanced && newcomer.startsOverAt().passed())) {
       tryRejoining();
@@ -314,7 +316,7 @@ final class GroupSupervisor {
       }
       throw e;
     }
-    // A newcomer that restarts is a newcomer still.
+    // A restart does not make a newcomer a full member.
     enterRun(member().filter(member -> member.isTrusted() && !member.isNamed()).isPresent());
     obstacle.clear();
     nextSurvey =

@@ -36,15 +36,15 @@ sealed interface Phase {
    * @param startsOverAt when it gives up, unless it applies more than {@code appliedIndex}
    */
   record Newcomer(long appliedIndex, Deadline startsOverAt) implements Phase {
-    private static final Duration PATIENCE = Duration.ofSeconds(30);
+    private static final Duration MOST_WAIT_WITHOUT_PROGRESS = Duration.ofSeconds(30);
 
     Newcomer(long appliedIndex) {
-      this(appliedIndex, Deadline.after(PATIENCE));
+      this(appliedIndex, Deadline.after(MOST_WAIT_WITHOUT_PROGRESS));
     }
   }
 
   /** A member of the group. */
-  record Seated() implements Phase {}
+  record FullMember() implements Phase {}
 
   /** It copies the leader's checkpoint under its own id, voting and serving as before. */
   record SkippingAhead(boolean isNewcomer) implements Phase {}
@@ -56,13 +56,13 @@ sealed interface Phase {
 
   /** Returns the next phase, or throws if no replica may go there from this one. */
   default Phase moveTo(Phase next) {
-    boolean running = this instanceof Newcomer || this instanceof Seated;
+    boolean running = this instanceof Newcomer || this instanceof FullMember;
     boolean legal =
         switch (next) {
           case Unchecked _, Outside _ -> true;
           case Copying _ -> this instanceof Unchecked || this instanceof Outside;
-          case Newcomer _ -> !(this instanceof Outside || this instanceof Seated);
-          case Seated _ -> !(this instanceof Outside || this instanceof Copying);
+          case Newcomer _ -> !(this instanceof Outside || this instanceof FullMember);
+          case FullMember _ -> !(this instanceof Outside || this instanceof Copying);
           case SkippingAhead _ -> running;
         };
     if (!legal) {

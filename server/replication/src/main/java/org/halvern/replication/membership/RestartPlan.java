@@ -3,7 +3,7 @@ package org.halvern.replication.membership;
 import java.time.Duration;
 import org.halvern.node.Deadline;
 
-/** When to start again after a failure, and when to stop blaming bad luck. */
+/** When to start again after a failure, and when repeated failures mean damage. */
 final class RestartPlan {
   private static final Duration PAUSE_STEP = Duration.ofSeconds(1);
   private static final int MAX_PAUSE_STEPS = 10;

@@ -24,7 +24,7 @@ record StatusReader(
     } else if (trusted != null && !trusted.hasFailed()) {
       boolean seated =
           switch (phase) {
-            case Phase.Seated _ -> true;
+            case Phase.FullMember _ -> true;
             case Phase.Unchecked _ -> trusted.isNamed();
             case Phase.SkippingAhead(boolean isNewcomer) -> !isNewcomer && trusted.isNamed();
             case Phase.Outside _, Phase.Copying _, Phase.Newcomer _ -> false;

@@ -21,13 +21,13 @@ public final class AttachmentPush {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
 
   /** How long no peer may be seen copying before the proposal is refused. */
-  private static final Duration PATIENCE = Duration.ofSeconds(15);
+  private static final Duration MOST_WAIT_WITHOUT_PROGRESS = Duration.ofSeconds(15);
 
   private final Peers peers;
   private final Hold hold;
   private final Deadline deadline;
   private final CountDownLatch majority;
-  private volatile Deadline giveUpAt = Deadline.after(PATIENCE);
+  private volatile Deadline giveUpAt = Deadline.after(MOST_WAIT_WITHOUT_PROGRESS);
   private volatile String obstacle = "the copy is too slow";
   private volatile boolean over;
 
@@ -61,7 +61,7 @@ public final class AttachmentPush {
           majority.countDown();
           return;
         }
-        giveUpAt = Deadline.after(PATIENCE);
+        giveUpAt = Deadline.after(MOST_WAIT_WITHOUT_PROGRESS);
       } catch (Refusal e) {
         obstacle = String.valueOf(e.getMessage());
         Waits.sleep(RETRY_PAUSE);

@@ -9,15 +9,15 @@ import org.halvern.node.Problem;
 final class Lag {
   private static final Duration WORTH_SAYING = Duration.ofSeconds(5);
 
-  private long chasedPosition;
+  private long targetPosition;
   private long leaderPosition;
   private Deadline overdueAt = Deadline.now();
   private String cause = "";
 
   synchronized void leaderIsAt(long position, long appliedPosition) {
     leaderPosition = position;
-    if (appliedPosition >= chasedPosition) {
-      chasedPosition = position;
+    if (appliedPosition >= targetPosition) {
+      targetPosition = position;
       overdueAt = Deadline.after(WORTH_SAYING);
       cause = "";
     }
@@ -29,7 +29,7 @@ final class Lag {
 
   /** Empty unless something that the leader applied a while ago is still not applied here. */
   synchronized Optional<Problem> problem(long appliedPosition) {
-    return appliedPosition < Math.min(chasedPosition, leaderPosition) && overdueAt.passed()
+    return appliedPosition < Math.min(targetPosition, leaderPosition) && overdueAt.passed()
         ? Optional.of(
             new Problem(
                 Problem.Cause.OTHER,

@@ -75,7 +75,7 @@ public final class Leadership {
     return isVerified() && seats / 2 + 1 >= context.peers().majority();
   }
 
-  /** The supervisor's regular check: verifies a new leader, and unseats one that is unfit. */
+  /** The supervisor's regular check: verifies a new leader, and makes an unfit one step down. */
   void tend() {
     long term = member.term(); // Read first, or it could be that of an election yet to be won.
     if (!member.info().isLeader()) {
@@ -229,7 +229,7 @@ public final class Leadership {
     return member.standing();
   }
 
-  /** Starts to seat a new member in place of its node's earlier one, once it has caught up. */
+  /** Starts to add a new member in place of its node's earlier one, once it has caught up. */
   public void admit(String newcomer) throws IOException {
     if (!isVerified()) {
       throw Waits.unavailable(context.peers().self() + " does not lead");
@@ -324,7 +324,7 @@ public final class Leadership {
     var _ = Waits.done(transferTo(faster, Timing.ELECTION_TIMEOUT.multipliedBy(3)), ADMIN_TIMEOUT);
   }
 
-  /** Null steps down in favour of nobody. */
+  /** With null, it steps down and names no successor. */
   private CompletableFuture<?> transferTo(@Nullable RaftPeerId successor) {
     return transferTo(successor, Timing.ELECTION_TIMEOUT);
   }

@@ -50,7 +50,8 @@ final class RaftSettings {
     // log.
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
         settings, millis(Timing.ELECTION_TIMEOUT.toMillis()));
-    // A follower that oversleeps by more than this skips an election; a busy machine often does.
+    // A follower whose timer is late by more than this skips an election, which is common on a busy
+    // machine.
     RaftServerConfigKeys.setSleepDeviationThreshold(
         settings, millis(Timing.SHORTEST_ELECTION_TIMEOUT.toMillis()));
     RaftServerConfigKeys.setCloseThreshold(settings, TimeDuration.valueOf(365, TimeUnit.DAYS));

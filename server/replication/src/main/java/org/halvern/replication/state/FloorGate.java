@@ -64,8 +64,8 @@ public final class FloorGate {
   }
 
   /**
-   * A successor need not ask before it has won. So a site's hand-over runs beside the ledger's,
-   * rather than after it.
+   * A named successor may stand for election before it asks the witness, so a site can change
+   * leader while the ledger does.
    */
   public boolean allowsCampaign() {
     return !calledUntil.passed() || passes();

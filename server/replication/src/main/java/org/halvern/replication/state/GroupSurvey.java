@@ -124,7 +124,7 @@ public record GroupSurvey(List<Standing> answers, Map<String, Problem> unheard) 
   }
 
   /** Whether most of the group holds a history that is unrelated to this replica's. */
-  public boolean disowns() {
+  public boolean holdsOtherHistory() {
     long others =
         unheard.entrySet().stream()
             .filter(node -> node.getValue().equals(OriginCheck.mismatch(node.getKey())))

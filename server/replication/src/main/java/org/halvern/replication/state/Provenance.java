@@ -23,7 +23,10 @@ import org.halvern.replication.files.MarkHistory;
 public final class Provenance {
   static final long NO_ORIGIN = 0;
 
-  /** A system property: the operator's word for an old folder that nobody else knows. */
+  /**
+   * A system property: the operator confirms the owner of an old folder that no other node
+   * recognizes.
+   */
   static final String ADOPT = "halvern.adoptFolder";
 
   private final DataFolder folder;

@@ -8,20 +8,20 @@ import org.junit.jupiter.api.Test;
 class PhaseTest {
   private static final Phase OUTSIDE = new Phase.Outside();
   private static final Phase COPYING = new Phase.Copying();
-  private static final Phase SEATED = new Phase.Seated();
+  private static final Phase FULL_MEMBER = new Phase.FullMember();
 
   @Test
   void aReplicaWithoutAnIdIsSeatedOnlyAfterItHasCopiedAndCaughtUp() {
-    assertThat(OUTSIDE.moveTo(COPYING).moveTo(new Phase.Newcomer(0)).moveTo(SEATED))
-        .isEqualTo(SEATED);
+    assertThat(OUTSIDE.moveTo(COPYING).moveTo(new Phase.Newcomer(0)).moveTo(FULL_MEMBER))
+        .isEqualTo(FULL_MEMBER);
 
-    assertThatIllegalStateException().isThrownBy(() -> OUTSIDE.moveTo(SEATED));
+    assertThatIllegalStateException().isThrownBy(() -> OUTSIDE.moveTo(FULL_MEMBER));
     assertThatIllegalStateException().isThrownBy(() -> OUTSIDE.moveTo(new Phase.Newcomer(0)));
-    assertThatIllegalStateException().isThrownBy(() -> COPYING.moveTo(SEATED));
+    assertThatIllegalStateException().isThrownBy(() -> COPYING.moveTo(FULL_MEMBER));
   }
 
   @Test
   void aMemberGivesUpItsIdBeforeItsFiles() {
-    assertThatIllegalStateException().isThrownBy(() -> SEATED.moveTo(COPYING));
+    assertThatIllegalStateException().isThrownBy(() -> FULL_MEMBER.moveTo(COPYING));
   }
 }

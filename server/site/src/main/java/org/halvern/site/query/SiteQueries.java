@@ -149,9 +149,9 @@ public final class SiteQueries implements AutoCloseable {
     }
   }
 
-  private StoreView open(SiteVersion version, Duration patience) {
+  private StoreView open(SiteVersion version, Duration mostWait) {
     try {
-      return views.open(version, patience);
+      return views.open(version, mostWait);
     } catch (Refusal refusal) {
       throw views.contradicts(version)
           ? new Refusal(SiteCalls.NEVER_HERE, "this replica holds another history")

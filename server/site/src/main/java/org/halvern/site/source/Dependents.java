@@ -101,7 +101,8 @@ final class Dependents {
         String cause = "changes whether a Location is in intensive care, and lacks earlier visits";
         refuseAny(request, rest, "Encounter"::equals, _ -> true, cause, "Encounter");
       } else if (Memos.gaveNothing(memo)) {
-        // Those who referred to it left no event, so only a load of everything surely has them.
+        // The resources that referred to it left no event, so only a full load is sure to include
+        // them.
         String cause = "gives a code to a drug that had none, and lacks earlier resources";
         refuseAny(request, rest, _ -> true, _ -> true, cause, "other");
       } else {

@@ -18,7 +18,7 @@ import org.halvern.storage.StoreView;
 
 /** Lists a replica's codes for gateways, on one thread. */
 public final class TotalsService implements AutoCloseable {
-  private static final Duration PATIENCE = Duration.ofSeconds(1);
+  private static final Duration MOST_WAIT_FOR_VERSION = Duration.ofSeconds(1);
 
   private final String site;
   private final SiteViews views;
@@ -49,7 +49,7 @@ public final class TotalsService implements AutoCloseable {
   }
 
   private Totals list(SiteVersion version, long heapBytes) {
-    try (StoreView view = views.open(version, PATIENCE)) {
+    try (StoreView view = views.open(version, MOST_WAIT_FOR_VERSION)) {
       long waitingRows = views.rowsWaitingAt(version);
       CommonestCodes codes = new CommonestCodes(heapBytes);
       codes.addAll(view);

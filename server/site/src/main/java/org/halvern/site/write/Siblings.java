@@ -31,7 +31,7 @@ public final class Siblings {
       RpcMethod.unary("site.v1/Prepare", PrepareRequest.parser(), Prepared.parser(), Role.SITE);
 
   /** After this long the leader is taken for paused or dead. */
-  private static final Duration LEADER_PATIENCE = Duration.ofSeconds(1);
+  private static final Duration MOST_WAIT_FOR_LEADER = Duration.ofSeconds(1);
 
   private static final Duration PREPARE_TIMEOUT = Duration.ofHours(1);
   private static final Duration PREPARE_GRACE = Duration.ofSeconds(2);
@@ -78,7 +78,7 @@ public final class Siblings {
           .leaderNode()
           .filter(name -> !name.equals(node.self().name()))
           .flatMap(node.cluster()::node)
-          .map(leader -> node.rpcClient().callDirect(leader, method, request, LEADER_PATIENCE))
+          .map(leader -> node.rpcClient().callDirect(leader, method, request, MOST_WAIT_FOR_LEADER))
           .map(reply -> deadline.await(reply, "the site's leader did not answer"));
     } catch (RpcException | Refusal _) {
       // Doing the work here finds out what is wrong, if anything is.

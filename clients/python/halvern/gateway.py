@@ -5,6 +5,7 @@ import os
 import ssl
 import time
 import warnings
+from collections.abc import Sequence
 from http.client import HTTPException
 from pathlib import Path
 from typing import Any, Literal, TypeAlias
@@ -25,12 +26,22 @@ _SLACK_SECONDS = 30
 
 
 class Gateway:
-    """The token defaults to $HALVERN_TOKEN. `timeout` is the seconds that slow sites are given."""
+    """One gateway's address, or those of several that stand in for each other.
+
+    The token defaults to $HALVERN_TOKEN. `timeout` is the seconds that slow sites are given.
+    """
 
     def __init__(
-        self, url: str, token: str | None = None, *, ca_file: str | os.PathLike[str] | None = None, timeout: float = 9
+        self,
+        url: str | Sequence[str],
+        token: str | None = None,
+        *,
+        ca_file: str | os.PathLike[str] | None = None,
+        timeout: float = 9,
     ) -> None:
-        self._url = url.rstrip("/")
+        self._urls = [each.rstrip("/") for each in ([url] if isinstance(url, str) else url)]
+        if not self._urls:
+            raise ValueError("give the address of a gateway")
         self._token = (token or os.environ.get("HALVERN_TOKEN", "")).strip()
         if not self._token:
             raise ValueError("give a token, or set HALVERN_TOKEN")
@@ -75,7 +86,7 @@ class Gateway:
         incomplete: IncompleteAnswer | None = None
         while True:
             try:
-                return self._post(path, request)
+                return self._post_to_any(path, request)
             except HalvernError as error:
                 incomplete = error if isinstance(error, IncompleteAnswer) else incomplete
                 if error.body.get("retry") == "never":
@@ -88,9 +99,23 @@ class Gateway:
                 left = max(0, min(_LONGEST_WAIT_SECONDS, deadline - time.monotonic()))
                 request = request | {"snapshot": incomplete.snapshot, "waitMs": round(left * 1000)}
 
-    def _post(self, path: str, request: dict[str, Any]) -> bytes:
+    def _post_to_any(self, path: str, request: dict[str, Any]) -> bytes:
+        """Moves on from a gateway that is away or declines, unless that took most of the time."""
+        too_late = time.monotonic() + self._timeout / 2
+        for url in self._urls[:-1]:
+            try:
+                return self._post(url, path, request)
+            except IncompleteAnswer:
+                raise
+            except HalvernError as error:
+                retry = error.body.get("retry")
+                if retry and (retry != "elsewhere" or time.monotonic() > too_late):
+                    raise
+        return self._post(self._urls[-1], path, request)
+
+    def _post(self, url: str, path: str, request: dict[str, Any]) -> bytes:
         body = json.dumps(request | {"timeoutMs": round(self._timeout * 1000)}).encode()
-        call = Request(self._url + path, body, {"Content-Type": "application/json"})
+        call = Request(url + path, body, {"Content-Type": "application/json"})
         call.add_unredirected_header("Authorization", "Bearer " + self._token)
         patience = request.get("waitMs", 0) / 1000 + self._timeout + _SLACK_SECONDS
         try:
@@ -101,7 +126,7 @@ class Gateway:
                 with refusal:
                     reply = json.load(refusal)
         except (OSError, HTTPException, json.JSONDecodeError) as error:
-            raise HalvernError({"error": f"no gateway answered at {self._url}: {error}"}) from error
+            raise HalvernError({"error": f"no gateway answered at {url}: {error}"}) from error
         raise IncompleteAnswer(reply) if reply.get("status") == "incomplete" else HalvernError(reply)
 
 

@@ -2,8 +2,11 @@
 
 import json
 import os
+import socket
 import unittest
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
+from threading import Thread
 
 import pandas as pd
 
@@ -18,6 +21,14 @@ def rows(frame):
     return sorted(frame.astype(str).agg(" ".join, axis=1))
 
 
+class Declining(BaseHTTPRequestHandler):
+    def do_POST(self):
+        self.rfile.read(int(self.headers["Content-Length"]))
+        self.send_response(503)
+        self.end_headers()
+        self.wfile.write(b'{"error": "still copying", "code": "unavailable", "retry": "elsewhere"}')
+
+
 class AllSitesUp(unittest.TestCase):
     def test_members_have_their_index_and_the_record(self):
         frame = GATEWAY.cohort(BLEEDS)
@@ -26,6 +37,13 @@ class AllSitesUp(unittest.TestCase):
         )
         self.assertEqual(rows(GATEWAY.cohort(BLEEDS, snapshot=frame.attrs["snapshot"]["id"])), rows(frame))
         self.assertEqual(sorted(GATEWAY.cohort(BLEEDS, format="omop").subject_id), [-42, 7])
+
+    def test_a_gateway_that_declines_or_is_away_is_passed_over(self):
+        with HTTPServer(("127.0.0.1", 0), Declining) as declining, socket.socket() as away:
+            away.bind(("127.0.0.1", 0))
+            Thread(target=declining.handle_request, daemon=True).start()
+            urls = [f"http://127.0.0.1:{each.getsockname()[1]}" for each in (declining.socket, away)]
+            self.assertEqual(halvern.Gateway([*urls, os.environ["HALVERN_GATEWAY"]]).count(BLEEDS).count, 2)
 
     def test_pseudonyms_stay_as_they_are(self):
         self.assertEqual(sorted(GATEWAY.cohort('"odd"').patient), ["007", "1e3", "=1+1", "y,é"])

@@ -1,4 +1,4 @@
-# Asks one gateway over HTTP. man/halvern.Rd describes what is exported.
+# Asks a gateway over HTTP. man/halvern.Rd describes what is exported.
 
 longest_wait_seconds <- 3600
 pause_seconds <- 1
@@ -7,6 +7,7 @@ slack_seconds <- 30
 gateway <- function(url, token = Sys.getenv("HALVERN_TOKEN"), ca_file = NULL, timeout = 9) {
   token <- trimws(token)
   if (!nzchar(token)) stop("give a token, or set HALVERN_TOKEN", call. = FALSE)
+  if (length(url) == 0) stop("give the address of a gateway", call. = FALSE)
   settings <- list(url = sub("/+$", "", url), token = token, ca_file = ca_file, timeout = timeout)
   structure(settings, class = "halvern_gateway")
 }
@@ -36,7 +37,7 @@ ask <- function(gateway, path, request, wait) {
   left <- function() max(0, deadline - proc.time()[["elapsed"]])
   incomplete <- NULL
   repeat {
-    reply <- tryCatch(post(gateway, path, request), halvern_error = identity)
+    reply <- tryCatch(post_to_any(gateway, path, request), halvern_error = identity)
     if (is.raw(reply)) return(reply)
     if (identical(reply$body$retry, "never")) stop(reply)
     if (inherits(reply, "halvern_incomplete")) incomplete <- reply
@@ -50,13 +51,26 @@ ask <- function(gateway, path, request, wait) {
   }
 }
 
-post <- function(gateway, path, request) {
+# Moves on from a gateway that is away or declines, unless that took most of the time.
+post_to_any <- function(gateway, path, request) {
+  too_late <- proc.time()[["elapsed"]] + gateway$timeout / 2
+  for (url in gateway$url) {
+    reply <- tryCatch(post(gateway, url, path, request), halvern_error = identity)
+    if (is.raw(reply)) return(reply)
+    if (inherits(reply, "halvern_incomplete")) break
+    retry <- reply$body$retry
+    if (!is.null(retry) && (retry != "elsewhere" || proc.time()[["elapsed"]] > too_late)) break
+  }
+  stop(reply)
+}
+
+post <- function(gateway, url, path, request) {
   request$timeoutMs <- as.integer(1000 * gateway$timeout)
   patience <- sum(request$waitMs) / 1000 + gateway$timeout + slack_seconds
   reply <- tryCatch(
     {
       response <- httr::POST(
-        paste0(gateway$url, path),
+        paste0(url, path),
         httr::add_headers(Authorization = paste("Bearer", gateway$token)),
         httr::content_type_json(),
         httr::config(cainfo = gateway$ca_file, low_speed_limit = 1, low_speed_time = ceiling(patience)),
@@ -64,7 +78,7 @@ post <- function(gateway, path, request) {
       )
       if (httr::http_error(response)) parse_reply(response$content) else response$content
     },
-    error = function(e) list(error = paste0("no gateway answered at ", gateway$url, ": ", conditionMessage(e)))
+    error = function(e) list(error = paste0("no gateway answered at ", url, ": ", conditionMessage(e)))
   )
   if (is.raw(reply)) return(reply)
   stop(if (identical(reply$status, "incomplete")) incomplete_answer(reply) else refusal(reply))

@@ -12,7 +12,7 @@ count_cohort(gateway, query = NULL, atlas = NULL, snapshot = NULL, wait = 0,
   breakdown = FALSE)
 }
 \arguments{
-  \item{url}{The address of any gateway.}
+  \item{url}{The address of any gateway, or those of several, which are tried in order.}
   \item{token}{For \code{cohort} it needs the role \code{members}.}
   \item{ca_file}{With TLS, the cluster's \file{ca.crt}.}
   \item{timeout}{The seconds that slow sites are given.}

@@ -14,6 +14,7 @@ all_sites_up <- function(network) {
   refused <- caught(cohort(network, "nameless", wait = 3600))
   stopifnot(
     identical(rows(frame), expected),
+    count_cohort(gateway(c(paste0(network$url, ":no-port"), network$url)), bleeds)$count == 2,
     identical(rows(cohort(network, bleeds, snapshot = attr(frame, "snapshot")$id)), expected),
     setequal(cohort(network, bleeds, format = "omop")$subject_id, c("-42", "7")),
     setequal(cohort(network, '"odd"')$patient, c("007", "1e3", "=1+1", "y,\u00e9")),

@@ -1,5 +1,6 @@
 package org.halvern.model;
 
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -8,10 +9,10 @@ import java.util.Map;
  *
  * @param sites the numbers of each site's patients, by range and rank. It lacks a site that the
  *     snapshot marks as unknown, which may know anyone.
- * @param everyone for each patient, the place of their name
+ * @param names each range's, by number
  */
 public record Directory(
-    Map<String, RangeLists.View> sites, RangeLists.View everyone, NameList names) {
+    Map<String, RangeLists.View> sites, RangeLists.View everyone, List<NameList> names) {
   /**
    * A state of the ledger's directory.
    *
@@ -23,7 +24,7 @@ public record Directory(
 
   /** The pseudonym, in UTF-8. */
   public byte[] name(int range, int patient) {
-    return names.utf8(everyone.lists()[range][patient]);
+    return names.get(range).utf8(patient);
   }
 
   @Override

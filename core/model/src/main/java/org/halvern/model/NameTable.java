@@ -22,9 +22,21 @@ public final class NameTable {
   private final NameList names = new NameList();
 
   /** Open addressing. A slot is the hash above the number plus one, or 0 when free. */
-  private final long[][] shards = new long[1 << SHARD_BITS][2];
+  private final long[][] shards;
 
-  private final int[] shardSizes = new int[1 << SHARD_BITS];
+  private final int[] shardSizes;
+  private final int shardBits;
+
+  public NameTable() {
+    this(SHARD_BITS);
+  }
+
+  /** For one of many tables, which needs fewer shards. */
+  NameTable(int shardBits) {
+    this.shardBits = shardBits;
+    shards = new long[1 << shardBits][2];
+    shardSizes = new int[1 << shardBits];
+  }
 
   public NameList names() {
     return names;
@@ -98,7 +110,7 @@ public final class NameTable {
     return (int) (slot >>> Integer.SIZE);
   }
 
-  private static int shardOf(int hash) {
-    return hash >>> (Integer.SIZE - SHARD_BITS);
+  private int shardOf(int hash) {
+    return hash >>> (Integer.SIZE - shardBits);
   }
 }

@@ -7,6 +7,9 @@ import org.halvern.model.Snapshot;
 
 /** A copy of the ledger's patient directory, held in memory alone and fetched incrementally. */
 public interface Directories {
-  /** The directory of a snapshot, at once if the copy has it already. */
+  /**
+   * The directory of a snapshot, at once if the copy has it already. A copy that is far behind, as
+   * after a start, refuses at once.
+   */
   CompletableFuture<Directory> covering(Snapshot snapshot, Duration timeout);
 }

@@ -2,16 +2,20 @@ package org.halvern.ledger;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PrimitiveIterator;
 import org.halvern.ledger.wire.DirectoryPage;
 import org.halvern.ledger.wire.DirectoryPlace;
 import org.halvern.ledger.wire.PackedNames;
 import org.halvern.model.Directory;
 import org.halvern.model.DirectoryBuilder;
 import org.halvern.model.RangeLists;
+import org.halvern.model.SiteVersion;
 import org.halvern.model.Snapshot;
 
 /** The first pages of the ledger's directory. */
@@ -40,17 +44,23 @@ final class DirectoryCopy {
         .build();
   }
 
-  /** Adds the page that follows its {@link #place}. */
-  synchronized void add(DirectoryPage page) {
+  /** Adds the pages that follow its {@link #place}. Only one thread may. */
+  void add(List<DirectoryPage> pages) {
+    List<byte[]> names = new ArrayList<>();
+    pages.forEach(page -> names.addAll(PackedNames.unpack(page.getNames())));
+    PrimitiveIterator.OfLong identified = Arrays.stream(patients.identify(names)).iterator();
+    pages.forEach(page -> add(page, identified));
+  }
+
+  private synchronized void add(DirectoryPage page, PrimitiveIterator.OfLong identified) {
     RangeLists site =
         sites.computeIfAbsent(
             new History(page.getSite(), page.getHistory()),
             history ->
                 listsOf(new History(history.site, history.number - 1)).prefix(page.getFirst()));
-    PackedNames.forEach(
-        page.getNames(),
-        (utf8, offset, length) ->
-            patients.add(site, Arrays.copyOfRange(utf8, offset, offset + length)));
+    for (int i = 0; i < page.getNames().getLengthsCount(); i++) {
+      patients.add(site, identified.nextLong());
+    }
     hashes.add(page.getHash());
     patientCounts.add(patients.patientCount());
   }
@@ -75,6 +85,12 @@ final class DirectoryCopy {
               }
             });
     return Optional.of(patients.build(views, patientCounts.get((int) place.pages())));
+  }
+
+  /** About how many of the snapshot's names it has yet to get. */
+  synchronized long namesLacking(Snapshot snapshot) {
+    long wanted = snapshot.sites().values().stream().mapToLong(SiteVersion::patientCount).sum();
+    return wanted - sites.values().stream().mapToLong(RangeLists::size).sum();
   }
 
   private RangeLists listsOf(History history) {

@@ -10,6 +10,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.DirectoryPages;
+import org.halvern.ledger.wire.DirectoryPlace;
 import org.halvern.ledger.wire.ReadDirectory;
 import org.halvern.model.Directory;
 import org.halvern.model.Refusal;
@@ -26,6 +27,12 @@ final class DirectoryFollower implements Directories, AutoCloseable {
   private static final long RETRY_MILLIS = 20;
 
   private static final Duration PREVIOUS_LIFE = Duration.ofSeconds(30);
+
+  /**
+   * A few in a hundred of what is copied in that time. A caller who would wait for more does better
+   * to ask another gateway at once.
+   */
+  private static final long NAMES_AWAITED_PER_MILLI = 100;
 
   private record Waiter(Snapshot snapshot, CompletableFuture<Directory> caller) {}
 
@@ -51,17 +58,15 @@ final class DirectoryFollower implements Directories, AutoCloseable {
     if (ready.isPresent()) {
       return CompletableFuture.completedFuture(ready.get());
     }
+    demand.release();
+    if (copy.namesLacking(snapshot) > timeout.toMillis() * NAMES_AWAITED_PER_MILLI) {
+      return CompletableFuture.failedFuture(stillCopying());
+    }
     CompletableFuture<Directory> caller =
-        Deadlines.refusingAfter(
-            timeout,
-            () ->
-                new Refusal(
-                    Refusal.Kind.UNAVAILABLE,
-                    "this gateway is still copying the patient directory from the ledger"));
+        Deadlines.refusingAfter(timeout, DirectoryFollower::stillCopying);
     Waiter waiter = new Waiter(snapshot, caller);
     waiting.add(waiter);
     var _ = caller.whenComplete((_, _) -> waiting.remove(waiter));
-    demand.release();
     serveWaiting();
     return caller;
   }
@@ -71,35 +76,58 @@ final class DirectoryFollower implements Directories, AutoCloseable {
     follower.interrupt();
   }
 
+  private static Refusal stillCopying() {
+    return new Refusal(
+        Refusal.Kind.UNAVAILABLE,
+        "this gateway is still copying the patient directory from the ledger");
+  }
+
   private void follow() {
     try {
       while (true) {
         demand.drainPermits();
-        boolean more = fetchPages();
-        serveWaiting();
-        if (!more) {
-          long pauseMillis = waiting.isEmpty() ? IDLE_POLL_MILLIS : RETRY_MILLIS;
-          var _ = demand.tryAcquire(pauseMillis, TimeUnit.MILLISECONDS);
-        }
+        catchUp();
+        long pauseMillis = waiting.isEmpty() ? IDLE_POLL_MILLIS : RETRY_MILLIS;
+        var _ = demand.tryAcquire(pauseMillis, TimeUnit.MILLISECONDS);
       }
     } catch (InterruptedException closed) {
       LoggerFactory.getLogger(DirectoryFollower.class).debug("Stopped following the directory");
     }
   }
 
-  private boolean fetchPages() {
-    DirectoryPages reply;
+  /** The ledger reads the next pages while these are added. */
+  private void catchUp() throws InterruptedException {
+    DirectoryPages reply = fetch(copy.place());
+    while (reply.getMore() && reply.getPagesCount() > 0) {
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
+      }
+      DirectoryPlace next =
+          DirectoryPlace.newBuilder()
+              .setPages(
+                  (reply.getStartOver() ? 0 : copy.place().getPages()) + reply.getPagesCount())
+              .setHash(reply.getPagesList().getLast().getHash())
+              .setErasures(reply.getErasures())
+              .build();
+      CompletableFuture<DirectoryPages> ahead = Ledger.inBackground(() -> fetch(next));
+      add(reply);
+      reply = ahead.join();
+    }
+    add(reply);
+  }
+
+  private DirectoryPages fetch(DirectoryPlace after) {
     try {
-      reply =
-          ledger
-              .call(
-                  Command.newBuilder()
-                      .setReadDirectory(ReadDirectory.newBuilder().setAfter(copy.place())))
-              .getDirectoryPages();
+      return ledger
+          .call(Command.newBuilder().setReadDirectory(ReadDirectory.newBuilder().setAfter(after)))
+          .getDirectoryPages();
     } catch (Refusal ledgerIsAway) {
       // Whoever waits is refused at their own deadline.
-      return false;
+      return DirectoryPages.getDefaultInstance();
     }
+  }
+
+  private void add(DirectoryPages reply) {
     if (reply.getStartOver()) {
       previous = copy;
       previousEnds = Deadline.after(PREVIOUS_LIFE);
@@ -107,8 +135,8 @@ final class DirectoryFollower implements Directories, AutoCloseable {
     } else if (previousEnds.passed()) {
       previous = copy;
     }
-    reply.getPagesList().forEach(copy::add);
-    return reply.getMore();
+    copy.add(reply.getPagesList());
+    serveWaiting();
   }
 
   private Optional<Directory> directoryOf(Snapshot snapshot) {

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.halvern.ledger.state.LedgerDigest;
 import org.halvern.ledger.wire.Command;
@@ -67,6 +68,24 @@ class DirectoryTest extends ThreeSites {
     try (DirectoryFollower cutOff = new DirectoryFollower(away)) {
       Snapshot snapshot = ledger.newest();
       assertRefused(UNAVAILABLE, () -> cutOff.covering(snapshot, Duration.ofMillis(50)).join());
+    }
+  }
+
+  @Test
+  void aFollowerThatIsFarBehindDeclinesAtOnceUnlessTheCallerHasTime() {
+    a.appendPatients(IntStream.range(0, 120_000).mapToObj(n -> "patient-" + n).toList());
+    a.report();
+    Snapshot snapshot = ledger.newest();
+    CompletableFuture<Boolean> reachable = new CompletableFuture<>();
+    Ledger slow =
+        (command, timeout) -> reachable.thenApply(_ -> ledger).join().send(command, timeout);
+    try (DirectoryFollower fresh = new DirectoryFollower(slow)) {
+      CompletableFuture<Directory> hurried = fresh.covering(snapshot, Duration.ofSeconds(1));
+      assertThat(hurried).isDone();
+      assertRefused(UNAVAILABLE, hurried::join);
+      CompletableFuture<Directory> patient = fresh.covering(snapshot, Duration.ofSeconds(30));
+      reachable.complete(true);
+      assertThat(patient.join().everyone().patientCount()).isEqualTo(120_000);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.halvern.cli;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +20,8 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The module boundaries. Maven alone would let a module use all that its dependencies use. */
 class ArchitectureTest {
@@ -95,6 +98,14 @@ class ArchitectureTest {
   @Test
   void modulesHaveNoCycles() {
     slices().matching("org.halvern.(*)..").should().beFreeOfCycles().check(PRODUCT);
+  }
+
+  /** The packages that a query or a write passes through, a module's root among them. */
+  @ParameterizedTest
+  @ValueSource(strings = {"cli", "gateway", "match", "site", "ledger"})
+  void noPackageCallsBackUp(String module) {
+    JavaClasses inModule = PRODUCT.that(resideInAPackage("org.halvern." + module + ".."));
+    slices().matching("org.halvern.(**)").should().beFreeOfCycles().check(inModule);
   }
 
   @Test

@@ -7,10 +7,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.halvern.cli.Halvern;
 import org.halvern.cli.cluster.Bootstrap;
+import org.halvern.cli.cluster.Inspector;
 import org.halvern.cli.cluster.SiteLayout;
+import org.halvern.cli.cluster.Startup;
 import org.halvern.cli.common.ExitCode;
+import org.halvern.cli.common.ProgressDisplay;
 import org.halvern.model.Refusal;
 import org.halvern.node.config.ClusterConfig;
 import org.halvern.node.config.HostConfig;
@@ -83,15 +85,14 @@ public final class AddSiteCommand extends LedgerCommand {
       return ExitCode.DONE;
     }
     // Only its own nodes: any other that is stopped may be meant to stay so.
-    String nodes =
-        String.join(",", cluster.config().replicas(site).stream().map(NodeConfig::name).toList());
-    String folder = cluster.directory().root().toString();
-    int exitCode = Halvern.run(out(), err(), "up", "--dir", folder, "--node", nodes);
-    if (exitCode == ExitCode.DONE) {
-      awaitFirstReport();
-      out().println("Site " + site + " is in every snapshot from now on.");
+    List<NodeConfig> nodes = cluster.config().replicas(site);
+    try (Inspector inspector = cluster.inspector();
+        var progress = ProgressDisplay.of(err(), "Starting nodes", nodes.size())) {
+      new Startup(inspector, nodes, Startup.usualLimit(nodes)).launch(progress::add);
     }
-    return exitCode;
+    awaitFirstReport();
+    out().println("Site " + site + " is in every snapshot from now on.");
+    return ExitCode.DONE;
   }
 
   private void awaitFirstReport() throws IOException, InterruptedException {

@@ -74,8 +74,9 @@ public final class UpCommand extends HalvernCommand {
 
   private void start(Inspector inspector, List<NodeConfig> nodes)
       throws IOException, InterruptedException {
-    int seconds = timeoutSeconds == null ? 120 + 2 * nodes.size() : timeoutSeconds;
-    var startup = new Startup(inspector, nodes, Duration.ofSeconds(seconds));
+    Duration limit =
+        timeoutSeconds == null ? Startup.usualLimit(nodes) : Duration.ofSeconds(timeoutSeconds);
+    var startup = new Startup(inspector, nodes, limit);
     try (var progress = ProgressDisplay.of(err(), "Starting nodes", nodes.size())) {
       startup.launch(progress::add);
     }

@@ -31,6 +31,10 @@ public final class Startup {
     this.deadline = Deadline.after(limit);
   }
 
+  public static Duration usualLimit(List<NodeConfig> nodes) {
+    return Duration.ofSeconds(120 + 2L * nodes.size());
+  }
+
   /** How many processes this attempt has started. */
   public int launchedCount() {
     return launched.size();

@@ -7,6 +7,7 @@ import org.halvern.replication.Mark;
 import org.halvern.replication.Replica;
 import org.halvern.site.state.Contents;
 import org.halvern.site.state.SiteState;
+import org.halvern.site.state.SiteViews;
 import org.halvern.storage.StoreView;
 
 /** Opens versions of the local state, after checking them against the replica's history. */

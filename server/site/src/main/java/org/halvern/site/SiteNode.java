@@ -26,6 +26,7 @@ import org.halvern.site.query.SiteQueries;
 import org.halvern.site.state.Contents;
 import org.halvern.site.state.Folders;
 import org.halvern.site.state.SiteState;
+import org.halvern.site.state.SiteViews;
 import org.halvern.site.totals.TotalsService;
 import org.halvern.site.write.BulkLoader;
 import org.halvern.site.write.Eraser;

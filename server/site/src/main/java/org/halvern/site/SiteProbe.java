@@ -18,6 +18,7 @@ import org.halvern.node.rpc.Codec;
 import org.halvern.node.rpc.RpcException;
 import org.halvern.node.rpc.RpcMethod;
 import org.halvern.replication.Replica;
+import org.halvern.site.state.SiteViews;
 import org.halvern.storage.StoreView;
 
 /**

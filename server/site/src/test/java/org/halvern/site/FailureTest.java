@@ -34,6 +34,7 @@ import org.halvern.site.proto.StagedLoad;
 import org.halvern.site.proto.Write;
 import org.halvern.site.state.Commands;
 import org.halvern.site.state.Folders;
+import org.halvern.site.state.SiteViews;
 import org.halvern.storage.BulkWriter;
 import org.halvern.storage.StoreView;
 import org.junit.jupiter.api.AfterEach;

@@ -21,7 +21,7 @@ import org.halvern.node.NodeContext;
 import org.halvern.node.auth.Permission;
 import org.halvern.node.auth.Principal;
 import org.halvern.node.http.StreamedReply;
-import org.halvern.site.SiteViews;
+import org.halvern.site.state.SiteViews;
 import org.halvern.storage.CorruptStoreException;
 import org.halvern.storage.StoreView;
 

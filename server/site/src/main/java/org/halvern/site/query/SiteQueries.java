@@ -32,7 +32,7 @@ import org.halvern.node.summaries.SummaryReply;
 import org.halvern.node.work.MemoryBudget;
 import org.halvern.node.work.Priority;
 import org.halvern.node.work.Scheduler;
-import org.halvern.site.SiteViews;
+import org.halvern.site.state.SiteViews;
 import org.halvern.storage.CorruptStoreException;
 import org.halvern.storage.PatientTable;
 import org.halvern.storage.StoreView;

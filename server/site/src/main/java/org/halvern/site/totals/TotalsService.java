@@ -12,7 +12,7 @@ import org.halvern.node.summaries.Totals;
 import org.halvern.node.summaries.TotalsCall;
 import org.halvern.node.summaries.TotalsReuse;
 import org.halvern.node.summaries.TotalsWanted;
-import org.halvern.site.SiteViews;
+import org.halvern.site.state.SiteViews;
 import org.halvern.storage.CorruptStoreException;
 import org.halvern.storage.StoreView;
 

@@ -1,4 +1,4 @@
-package org.halvern.site;
+package org.halvern.site.state;
 
 import java.time.Duration;
 import org.halvern.model.SiteVersion;

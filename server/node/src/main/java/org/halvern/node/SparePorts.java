@@ -1,13 +1,19 @@
 package org.halvern.node;
 
+import com.google.common.collect.Range;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.Random;
+import java.util.Scanner;
 
 /**
  * Hands out loopback ports that no other instance, in any process, is handing out.
@@ -16,23 +22,42 @@ import java.util.concurrent.ThreadLocalRandom;
  * down. So the ports come in blocks, and whoever has bound a block's first port owns the rest.
  */
 final class SparePorts implements AutoCloseable {
-  // Below the range that the kernel hands to outgoing connections, which would otherwise take the
-  // port of a node while it is down.
   private static final int FIRST_PORT = 10_000;
   private static final int BLOCK_COUNT = 220;
   private static final int BLOCK_SIZE = 100;
 
+  private final List<Integer> blocks;
   private final List<Socket> claims = new ArrayList<>();
-  private final int firstBlock;
-  private int blocksTried;
   private int nextPort;
 
   SparePorts() {
-    this(ThreadLocalRandom.current().nextInt(BLOCK_COUNT));
+    this(new Random(), outgoingPorts());
   }
 
-  SparePorts(int firstBlock) {
-    this.firstBlock = firstBlock;
+  /**
+   * @param outgoing avoided if possible, since a connection could take a node's port while the node
+   *     is down
+   */
+  SparePorts(Random order, Range<Integer> outgoing) {
+    blocks = new ArrayList<>();
+    for (int block = 0; block < BLOCK_COUNT; block++) {
+      blocks.add(FIRST_PORT + block * BLOCK_SIZE);
+    }
+    Collections.shuffle(blocks, order);
+    blocks.sort(
+        Comparator.comparing(
+            start -> outgoing.isConnected(Range.closed(start, start + BLOCK_SIZE - 1))));
+  }
+
+  /** The ports that the kernel gives to outgoing connections. */
+  private static Range<Integer> outgoingPorts() {
+    try (var ends =
+        new Scanner(
+            Files.readAllLines(Path.of("/proc/sys/net/ipv4/ip_local_port_range")).getFirst())) {
+      return Range.closed(ends.nextInt(), ends.nextInt());
+    } catch (IOException notLinux) {
+      return Range.atLeast(32_768);
+    }
   }
 
   /** Some other program may be using the port. */
@@ -48,10 +73,10 @@ final class SparePorts implements AutoCloseable {
   }
 
   private void claimNextBlock() throws IOException {
-    if (blocksTried == BLOCK_COUNT) {
+    if (blocks.isEmpty()) {
       throw noneLeft();
     }
-    int start = FIRST_PORT + (firstBlock + blocksTried++) % BLOCK_COUNT * BLOCK_SIZE;
+    int start = blocks.removeFirst();
     Socket claim = new Socket();
     try {
       claim.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), start));

@@ -51,7 +51,7 @@ At 300 million events, sites sent 6% of the instants that one lossless round wou
 
 ## Figures on one machine
 
-Figures are from commit **`3509eb4`** unless they name another. They were taken on virtual machines with 32 AMD EPYC cores and 128 GB, on Temurin 25, with [synthetic data](../docs/synthetic-data.md).
+Figures are from commit **`3509eb4`** unless they name another. They were taken on virtual machines with 32 AMD EPYC cores and 128 GB, on Temurin 25, with [synthetic data](../bench/README.md).
 Those ran nothing else, except the **shared machine**: there the load average was 55 to 140, so CPU time says more than wall time.
 Unless a section says otherwise there were 60 sites of **one replica**, 3 ledger nodes and 2 gateways, and it was measured once. Several figures in a cell are several runs, in order.
 `run` is `experiments/one-machine/run`. [Benchmarks](../docs/benchmarks.md) defines the figures.

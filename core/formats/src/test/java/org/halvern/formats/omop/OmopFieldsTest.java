@@ -195,7 +195,7 @@ class OmopFieldsTest {
         .containsExactlyInAnyOrderElementsOf(names);
   }
 
-  /** What a translator of ATLAS definitions relies on, as docs/loading.md gives it. */
+  /** What a translator of ATLAS definitions relies on, as this module's README gives it. */
   @Test
   void eachRowCanBeSeenAsWrittenOnce() throws IOException {
     Path data = Path.of("../../../shared/public-data/atlas/omop");

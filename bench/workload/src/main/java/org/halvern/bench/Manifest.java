@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
-import org.halvern.model.Fsync;
+import org.halvern.model.Draft;
 import org.halvern.model.Refusal;
 import org.halvern.synthetic.LiveWrites;
 import org.halvern.synthetic.Population;
@@ -77,10 +77,10 @@ public record Manifest(
   }
 
   public void save(Path folder) throws IOException {
-    Path draft = Files.createTempFile(folder, FILE_NAME, ".tmp");
-    JSON.writeValue(draft.toFile(), this);
-    Fsync.of(draft);
-    Fsync.rename(draft, folder.resolve(FILE_NAME));
+    try (Draft draft = Draft.in(folder)) {
+      JSON.writeValue(draft.path().toFile(), this);
+      draft.saveAs(folder.resolve(FILE_NAME));
+    }
   }
 
   public Population population() {

@@ -19,7 +19,7 @@ import org.halvern.cli.common.ClusterOptions;
 import org.halvern.cli.common.ExitCode;
 import org.halvern.cli.common.HalvernCommand;
 import org.halvern.client.HalvernClient;
-import org.halvern.model.Fsync;
+import org.halvern.model.Draft;
 import org.halvern.model.Refusal;
 import org.halvern.node.config.ClusterDirectory;
 import org.jspecify.annotations.Nullable;
@@ -73,24 +73,20 @@ public final class ArchiveAuditCommand extends HalvernCommand {
 
   /** The file is synced and read back before anything is removed. Returns its last number, or 0. */
   private long moveOldest(HalvernClient client) throws IOException {
-    Path draft = Files.createTempFile(folder, "audit-", ".partial");
-    try {
+    try (Draft draft = Draft.in(folder)) {
       try (InputStream entries =
               client.downloadFromLedger("/v1/admin/audit/oldest?before=" + before);
-          OutputStream out = new GZIPOutputStream(Files.newOutputStream(draft), 1 << 16)) {
+          OutputStream out = new GZIPOutputStream(Files.newOutputStream(draft.path()), 1 << 16)) {
         entries.transferTo(out);
       }
-      Contents contents = Contents.of(draft);
+      Contents contents = Contents.of(draft.path());
       if (contents.last > 0) {
-        Fsync.of(draft);
         Path file = fileOf(contents.first, contents.last);
-        Fsync.rename(draft, file);
+        draft.saveAs(file);
         client.callLedger("PUT", ARCHIVES + "/" + contents.last, Map.of("sha256", contents.sha256));
         out().printf("Moved entries %d to %d to %s%n", contents.first, contents.last, file);
       }
       return contents.last;
-    } finally {
-      Files.deleteIfExists(draft);
     }
   }
 

@@ -13,7 +13,7 @@ import org.halvern.cli.common.ExitCode;
 import org.halvern.cli.common.HalvernCommand;
 import org.halvern.cli.common.ProgressDisplay;
 import org.halvern.client.HalvernClient;
-import org.halvern.model.Fsync;
+import org.halvern.model.Draft;
 import org.halvern.model.Refusal;
 import org.halvern.node.config.Group;
 import org.halvern.replication.BackupFile;
@@ -56,26 +56,26 @@ public final class BackupCommand extends HalvernCommand {
 
   @Override
   public Integer call() throws IOException {
-    if (Files.exists(file)) {
-      throw new Refusal(Refusal.Kind.BAD_INPUT, file + " exists; a backup never replaces a file");
-    }
+    requireNewFile();
     Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
     if (!Files.isDirectory(folder)) {
       throw new Refusal(Refusal.Kind.BAD_INPUT, "there is no folder " + folder);
     }
-    // Only its owner can read a temporary file, and the real name appears only once it is whole.
-    Path draft = Files.createTempFile(folder, file.getFileName() + "-", ".partial");
-    try {
-      download(draft);
-      BackupFile.Label label = BackupFile.verify(draft);
-      Files.move(draft, file);
-      Fsync.of(folder);
+    try (Draft draft = Draft.in(folder)) {
+      download(draft.path());
+      BackupFile.Label label = BackupFile.verify(draft.path());
+      requireNewFile();
+      draft.saveAs(file);
       out()
           .printf(
               "Backed up %s into %s (%s)%n", subject.name(), file, counted(label.bytes(), "byte"));
       return ExitCode.DONE;
-    } finally {
-      Files.deleteIfExists(draft);
+    }
+  }
+
+  private void requireNewFile() {
+    if (Files.exists(file)) {
+      throw new Refusal(Refusal.Kind.BAD_INPUT, file + " exists; a backup never replaces a file");
     }
   }
 
@@ -94,7 +94,6 @@ public final class BackupCommand extends HalvernCommand {
             progress.add(output.write(bytes));
           }
         }
-        output.force(true);
       } catch (IOException e) {
         throw new IOException("the backup was cut off (" + e.getMessage() + "); run it again", e);
       }

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -20,6 +19,7 @@ import org.halvern.cli.common.ProgressDisplay;
 import org.halvern.cli.common.ShapeOptions;
 import org.halvern.client.HalvernClient;
 import org.halvern.formats.EventFileWriter;
+import org.halvern.model.Draft;
 import org.halvern.node.config.ClusterConfig;
 import org.halvern.synthetic.Population;
 import org.jspecify.annotations.Nullable;
@@ -208,18 +208,15 @@ public final class GenerateCommand extends HalvernCommand {
   /** Under another name until it is whole, since a file cut at a row's end would load cleanly. */
   private void writeFile(Population population, String site, Path file, ProgressDisplay progress)
       throws IOException {
-    Path draft = file.resolveSibling(".partial-" + file.getFileName());
-    try {
-      try (EventFileWriter writer = EventFileWriter.create(draft)) {
+    try (var draft = new Draft(file.resolveSibling(".partial-" + file.getFileName()))) {
+      try (EventFileWriter writer = EventFileWriter.create(draft.path())) {
         for (int from = fromPatient; from < patients; from += PATIENTS_PER_PROGRESS_STEP) {
           progress.add(
               population.write(
                   site, from, Math.min(patients, from + PATIENTS_PER_PROGRESS_STEP), writer));
         }
       }
-      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-    } finally {
-      Files.deleteIfExists(draft);
+      draft.saveAs(file);
     }
   }
 

@@ -6,7 +6,6 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Objects;
 import java.util.Optional;
 import org.halvern.cli.common.ClusterOptions;
@@ -16,6 +15,7 @@ import org.halvern.client.Answer;
 import org.halvern.client.HalvernClient;
 import org.halvern.client.QueryRequest;
 import org.halvern.formats.CohortTable;
+import org.halvern.model.Draft;
 import org.halvern.model.Refusal;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -63,26 +63,24 @@ public final class CohortCommand extends HalvernCommand {
     QueryText.Asked asked = queryText.read();
     QueryRequest request = options.request(asked).with("format", format);
     Path record = recordFile();
-    Path download = draft();
-    try (HalvernClient client = cluster.client()) {
+    try (Draft download = Draft.in(folder());
+        HalvernClient client = cluster.client()) {
       Optional<Answer.Incomplete> incomplete =
           client.exportCohort(
               cohortId == null ? request : request.with("cohortId", cohortId),
-              download,
+              download.path(),
               known -> AnswerText.printWaiting(known, err()));
       if (incomplete.isPresent()) {
         AnswerText.printCount(incomplete.get(), err());
         err().println("Nothing was exported.");
         return ExitCode.INCOMPLETE;
       }
-      try (FileSystem zip = FileSystems.newFileSystem(download)) {
+      try (FileSystem zip = FileSystems.newFileSystem(download.path())) {
         extract(zip.getPath(CohortTable.RECORD_ENTRY), record);
         extract(zip.getPath(CohortTable.TABLE_ENTRY), table);
       }
     } catch (Refusal refusal) {
       throw asked.explained(refusal);
-    } finally {
-      Files.deleteIfExists(download);
     }
     AnswerText.print(new Answer.Complete(new ObjectMapper().readTree(record.toFile())), out());
     out().printf("Wrote %s, and its record %s%n", table, record);
@@ -105,22 +103,13 @@ public final class CohortCommand extends HalvernCommand {
     return record;
   }
 
-  /** The real name appears only once the file is whole. */
   private void extract(Path entry, Path file) throws IOException {
-    Path draft = draft();
-    try {
-      try (var output = Files.newOutputStream(draft)) {
+    try (Draft draft = Draft.in(folder())) {
+      try (var output = Files.newOutputStream(draft.path())) {
         Files.copy(entry, output);
       }
-      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-    } finally {
-      Files.deleteIfExists(draft);
+      draft.saveAs(file);
     }
-  }
-
-  /** Only its owner can read it. */
-  private Path draft() throws IOException {
-    return Files.createTempFile(folder(), "cohort-", ".partial");
   }
 
   private Path folder() {

@@ -4,7 +4,9 @@ import java.math.BigDecimal;
 import org.halvern.formats.source.Declared;
 import org.halvern.model.AsWritten;
 
-/** The keys of the tags that data sets write. docs/loading.md and the README say what each holds. */
+/**
+ * The keys of the tags that data sets write. docs/loading.md and the README say what each holds.
+ */
 public final class Tags {
   public static final String TABLE = Declared.TABLE_TAG;
   public static final String COLUMN = AsWritten.COLUMN;

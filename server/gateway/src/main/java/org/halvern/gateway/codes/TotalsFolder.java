@@ -1,13 +1,15 @@
 package org.halvern.gateway.codes;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
+import org.halvern.model.Draft;
 import org.halvern.model.Envelope;
 import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.summaries.Totals;
@@ -15,21 +17,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A file for each site's latest totals: a version, a CRC-32C and a {@link Totals}. One that cannot
- * be read counts as absent, and the site is asked again.
+ * A file for each site's latest totals: a version and a {@link Totals}, in an {@link Envelope}. One
+ * that cannot be read counts as absent, and the site is asked again.
  */
 record TotalsFolder(Path folder) {
   private static final Logger LOG = LoggerFactory.getLogger(TotalsFolder.class);
   private static final int FORMAT = 1;
-  private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   Optional<Totals> read(String site) {
     try {
-      ByteBuffer file = ByteBuffer.wrap(Files.readAllBytes(folder.resolve(site)));
-      return file.remaining() >= HEADER_BYTES
-              && file.getInt() == FORMAT
-              && file.getInt() == Envelope.checksum(file.array(), HEADER_BYTES, file.remaining())
-          ? Optional.of(Totals.parseFrom(file))
+      ByteBuffer body =
+          Envelope.open(Files.readAllBytes(folder.resolve(site))).orElse(ByteBuffer.allocate(0));
+      return body.remaining() >= Integer.BYTES && body.getInt() == FORMAT
+          ? Optional.of(Totals.parseFrom(body))
           : Optional.empty();
     } catch (IOException absentOrDamaged) {
       return Optional.empty();
@@ -37,12 +37,12 @@ record TotalsFolder(Path folder) {
   }
 
   void write(String site, Totals totals) throws IOException {
-    byte[] body = totals.toByteArray();
-    ByteBuffer file = ByteBuffer.allocate(HEADER_BYTES + body.length);
-    file.putInt(FORMAT).putInt(Envelope.checksum(body, 0, body.length)).put(body);
-    Path draft = ClusterDirectory.createPrivateFolder(folder).resolve(site + ".draft");
-    Files.move(
-        Files.write(draft, file.array()), folder.resolve(site), StandardCopyOption.ATOMIC_MOVE);
+    byte[] body = Bytes.concat(Ints.toByteArray(FORMAT), totals.toByteArray());
+    try (var draft =
+        new Draft(ClusterDirectory.createPrivateFolder(folder).resolve(site + ".draft"))) {
+      Files.write(draft.path(), Envelope.seal(body));
+      draft.cacheAs(folder.resolve(site));
+    }
   }
 
   void delete(String site) {

@@ -17,6 +17,7 @@ import java.util.concurrent.Executor;
 import org.halvern.formats.vocabulary.VocabularyFile;
 import org.halvern.language.ParsedQuery;
 import org.halvern.ledger.Blobs;
+import org.halvern.model.Draft;
 import org.halvern.model.Refusal;
 import org.halvern.model.Snapshot;
 import org.halvern.model.Vocabulary;
@@ -101,23 +102,19 @@ public final class VocabularyStore implements Vocabularies {
 
   /** Checks a gzipped vocabulary file, and makes it the vocabulary of all later snapshots. */
   Loaded load(InputStream gzipped) throws IOException {
-    Path packed = newDraft();
-    Path unpacked = newDraft();
-    try {
-      Files.copy(gzipped, packed, StandardCopyOption.REPLACE_EXISTING);
+    try (Draft packed = Draft.in(drafts);
+        Draft unpacked = Draft.in(drafts)) {
+      Files.copy(gzipped, packed.path(), StandardCopyOption.REPLACE_EXISTING);
       VocabularyFile vocabulary;
-      try (InputStream in = Files.newInputStream(packed)) {
-        vocabulary = VocabularyFile.unpack(in, unpacked);
+      try (InputStream in = Files.newInputStream(packed.path())) {
+        vocabulary = VocabularyFile.unpack(in, unpacked.path());
         vocabulary.checkRecords();
       } catch (IOException e) {
         throw new Refusal(Refusal.Kind.BAD_INPUT, "the body is no vocabulary: " + e.getMessage());
       }
-      String id = blobs.put(MoreFiles.asByteSource(packed));
+      String id = blobs.put(MoreFiles.asByteSource(packed.path()));
       keep(unpacked, id);
       return new Loaded(blobs.setVocabulary(id), vocabulary.size(), vocabulary.links());
-    } finally {
-      Files.deleteIfExists(packed);
-      Files.deleteIfExists(unpacked);
     }
   }
 
@@ -157,34 +154,26 @@ public final class VocabularyStore implements Vocabularies {
   }
 
   private VocabularyFile download(String id) throws IOException {
-    Path packed = newDraft();
-    Path unpacked = newDraft();
-    try {
-      try (OutputStream out = Files.newOutputStream(packed)) {
+    try (Draft packed = Draft.in(drafts);
+        Draft unpacked = Draft.in(drafts)) {
+      try (OutputStream out = Files.newOutputStream(packed.path())) {
         blobs.copyTo(id, out);
       }
-      try (InputStream in = Files.newInputStream(packed)) {
-        VocabularyFile vocabulary = VocabularyFile.unpack(in, unpacked);
+      try (InputStream in = Files.newInputStream(packed.path())) {
+        VocabularyFile vocabulary = VocabularyFile.unpack(in, unpacked.path());
         keep(unpacked, id);
         return vocabulary;
       }
-    } finally {
-      Files.deleteIfExists(packed);
-      Files.deleteIfExists(unpacked);
     }
   }
 
   /** Older copies that are still mapped stay readable after they are deleted. */
-  private synchronized void keep(Path unpacked, String id) throws IOException {
+  private synchronized void keep(Draft unpacked, String id) throws IOException {
     if (MoreFiles.listFiles(copies).size() >= VERSIONS_KEPT) {
       for (Path copy : MoreFiles.listFiles(copies)) {
         Files.delete(copy);
       }
     }
-    Files.move(unpacked, copies.resolve(id), StandardCopyOption.ATOMIC_MOVE);
-  }
-
-  private Path newDraft() throws IOException {
-    return Files.createTempFile(drafts, "vocabulary", null);
+    unpacked.cacheAs(copies.resolve(id));
   }
 }

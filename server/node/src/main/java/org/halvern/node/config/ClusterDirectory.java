@@ -5,11 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.Base64;
-import org.halvern.model.Fsync;
+import org.halvern.model.Draft;
 import org.halvern.model.Refusal;
 
 /**
@@ -115,12 +114,9 @@ public record ClusterDirectory(Path root) {
   /** Replaces a file durably and in one step. Only its owner can read the new one. */
   public static void writePrivately(Path file, String text) throws IOException {
     Path folder = createPrivateFolder(file.toAbsolutePath().resolve("..").normalize());
-    Path draft = Files.createTempFile(folder, ".draft", null); // made with mode 600
-    try {
-      Files.write(draft, text.getBytes(UTF_8), StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-      Fsync.rename(draft, file);
-    } finally {
-      Files.deleteIfExists(draft);
+    try (Draft draft = Draft.in(folder)) {
+      Files.write(draft.path(), text.getBytes(UTF_8));
+      draft.saveAs(file);
     }
   }
 

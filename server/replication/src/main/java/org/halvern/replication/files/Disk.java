@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.halvern.model.Draft;
 import org.halvern.model.Envelope;
 import org.halvern.model.Fsync;
 import org.halvern.node.config.ClusterDirectory;
@@ -31,10 +32,10 @@ public final class Disk {
   }
 
   public static void replace(Path file, byte[] contents) throws IOException {
-    Path draft = file.resolveSibling(file.getFileName() + ".draft");
-    Files.write(draft, contents);
-    Fsync.of(draft);
-    Fsync.rename(draft, file);
+    try (var draft = new Draft(file.resolveSibling(file.getFileName() + ".draft"))) {
+      Files.write(draft.path(), contents);
+      draft.saveAs(file);
+    }
   }
 
   /** Deletes a file or a whole folder, if it exists. */

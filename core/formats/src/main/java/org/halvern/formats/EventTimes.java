@@ -66,12 +66,9 @@ public final class EventTimes {
     }
   }
 
-  /** Like {@link #parse} for the shapes that are quick to read, and null for all other text. */
-  public static @Nullable Long parseIfCommon(String text, ZoneId zone) {
-    DatedTime common = parseDatedIfCommon(text, zone);
-    return common == null ? null : common.time();
-  }
-
+  /**
+   * Like {@link #parseDated} for the shapes that are quick to read, and null for all other text.
+   */
   public static @Nullable DatedTime parseDatedIfCommon(String text, ZoneId zone) {
     try {
       return parseCommonShape(text, zone);

@@ -33,7 +33,9 @@ class EventTimesTest {
       int nanos = random.nextInt(3) * random.nextInt(500_000_000);
       String text =
           ISO_OFFSET_DATE_TIME.format(Instant.ofEpochSecond(time, nanos).atOffset(offset));
-      assertThat(EventTimes.parseIfCommon(text, ZoneOffset.ofHours(3))).as(text).isEqualTo(time);
+      assertThat(EventTimes.parseDatedIfCommon(text, ZoneOffset.ofHours(3)).time())
+          .as(text)
+          .isEqualTo(time);
     }
   }
 

@@ -49,11 +49,6 @@ public final class NewestRows implements AutoCloseable {
     pin.state.layers().forEach(layer -> sizes.put(layer.source(), layer.rows()));
   }
 
-  /** The newest stamp that these rows reflect. */
-  public long stamp() {
-    return pin.state.stamp();
-  }
-
   /** The sources that rows name, until compaction has dropped the last of each. */
   public SortedSet<String> sources() {
     SortedSet<String> names = new TreeSet<>();

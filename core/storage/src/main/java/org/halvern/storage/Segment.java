@@ -182,11 +182,6 @@ public final class Segment extends RowSource {
     return adoptedAt + newestBirth;
   }
 
-  /** How many patients' numbers lie in its range. */
-  int patientSpan() {
-    return lastPatient - firstPatient + 1;
-  }
-
   public boolean isGrouped() {
     IdGroup.Place current = place;
     return current != null && !current.group().isRetired();

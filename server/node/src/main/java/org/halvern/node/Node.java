@@ -122,11 +122,6 @@ public final class Node implements NodeContext, AutoCloseable {
   }
 
   @Override
-  public ClusterDirectory directory() {
-    return directory;
-  }
-
-  @Override
   public DataFolder dataFolder() {
     return Objects.requireNonNull(folder);
   }

@@ -7,7 +7,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
 import org.halvern.node.auth.LiveTls;
 import org.halvern.node.config.ClusterConfig;
-import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.config.LiveConfig;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.node.http.HttpServer;
@@ -25,8 +24,6 @@ public interface NodeContext {
   }
 
   LiveConfig config();
-
-  ClusterDirectory directory();
 
   /** The folder for all of this node's state, which this process owns. */
   DataFolder dataFolder();

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Preconditions;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import java.io.IOException;
@@ -48,8 +49,6 @@ class RpcTest {
       RpcMethod.unary("test.v1/Greet", TEXT, TEXT, Role.GATEWAY);
   private static final RpcMethod<String, String> OTHER =
       RpcMethod.unary("test.v1/Other", TEXT, TEXT, Role.GATEWAY);
-  private static final RpcMethod<String, byte[]> DOWNLOAD =
-      RpcMethod.streaming("test.v1/Download", TEXT, Codec.BYTES, Role.GATEWAY);
   private static final RpcMethod<byte[], byte[]> ECHO =
       RpcMethod.unary("test.v1/Echo", Codec.BYTES, Codec.BYTES, Role.GATEWAY);
   private static final NodeRole IDLE = _ -> () -> {};
@@ -232,30 +231,34 @@ class RpcTest {
   }
 
   @Test
-  void aStreamWaitsForItsReader() throws IOException {
+  void aHandlerThatAwaitsItsNotesWaitsForTheirReader() {
     AtomicInteger sent = new AtomicInteger();
     server
         .rpcServer()
-        .handleStream(
-            DOWNLOAD,
-            (_, _, replies) -> {
+        .handleBlocking(
+            OTHER,
+            (_, call) -> {
               while (sent.get() < 100) {
-                byte[] chunk = new byte[1 << 20];
-                chunk[0] = (byte) sent.getAndIncrement();
-                replies.accept(chunk);
+                byte[] note = new byte[1 << 20];
+                note[0] = (byte) sent.getAndIncrement();
+                call.note(note);
+                call.awaitSent();
               }
+              return "done";
             });
     AtomicInteger received = new AtomicInteger();
-    gateway.rpcClient().stream(
-        server.self(),
-        DOWNLOAD,
-        "",
-        AMPLE,
-        chunk -> {
-          assertThat(chunk[0]).isEqualTo((byte) received.getAndIncrement());
-          assertThat(sent.get() - received.get()).isLessThan(12);
+    RpcClient.Notes slowReader =
+        (note, _) -> {
+          Preconditions.checkState(note[0] == (byte) received.getAndIncrement(), "out of order");
+          Preconditions.checkState(sent.get() - received.get() < 12, "the handler ran ahead");
           LockSupport.parkNanos(5_000_000);
-        });
+        };
+    assertThat(
+            gateway
+                .rpcClient()
+                .callWithNotes(server.self(), OTHER, "", AMPLE, true, slowReader)
+                .join())
+        .isEqualTo("done");
     assertThat(received).hasValue(100);
   }
 
@@ -370,28 +373,34 @@ class RpcTest {
   }
 
   @Test
-  void aReceiverThatThrowsStopsTheSender() {
+  void aReaderOfNotesThatThrowsStopsTheHandler() {
     CompletableFuture<Boolean> stopped = new CompletableFuture<>();
     server
         .rpcServer()
-        .handleStream(
-            DOWNLOAD,
-            (_, call, replies) -> {
+        .handleBlocking(
+            OTHER,
+            (_, call) -> {
               try {
                 while (!call.isCancelled()) {
-                  replies.accept(new byte[1000]);
+                  call.note(new byte[1000]);
+                  call.awaitSent();
                 }
+                return "stopped";
               } finally {
                 stopped.complete(true);
               }
             });
-    RpcClient.Receiver<byte[]> fullDisk =
-        _ -> {
-          throw new IOException("disk full");
+    RpcClient.Notes fullDisk =
+        (_, _) -> {
+          throw new IllegalStateException("disk full");
         };
     assertThatThrownBy(
-            () -> gateway.rpcClient().stream(server.self(), DOWNLOAD, "", AMPLE, fullDisk))
-        .hasMessage("disk full");
+            () ->
+                gateway
+                    .rpcClient()
+                    .callWithNotes(server.self(), OTHER, "", AMPLE, true, fullDisk)
+                    .join())
+        .hasRootCauseMessage("disk full");
     assertThat(stopped).succeedsWithin(Duration.ofSeconds(10));
   }
 }

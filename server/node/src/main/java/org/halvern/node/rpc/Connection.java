@@ -37,7 +37,7 @@ final class Connection implements Transport.Watched {
 
   /** Told how a call goes. After a reply or a failure it hears no more. */
   interface Listener {
-    void onItem(Call call, byte[] item) throws IOException;
+    void onNote(Call call, byte[] note);
 
     void onReply(byte[] reply);
 
@@ -131,39 +131,20 @@ final class Connection implements Transport.Watched {
     return underWay;
   }
 
-  /**
-   * Dials, and delivers what arrives until the connection ends.
-   *
-   * @throws IOException only what a listener threw
-   */
-  void run() throws IOException {
-    runUntil(() -> false);
-  }
-
-  /**
-   * Like {@link #run}, but stops once the condition holds after a message. The connection then
-   * stays open and watched, and any one thread may run it again.
-   */
-  void runUntil(BooleanSupplier done) throws IOException {
+  /** Dials, and delivers what arrives until the connection ends. */
+  void run() {
     reader = Thread.currentThread();
     transport.watch(this);
-    boolean stays = false;
     try {
-      if (established || dial()) {
-        Message message;
-        while (!stays && (message = next()) != null) {
+      if (dial()) {
+        for (Message message = next(); message != null; message = next()) {
           deliver(message);
-          stays = done.getAsBoolean();
         }
       }
     } finally {
       reader = null;
-      if (stays) {
-        awaitingFrames = true;
-      } else {
-        close();
-        transport.forget(this);
-      }
+      close();
+      transport.forget(this);
     }
   }
 
@@ -231,7 +212,7 @@ final class Connection implements Transport.Watched {
     }
   }
 
-  private void deliver(Message message) throws IOException {
+  private void deliver(Message message) {
     if (message.call == 0) {
       end(Failures.decode(node.name(), message));
       return;
@@ -240,13 +221,13 @@ final class Connection implements Transport.Watched {
       transport.noteAccepted(node);
     }
     established = true;
-    boolean last = message.type != Message.Type.ITEM;
+    boolean last = message.type != Message.Type.NOTE;
     Call call = last ? calls.remove(message.call) : calls.get(message.call);
     if (call == null) {
       return;
     }
     switch (message.type) {
-      case ITEM -> call.listener.onItem(call, message.body);
+      case NOTE -> call.listener.onNote(call, message.body);
       case REPLY -> call.listener.onReply(message.body);
       default -> call.listener.onFailure(Failures.decode(node.name(), message));
     }

@@ -73,13 +73,7 @@ final class IncomingCall implements RpcCall {
 
   @Override
   public void note(byte[] note) {
-    connection.outbox().send(new Message(Message.Type.ITEM, number, checked(note)));
-  }
-
-  /** Blocks until the socket has taken the item, which also keeps items in their order. */
-  void sendItem(byte[] item) {
-    note(item);
-    awaitSent();
+    connection.outbox().send(new Message(Message.Type.NOTE, number, checked(note)));
   }
 
   @Override

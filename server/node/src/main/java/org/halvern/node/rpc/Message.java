@@ -16,10 +16,10 @@ final class Message {
     /** The timeout in milliseconds as an int32, the method's name as a text, and the request. */
     CALL(1),
     CANCEL(2),
-    /** The reply to a unary call, or the empty end of a stream. */
+    /** The end of a call that succeeded. */
     REPLY(3),
-    /** One item of a stream, or a note before a reply. */
-    ITEM(4),
+    /** What a handler says before its reply. */
+    NOTE(4),
     /** See {@link Failures}. With the call number 0 it refuses the whole connection. */
     FAILURE(5),
     PING(6),

@@ -1,29 +1,19 @@
 package org.halvern.node.rpc;
 
-import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.halvern.node.config.Group;
 import org.halvern.node.config.NodeConfig;
 
 /**
- * Calls other nodes, over one connection each and a second for bulk. It retries only as {@link
- * #stream} says. A call fails with the handler's {@link org.halvern.model.Refusal} or with an
- * {@link RpcException}.
+ * Calls other nodes, over one connection each and a second for bulk. It never retries. A call fails
+ * with the handler's {@link org.halvern.model.Refusal} or with an {@link RpcException}.
  */
 public final class RpcClient implements AutoCloseable {
-  /** Takes the items of a streamed reply. */
-  @FunctionalInterface
-  public interface Receiver<R> {
-    void accept(R item) throws IOException;
-  }
-
   /** Takes what a handler says before its reply, on a network thread. Throwing fails the call. */
   @FunctionalInterface
   public interface Notes {
@@ -35,14 +25,10 @@ public final class RpcClient implements AutoCloseable {
     void accept(byte[] note, Runnable consent);
   }
 
-  /** A peer that has dropped a connection says so at once. A silent one is not tried twice. */
-  private static final long STALE_SHOWS_NANOS = Duration.ofSeconds(2).toNanos();
-
   private final Transport transport;
   private final Group group;
   private final Map<String, Connection> connections = new ConcurrentHashMap<>();
   private final Map<String, Connection> bulkConnections = new ConcurrentHashMap<>();
-  private final IdleConnections idleConnections = new IdleConnections();
   private volatile boolean closed;
 
   /** For a node of the given group. */
@@ -101,89 +87,11 @@ public final class RpcClient implements AutoCloseable {
         .forEach(Connection::close);
   }
 
-  /**
-   * Makes a streaming call, and hands each item to the receiver on this thread. It has a connection
-   * of its own, so TCP holds the sender back while the receiver is busy, and no other call waits.
-   * That may be one kept from an earlier stream. If the peer proves to have dropped it before any
-   * item came, the call is made again on a new one, so the method must bear being started twice.
-   *
-   * @param timeout for the whole stream; a peer that falls silent is noticed within 7 seconds
-   */
-  public <Q, R> void stream(
-      NodeConfig node, RpcMethod<Q, R> method, Q request, Duration timeout, Receiver<R> receiver)
-      throws IOException {
-    byte[] encoded = method.request.encoder().apply(request);
-    long start = System.nanoTime();
-    Connection kept = idleConnections.take(node);
-    if (kept != null) {
-      AtomicBoolean answered = new AtomicBoolean();
-      Receiver<R> noting =
-          item -> {
-            answered.set(true);
-            receiver.accept(item);
-          };
-      try {
-        streamOver(kept, node, method, encoded, timeout, noting);
-        return;
-      } catch (RpcException e) {
-        boolean wasStale =
-            e.kind() == RpcException.Kind.UNREACHABLE
-                && !answered.get()
-                && System.nanoTime() - start < STALE_SHOWS_NANOS;
-        if (!wasStale) {
-          throw e;
-        }
-      }
-    }
-    Duration left = timeout.minusNanos(System.nanoTime() - start);
-    streamOver(new Connection(transport, group, node), node, method, encoded, left, receiver);
-  }
-
-  private <R> void streamOver(
-      Connection connection,
-      NodeConfig node,
-      RpcMethod<?, R> method,
-      byte[] request,
-      Duration timeout,
-      Receiver<R> receiver)
-      throws IOException {
-    CompletableFuture<Boolean> end = new CompletableFuture<>();
-    Connection.Listener listener =
-        new Connection.Listener() {
-          @Override
-          public void onItem(Connection.Call call, byte[] item) throws IOException {
-            receiver.accept(method.reply.decoder().apply(item));
-          }
-
-          @Override
-          public void onReply(byte[] empty) {
-            end.complete(true);
-          }
-
-          @Override
-          public void onFailure(RuntimeException failure) {
-            end.completeExceptionally(failure);
-            connection.close();
-          }
-        };
-    connection.start(method.name(), request, timeout, listener);
-    connection.runUntil(end::isDone);
-    Throwable failure = end.handle((_, thrown) -> thrown).join();
-    if (failure == null) {
-      idleConnections.keep(node, connection);
-    } else if (Thread.currentThread().isInterrupted()) {
-      throw new InterruptedIOException("interrupted while reading from " + node.name());
-    } else if (failure instanceof RuntimeException cause) {
-      throw cause;
-    }
-  }
-
   @Override
   public synchronized void close() {
     closed = true;
     connections.values().forEach(Connection::close);
     bulkConnections.values().forEach(Connection::close);
-    idleConnections.close();
   }
 
   private <Q, R> CompletableFuture<R> call(
@@ -200,7 +108,7 @@ public final class RpcClient implements AutoCloseable {
     Connection.Listener listener =
         new Connection.Listener() {
           @Override
-          public void onItem(Connection.Call call, byte[] note) {
+          public void onNote(Connection.Call call, byte[] note) {
             try {
               notes.accept(note, () -> connection.consent(call));
             } catch (RuntimeException e) {
@@ -260,16 +168,8 @@ public final class RpcClient implements AutoCloseable {
     if (closed) {
       fresh.close();
     } else {
-      transport.socketThreads.execute(() -> read(fresh));
+      transport.socketThreads.execute(fresh::run);
     }
     return fresh;
-  }
-
-  private static void read(Connection connection) {
-    try {
-      connection.run();
-    } catch (IOException e) {
-      // The peer broke the protocol. The connection has ended, and its calls have failed.
-    }
   }
 }

@@ -11,20 +11,18 @@ import org.halvern.node.config.Role;
  * would misread takes a new version.
  *
  * @param <Q> the request
- * @param <R> the reply, or each item of a streamed reply
+ * @param <R> the reply
  */
 public final class RpcMethod<Q, R> {
-  /** The largest request, reply or streamed item. */
+  /** The largest request, note or reply. */
   public static final int MAX_MESSAGE_BYTES = 64 << 20;
 
   final Codec<Q> request;
   final Codec<R> reply;
   final Set<Role> callers;
-  final boolean streaming;
   private final String name;
 
-  private RpcMethod(
-      String name, boolean streaming, Codec<Q> request, Codec<R> reply, Role[] callers) {
+  private RpcMethod(String name, Codec<Q> request, Codec<R> reply, Role[] callers) {
     if (!name.matches("[a-z.]+\\.v[0-9]+/[A-Za-z]+")) {
       throw new IllegalArgumentException(name + " is not of the form service.v1/Method");
     }
@@ -32,24 +30,17 @@ public final class RpcMethod<Q, R> {
     this.reply = reply;
     this.callers = Set.of(callers);
     this.name = name;
-    this.streaming = streaming;
   }
 
   /** One request and one reply, open to nodes of the given roles. */
   public static <Q, R> RpcMethod<Q, R> unary(
       String name, Codec<Q> request, Codec<R> reply, Role... callers) {
-    return new RpcMethod<>(name, /* streaming= */ false, request, reply, callers);
+    return new RpcMethod<>(name, request, reply, callers);
   }
 
   public static <Q extends MessageLite, R extends MessageLite> RpcMethod<Q, R> unary(
       String name, Parser<Q> request, Parser<R> reply, Role... callers) {
     return unary(name, Codec.of(request), Codec.of(reply), callers);
-  }
-
-  /** One request and any number of replies, sent no faster than the caller takes them. */
-  public static <Q, R> RpcMethod<Q, R> streaming(
-      String name, Codec<Q> request, Codec<R> reply, Role... callers) {
-    return new RpcMethod<>(name, /* streaming= */ true, request, reply, callers);
   }
 
   public String name() {

@@ -13,7 +13,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.halvern.node.Problem;
 import org.halvern.node.config.ClusterConfig;
@@ -53,15 +52,6 @@ public final class RpcServer implements AutoCloseable {
     R handle(Q request, RpcCall call) throws Exception;
   }
 
-  /**
-   * Runs on a virtual thread of its own. {@code replies} blocks while the caller is behind, and
-   * throws {@link java.util.concurrent.CancellationException} once it has left.
-   */
-  @FunctionalInterface
-  public interface StreamHandler<Q, R> {
-    void handle(Q request, RpcCall call, Consumer<R> replies) throws Exception;
-  }
-
   /** A method as it is served. */
   record Endpoint(Set<Role> callers, BiConsumer<byte[], IncomingCall> handler) {}
 
@@ -83,7 +73,6 @@ public final class RpcServer implements AutoCloseable {
   public <Q, R> void handle(RpcMethod<Q, R> method, AsyncHandler<Q, R> handler) {
     register(
         method,
-        /* streaming= */ false,
         (request, call) -> {
           CompletableFuture<R> work = handler.handle(method.request.decoder().apply(request), call);
           call.attach(work);
@@ -106,7 +95,6 @@ public final class RpcServer implements AutoCloseable {
       RpcMethod<Q, R> method, Executor threads, BlockingHandler<Q, R> handler) {
     register(
         method,
-        /* streaming= */ false,
         (request, call) ->
             replyFrom(
                 threads,
@@ -116,21 +104,6 @@ public final class RpcServer implements AutoCloseable {
                         .reply
                         .encoder()
                         .apply(handler.handle(method.request.decoder().apply(request), call))));
-  }
-
-  public <Q, R> void handleStream(RpcMethod<Q, R> method, StreamHandler<Q, R> handler) {
-    register(
-        method,
-        /* streaming= */ true,
-        (request, call) ->
-            replyFrom(
-                transport.virtualThreads,
-                call,
-                () -> {
-                  Consumer<R> items = item -> call.sendItem(method.reply.encoder().apply(item));
-                  handler.handle(method.request.decoder().apply(request), call, items);
-                  return Message.EMPTY;
-                }));
   }
 
   /** Takes the port. Callers wait until {@link #start}. */
@@ -203,11 +176,7 @@ public final class RpcServer implements AutoCloseable {
     return method.replaceFirst("\\.v[0-9]+/", "/");
   }
 
-  private void register(
-      RpcMethod<?, ?> method, boolean streaming, BiConsumer<byte[], IncomingCall> handler) {
-    if (method.streaming != streaming) {
-      throw new IllegalArgumentException(method.name() + " needs the other kind of handler");
-    }
+  private void register(RpcMethod<?, ?> method, BiConsumer<byte[], IncomingCall> handler) {
     if (endpoints.putIfAbsent(method.name(), new Endpoint(method.callers, handler)) != null) {
       throw new IllegalStateException(method.name() + " already has a handler");
     }

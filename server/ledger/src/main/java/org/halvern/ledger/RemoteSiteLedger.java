@@ -1,5 +1,6 @@
 package org.halvern.ledger;
 
+import org.halvern.node.work.KeptThreads;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -33,14 +34,15 @@ final class RemoteSiteLedger implements SiteLedger {
   public CompletableFuture<Standing> report(SiteReport report, Lineage lineage) {
     Point point = report.point();
     inFlight.add(point);
-    return Ledger.inBackground(
+    return CompletableFuture.supplyAsync(
         () -> {
           try {
             return cover(report, lineage);
           } finally {
             inFlight.remove(point);
           }
-        });
+        },
+        KeptThreads.POOL);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.halvern.ledger;
 
+import org.halvern.node.work.KeptThreads;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -47,7 +48,7 @@ final class Witnessing {
     atSite = node.self().role() == Role.SITE;
     seen = new HighestSeen(node.dataDir().resolve(SEEN_FILE));
     if (atSite) {
-      node.rpcServer().handleBlocking(LedgerMethods.TELL_SEEN, this::hear);
+      node.rpcServer().handleBlocking(LedgerMethods.TELL_SEEN, KeptThreads.POOL, this::hear);
     }
   }
 

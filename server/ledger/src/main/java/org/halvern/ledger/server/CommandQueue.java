@@ -16,7 +16,7 @@ import org.halvern.replication.Mark;
 
 /**
  * Gathers commands into log entries. A lone caller's command goes at once, and so does a query's.
- * While callers overlap, entries start {@link #SPACING} apart, since an entry costs the replicas
+ * While callers overlap, an entry gathers for {@link #GATHERING}, since an entry costs the replicas
  * far more than the commands in it.
  *
  * <p>Bulk commands have a lane of their own, one to an entry, so a report is never queued behind
@@ -26,7 +26,7 @@ final class CommandQueue {
   static final int BULK_IN_FLIGHT = 2;
   static final int URGENT_IN_FLIGHT = 3;
 
-  private static final Duration SPACING = Duration.ofMillis(20);
+  private static final Duration GATHERING = Duration.ofMillis(15);
   private static final Duration PROPOSE_TIMEOUT = Duration.ofSeconds(4);
   private static final long MAX_QUEUED_BYTES = 64 << 20;
   private static final int MAX_BATCH_BYTES = 2 << 20;
@@ -45,7 +45,7 @@ final class CommandQueue {
   private final Batcher<Command, Committed> urgent =
       new Batcher<>(
           new Batcher.Limits(
-              URGENT_IN_FLIGHT, MAX_BATCH_BYTES, MAX_BATCH_BYTES, SPACING, MAX_QUEUED_BYTES),
+              URGENT_IN_FLIGHT, MAX_BATCH_BYTES, MAX_BATCH_BYTES, GATHERING, MAX_QUEUED_BYTES),
           this::commit);
   private final Batcher<Command, Committed> bulk =
       new Batcher<>(

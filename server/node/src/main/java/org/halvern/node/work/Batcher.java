@@ -13,12 +13,15 @@ import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
 
 /**
- * Lets concurrent callers share a round trip. A caller who finds it idle is sent at once; the rest
- * gather meanwhile, so batches grow with the load. The queue holds only callers who still wait.
+ * Lets concurrent callers share a round trip. A lone caller is sent at once; while callers overlap,
+ * each batch gathers for a moment first. The queue holds only callers who still wait.
  */
 public final class Batcher<I, O> {
   /** For callers who are limited in some other way. */
   public static final long UNLIMITED = Long.MAX_VALUE;
+
+  /** Random arrivals leave gaps, so an overlap counts for this many times the gathering. */
+  private static final int OVERLAP_MEMORY = 10;
 
   /**
    * Weights are in a unit of the caller's choice.
@@ -26,20 +29,21 @@ public final class Batcher<I, O> {
    * @param inFlight how many batches may be under way at once
    * @param fullWeight a batch takes no further item once it weighs this much
    * @param worthwhileWeight a batch this heavy does not wait for more
-   * @param spacing the least time between the starts of lighter batches while callers overlap; a
-   *     lone caller never waits for it
+   * @param gathering how long the first item of a lighter batch waits for others
    * @param queuedWeight an item that would make the queue heavier than this is refused
    */
   public record Limits(
-      int inFlight, long fullWeight, long worthwhileWeight, Duration spacing, long queuedWeight) {}
+      int inFlight, long fullWeight, long worthwhileWeight, Duration gathering, long queuedWeight) {}
 
   /** Not a record: two calls with equal items are still two calls. */
   private static final class Call<I, O> {
     final I item;
     final long weight;
+    final Deadline due;
     final CompletableFuture<O> result = new CompletableFuture<>();
 
-    Call(I item, long weight) {
+    Call(I item, long weight, Deadline due) {
+      this.due = due;
       this.item = item;
       this.weight = weight;
     }
@@ -51,9 +55,8 @@ public final class Batcher<I, O> {
   private long queuedWeight;
   private int senders;
   private int sending;
-  private boolean callersOverlap;
   private boolean hurried;
-  private Deadline nextStart = Deadline.now();
+  private Deadline overlapForgotten = Deadline.now();
 
   /**
    * @param send returns one result for each item, in order, and may block
@@ -78,17 +81,18 @@ public final class Batcher<I, O> {
     if (weight > limits.queuedWeight() - queuedWeight) {
       throw new Refusal(ErrorCode.OVERLOADED, "it is overloaded");
     }
-    Call<I, O> call = new Call<>(item, weight);
+    if (sending > 0 || !queue.isEmpty()) {
+      overlapForgotten = Deadline.after(limits.gathering().multipliedBy(OVERLAP_MEMORY));
+    }
+    Duration wait = overlapForgotten.passed() ? Duration.ZERO : limits.gathering();
+    Call<I, O> call = new Call<>(item, weight, Deadline.after(wait));
     queue.add(call);
     queuedWeight += weight;
     var _ = call.result.whenComplete((_, _) -> leave(call));
     if (queuedWeight >= limits.worthwhileWeight()) {
       notifyAll();
     }
-    if (senders < limits.inFlight()) {
-      senders++;
-      Thread.startVirtualThread(this::sendUntilIdle);
-    }
+    startSenderIfNeeded();
     return call.result;
   }
 
@@ -101,6 +105,14 @@ public final class Batcher<I, O> {
   private synchronized void leave(Call<I, O> call) {
     if (queue.remove(call)) {
       queuedWeight -= call.weight;
+    }
+  }
+
+  /** One sender at a time waits for the next batch. */
+  private void startSenderIfNeeded() {
+    if (!queue.isEmpty() && senders == sending && senders < limits.inFlight()) {
+      senders++;
+      KeptThreads.POOL.execute(this::sendUntilIdle);
     }
   }
 
@@ -117,20 +129,23 @@ public final class Batcher<I, O> {
     }
   }
 
-  /** Looks for overlap before any caller is answered, so that a lone one's next call is none. */
+  /** Ends before any caller is answered, so that a lone one's next call is no overlap. */
   private List<O> sendBatch(List<Call<I, O>> batch) {
     try {
       return send.apply(batch.stream().map(call -> call.item).toList());
     } finally {
       synchronized (this) {
         sending--;
-        callersOverlap |= !queue.isEmpty();
       }
     }
   }
 
   /** An empty batch retires the sender. */
   private synchronized List<Call<I, O>> take() {
+    if (senders > sending + 1) {
+      senders--;
+      return List.of();
+    }
     awaitCompany();
     List<Call<I, O>> batch = new ArrayList<>();
     for (long weight = 0; weight < limits.fullWeight() && !queue.isEmpty(); ) {
@@ -141,9 +156,8 @@ public final class Batcher<I, O> {
     if (batch.isEmpty()) {
       senders--;
     } else {
-      callersOverlap = batch.size() > 1 || sending > 0;
-      nextStart = Deadline.after(limits.spacing());
       sending++;
+      startSenderIfNeeded();
     }
     hurried &= !queue.isEmpty();
     return batch;
@@ -151,12 +165,11 @@ public final class Batcher<I, O> {
 
   private synchronized void awaitCompany() {
     try {
-      while (callersOverlap
-          && !hurried
+      while (!hurried
           && !queue.isEmpty()
           && queuedWeight < limits.worthwhileWeight()
-          && !nextStart.passed()) {
-        TimeUnit.NANOSECONDS.timedWait(this, nextStart.left().toNanos());
+          && !queue.getFirst().due.passed()) {
+        TimeUnit.NANOSECONDS.timedWait(this, queue.getFirst().due.left().toNanos());
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -49,7 +49,7 @@ public final class EventWriter {
           Reporter.MAX_IN_FLIGHT - 1,
           1 << 20,
           8 * REQUEST_WEIGHT_BYTES,
-          Duration.ofMillis(50),
+          Duration.ofMillis(90),
           Batcher.UNLIMITED);
 
   /** A larger write is worth an entry of its own, and is too costly to risk logging twice. */

@@ -139,9 +139,12 @@ public final class Reporter {
     CompletableFuture<Standing> answer =
         ledger
             .report(progress, this::holds)
-            .thenApplyAsync(
-                standing -> progress.isEnrolledAt(standing) ? standing : enrolAndReport(standing),
-                Thread::startVirtualThread)
+            .thenCompose(
+                standing ->
+                    progress.isEnrolledAt(standing)
+                        ? CompletableFuture.completedFuture(standing)
+                        : CompletableFuture.supplyAsync(
+                            () -> enrolAndReport(standing), Thread::startVirtualThread))
             .thenApply(coverage -> noteAnswer(number, coverage))
             .whenComplete((_, failure) -> lastFailure = failure);
     inFlight.add(new Sent(progress.position(), answer));

@@ -1,5 +1,6 @@
 package org.halvern.replication.ratis;
 
+import java.util.concurrent.locks.LockSupport;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.time.Duration;
@@ -38,8 +39,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Feeds one follower the leader's log, one batch at a time. Unlike Ratis's own appenders it never
- * sends a checkpoint, but tells the follower to copy one; it passes on each commit at once; and it
- * notices a follower that no longer has what it acknowledged.
+ * sends a checkpoint, but tells the follower to copy one; it passes on each commit at once, with the
+ * entry itself if it can; and it notices a follower that no longer has what it acknowledged.
  */
 final class Appender extends LogAppenderBase {
   private static final Logger LOG = LoggerFactory.getLogger(Appender.class);
@@ -48,8 +49,14 @@ final class Appender extends LogAppenderBase {
   private static final long STOP_WAIT_MILLIS = 100;
   private static final int MAX_BATCH_ENTRIES = 2048;
 
+  /** Ratis does not say when it has synced. A disk that takes longer is not waited for. */
+  private static final Duration OWN_SYNC_POLL = Duration.ofMillis(1);
+
+  private static final int OWN_SYNC_POLLS = 3;
+
   private final RatisMember member;
   private final String node;
+  private final long term;
   private final Semaphore wakeUps = new Semaphore(0);
   private final Deadline firstAnswerDue = Deadline.after(Timing.ELECTION_TIMEOUT);
   private volatile boolean lowOnDisk;
@@ -60,13 +67,14 @@ final class Appender extends LogAppenderBase {
   /** While a follower takes nothing, it is sent one entry at a time. */
   private boolean lastExchangeFailed;
 
-  private long commitSent = RaftLog.INVALID_LOG_INDEX;
+  private volatile long commitSent = RaftLog.INVALID_LOG_INDEX;
   private Deadline nextHeartbeat = Deadline.now();
 
   Appender(
       RaftServer.Division server, LeaderState leader, FollowerInfo follower, RatisMember member) {
     super(server, leader, follower);
     this.member = member;
+    this.term = server.getInfo().getCurrentTerm();
     this.node = MemberIds.node(follower.getId().toString());
     follower.setAttemptedToInstallSnapshot(); // A newcomer copies the checkpoint before it asks in.
 
@@ -105,11 +113,9 @@ final class Appender extends LogAppenderBase {
   private void feed() throws InterruptedException {
     while (isRunning()) {
       var _ = wakeUps.drainPermits();
-      long commit = Math.min(getRaftLog().getLastCommittedIndex(), getFollower().getMatchIndex());
-      boolean news = commitSent < commit;
       boolean verified = member.leadership().hasVerifiedTerm();
-      if ((verified && (hasAppendEntries() || news)) || nextHeartbeat.passed()) {
-        commitSent = commit;
+      if ((verified && hasNews()) || nextHeartbeat.passed()) {
+        commitSent = commitToSend();
         nextHeartbeat = Deadline.after(Timing.HEARTBEAT);
         lastExchangeFailed = !tryExchange(verified);
         if (lastExchangeFailed) {
@@ -119,6 +125,14 @@ final class Appender extends LogAppenderBase {
         var _ = wakeUps.tryAcquire(nextHeartbeat.left().toNanos(), TimeUnit.NANOSECONDS);
       }
     }
+  }
+
+  private boolean hasNews() {
+    return hasAppendEntries() || commitSent < commitToSend();
+  }
+
+  private long commitToSend() {
+    return Math.min(getRaftLog().getLastCommittedIndex(), getFollower().getMatchIndex());
   }
 
   /**
@@ -139,7 +153,9 @@ final class Appender extends LogAppenderBase {
   /** Ratis's own signal is lost if it comes just before the wait, which would cost a heartbeat. */
   @Override
   public void notifyLogAppender() {
-    wakeUps.release();
+    if (!isRunning() || hasNews()) {
+      wakeUps.release();
+    }
   }
 
   @Override
@@ -174,7 +190,7 @@ final class Appender extends LogAppenderBase {
 
   /** A leader that may lack the floor must not overwrite the follower, which may be its holder. */
   private boolean sendHeartbeat() throws IOException {
-    return accept(await(send(List.of(), null, Append.Verdict.FOLLOWING))).isPresent();
+    return accept(await(send(Append.Verdict.FOLLOWING))).isPresent();
   }
 
   /** Returns false if trying again at once would be useless. */
@@ -189,7 +205,7 @@ final class Appender extends LogAppenderBase {
           forgot
               ? Append.Verdict.FORGOT
               : lastExchangeFailed ? Append.Verdict.BEHIND : Append.Verdict.FOLLOWING;
-      PeerReply reply = await(send(List.of(), null, verdict));
+      PeerReply reply = await(send(verdict));
       if (accept(reply).isPresent()) {
         long followerNext = Math.min(reply.getAppend().getNextIndex(), getRaftLog().getNextIndex());
         follower.setNextIndex(followerNext);
@@ -198,7 +214,8 @@ final class Appender extends LogAppenderBase {
       return false;
     }
     List<LogEntryProto> entries = entriesFrom(next);
-    PeerReply reply = await(send(entries, previous, Append.Verdict.FOLLOWING));
+    long commitOnSync = commitOnSync(previous, entries);
+    PeerReply reply = await(send(entries, previous, commitOnSync, Append.Verdict.FOLLOWING));
     Optional<AppendEntriesReplyProto> accepted = accept(reply);
     if (accepted.isEmpty() || forgot) {
       return false;
@@ -212,12 +229,34 @@ final class Appender extends LogAppenderBase {
       return follower.getNextIndex() != next;
     }
     long match = reply.getAppend().getMatchIndex();
+    commitSent = Math.max(commitSent, Math.min(commitOnSync, raft.getFollowerCommit()));
     if (match >= 0) {
       follower.updateMatchIndex(match);
       follower.updateNextIndex(match + 1);
       getLeaderState().onFollowerSuccessAppendEntries(follower);
     }
     return entries.isEmpty() ? !reply.getAppend().getStalled() : match >= next;
+  }
+
+  /**
+   * The last of the entries that are committed as soon as this follower has synced them, which
+   * spares an exchange to say so. That holds for entries of this term that the leader has synced,
+   * where the two are a majority. The follower may take only some, so the entry before must be of
+   * this term and on its disk too.
+   */
+  private long commitOnSync(@Nullable TermIndex previous, List<LogEntryProto> entries) {
+    if (entries.isEmpty()
+        || previous == null
+        || previous.getTerm() != term
+        || previous.getIndex() > getFollower().getMatchIndex()
+        || !member.isMajorityWith(getFollowerId())) {
+      return RaftLog.INVALID_LOG_INDEX;
+    }
+    long last = entries.getLast().getIndex();
+    for (int i = 0; i < OWN_SYNC_POLLS && getRaftLog().getFlushIndex() < last; i++) {
+      LockSupport.parkNanos(OWN_SYNC_POLL.toNanos());
+    }
+    return Math.min(last, getRaftLog().getFlushIndex());
   }
 
   private List<LogEntryProto> entriesFrom(long first) throws IOException {
@@ -236,13 +275,20 @@ final class Appender extends LogAppenderBase {
     return entries;
   }
 
+  private CompletableFuture<PeerReply> send(Append.Verdict verdict) throws IOException {
+    return send(List.of(), null, RaftLog.INVALID_LOG_INDEX, verdict);
+  }
+
   private CompletableFuture<PeerReply> send(
-      List<LogEntryProto> entries, @Nullable TermIndex previous, Append.Verdict verdict)
+      List<LogEntryProto> entries, @Nullable TermIndex previous, long commitOnSync, Append.Verdict verdict)
       throws IOException {
     AppendEntriesRequestProto raft =
         getLeaderState()
             .newAppendEntriesRequestProto(
                 getFollower(), entries, previous, CallId.getAndIncrement());
+    if (commitOnSync > raft.getLeaderCommit()) {
+      raft = raft.toBuilder().setLeaderCommit(commitOnSync).build();
+    }
     // A deposed leader's log may have changed under the reads above.
     if (!isRunning()) {
       throw Waits.unavailable("no longer the leader");
@@ -271,7 +317,7 @@ final class Appender extends LogAppenderBase {
     Deadline quick = Deadline.after(LeaderLatency.SLOW);
     while (!Waits.done(reply, Timing.HEARTBEAT) && !deadline.passed()) {
       var _ =
-          send(List.of(), null, Append.Verdict.FOLLOWING)
+          send(Append.Verdict.FOLLOWING)
               .thenRun(getFollower()::updateLastRpcResponseTime);
     }
     PeerReply answer = Waits.get(reply, Duration.ZERO);

@@ -1,5 +1,6 @@
 package org.halvern.replication.ratis;
 
+import java.io.File;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.primitives.Longs;
@@ -49,7 +50,7 @@ public final class RaftFolder {
   private final Path root;
   private final Path current;
   private final VoteFile voteFile;
-  private Set<String> syncedNames = Set.of();
+  private Optional<LogSegmentFile> syncedSegment = Optional.empty();
   private long syncedTerm = -1;
 
   private RaftFolder(Path root) {
@@ -179,13 +180,22 @@ public final class RaftFolder {
    * written is relied on.
    */
   synchronized void syncIfChanged(long term) throws IOException {
-    String[] listing = current.toFile().list();
-    Set<String> names = listing == null ? Set.of() : new HashSet<>(Arrays.asList(listing));
-    if (term != syncedTerm || !names.equals(syncedNames)) {
-      sync(/* hasVoted= */ false);
-      syncedNames = names;
-      syncedTerm = term;
+    // Ratis renames the open segment before it creates the next.
+    Optional<LogSegmentFile> newest =
+        syncedSegment.filter(known -> known.isOpen() && known.path().toFile().exists());
+    if (newest.isEmpty()) {
+      newest = LogSegmentFile.list(current).reversed().stream().findFirst();
     }
+    if (term > syncedTerm || !newest.equals(syncedSegment)) {
+      sync(/* hasVoted= */ false);
+      syncedSegment = newest;
+      syncedTerm = Math.max(syncedTerm, term);
+    }
+  }
+
+  /** For each start of Ratis, whose files may be new under old names. */
+  synchronized void forgetSyncs() {
+    syncedTerm = -1;
   }
 
   /** Makes the term and the vote durable, which they must be before a peer hears of a vote. */

@@ -32,13 +32,15 @@ import org.halvern.replication.wire.PeerReply;
 /** The gates that a peer's message passes before Ratis sees it. */
 public final class RaftInbox {
   private final RatisMember member;
+  private final RaftStateMachine machine;
   private final ReplicaContext context;
   private final Lag lag = new Lag();
 
   /** Held until an append is synced, so that no reply can vouch for an entry that is not. */
   private final ReentrantLock appending = new ReentrantLock();
 
-  RaftInbox(RatisMember member) {
+  RaftInbox(RatisMember member, RaftStateMachine machine) {
+    this.machine = machine;
     this.member = member;
     this.context = member.context();
   }
@@ -171,6 +173,9 @@ public final class RaftInbox {
   }
 
   private PeerReply pass(AppendEntriesRequestProto request, boolean stalled) throws IOException {
+    if (request.getEntriesCount() > 0) {
+      machine.noteTakingEntries();
+    }
     AppendEntriesReplyProto raft = member.server().appendEntries(withCheckedCommit(request));
     member.folder().syncIfChanged(raft.getTerm());
     Mark applied = context.applier().progress().history().mark();

@@ -40,6 +40,7 @@ final class RaftStateMachine extends BaseStateMachine {
   private final Optional<CheckpointFolder> startedFrom;
   private volatile @Nullable Throwable failure;
   private volatile boolean stopping;
+  private volatile boolean takesEntries;
 
   RaftStateMachine(ReplicaContext context, RaftFolder folder, long run, CommitHint commitHint) {
     this.folder = folder;
@@ -70,6 +71,11 @@ final class RaftStateMachine extends BaseStateMachine {
     }
   }
 
+  /** Until then it only replays, which must work on a full disk. */
+  void noteTakingEntries() {
+    takesEntries = true;
+  }
+
   void stop() {
     stopping = true;
   }
@@ -81,8 +87,8 @@ final class RaftStateMachine extends BaseStateMachine {
       try {
         Command command = RaftEntries.of(entry).orElseThrow();
         boolean proposedHere = command.getRun() == run;
-        if (proposedHere) {
-          folder.syncIfChanged(entry.getTerm()); // This copy counted to the majority.
+        if (proposedHere || takesEntries) {
+          folder.syncIfChanged(entry.getTerm()); // This copy may have made the majority.
         }
         commitHint.raise(TermIndex.valueOf(entry));
         Applied applied =

@@ -70,10 +70,11 @@ public final class RatisMember implements FloorGate.Candidate, AutoCloseable {
     this.context = context;
     this.id = id;
     this.trusted = trusted;
+    folder.forgetSyncs();
     this.commitHint = folder.openCommitHint();
     Optional<TermIndex> appliedBefore = commitHint.read();
     this.machine = new RaftStateMachine(context, folder, run, commitHint);
-    this.inbox = new RaftInbox(this);
+    this.inbox = new RaftInbox(this, machine);
     this.leadership = new Leadership(this, machine, run);
     List<String> group = context.peers().group();
     // Only founders know the members before the log names them.
@@ -152,6 +153,16 @@ public final class RatisMember implements FloorGate.Candidate, AutoCloseable {
 
   RaftConfiguration configuration() {
     return division.getRaftConf();
+  }
+
+  /** Whether this member and that one are a majority, while no change of members is under way. */
+  boolean isMajorityWith(RaftPeerId other) {
+    RaftConfiguration members = configuration();
+    return members.getPreviousPeers().isEmpty()
+        && members.getLogEntryIndex() <= log().getLastCommittedIndex()
+        && Math.max(members.getCurrentPeers().size(), context.peers().group().size()) <= 3
+        && members.getPeer(other) != null
+        && members.getPeer(server.getId()) != null;
   }
 
   public long term() {

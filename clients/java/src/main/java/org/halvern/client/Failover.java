@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Nodes that can stand in for each other: a site's replicas, or the gateways. Requests go to them
- * in turn, passing over any that failed lately. Thread-safe.
+ * in turn, or to one that says that it leads, passing over any that failed lately. Thread-safe.
  */
 final class Failover {
   private static final Duration AVOID_FAILED_FOR = Duration.ofSeconds(10);
@@ -60,6 +60,9 @@ final class Failover {
   private final HttpClient http;
   private final AtomicInteger turn = new AtomicInteger(ThreadLocalRandom.current().nextInt(1024));
   private final Map<URI, Long> failedAtNanos = new ConcurrentHashMap<>();
+
+  /** The index of the node whose last reply said that it leads; -1 if there is none. */
+  private final AtomicInteger leader = new AtomicInteger(-1);
 
   /** Every request names {@code site}, if these are a site's replicas, and another's refuse it. */
   Failover(String description, @Nullable String site, List<URI> nodes, HttpClient http) {
@@ -135,8 +138,18 @@ final class Failover {
     }
   }
 
+  void noteReply(URI node, HttpResponse<?> reply) {
+    int index = nodes.indexOf(node);
+    if (reply.headers().firstValue(Addressee.LEADER_HEADER).isPresent()) {
+      leader.set(index);
+    } else {
+      leader.compareAndSet(index, -1);
+    }
+  }
+
   private int firstChoice() {
-    int start = Math.floorMod(turn.getAndIncrement(), nodes.size());
+    int led = leader.get();
+    int start = led >= 0 ? led : Math.floorMod(turn.getAndIncrement(), nodes.size());
     for (int step = 0; step < nodes.size(); step++) {
       int index = (start + step) % nodes.size();
       Long failedAt = failedAtNanos.get(nodes.get(index));

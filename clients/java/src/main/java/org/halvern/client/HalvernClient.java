@@ -66,6 +66,9 @@ public final class HalvernClient implements AutoCloseable {
   private final Failover ledger;
   private final Map<String, Failover> sites = new TreeMap<>();
 
+  /** Live writes go to a site's leader, while loads and exports are spread over its replicas. */
+  private final Map<String, Failover> writtenSites = new TreeMap<>();
+
   public HalvernClient(Endpoints endpoints, String token) {
     this(endpoints, token, null, DEFAULT_PATIENCE);
   }
@@ -80,6 +83,7 @@ public final class HalvernClient implements AutoCloseable {
     this.gateways = calls.group("any gateway", endpoints.gateways());
     this.ledger = calls.group("any ledger node", endpoints.ledger());
     endpoints.sites().forEach((site, nodes) -> sites.put(site, calls.replicas(site, nodes)));
+    endpoints.sites().forEach((site, nodes) -> writtenSites.put(site, calls.replicas(site, nodes)));
   }
 
   /** A client of the cluster in this folder, which trusts that cluster's authority alone. */
@@ -161,7 +165,7 @@ public final class HalvernClient implements AutoCloseable {
 
   /** Saves all of the events or none. Returns the site version from which snapshots hold them. */
   public long write(String site, List<Event> events) {
-    return callSite(site, "POST", "/v1/events", ClientJson.events(events))
+    return postEvents(site, ClientJson.events(events))
         .required("version")
         .asLong();
   }
@@ -172,7 +176,7 @@ public final class HalvernClient implements AutoCloseable {
   public Correction.Outcome writePart(String site, List<Event> events, Correction correction) {
     JsonNode body =
         ClientJson.events(events).set("correction", ClientJson.MAPPER.valueToTree(correction));
-    JsonNode reply = callSite(site, "POST", "/v1/events", body);
+    JsonNode reply = postEvents(site, body);
     return reply.has("waitingFor")
         ? new Correction.Waiting(ClientJson.strings(reply.path("waitingFor")))
         : new Correction.Acknowledged(reply.required("version").asLong());
@@ -262,6 +266,11 @@ public final class HalvernClient implements AutoCloseable {
   @Override
   public void close() {
     calls.close();
+  }
+
+  private JsonNode postEvents(String site, JsonNode body) {
+    requireSite(site);
+    return calls.call(requireNonNull(writtenSites.get(site)), "POST", "/v1/events", body);
   }
 
   private Failover replicas(String site) {

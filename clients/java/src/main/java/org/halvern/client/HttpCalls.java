@@ -74,10 +74,9 @@ final class HttpCalls implements AutoCloseable {
         patience,
         node -> {
           HttpRequest addressed = request.uri(node.resolve(path)).build();
-          return nodes
-              .send(addressed, HttpReply.HANDLER, SILENCE, patience)
-              .body()
-              .requireSuccess();
+          HttpResponse<HttpReply> reply = nodes.send(addressed, HttpReply.HANDLER, SILENCE, patience);
+          nodes.noteReply(node, reply);
+          return reply.body().requireSuccess();
         });
   }
 

@@ -12,6 +12,9 @@ import org.halvern.node.config.NodeConfig;
 public final class Addressee {
   public static final String HEADER = "Halvern-Site";
 
+  /** On the reply to a write, if the replica leads its site. Writes cost least when sent there. */
+  public static final String LEADER_HEADER = "Halvern-Leader";
+
   private Addressee() {}
 
   static void require(Context request, NodeConfig self) {

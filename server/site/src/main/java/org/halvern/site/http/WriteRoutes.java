@@ -1,5 +1,6 @@
 package org.halvern.site.http;
 
+import org.halvern.node.http.Addressee;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.javalin.http.Context;
 import java.io.CharConversionException;
@@ -71,6 +72,9 @@ public final class WriteRoutes {
           body.correction().isPresent()
               ? writer.writePart(body.correction().get(), body.events())
               : writer.write(body.events());
+      if (replica.isLeader()) {
+        request.header(Addressee.LEADER_HEADER, "true");
+      }
       switch (receipt) {
         case Receipt.Saved saved -> Json.send(request, 200, Map.of("version", saved.version()));
         case Receipt.Waiting waiting ->

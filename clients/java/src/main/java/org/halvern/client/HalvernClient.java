@@ -165,9 +165,7 @@ public final class HalvernClient implements AutoCloseable {
 
   /** Saves all of the events or none. Returns the site version from which snapshots hold them. */
   public long write(String site, List<Event> events) {
-    return postEvents(site, ClientJson.events(events))
-        .required("version")
-        .asLong();
+    return postEvents(site, ClientJson.events(events)).required("version").asLong();
   }
 
   /**

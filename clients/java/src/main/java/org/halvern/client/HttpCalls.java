@@ -74,7 +74,8 @@ final class HttpCalls implements AutoCloseable {
         patience,
         node -> {
           HttpRequest addressed = request.uri(node.resolve(path)).build();
-          HttpResponse<HttpReply> reply = nodes.send(addressed, HttpReply.HANDLER, SILENCE, patience);
+          HttpResponse<HttpReply> reply =
+              nodes.send(addressed, HttpReply.HANDLER, SILENCE, patience);
           nodes.noteReply(node, reply);
           return reply.body().requireSuccess();
         });

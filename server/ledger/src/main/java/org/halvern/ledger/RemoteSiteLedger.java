@@ -1,6 +1,5 @@
 package org.halvern.ledger;
 
-import org.halvern.node.work.KeptThreads;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -10,6 +9,7 @@ import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.Point;
 import org.halvern.ledger.wire.Standing;
 import org.halvern.model.Refusal;
+import org.halvern.node.work.KeptThreads;
 
 /** One site's calls to the ledger. */
 final class RemoteSiteLedger implements SiteLedger {

@@ -1,6 +1,5 @@
 package org.halvern.ledger;
 
-import org.halvern.node.work.KeptThreads;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -22,6 +21,7 @@ import org.halvern.node.NodeContext;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
 import org.halvern.node.rpc.RpcCall;
+import org.halvern.node.work.KeptThreads;
 
 /**
  * A node's part in keeping the ledger from forgetting what it has answered.

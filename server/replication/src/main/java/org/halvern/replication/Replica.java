@@ -43,6 +43,9 @@ public interface Replica extends AutoCloseable {
    */
   Applied propose(byte[] command, List<Path> attachments, Duration timeout);
 
+  /** Takes a request to the leader as {@link #propose} does, through elections. */
+  <R> R callLeader(LeaderCall<R> call, Duration timeout);
+
   /** The last entry applied here. */
   Mark applied();
 

@@ -33,7 +33,11 @@ public final class Batcher<I, O> {
    * @param queuedWeight an item that would make the queue heavier than this is refused
    */
   public record Limits(
-      int inFlight, long fullWeight, long worthwhileWeight, Duration gathering, long queuedWeight) {}
+      int inFlight,
+      long fullWeight,
+      long worthwhileWeight,
+      Duration gathering,
+      long queuedWeight) {}
 
   /** Not a record: two calls with equal items are still two calls. */
   private static final class Call<I, O> {

@@ -10,6 +10,7 @@ import java.util.OptionalLong;
 import org.halvern.node.Deadline;
 import org.halvern.replication.Applied;
 import org.halvern.replication.CorruptFileException;
+import org.halvern.replication.LeaderCall;
 import org.halvern.replication.Mark;
 import org.halvern.replication.Replica;
 import org.halvern.replication.ReplicaStatus;
@@ -48,7 +49,7 @@ public final class GroupReplica implements Replica {
             context, new MemberStarter(context, raftFolder, checkpointer), checkpointer);
     this.thread = new SupervisorThread(supervisor, context.signals(), this::announceLeadership);
     this.proposer = new Proposer(context, supervisor);
-    this.service = new PeerService(context, supervisor, checkpointer);
+    this.service = new PeerService(context, supervisor, checkpointer, proposer);
     context.peers().serve(service);
   }
 
@@ -60,6 +61,11 @@ public final class GroupReplica implements Replica {
   @Override
   public Applied propose(byte[] command, List<Path> attachments, Duration timeout) {
     return proposer.propose(command, attachments, timeout);
+  }
+
+  @Override
+  public <R> R callLeader(LeaderCall<R> call, Duration timeout) {
+    return proposer.callLeader(call, Deadline.after(timeout));
   }
 
   @Override

@@ -36,6 +36,7 @@ final class PeerService implements Peers.Handler, AutoCloseable {
   private final ReplicaContext context;
   private final GroupSupervisor supervisor;
   private final Checkpointer checkpointer;
+  private final Proposer proposer;
 
   /**
    * Not virtual threads: queries can keep all their carriers busy, and heartbeats must not wait.
@@ -49,7 +50,12 @@ final class PeerService implements Peers.Handler, AutoCloseable {
           new SynchronousQueue<>(),
           Thread.ofPlatform().daemon().name("replica-peer").factory());
 
-  PeerService(ReplicaContext context, GroupSupervisor supervisor, Checkpointer checkpointer) {
+  PeerService(
+      ReplicaContext context,
+      GroupSupervisor supervisor,
+      Checkpointer checkpointer,
+      Proposer proposer) {
+    this.proposer = proposer;
     this.context = context;
     this.supervisor = supervisor;
     this.checkpointer = checkpointer;
@@ -123,11 +129,8 @@ final class PeerService implements Peers.Handler, AutoCloseable {
   }
 
   private Proposed propose(String caller, Propose propose) {
-    Duration timeout = Duration.ofMillis(propose.getTimeoutMillis());
-    return supervisor
-        .member()
-        .map(member -> member.leadership().propose(propose.getCommand(), caller, timeout))
-        .orElseGet(() -> Proposed.newBuilder().setTryAgain("the leader is restarting").build());
+    return proposer.proposeHere(
+        propose.getCommand(), caller, Duration.ofMillis(propose.getTimeoutMillis()));
   }
 
   private void admit(String caller, String memberId) throws IOException {

@@ -8,10 +8,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
 import org.halvern.node.rpc.Failures;
 import org.halvern.replication.Applied;
+import org.halvern.replication.LeaderCall;
 import org.halvern.replication.Mark;
 import org.halvern.replication.Replica;
 import org.halvern.replication.files.Disk;
@@ -77,50 +79,86 @@ final class Proposer {
   }
 
   private Applied commit(Command command, Deadline deadline) {
+    Proposed reply = callLeader(new Proposal(command), deadline);
+    return new Applied(
+        new Mark(reply.getPosition(), reply.getHash()), reply.getResult().asReadOnlyByteBuffer());
+  }
+
+  /** Gives up on a leader as soon as it is replaced, since a paused one never answers. */
+  <R> R callLeader(LeaderCall<R> call, Deadline deadline) {
     String obstacle;
     do {
-      Optional<RatisMember> member = supervisor.member();
-      Optional<String> leader = member.flatMap(RatisMember::leaderNode);
+      Optional<String> leader = leader();
       obstacle = "no replica leads; a majority of " + context.peers().group() + " must be up";
       if (leader.isPresent()) {
-        Proposed reply =
-            leader.get().equals(context.peers().self())
-                ? member.get().leadership().propose(command, leader.get(), deadline.left())
-                : forward(command, member.get(), leader.get(), deadline);
-        if (reply.getTryAgain().isEmpty()) {
-          Mark mark = new Mark(reply.getPosition(), reply.getHash());
-          return new Applied(mark, reply.getResult().asReadOnlyByteBuffer());
+        CompletableFuture<R> attempt = call.send(leader.get(), deadline.left());
+        while (!Waits.done(attempt, call.pause())) {
+          if (deadline.passed() || !leader().equals(leader)) {
+            attempt.cancel(false);
+          }
         }
-        obstacle = reply.getTryAgain();
+        if (attempt.state() == Future.State.SUCCESS) {
+          obstacle = call.obstacleIn(attempt.resultNow());
+          if (obstacle.isEmpty()) {
+            return attempt.resultNow();
+          }
+        } else if (!attempt.isCancelled()
+            && Failures.unwrap(attempt.exceptionNow()) instanceof Refusal refusal) {
+          throw refusal;
+        } else {
+          obstacle = "the leader " + leader.get() + " does not answer";
+        }
       }
-      Waits.sleep(deadline.leftAtMost(RETRY_PAUSE));
+      if (leader().equals(leader)) {
+        Waits.sleep(deadline.leftAtMost(call.pause()));
+      }
     } while (!deadline.passed() && !supervisor.isStopping());
     throw Waits.unavailable(obstacle);
   }
 
-  /** Gives up on a leader as soon as it is replaced, since a paused one never answers. */
-  private Proposed forward(Command command, RatisMember member, String leader, Deadline deadline) {
-    Propose propose =
-        Propose.newBuilder()
-            .setCommand(command)
-            .setTimeoutMillis(deadline.left().toMillis())
-            .build();
-    CompletableFuture<PeerReply> reply =
-        context
-            .peers()
-            .send(leader, PeerRequest.newBuilder().setPropose(propose).build(), deadline.left());
-    while (!Waits.done(reply, RETRY_PAUSE)) {
-      if (deadline.passed() || !member.leaderNode().equals(Optional.of(leader))) {
-        reply.cancel(false);
-      }
+  private Optional<String> leader() {
+    return supervisor.member().flatMap(RatisMember::leaderNode);
+  }
+
+  /** Commits a command whose files are on a majority. */
+  Proposed proposeHere(Command command, String proposer, Duration timeout) {
+    return supervisor
+        .member()
+        .map(member -> member.leadership().propose(command, proposer, timeout))
+        .orElseGet(() -> Proposed.newBuilder().setTryAgain("the leader is restarting").build());
+  }
+
+  private final class Proposal implements LeaderCall<Proposed> {
+    private final Command command;
+
+    Proposal(Command command) {
+      this.command = command;
     }
-    try {
-      return reply.join().getProposed();
-    } catch (RuntimeException e) {
-      if (Failures.unwrap(e) instanceof Refusal refusal) {
-        throw refusal;
+
+    @Override
+    public CompletableFuture<Proposed> send(String leader, Duration timeout) {
+      if (leader.equals(context.peers().self())) {
+        return CompletableFuture.completedFuture(proposeHere(command, leader, timeout));
       }
-      return Proposed.newBuilder().setTryAgain("the leader " + leader + " does not answer").build();
+      Propose.Builder propose =
+          Propose.newBuilder().setCommand(command).setTimeoutMillis(timeout.toMillis());
+      CompletableFuture<PeerReply> reply =
+          context
+              .peers()
+              .send(leader, PeerRequest.newBuilder().setPropose(propose).build(), timeout);
+      CompletableFuture<Proposed> proposed = reply.thenApply(PeerReply::getProposed);
+      var _ = proposed.whenComplete((_, _) -> reply.cancel(false));
+      return proposed;
+    }
+
+    @Override
+    public String obstacleIn(Proposed reply) {
+      return reply.getTryAgain();
+    }
+
+    @Override
+    public Duration pause() {
+      return RETRY_PAUSE;
     }
   }
 }

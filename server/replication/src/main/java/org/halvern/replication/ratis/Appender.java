@@ -1,6 +1,5 @@
 package org.halvern.replication.ratis;
 
-import java.util.concurrent.locks.LockSupport;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.time.Duration;
@@ -11,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -39,8 +39,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Feeds one follower the leader's log, one batch at a time. Unlike Ratis's own appenders it never
- * sends a checkpoint, but tells the follower to copy one; it passes on each commit at once, with the
- * entry itself if it can; and it notices a follower that no longer has what it acknowledged.
+ * sends a checkpoint, but tells the follower to copy one; it passes on each commit at once, with
+ * the entry itself if it can; and it notices a follower that no longer has what it acknowledged.
  */
 final class Appender extends LogAppenderBase {
   private static final Logger LOG = LoggerFactory.getLogger(Appender.class);
@@ -280,7 +280,10 @@ final class Appender extends LogAppenderBase {
   }
 
   private CompletableFuture<PeerReply> send(
-      List<LogEntryProto> entries, @Nullable TermIndex previous, long commitOnSync, Append.Verdict verdict)
+      List<LogEntryProto> entries,
+      @Nullable TermIndex previous,
+      long commitOnSync,
+      Append.Verdict verdict)
       throws IOException {
     AppendEntriesRequestProto raft =
         getLeaderState()
@@ -316,9 +319,7 @@ final class Appender extends LogAppenderBase {
     Deadline deadline = Deadline.after(APPEND_TIMEOUT);
     Deadline quick = Deadline.after(LeaderLatency.SLOW);
     while (!Waits.done(reply, Timing.HEARTBEAT) && !deadline.passed()) {
-      var _ =
-          send(Append.Verdict.FOLLOWING)
-              .thenRun(getFollower()::updateLastRpcResponseTime);
+      var _ = send(Append.Verdict.FOLLOWING).thenRun(getFollower()::updateLastRpcResponseTime);
     }
     PeerReply answer = Waits.get(reply, Duration.ZERO);
     if (!quick.passed()) {

@@ -1,6 +1,5 @@
 package org.halvern.site.http;
 
-import org.halvern.node.http.Addressee;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.javalin.http.Context;
 import java.io.CharConversionException;
@@ -11,6 +10,7 @@ import java.util.Optional;
 import org.halvern.model.Refusal;
 import org.halvern.node.NodeContext;
 import org.halvern.node.auth.Permission;
+import org.halvern.node.http.Addressee;
 import org.halvern.node.http.Json;
 import org.halvern.node.http.RequestBody;
 import org.halvern.node.rpc.Failures;

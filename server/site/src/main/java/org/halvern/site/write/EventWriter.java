@@ -3,7 +3,7 @@ package org.halvern.site.write;
 import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.halvern.formats.EventStream;
 import org.halvern.ledger.wire.Outcome;
@@ -15,6 +15,7 @@ import org.halvern.node.config.Role;
 import org.halvern.node.rpc.RpcMethod;
 import org.halvern.node.work.Batcher;
 import org.halvern.replication.Applied;
+import org.halvern.replication.LeaderCall;
 import org.halvern.replication.Mark;
 import org.halvern.site.proto.Command;
 import org.halvern.site.proto.Decisions;
@@ -60,6 +61,9 @@ public final class EventWriter {
    */
   private static final Duration REPORT_PATIENCE = Duration.ofMillis(200);
 
+  /** Each waiting request looks for itself, so not as often as a proposal does. */
+  private static final Duration LEADER_PAUSE = Duration.ofMillis(100);
+
   private static final String LATE =
       "the site did not commit the write in time; it may have lost its majority."
           + " Send the same request again";
@@ -77,7 +81,7 @@ public final class EventWriter {
 
   /** Starts to take the small writes that the other replicas pass to their leader. */
   public void serve() {
-    log.siblings().answer(FORWARD, this::logHere);
+    log.siblings().answer(FORWARD, this::logForSibling);
   }
 
   /** Saves all of the events or none. After {@code UNAVAILABLE} it is unknown which. */
@@ -85,7 +89,7 @@ public final class EventWriter {
     memory.requireRoomFor(events);
     Deadline deadline = Deadline.after(TIMEOUT);
     Write.Builder write = encode(events);
-    Logged logged = log.accepted(() -> logAnywhere(withNewNonce(write), deadline), () -> deadline);
+    Logged logged = log.accepted(() -> logWrite(withNewNonce(write), deadline), () -> deadline);
     return log.acknowledge(logged, deadline);
   }
 
@@ -173,12 +177,47 @@ public final class EventWriter {
   }
 
   /** The leader gathers the small writes of the whole site, which makes for fewer entries. */
-  private Logged logAnywhere(Write write, Deadline deadline) {
-    Optional<Logged> byLeader =
-        write.getSerializedSize() <= MAX_FORWARDED_BYTES
-            ? log.siblings().askLeader(FORWARD, write, deadline)
-            : Optional.empty();
-    return byLeader.orElseGet(() -> logHere(write, deadline));
+  private Logged logWrite(Write write, Deadline deadline) {
+    return write.getSerializedSize() <= MAX_FORWARDED_BYTES
+        ? log.replica().callLeader(new SmallWrite(write), deadline.left())
+        : logHere(write, deadline);
+  }
+
+  private final class SmallWrite implements LeaderCall<Logged> {
+    private final Write write;
+
+    SmallWrite(Write write) {
+      this.write = write;
+    }
+
+    @Override
+    public CompletableFuture<Logged> send(String leader, Duration timeout) {
+      return log.siblings().isSelf(leader)
+          ? CompletableFuture.completedFuture(logHere(write, Deadline.after(timeout)))
+          : log.siblings().call(leader, FORWARD, write, timeout);
+    }
+
+    @Override
+    public String obstacleIn(Logged reply) {
+      return reply.getTryAgain();
+    }
+
+    @Override
+    public Duration pause() {
+      return LEADER_PAUSE;
+    }
+  }
+
+  /** A refusal is final only from a replica that still leads. */
+  private Logged logForSibling(Write write, Deadline deadline) {
+    try {
+      return logHere(write, deadline);
+    } catch (Refusal refusal) {
+      if (log.replica().isLeader() && log.replica().isServing()) {
+        throw refusal;
+      }
+      return Logged.newBuilder().setTryAgain(String.valueOf(refusal.getMessage())).build();
+    }
   }
 
   private Logged logHere(Write write, Deadline deadline) {

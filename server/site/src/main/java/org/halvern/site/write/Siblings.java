@@ -20,10 +20,7 @@ import org.halvern.site.proto.PrepareRequest;
 import org.halvern.site.proto.Prepared;
 import org.halvern.site.state.SiteState;
 
-/**
- * What the replicas of one site ask of each other outside the log. These calls only save time: when
- * one fails, the caller carries on alone.
- */
+/** What the replicas of one site ask of each other outside the log. */
 public final class Siblings {
   private static final RpcMethod<CoverRequest, Covered> COVER =
       RpcMethod.unary("site.v1/Cover", CoverRequest.parser(), Covered.parser(), Role.SITE);
@@ -70,15 +67,27 @@ public final class Siblings {
     return askLeader(COVER, request, deadline).orElseGet(() -> coverHere(request, deadline));
   }
 
+  boolean isSelf(String replicaName) {
+    return replicaName.equals(node.self().name());
+  }
+
+  <Q, R> CompletableFuture<R> call(
+      String replicaName, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    return node.cluster()
+        .node(replicaName)
+        .map(sibling -> node.rpcClient().callDirect(sibling, method, request, timeout))
+        .orElseThrow(
+            () -> new Refusal(Refusal.Kind.UNAVAILABLE, replicaName + " is not configured"));
+  }
+
   /** Empty if this replica leads, knows of no leader, or gets no good answer soon. */
-  <Q, R> Optional<R> askLeader(RpcMethod<Q, R> method, Q request, Deadline deadline) {
+  private <Q, R> Optional<R> askLeader(RpcMethod<Q, R> method, Q request, Deadline deadline) {
     try {
       return replica
           .status()
           .leaderNode()
-          .filter(name -> !name.equals(node.self().name()))
-          .flatMap(node.cluster()::node)
-          .map(leader -> node.rpcClient().callDirect(leader, method, request, MOST_WAIT_FOR_LEADER))
+          .filter(name -> !isSelf(name))
+          .map(leader -> call(leader, method, request, MOST_WAIT_FOR_LEADER))
           .map(reply -> deadline.await(reply, "the site's leader did not answer"));
     } catch (RpcException | Refusal _) {
       // Doing the work here finds out what is wrong, if anything is.

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import org.halvern.ledger.Act;
 import org.halvern.ledger.LedgerClient;
 import org.halvern.ledger.wire.Command;
@@ -43,6 +44,7 @@ final class Reviewer implements AutoCloseable {
   private final LedgerClient client;
   private final Set<NodeConfig> suspects = ConcurrentHashMap.newKeySet();
   private final Thread thread;
+  private volatile Thread follower = Thread.ofVirtual().unstarted(() -> {});
 
   Reviewer(
       NodeContext node,
@@ -76,6 +78,7 @@ final class Reviewer implements AutoCloseable {
   @Override
   public void close() {
     thread.interrupt();
+    follower.interrupt();
   }
 
   private void run() {
@@ -112,9 +115,23 @@ final class Reviewer implements AutoCloseable {
             .leaderNode()
             .filter(name -> !name.equals(node.self().name()))
             .isPresent()) {
-      // Only a ledger that has been reviewed answers.
+      if (!follower.isAlive()) {
+        follower = Thread.startVirtualThread(() -> follow(breaks));
+      }
+    }
+  }
+
+  /**
+   * Only a ledger that has been reviewed answers. The wait has its own thread, since this node may
+   * be elected meanwhile, and the review is then its own to make.
+   */
+  private void follow(long breaks) {
+    try {
       replica.await(machine.unseal(client.reach()), TIMEOUT);
       continuity.mend(breaks);
+    } catch (Refusal | RpcException e) {
+      LOG.debug("Could not reach a reviewed ledger; the next try makes up for it");
+      LockSupport.parkNanos(PAUSE.toNanos());
     }
   }
 

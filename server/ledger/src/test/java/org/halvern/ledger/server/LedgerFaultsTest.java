@@ -8,6 +8,7 @@ import static org.halvern.ledger.server.LedgerCluster.await;
 import static org.halvern.ledger.server.LedgerCluster.others;
 import static org.halvern.model.Refusal.Kind.UNAVAILABLE;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -53,6 +54,28 @@ class LedgerFaultsTest {
     cluster.cut =
         (from, to) -> !from.equals(GATEWAY) && (from.equals(deposed) || to.equals(deposed));
     assertThat(cluster.newest().sites().get("a")).isEqualTo(acknowledged);
+  }
+
+  /** It was still waiting to hear from a reviewed ledger, and now has to review it itself. */
+  @Test
+  void writesResumeWhenANodeThatHasJustRestartedIsElected() throws IOException {
+    String deposed = cluster.leader();
+    String restarted = others(deposed).getFirst();
+    String voter = others(deposed).getLast();
+    cluster.stop(restarted);
+    cluster.cut = (from, to) -> from.equals(restarted) && LEDGERS.contains(to);
+    cluster.restart(restarted);
+    await(() -> cluster.serves(restarted));
+    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(500));
+
+    cluster.cut =
+        (from, to) ->
+            from.equals(deposed)
+                || to.equals(deposed)
+                || (from.equals(voter) && to.equals(restarted));
+
+    writeWithinThePromise();
+    assertThat(cluster.leader()).isEqualTo(restarted);
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.halvern.model.Refusal;
+import org.halvern.replication.peers.Waits;
 import org.halvern.replication.state.Tuning;
 import org.halvern.replication.wire.PeerRequest;
 import org.junit.jupiter.api.Test;
@@ -138,6 +139,18 @@ class ProposalTest {
   }
 
   @Test
+  void aGroupWhoseRoundTripOutlastsEveryRoundOfVotesStillElects() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      group.nodes.forEach(node -> group.network.delays.put(node, Duration.ofMillis(650)));
+      group.kill(group.leader());
+
+      group.write(1);
+
+      group.awaitAgreement();
+    }
+  }
+
+  @Test
   void aSlowLeaderHandsOverButNotIfAllAreSlow() throws IOException {
     try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
       String slow = group.leader();
@@ -173,13 +186,38 @@ class ProposalTest {
   }
 
   @Test
-  void theLastSurvivorServesWhatItStoredButNeverHeardWasCommitted() throws IOException {
+  void aFollowerOfThreeAppliesAnEntryWithoutHearingMore() throws IOException {
     try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      String follower = group.followers().getFirst();
+      Replica replica = group.replica(follower);
+      group.network.lost = packet -> packet.to().equals(follower) && !carriesANote(packet);
+
+      // An entry that the leader is slow to sync goes without its commit, so any one will do.
+      await(
+          "it applies the newest entry",
+          () -> {
+            Mark mark = group.write(1);
+            Waits.sleep(Duration.ofMillis(100));
+            return replica.holds(mark);
+          });
+    }
+  }
+
+  private static boolean carriesANote(TestNetwork.Packet packet) {
+    return packet.request().getSerializedSize() > 400;
+  }
+
+  /** Of five, a follower and its leader are no majority, so it has to be told. */
+  @Test
+  void theLastSurvivorServesWhatItStoredButNeverHeardWasCommitted() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 5, Tuning.DEFAULT)) {
       String survivor = group.followers().getFirst();
-      group.kill(group.followers().getLast());
+      group.kill(group.followers().subList(2, 4));
       AtomicBoolean stored = new AtomicBoolean();
       group.network.lost =
-          packet -> stored.getAndSet(stored.get() || packet.request().getSerializedSize() > 400);
+          packet ->
+              packet.to().equals(survivor)
+                  && stored.getAndSet(stored.get() || carriesANote(packet));
       Mark mark = group.write(1);
       group.kill(group.runningNodes());
 

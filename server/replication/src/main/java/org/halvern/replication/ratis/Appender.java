@@ -59,6 +59,7 @@ final class Appender extends LogAppenderBase {
   private final long term;
   private final Semaphore wakeUps = new Semaphore(0);
   private final Deadline firstAnswerDue = Deadline.after(Timing.ELECTION_TIMEOUT);
+  private volatile Deadline silentAt = Deadline.now();
   private volatile boolean lowOnDisk;
   private volatile Deadline slowAt = Deadline.after(LeaderLatency.SLOW_SPELL);
   private boolean forgot;
@@ -96,9 +97,12 @@ final class Appender extends LogAppenderBase {
   }
 
   boolean isAnswering() {
-    return isRunning()
-        && getFollower().getLastRpcResponseTime().elapsedTimeMs()
-            < Timing.ELECTION_TIMEOUT.toMillis();
+    return isRunning() && !silentAt.passed();
+  }
+
+  private void noteAnswer() {
+    silentAt = Deadline.after(Timing.ELECTION_TIMEOUT);
+    getFollower().updateLastRpcResponseTime();
   }
 
   @Override
@@ -319,7 +323,11 @@ final class Appender extends LogAppenderBase {
     Deadline deadline = Deadline.after(APPEND_TIMEOUT);
     Deadline quick = Deadline.after(LeaderLatency.SLOW);
     while (!Waits.done(reply, Timing.HEARTBEAT) && !deadline.passed()) {
-      var _ = send(Append.Verdict.FOLLOWING).thenRun(getFollower()::updateLastRpcResponseTime);
+      var _ = send(Append.Verdict.FOLLOWING).thenRun(this::noteAnswer);
+      if (isNew()) {
+        // Over a slow link, Ratis would step down before a first answer can have come.
+        getFollower().updateLastRpcResponseTime();
+      }
     }
     PeerReply answer = Waits.get(reply, Duration.ZERO);
     if (!quick.passed()) {
@@ -343,7 +351,7 @@ final class Appender extends LogAppenderBase {
             || raft.getFollowerCommit() >= getRaftLog().getNextIndex()
             || member.context().applier().progress().history().contradicts(applied);
     lowOnDisk = state.getLowOnDisk();
-    getFollower().updateLastRpcResponseTime();
+    noteAnswer();
     getLeaderState().onFollowerCommitIndex(getFollower(), raft.getFollowerCommit());
     return Optional.of(raft);
   }

@@ -5,7 +5,6 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.conf.Parameters;
@@ -72,18 +71,10 @@ public final class RaftTransport implements ServerFactory, RaftServerRpc {
     if (!request.getPreVote()) {
       member.folder().sync(/* hasVoted= */ true); // The candidate's own vote.
     }
-    ByteString message = UnsafeByteOperations.unsafeWrap(request.toByteArray());
-    long startNanos = System.nanoTime();
-    CompletableFuture<PeerReply> reply =
-        send(request.getServerRequest(), PeerRequest.newBuilder().setRaftVote(message));
-    // An answer that comes after Ratis gave the round up is the surest sign of a slow link.
-    var _ =
-        reply.thenRun(
-            () -> member.patience().noteVote(Duration.ofNanos(System.nanoTime() - startNanos)));
-    String voter = recipient(request.getServerRequest());
+    String voter = Votes.voterOf(request);
     member.candidacy().beginAsking(voter);
     try {
-      return RequestVoteReplyProto.parseFrom(await(reply));
+      return member.votes().ask(request);
     } finally {
       member.candidacy().endAsking(voter);
     }
@@ -145,10 +136,7 @@ public final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   private CompletableFuture<PeerReply> send(
       RaftRpcRequestProto header, PeerRequest.Builder request) {
-    return member
-        .context()
-        .peers()
-        .send(recipient(header), request.build(), SlowLinkTimeout.LONGER_TIMEOUT);
+    return member.context().peers().send(recipient(header), request.build(), Votes.TIMEOUT);
   }
 
   private static String recipient(RaftRpcRequestProto header) {
@@ -157,7 +145,7 @@ public final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   private static ByteBuffer await(CompletableFuture<PeerReply> reply) throws IOException {
     try {
-      return Waits.get(reply, SlowLinkTimeout.LONGER_TIMEOUT).getRaft().asReadOnlyByteBuffer();
+      return Waits.get(reply, Votes.TIMEOUT).getRaft().asReadOnlyByteBuffer();
     } catch (Refusal e) {
       throw new IOException(e.getMessage(), e);
     }

@@ -12,7 +12,6 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
-import org.apache.ratis.server.DivisionProperties;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -49,7 +48,7 @@ public final class RatisMember implements FloorGate.Candidate, AutoCloseable {
   private final RaftServer server;
   private final RaftServer.Division division;
   private final FloorGate floorGate;
-  private final SlowLinkTimeout patience = new SlowLinkTimeout(this);
+  private final Votes votes = new Votes(this);
   private final Candidacy candidacy = new Candidacy(this);
   private final Map<String, Appender> appenders = new ConcurrentHashMap<>();
   private final RaftInbox inbox;
@@ -127,16 +126,12 @@ public final class RatisMember implements FloorGate.Candidate, AutoCloseable {
     return server;
   }
 
-  SlowLinkTimeout patience() {
-    return patience;
+  Votes votes() {
+    return votes;
   }
 
   Candidacy candidacy() {
     return candidacy;
-  }
-
-  DivisionProperties timeouts() {
-    return division.properties();
   }
 
   DivisionInfo info() {
@@ -203,7 +198,6 @@ public final class RatisMember implements FloorGate.Candidate, AutoCloseable {
 
   /** The regular checks, for the supervisor's thread. */
   public void tend() {
-    patience.tend();
     leadership.tend();
   }
 
@@ -261,6 +255,7 @@ public final class RatisMember implements FloorGate.Candidate, AutoCloseable {
   }
 
   void heardFromLeader() {
+    votes.heardFromLeader();
     leaderSilentAt = Deadline.after(LEADER_SILENCE);
   }
 

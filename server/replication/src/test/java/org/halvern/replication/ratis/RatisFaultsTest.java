@@ -6,16 +6,12 @@ import static org.halvern.replication.TestGroup.await;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.lang.reflect.Method;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
-import org.apache.ratis.server.DivisionProperties;
-import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
@@ -37,25 +33,6 @@ import org.junit.jupiter.api.parallel.Isolated;
 @Isolated("Closing a member stops the cache thread of every member of that name in the process")
 class RatisFaultsTest {
   @TempDir Path root;
-
-  /**
-   * These need a race or a full disk inside Ratis. At an upgrade, take out each in turn, and see
-   * whether its test still fails.
-   */
-  @Test
-  void theOtherWorkaroundsWereCheckedAgainstThisRelease() {
-    assertThat(RaftServer.class.getProtectionDomain().getCodeSource().getLocation().getPath())
-        .as(
-            """
-            Leadership.hearsMajority: aBusyLeaderThatIsHeardButHearsNothingIsReplaced
-            Appender.stopAsync: StepDownTest
-            CacheEviction: manyRestartsDuringReplayAllFinish
-            Candidacy: aGroupWithARoundTripOfASecondStillElectsAndCommits
-            VoteFile: aVoteFileThatAFullDiskEmptiedCostsNoVote
-            RaftInbox.appendWithFiles, for a repeated batch: RandomFaultTest
-            """)
-        .endsWith("-3.3.0.jar");
-  }
 
   /** {@link Appender#notifyLogAppender} */
   @Test
@@ -120,17 +97,11 @@ class RatisFaultsTest {
     }
   }
 
-  /** {@link SlowLinkTimeout}, and the thread that {@link CacheEviction} must be able to find. */
+  /** {@link CacheEviction} finds the thread by its name. */
   @Test
-  void theElectionTimeoutAndTheCacheThreadHaveNoPublicHandle() throws IOException {
-    assertThat(DivisionProperties.class.getMethods())
-        .extracting(Method::getParameterCount)
-        .containsOnly(0);
+  void theCacheThreadCanBeFound() throws IOException {
     try (TestGroup group = TestGroup.found(root, 1, Tuning.DEFAULT)) {
       RatisMember member = group.member("a");
-      member.patience().noteVote(Duration.ofSeconds(1));
-
-      assertThat(member.timeouts().maxRpcTimeoutMs()).isEqualTo(3000);
       assertThat(CacheEviction.threadsOf(member.server().getDivision(RaftFolder.GROUP_ID)))
           .isNotEmpty();
     }

@@ -37,8 +37,8 @@ public record SiteLog(Replica replica, Siblings siblings, SiteLedger ledger) {
   /**
    * Runs attempts to log a request until one is judged, and throws its refusal if it has one.
    *
-   * <p>An attempt that was passed to a leader and then to its successor may be logged twice. If
-   * the first copy was refused, the second learns nothing.
+   * <p>An attempt that was passed to a leader and then to its successor may be logged twice. If the
+   * first copy was refused, the second learns nothing.
    *
    * <p>A waiting part reserves its revisions until this site's log settles it, which is some time
    * after the ledger dropped it. A client who has seen the withdrawal must not meet that stale

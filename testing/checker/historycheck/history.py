@@ -20,8 +20,12 @@ ABANDONED = -2
 
 OPEN = 1 << 62
 """The end of a span that never ends."""
-FEATURES = ["details", "spans", "sources", "error-codes", "private-certain-members"]
-"""What the first release lacks. `details` are ends, tags and bounds, and `spans` are `END OF` and `DURING`."""
+FEATURES = [
+    *("details", "spans", "exits", "sources", "waits"),
+    *("error-codes", "private-certain-members", "blurring", "further-counts"),
+]
+"""What the first release lacks. `details` are ends, tags and bounds, `spans` are `END OF` and `DURING`, `waits` is
+`waitMs`, and `further-counts` are `maxCount` and `reachableCount`."""
 
 Json = dict[str, Any]
 
@@ -117,7 +121,7 @@ class Query:
 
 @dataclass
 class Answer(Call):
-    """The reply to a query, or to a census of the markers in `buckets`."""
+    """The reply to a query, or to a census of the markers in `buckets`. The option `periods` is an export's table."""
 
     timeout_ms: int
     asked_snapshot: str | None = None
@@ -125,6 +129,7 @@ class Answer(Call):
     buckets: list[int] = field(default_factory=list)
     options: list[str] = field(default_factory=list)
     role: str = "admin"
+    wait_ms: int = 0
 
 
 @dataclass

@@ -4,7 +4,9 @@ selector = {op: code, code} | {op: under, code} | {op: any, of} | {op: since | u
          | {op: compare, of, sign, value, unit} | {op: except, of, but} | {op: with, of, tag} | {op: end-of, of}
 pattern  = selector | {op: first | last, of} | {op: last-above, of, value} | {op: or, of}
          | {op: sequence, steps: [{gap, of, guards: [guard]}], within}
-guard    = {of, least, most, side, range} | {age, sign, by_year} | {during, negated}
+         | {op: periods, of, exits: [exit], joined, clipped}
+guard    = {of, least, most, side, range} | {age, sign, by_year} | {during, negated, range}
+exit     = {offset, from_end} | {end_of} | {next}
 cohort   = pattern | {op: and, of, negated}
 query    = cohort | {op: by-day, of}
 A gap or range is [least, most] in seconds, and `most` may be null. A unit may be null, or `*` for any.
@@ -170,11 +172,26 @@ def text_of(tree: Json) -> str:
         case "sequence":
             limit = f" ALL WITHIN {tree['within']} SECONDS" if tree["within"] else ""
             return " ".join(map(_step, tree["steps"])) + limit
+        case "periods":
+            exits = ", ".join(map(_exit, tree["exits"]))
+            words = [_atom(tree["of"]), "LASTING UNTIL", f"THE EARLIEST OF ({exits})" if tree["exits"][1:] else exits]
+            if tree["joined"]:
+                words.append(f"JOINED WITHIN {tree['joined']} SECONDS")
+            if tree["clipped"]:
+                words.append('CLIPPED FROM "{}" TO "{}"'.format(*map(iso, tree["clipped"])))
+            return " ".join(words)
     raise ValueError(f"unknown operator {tree['op']}")
 
 
 def _atom(tree: Json) -> str:
     return text_of(tree) if tree["op"] == "code" else f"({text_of(tree)})"
+
+
+def _exit(way: Json) -> str:
+    if "offset" not in way:
+        return f"THE NEXT {_atom(way['next'])}" if "next" in way else f"THE END OF {_atom(way['end_of'])}"
+    offset = f"{abs(way['offset'])} SECONDS {'BEFORE' if way['offset'] < 0 else 'AFTER'} " * bool(way["offset"])
+    return offset + ("ITS END" if way["from_end"] else "IT")
 
 
 def _step(step: Json) -> str:
@@ -186,6 +203,7 @@ def _step(step: Json) -> str:
             continue
         if "during" in guard:
             words += ["AND", "NOT" * guard["negated"], "DURING", _atom(guard["during"])]
+            words += [_window("AFTER", *guard["range"]), "IT"] if guard.get("range") else []
             continue
         count = f"AT LEAST {guard['least']}" if guard["most"] is None else f"AT MOST {guard['most']}"
         count = {"AT LEAST 1": "", "AT MOST 0": "NOT"}.get(count, count)

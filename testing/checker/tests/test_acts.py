@@ -104,3 +104,10 @@ def only_a_version_that_was_kept_shows_a_restored_site_to_be_down(story: Story, 
 def a_restored_site_acknowledges_before_its_loss_is_accepted(story: Story, planted: bool) -> None:
     story.fault("missing", ["a-1", "a-2", "a-3"], 20)
     story.reply(story.note("a"), 200 if planted else 503, 1)
+
+
+@plants(Planted, "saved")
+def a_write_after_the_loss_is_lost_too_under_an_old_version(story: Story, planted: bool) -> None:
+    kept, _ = lose_a_write(story)
+    later = story.write("a", 2 if planted else 3)
+    story.census(3, 0, kept, *[] if planted else [later])

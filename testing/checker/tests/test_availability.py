@@ -2,10 +2,10 @@
 
 import unittest
 
-from historycheck.history import Aftermath, Sighting, Surge
+from historycheck.history import Aftermath, Fault, Sighting, Surge
 from historycheck.judge.outside import with_outside_faults
 
-from .story import GROUPS, Story, plants
+from .story import GROUPS, HOSTS, Story, plants
 
 
 class Planted(unittest.TestCase):
@@ -132,3 +132,22 @@ def a_node_comes_back_late_from_a_power_cut(story: Story, planted: bool) -> None
     story.history.add(Sighting("a-1", 1.2, serving=False, leader=False))
     story.history.add(Sighting("a-1", 70 if planted else 20, serving=True, leader=False))
     story.history = with_outside_faults(story.history, "power-cut a-1 1 1.1 3 4  # and a comment")
+
+
+@plants(Planted, "finishes", faults_known=True)
+def a_query_stops_waiting_early(story: Story, planted: bool) -> None:
+    story.fault("down", GROUPS["b"], 40)
+    story.ask_without_b(0, 0, [], 0, seconds=12 if planted else 20).wait_ms = 20_000
+
+
+@plants(Planted, "finishes", faults_known=True)
+def a_waiting_query_misses_that_a_site_is_back(story: Story, planted: bool) -> None:
+    story.fault("down", GROUPS["b"], 5 if planted else 18)
+    story.ask_without_b(0, 0, [], 0, seconds=20).wait_ms = 20_000
+
+
+@plants(Planted, "blames-no-busy-site", faults_known=True)
+def an_overload_is_blamed_on_a_site(story: Story, planted: bool) -> None:
+    story.fault("gray", list(HOSTS), 20)
+    story.history.all(Fault)[0].kind = "overload"
+    story.ask_without_b(0, 0, [], 0) if planted else story.refuse_query(503)

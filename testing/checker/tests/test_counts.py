@@ -134,3 +134,55 @@ def a_write_in_doubt_is_never_to_be_sent_again(story: Story, planted: bool) -> N
 def a_code_changes_its_meaning(story: Story, planted: bool) -> None:
     refuse(story, 503, retry="here")
     refuse(story, 503, retry="elsewhere" if planted else "here")
+
+
+@plants(Planted, "error-codes")
+def a_code_is_not_as_the_manual_has_it(story: Story, planted: bool) -> None:
+    refuse(story, 503, code="overloaded", retry="here" if planted else "elsewhere")
+
+
+@plants(Planted, "incomplete-says-so")
+def max_count_is_left_out(story: Story, planted: bool) -> None:
+    story.history.header.lacks.clear()
+    story.ask_without_b(0, 0, [], 0).body.update(reachableCount=0, **{} if planted else {"maxCount": 0})
+
+
+@plants(Planted, "incomplete-says-so")
+def reachable_count_is_left_out(story: Story, planted: bool) -> None:
+    story.history.header.lacks.clear()
+    story.ask_without_b(0, 0, [], 0).body.update(maxCount=0, **{} if planted else {"reachableCount": 0})
+
+
+@plants(Planted, "blurred-says-so")
+def no_count_is_blurred(story: Story, planted: bool) -> None:
+    story.history.header.lacks.clear()
+    count(story, 50, 50, blurred=not planted)
+
+
+@plants(Planted, "blurred-says-so")
+def asking_again_gives_other_noise(story: Story, planted: bool) -> None:
+    count(story, 50, 45)
+    count(story, 50, 55 if planted else 45).query = 0
+
+
+@plants(Planted, "members-stay-private")
+def a_blurred_count_comes_with_sizes(story: Story, planted: bool) -> None:
+    count(story, 50, 45).body["stats"] = {"summaryBytes" if planted else "millis": 9}
+
+
+@plants(Planted, "mixed-units")
+def a_common_unit_is_refused_as_rare(story: Story, planted: bool) -> None:
+    patients = range(11 if planted else 10)
+    story.write("a", 1, *(event(f"e{each}", each, "U", 0, value=5)._replace(unit="mg") for each in patients))
+    story.ask(1, 0)
+    story.now += 31
+    answer = story.ask(1, 0, tree=compare(code("U"), 5, unit="mg"))
+    answer.role, answer.status, answer.body = "counts", 400, error(400) | {"error": "a unit that few patients have"}
+
+
+@plants(Planted, "unmatched-codes", faults_known=True)
+def the_first_totals_are_late(story: Story, planted: bool) -> None:
+    count(story, 11, "fewer than 11")
+    story.mark("load-start")
+    story.now += 12 if planted else 9
+    count(story, 11, "fewer than 11").body["unmatchedCodes"] = [NAMES.code("A")]

@@ -138,9 +138,15 @@ def a_loss_is_blamed_for_a_later_query(story: Story, planted: bool) -> None:
 
 @plants(Planted, "refuses-clearly")
 def a_site_is_unknown_after_its_name_is_back(story: Story, planted: bool) -> None:
-    story.history.add(Fault("edited-name", [], "gray", 0, 0, 5, 10))
+    story.history.add(Fault("edited-name", [], "gray", 0, 0, 5, 10, detail="b is called renamed"))
     story.now += 11 if planted else 9
-    story.reply(story.note("a", A1), 400)
+    story.reply(story.note("a", A1, correction="c"), 400)
+
+
+@plants(Planted, "refuses-clearly")
+def a_write_that_names_no_misnamed_site_is_refused(story: Story, planted: bool) -> None:
+    story.history.add(Fault("edited-name", [], "gray", 0, 0, 5, 10, detail="b is called renamed"))
+    story.reply(story.note("a", A1, correction=None if planted else "c"), 400)
 
 
 @plants(Planted, "one-process")

@@ -2,21 +2,18 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from math import inf
 
-from ..history import Act, Answer, Export, Finding, History, Json, LedgerLoss, Query
-from ..names import seconds_of, writes_in
+from ..history import OPEN, Act, Answer, Export, Finding, History, Json, LedgerLoss, Query
+from ..names import iso, seconds_of, writes_in
 from ..queries import MIXED_CODE, TYPO_CODE, codes_in
 from .bruteforce import attrition_stages
 from .contents import Contents, SiteContents
-from .counts import shows
+from .counts import is_refused_as_rare, shows
 from .eras import was_cut_off
 from .incomplete import IncompleteJudge
+from .rarity import Rarity, units_in
 from .snapshots import in_order
 from .visibility import Visibility, exported_events
-
-_TOTALS_LAG_SECONDS = 30
-"""Gateways learn which codes are common from the sites' totals. Those take 10 s, and a fault may hold them up."""
 
 
 class AnswerJudge:
@@ -27,7 +24,8 @@ class AnswerJudge:
         self._contents = Contents(seen)
         self._queries = {query.number: query for query in history.all(Query)}
         self._losses = history.all(LedgerLoss)
-        self._common_since: dict[str, float] = {}
+        self._rarity = Rarity(history)
+        self._blurred: dict[tuple[int | None, frozenset[str]], Answer] = {}
         self._incomplete = IncompleteJudge(history, seen, self._contents)
 
     def check(self) -> Iterator[Finding]:
@@ -58,12 +56,19 @@ class AnswerJudge:
                 continue
             self._contents.move_to(snapshot.versions)
             self._contents.descendants = vocabularies.get(snapshot.vocabulary, {})
-            self._common_since = {
-                code: self._common_since.get(code, snapshot.first_seen) for code in self._contents.common_codes()
-            }
+            self._rarity.note(self._contents.common(), snapshot.first_seen)
             for answer in by_snapshot[snapshot.id]:
                 yield from self._findings(answer, self._check_answer(answer))
+        yield from self._check_refused_units()
         yield from self._check_exports()
+
+    def _check_refused_units(self) -> Iterator[Finding]:
+        for answer in self._history.all(Answer):
+            if answer.query is not None and is_refused_as_rare(answer):
+                self._counts["refusals of a rare unit"] += 1
+                query = self._queries[answer.query]
+                if all(self._rarity.must_see(unit, answer) for unit in units_in(query.tree)):
+                    yield Finding("mixed-units", answer.end, f"{query.text} names no rare unit: {answer.body}")
 
     def _findings(self, answer: Answer, faults: Iterator[tuple[str, str]]) -> Iterator[Finding]:
         text = self._queries[answer.query].text if answer.query is not None else "a census"
@@ -94,6 +99,7 @@ class AnswerJudge:
             if shortcut := self._queries[answer.query].shortcut:
                 self._counts[f"exact answers: {shortcut}"] += 1
             yield from self._check_unmatched(answer, self._queries[answer.query].tree)
+            yield from self._check_noise(answer, self._queries[answer.query].tree)
             yield from (("exact", detail) for detail in self._check_complete(answer, self._queries[answer.query].tree))
         else:
             self._counts["incomplete answers"] += 1
@@ -107,9 +113,29 @@ class AnswerJudge:
         listed, typo = answer.body.get("unmatchedCodes", []), self._seen.names.code(TYPO_CODE)
         known = list(filter(self._contents.has_code, listed))
         if answer.body.get("blurred"):
-            known = [code for code in known if self._common_since.get(code, inf) + _TOTALS_LAG_SECONDS < answer.start]
+            known = [code for code in known if self._rarity.must_see((code, None), answer)]
         if (typo in listed) != (typo in codes_in(tree)) or known:
             yield "unmatched-codes", f"it lists {listed}"
+
+    def _check_noise(self, answer: Answer, tree: Json) -> Iterator[tuple[str, str]]:
+        if answer.body.get("blurred"):
+            first = self._blurred.setdefault((answer.query, frozenset(self._contents.cohort(tree))), answer)
+            self._counts["blurred counts asked again over the same members"] += first is not answer
+            if first.body["count"] != answer.body["count"]:
+                yield "blurred-says-so", f"the same members gave {first.body['count']}, then {answer.body['count']}"
+
+    def _check_periods(self, rows: list[list[str]], tree: Json) -> Iterator[str]:
+        self._counts["exact answers with periods"] += 1
+        expected = sorted(
+            [patient, iso(start)[:10], iso(end)[:10] if end < OPEN else "", iso(start), iso(end) if end < OPEN else ""]
+            for patient, periods in self._contents.periods(tree).items()
+            for start, end in periods
+        )
+        self._counts["periods"] += len(expected)
+        if sorted(rows) != expected:
+            odd = sorted(set(map(tuple, rows)) ^ set(map(tuple, expected))) or [("",)]
+            given, due = ([row[3:] for row in each if row[0] == odd[0][0]] for each in (rows, expected))
+            yield f"{len(rows)} periods for {len(expected)}; {given} for {due}; {self._contents.describe(odd[0][0])}"
 
     def _check_complete(self, answer: Answer, tree: Json) -> Iterator[str]:
         body, exact = answer.body, self._contents.cohort(tree)
@@ -131,6 +157,8 @@ class AnswerJudge:
             index = {patient: seconds_of(time) for patient, time in body.get("index", {}).items()}
             if index != exact:
                 yield f"index instants differ: {sorted(index.items() ^ exact.items())[:4]}"
+        if "periods" in answer.options:
+            yield from self._check_periods(body.get("periods", []), tree)
         if "attrition" in answer.options:
             expected = [len(self._contents.cohort(stage)) for stage in attrition_stages(tree)]
             shown = [row["count"] for row in body.get("attrition", [])]

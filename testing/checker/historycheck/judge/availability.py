@@ -9,13 +9,12 @@ from statistics import median
 
 from ..history import (
     ABANDONED,
-    NO_ANSWER,
     Aftermath,
     Answer,
     Finding,
     History,
 )
-from .eras import lost_versions, may_lack_a_site, surely_lost_versions
+from .eras import is_leaving, lost_versions, may_lack_a_site, surely_lost_versions
 from .outages import SETTLE_SECONDS, Outages
 from .visibility import Visibility
 
@@ -35,6 +34,14 @@ def check_aftermath(history: History) -> Iterator[Finding]:
             yield Finding("stops-work", aftermath.time, f"after a query {aftermath.how}, cores stayed in use: {busy}")
 
 
+def _outcome(answer: Answer) -> str:
+    cause = answer.body.get("missingSites") or answer.body.get("error") or answer.body.get("failure") or ""
+    took = f"after {answer.end - answer.start:.1f} s of {answer.timeout_ms / 1000:.0f}"
+    return f"{answer.node} gave {answer.status} {cause} {took}" + f" on {answer.asked_snapshot}" * bool(
+        answer.asked_snapshot
+    )
+
+
 class AvailabilityJudge:
     def __init__(self, history: History, seen: Visibility, timings: dict[str, list[float]]) -> None:
         self._history = history
@@ -46,12 +53,10 @@ class AvailabilityJudge:
         self._surely_lost = surely_lost_versions(history)
         self._begin = history.time_of("load-start") or 0
         self._end = history.time_of("load-end") or 0
-        self._answers = [
-            answer
-            for answer in history.all(Answer)
-            if answer.start >= self._begin
-            and (answer.status in (200, NO_ANSWER) or not may_lack_a_site(history, seen, answer))
-        ]
+        self._all_answers = [answer for answer in history.all(Answer) if answer.start >= self._begin]
+        owed = [each for each in self._all_answers if each.status == 200 or not may_lack_a_site(history, seen, each)]
+        self._answers = [answer for answer in owed if not answer.wait_ms]
+        self._waiting = [answer for answer in owed if answer.wait_ms]
 
     def check(self) -> Iterator[Finding]:
         for site in self._sites:
@@ -59,9 +64,15 @@ class AvailabilityJudge:
         yield from self._check_attempts()
         yield from self._check_known_down()
         yield from self._check_hidden()
-        for answer in self._answers:
-            if self._outages.sound(answer.node, answer.start, answer.end):
-                yield from self._check_query(answer)
+        yield from self._check_busy_sites()
+        for answers, check in [
+            (self._all_answers, self._check_deadline),
+            (self._answers, self._check_query),
+            (self._waiting, self._check_wait),
+        ]:
+            for answer in answers:
+                if self._outages.sound(answer.node, answer.start, answer.end):
+                    yield from check(answer)
 
     def _check_write_gaps(self, site: str) -> Iterator[Finding]:
         outages, nodes = self._outages, self._outages.groups[site] + self._outages.groups["ledger"]
@@ -113,16 +124,42 @@ class AvailabilityJudge:
                     detail = f"{attempt.node} took {seconds:.1f} s over {fate}: {attempt.status} {attempt.body}"
                     yield Finding("refuses-clearly", attempt.start, detail)
 
-    def _check_query(self, answer: Answer) -> Iterator[Finding]:
-        seconds, deadline = answer.end - answer.start, answer.timeout_ms / 1000
-        outcome = answer.body.get("missingSites") or answer.body.get("error") or answer.body.get("failure") or ""
-        what = f"{answer.node} gave {answer.status} {outcome} after {seconds:.1f} s of {deadline:.0f}"
-        what += f" on {answer.asked_snapshot}" if answer.asked_snapshot else ""
-        if answer.status <= 0 or seconds > deadline + TRANSIT_SECONDS:
-            yield Finding("by-deadline", answer.start, what)
-        elif not self._has_ledger(answer):
+    def _check_deadline(self, answer: Answer) -> Iterator[Finding]:
+        if (
+            answer.status <= 0
+            or answer.end - answer.start > (answer.timeout_ms + answer.wait_ms) / 1000 + TRANSIT_SECONDS
+        ):
+            yield Finding("by-deadline", answer.start, _outcome(answer))
+
+    def _check_wait(self, answer: Answer) -> Iterator[Finding]:
+        """A query with `waitMs` is not refused, and gives a site up only if that is still away when the wait ends."""
+        if not self._has_ledger(answer):
             return
-        elif answer.status == 503 and "snapshot" not in answer.body:
+        if answer.status == 503 and "snapshot" not in answer.body:
+            yield Finding("stays-available", answer.start, f"{_outcome(answer)}, though the ledger was up")
+        missing, wait_end = answer.body.get("missingSites", []), answer.start + answer.wait_ms / 1000
+        if any(self._may_be_lost(site, answer) or is_leaving(self._history, [site], answer.end) for site in missing):
+            return
+        are_back = all(self._outages.has_majority(site, wait_end - TRANSIT_SECONDS, answer.end) for site in missing)
+        if missing and (are_back or answer.end < wait_end - TRANSIT_SECONDS):
+            yield Finding("finishes", answer.start, f"{_outcome(answer)}, with waitMs {answer.wait_ms}")
+
+    def _check_busy_sites(self) -> Iterator[Finding]:
+        """Too much work is a refusal, and no site's fault."""
+        for answer in self._answers:
+            for site in answer.body.get("missingSites", []):
+                nodes = [answer.node, *self._outages.groups[site], *self._outages.groups["ledger"]]
+                kinds = {fault.kind for fault in self._outages.touching(nodes, answer.start, answer.end)}
+                if kinds == {"overload"} and not self._may_be_lost(site, answer):
+                    yield Finding(
+                        "blames-no-busy-site", answer.start, f"{_outcome(answer)}, though {site} was only busy"
+                    )
+
+    def _check_query(self, answer: Answer) -> Iterator[Finding]:
+        seconds, deadline, what = answer.end - answer.start, answer.timeout_ms / 1000, _outcome(answer)
+        if not self._has_ledger(answer):
+            return
+        if answer.status == 503 and "snapshot" not in answer.body:
             yield Finding("stays-available", answer.start, f"{what}, though the ledger was up")
         for site in answer.body.get("missingSites", []):
             if site not in self._sites or self._may_be_lost(site, answer):

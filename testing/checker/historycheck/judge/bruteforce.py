@@ -1,8 +1,8 @@
-"""The query language's meaning, by trying every choice of events. Written from docs/language.md alone."""
+"""The query language's meaning, by trying every choice of events. Written from the manual alone."""
 
 import operator
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from math import inf, nextafter
@@ -51,6 +51,40 @@ class Timeline:
             return self.index(cohort["of"][0])
         return min((start for start, _ in self._matches(cohort)), default=None)
 
+    def periods(self, query: Json) -> list[Match]:
+        """In order and apart. An open one ends at `OPEN`."""
+        if query["op"] == "by-day":
+            return self._by_day().periods(query["of"])
+        if self.partial:
+            return []
+        starts = {start for start, _ in self._matches(query["of"])}
+        entries = [each for each in self._openers(query["of"]) if each.time in starts]
+        lasting = [(each.time, min(self._exit(way, each) for way in query["exits"])) for each in entries]
+        least, most = query["clipped"] or (-OPEN, OPEN)
+        joined = _united((span for span in lasting if span[0] <= span[1]), query["joined"] or 0)
+        return [(max(start, least), min(end, most)) for start, end in joined if start <= most and least <= end]
+
+    def _openers(self, pattern: Json) -> list[Event]:
+        """The events of the first step, each of which is an entry with its own end if a match starts at its time."""
+        if pattern["op"] == "sequence":
+            return self._openers(pattern["steps"][0]["of"])
+        if pattern["op"] == "last-above":
+            return self._select(compare(pattern["of"], pattern["value"]))
+        return self._select(pattern["of"] if pattern["op"] in ("first", "last") else pattern)
+
+    def _exit(self, way: Json, entry: Event) -> int:
+        if "next" in way:
+            return min((each for each in self._instants(way["next"]) if each >= entry.time), default=OPEN)
+        if "end_of" in way:
+            return next((end for start, end in self._spans(way["end_of"]) if start <= entry.time <= end), OPEN)
+        anchor = entry.end if way["from_end"] and entry.end is not None else entry.time
+        return OPEN if anchor == OPEN else anchor + int(way["offset"])
+
+    def _spans(self, of: Json) -> list[Match]:
+        if of["op"] == "periods":
+            return self.periods(of)
+        return _united((each.time, each.end) for each in self._select(of) if each.end is not None)
+
     def _by_day(self) -> "Timeline":
         dated = [event._replace(time=_date(event.time), end=event.end and _date(event.end)) for event in self.events]
         return Timeline(dated, self.descendants, self.partial)
@@ -61,6 +95,8 @@ class Timeline:
                 return {found for branch in pattern["of"] for found in self._matches(branch)}
             case "sequence":
                 return self._sequence(pattern)
+            case "periods":
+                kept = {start for start, _ in self.periods(pattern)}
             case "first" | "last" | "last-above":
                 instants = self._instants(pattern["of"])
                 if self.partial or not instants:
@@ -114,8 +150,8 @@ class Timeline:
         return bool(_SIGNS[guard["sign"]](age, guard["age"]))
 
     def _during(self, guard: Json, instant: int) -> bool:
-        spans = (each for each in self._select(guard["during"]) if each.end is not None)
-        within = any(each.time <= instant <= (each.end or 0) for each in spans)
+        least, most = guard.get("range") or (0, 0)
+        within = any(start <= instant + least and instant + most <= end for start, end in self._spans(guard["during"]))
         return not within and not self.partial if guard["negated"] else within
 
     def _instants(self, selector: Json) -> set[int]:
@@ -141,6 +177,16 @@ class Timeline:
                 spans = self._select(selector["of"])
                 return [each._replace(time=each.end, end=None) for each in spans if each.end and each.end != OPEN]
         return [each for each in self._select(selector["of"]) if _passes(selector, each)]
+
+
+def _united(spans: Iterable[Match], gap: int = 0) -> list[Match]:
+    united: list[Match] = []
+    for start, end in sorted(spans):
+        if united and start - united[-1][1] <= gap:
+            united[-1] = united[-1][0], max(united[-1][1], end)
+        else:
+            united.append((start, end))
+    return united
 
 
 def _passes(test: Json, event: Event) -> bool:
@@ -176,6 +222,10 @@ def attrition_stages(cohort: Json) -> list[Json]:
         return [{**cohort, "of": stage} for stage in attrition_stages(cohort["of"])]
     if cohort["op"] == "and":
         return [{**cohort, "of": cohort["of"][: kept + 1]} for kept in range(len(cohort["of"]))]
+    if cohort["op"] == "periods":
+        # The entries stand in parentheses, and so are one row. Only exits that can change the count have another.
+        can_drop = cohort["clipped"] or any(way.get("offset", 0) < 0 for way in cohort["exits"])
+        return [cohort["of"], cohort] if can_drop else [cohort]
     if cohort["op"] != "sequence":
         return [cohort]
     stages = [

@@ -7,8 +7,11 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from ..history import Event, Json
-from .bruteforce import Timeline
+from .bruteforce import Match, Timeline
 from .visibility import Visibility
+
+CodeAndUnit = tuple[str, str | None]
+"""With no unit it stands for the code as a whole."""
 
 
 class SiteContents:
@@ -61,7 +64,7 @@ class Contents:
         self._verdicts: dict[str, _Verdicts] = defaultdict(_Verdicts)
         self._sites = {site: SiteContents(seen, site, self._follower(site)) for site in list(seen.by_site)}
         self._live_by_code: Counter[str] = Counter()
-        self._holders: dict[tuple[str, str], Counter[str]] = defaultdict(Counter)
+        self._holders: dict[tuple[CodeAndUnit, str], Counter[str]] = defaultdict(Counter)
         self.descendants: dict[str, list[str]] = {}
 
     def move_to(self, versions: Mapping[str, int]) -> None:
@@ -71,6 +74,11 @@ class Contents:
     def cohort(self, tree: Json, without: Sequence[str] = ()) -> dict[str, int]:
         """Each member's index instant, as if the sites `without` did not exist."""
         return self._judge_all(["exact", tree], without, lambda events: Timeline(events, self.descendants).index(tree))
+
+    def periods(self, tree: Json) -> dict[str, list[Match]]:
+        return self._judge_all(
+            ["periods", tree], [], lambda each: Timeline(each, self.descendants).periods(tree) or None
+        )
 
     def decided_without(self, tree: Json, missing: list[str]) -> dict[str, bool]:
         """The patients who are in or out whatever the missing sites hold of them."""
@@ -84,17 +92,17 @@ class Contents:
     def has_code(self, code: str) -> bool:
         return self._live_by_code[code] > 0
 
-    def common_codes(self) -> set[str]:
-        """Those that 11 patients have at one site."""
-        return {code for (code, _), patients in self._holders.items() if len(patients) >= 11}
+    def common(self) -> set[CodeAndUnit]:
+        """What 11 patients have at one site."""
+        return {what for (what, _), patients in self._holders.items() if len(patients) >= 11}
 
     def difference(self, members: list[str], expected: set[str]) -> str:
         extra, lacking = sorted(set(members) - expected), sorted(expected - set(members))
-        example = "".join(f"; {patient} has {self._describe(patient)}" for patient in (extra + lacking)[:1])
+        example = "".join(f"; {patient} has {self.describe(patient)}" for patient in (extra + lacking)[:1])
         repeats = len(members) - len(set(members))
         return f"{len(extra)} too many {extra[:3]}, {len(lacking)} too few {lacking[:3]}, {repeats} repeated{example}"
 
-    def _describe(self, patient: str) -> str:
+    def describe(self, patient: str) -> str:
         events = sorted(self._timelines[patient].items(), key=lambda entry: entry[0].time)
         return "; ".join(
             " ".join(str(fact) for fact in (site, *event[3:]) if fact not in (None, "")) for event, site in events
@@ -117,10 +125,11 @@ class Contents:
         def follow(event: Event, live: bool) -> None:
             if event.patient and event.patient.startswith(self._queried_patients):
                 self._live_by_code[event.code] += 1 if live else -1
-                holders = self._holders[event.code, site]
-                holders[event.patient] += 1 if live else -1
-                if not holders[event.patient]:
-                    del holders[event.patient]
+                for unit in (None, event.unit):
+                    holders = self._holders[(event.code, unit), site]
+                    holders[event.patient] += 1 if live else -1
+                    if not holders[event.patient]:
+                        del holders[event.patient]
                 if live:
                     self._timelines[event.patient][event] = site
                 else:

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from ..history import Answer, Finding, History
 
 _SMALL = "fewer than 11"
+_SIZES = {"summaryBytes", "requestBytes", "instantsRevealed", "coarseTimesRevealed"}
 _MOST_BLUR = 12
 """The noise is at most 10 either way, and is then rounded to 5."""
 
@@ -19,6 +20,11 @@ def shows(answer: Answer, shown: object, truth: int) -> bool:
     return shown == _SMALL and truth <= 10 + _MOST_BLUR
 
 
+def is_refused_as_rare(answer: Answer) -> bool:
+    """A token for counts cannot name a unit that few patients have."""
+    return (answer.role, answer.status) == ("counts", 400) and "few patients have" in answer.body.get("error", "")
+
+
 def least(shown: int | str) -> int:
     return shown if isinstance(shown, int) else 0
 
@@ -28,14 +34,18 @@ def most(shown: int | str) -> int:
 
 
 def check_privacy(history: History) -> Iterator[Finding]:
-    """Who may see what. Once one count is blurred, the release blurs, and then it must blur them all."""
+    """Who may see what."""
     answers = [answer for answer in history.all(Answer) if "snapshot" in answer.body]
-    blurs = any(answer.body.get("blurred") for answer in answers)
+    blurs = "blurring" not in history.header.lacks or any(answer.body.get("blurred") for answer in answers)
     for answer in answers:
         secret = {"admin": [], "members": ["certainMembers"], "counts": ["certainMembers", "members", "index"]}
         public = ["certainMembers"] * ("private-certain-members" in history.header.lacks)
         if shown := [name for name in secret[answer.role] if name in answer.body and name not in public]:
             yield Finding("members-stay-private", answer.end, f"{answer.node} gave {shown} to the role {answer.role}")
+        if answer.body.get("blurred") and (sizes := _SIZES & set(answer.body.get("stats", {}))):
+            yield Finding(
+                "members-stay-private", answer.end, f"{answer.node} gave {sorted(sizes)} with a blurred count"
+            )
         if bool(answer.body.get("blurred")) != (blurs and answer.role == "counts"):
             detail = f"{answer.node} answered the role {answer.role} with blurred: {answer.body.get('blurred')}"
             yield Finding("blurred-says-so", answer.end, detail)

@@ -14,7 +14,7 @@ def eras(history: History) -> list[History]:
     backup = history.act("backup")
     if not loss or not backup or loss.version is None:
         return [history]
-    site, first_new_version = loss.site, loss.version
+    site, first_new_version, restored = loss.site, loss.version, (history.act("restore") or loss).start
     at_site = {write.number for write in history.all(Write) if write.site == site}
 
     def is_new(record: Record) -> bool | None:
@@ -30,6 +30,9 @@ def eras(history: History) -> list[History]:
 
     def holds_in(new: bool, attempt: Attempt) -> bool:
         if attempt.write not in at_site or attempt.end < backup.start:
+            return True
+        # The boundary is the product's own word, so it may not excuse what was acknowledged after the restore.
+        if new and attempt.status == 200 and attempt.start > restored:
             return True
         if attempt.status == 200 and "version" in attempt.body:
             return bool(attempt.body["version"] >= first_new_version) == new
@@ -101,8 +104,17 @@ def awaits_rebuild(history: History, start: float, end: float) -> bool:
 
 
 def is_misnamed(history: History, call: Call) -> bool:
+    return bool(_edits_during(history, call))
+
+
+def lost_names(history: History, call: Call) -> set[str]:
+    """The sites that cluster.yaml had under another name, and so not at all, at some time during the call."""
+    return {edit.detail.partition(" is called ")[0] for edit in _edits_during(history, call)}
+
+
+def _edits_during(history: History, call: Call) -> list[Fault]:
     edits = (fault for fault in history.all(Fault) if fault.kind == "edited-name")
-    return any(edit.start < call.end and call.start < edit.recovered for edit in edits)
+    return [edit for edit in edits if edit.start < call.end and call.start < edit.recovered]
 
 
 def _cutting_acts(history: History) -> list[Act]:

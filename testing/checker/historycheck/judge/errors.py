@@ -1,6 +1,5 @@
 """Every refusal is clear: an expected status, a message, a stable code, and whether to try again."""
 
-import re
 from collections import Counter
 from collections.abc import Iterator
 
@@ -18,8 +17,23 @@ from ..history import (
     Withdrawal,
     Write,
 )
-from .eras import is_misnamed, may_be_forgotten
+from .counts import is_refused_as_rare
+from .eras import lost_names, may_be_forgotten
 from .visibility import Visibility
+
+_DOCUMENTED = {
+    (400, "never"): ["bad_input", "unknown_parameter"],
+    (401, "never"): ["unauthenticated"],
+    (403, "never"): ["forbidden", "daily_limit"],
+    (404, "never"): ["not_found"],
+    (409, "never"): ["conflict", "source_changed"],
+    (410, "never"): ["expired"],
+    (413, "never"): ["too_large", "too_costly"],
+    (500, "elsewhere"): ["internal"],
+    (503, "elsewhere"): ["unavailable", "overloaded", "short_of_memory", "out_of_time", "no_ledger", "wrong_site"],
+    (503, "here"): ["rate_limited"],
+}
+"""The status and `retry` that the manual gives each code."""
 
 
 def check_statuses(history: History, seen: Visibility) -> Iterator[Finding]:
@@ -32,18 +46,14 @@ def check_statuses(history: History, seen: Visibility) -> Iterator[Finding]:
         TokenUse: (200, 401),
     }
     mixing = {query.number for query in history.all(Query) if query.mixes_units}
-    with_units = {query.number for query in history.all(Query) if re.search(r'[<=>] [\d.]+ "', query.text)}
     under = {query.number for query in history.all(Query) if "UNDER" in query.text}
     retired = history.act("retire-site")
     writes = {write.number: write for write in history.all(Write)}
     for call in history.all(Call):
         if isinstance(call, Answer) and call.status == 400 and "error" in call.body:
             no_vocabulary = call.query in under and may_be_forgotten(history, seen.made(call), call.end)
-            # A token for counts cannot name a unit that few patients have, nor learn that they have a code.
-            if call.role == "counts":
-                is_due = call.query in with_units and "few patients have" in call.body["error"]
-            else:
-                is_due = call.query in mixing
+            # A token for counts may not learn that a few patients have a code, whatever its units.
+            is_due = is_refused_as_rare(call) if call.role == "counts" else call.query in mixing
             if is_due or no_vocabulary:
                 continue
         if (
@@ -54,8 +64,10 @@ def check_statuses(history: History, seen: Visibility) -> Iterator[Finding]:
         ):
             continue
         # A site that cluster.yaml does not name just now is rightly unknown.
-        if call.status == 400 and not isinstance(call, Answer) and is_misnamed(history, call):
-            continue
+        if isinstance(call, Attempt) and call.status == 400:
+            named = writes[call.write].correction_sites if call.node else [writes[call.write].site]
+            if not lost_names(history, call).isdisjoint(named):
+                continue
         if retired and retired.start < call.end and 400 <= call.status < 500 and not isinstance(call, Answer):
             write = writes[call.write] if isinstance(call, Attempt) else None
             if call.node in history.header.groups[retired.site] or (
@@ -82,7 +94,7 @@ def check_surges(history: History) -> Iterator[Finding]:
 
 def check_error_codes(history: History) -> Iterator[Finding]:
     """Clients send a request again after anything but a 4xx, so `retry` has to agree with that rule."""
-    meanings: dict[str, tuple[int, str]] = {}
+    meanings = {code: meaning for meaning, codes in _DOCUMENTED.items() for code in codes}
     for call in history.all(Call) if "error-codes" not in history.header.lacks else []:
         if "error" in call.body:
             code, retry = call.body.get("code"), call.body.get("retry", "")

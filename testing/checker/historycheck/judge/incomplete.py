@@ -12,7 +12,7 @@ from .counts import least, most, shows
 from .eras import may_lack_a_site
 from .visibility import Visibility
 
-_NOT_MONOTONE = re.compile(r"\b(NOT|AT MOST|FIRST|LAST|AGE)\b")
+_NOT_MONOTONE = re.compile(r"\b(NOT|AT MOST|FIRST|LAST|AGE|LASTING)\b")
 """Only without these is a match at the other sites promised to be certain."""
 
 
@@ -28,6 +28,9 @@ class IncompleteJudge:
         body, missing = answer.body, answer.body.get("missingSites", [])
         if not missing or "count" in body or "members" in body:
             yield "incomplete-says-so", f"it has the fields {sorted(body)} and misses {missing}"
+        due = ["reachableCount", *["maxCount"] * ("undeterminedCount" in body)]
+        if "further-counts" not in self._history.header.lacks and (lacking := set(due) - set(body)):
+            yield "incomplete-says-so", f"it lacks {sorted(lacking)}"
         if "undeterminedCount" not in body and not may_lack_a_site(self._history, self._seen, answer):
             yield "incomplete-tight", f"without {missing} it has no undeterminedCount"
         unheard = [

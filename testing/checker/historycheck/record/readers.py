@@ -1,11 +1,16 @@
 """The reading clients: queries on the newest and on earlier snapshots, censuses and exports."""
 
+import csv
+import io
+import json
 import re
 from collections.abc import Callable, Iterator
 from itertools import islice
 from random import Random
+from zipfile import ZipFile
 
 from ..cluster import Cluster
+from ..exits import ExitQueryMaker, has_periods
 from ..history import Answer, Export, History, Json, Query
 from ..names import Names, censuses_for
 from ..queries import QueryMaker, StudyQueryMaker, text_of
@@ -18,6 +23,7 @@ _QUERIES = 40
 _STUDY_QUERIES = 20
 _EXISTENCE_QUERIES = 10
 _SPAN_QUERIES = 30
+_EXIT_QUERIES = 30
 _CENSUS_REACH = 400
 DEFAULT_TIMEOUT_MS = 9000
 
@@ -52,6 +58,9 @@ class Readers:
             if "spans" in history.header.lacks:
                 trees = (tree for tree in trees if not re.search("END OF|DURING", text_of(tree)))
             self.queries += [self.note(tree, shortcut="details") for tree in islice(trees, _SPAN_QUERIES)]
+        exits = ExitQueryMaker(self._names, Random(f"exits {history.header.seed}"), history.header.began_empty)
+        wanted = _EXIT_QUERIES * ("exits" not in history.header.lacks)
+        self.with_exits = [self.note(exits.cohort(), shortcut="exits") for _ in range(wanted)]
 
     def note(self, tree: Json, mixes_units: bool = False, shortcut: str = "") -> Query:
         query = Query(len(self._history.all(Query)), tree, text_of(tree), mixes_units, shortcut)
@@ -63,6 +72,20 @@ class Readers:
 
     def query_shortcut(self, random: Random) -> None:
         self._ask_newest(random.choice(self.shortcuts), random)
+
+    def query_exits(self, random: Random) -> None:
+        query = random.choice(self.with_exits)
+        if not has_periods(query.tree) or random.random() < 0.3:
+            return self._ask_newest(query, random)
+        answer = self._post(self.gateway(random), query.text, DEFAULT_TIMEOUT_MS, None, ["periods"], query.number, [])
+        return self._follow_up(query, answer)
+
+    def query_and_wait(self, random: Random) -> None:
+        query, wait_ms = random.choice(self.queries), random.choice([5000, 25_000])
+        answer = self._post(
+            self.gateway(random), query.text, 4000, None, ["members"], query.number, [], wait_ms=wait_ms
+        )
+        self._follow_up(query, answer)
 
     def query_as(self, role: str, token: str, random: Random) -> Answer:
         query = random.choice(self.queries)
@@ -166,17 +189,31 @@ class Readers:
         await_cue: Callable[[], object] = lambda: None,
         role: str = "admin",
         token: str | None = None,
+        wait_ms: int = 0,
     ) -> Answer:
-        request: Json = {"query": text, "timeoutMs": timeout_ms, **dict.fromkeys(options, True)}
+        path, flags = ("/v1/cohorts", []) if "periods" in options else ("/v1/queries", options)
+        request: Json = {"query": text, "timeoutMs": timeout_ms, **dict.fromkeys(flags, True)}
+        if wait_ms:
+            request["waitMs"] = wait_ms
         if snapshot:
             request["snapshot"] = snapshot
         start = self._history.now()
         reply = self._cluster.request(
-            node, "POST", "/v1/queries", request, timeout_ms / 1000 + 4, token=token, await_cue=await_cue
+            node, "POST", path, request, (timeout_ms + wait_ms) / 1000 + 4, token=token, await_cue=await_cue
         )
-        end, body = self._history.now(), reply.json()
+        end = self._history.now()
+        body = _unzipped(reply.content) if "periods" in options and reply.status == 200 else reply.json()
         for prose in ("reading", "notes"):
             body.pop(prose, None)
-        answer = Answer(node, start, end, reply.status, body, timeout_ms, snapshot, query, buckets, options, role)
+        answer = Answer(
+            node, start, end, reply.status, body, timeout_ms, snapshot, query, buckets, options, role, wait_ms
+        )
         self._history.add(answer)
         return answer
+
+
+def _unzipped(export: bytes) -> Json:
+    """An export's record, with the rows of its table as `periods`."""
+    with ZipFile(io.BytesIO(export)) as files:
+        _, *rows = csv.reader(files.read("cohort.csv").decode().splitlines())
+        return {**json.loads(files.read("cohort.json")), "periods": rows}

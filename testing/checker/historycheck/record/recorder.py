@@ -93,6 +93,8 @@ class Recorder:
             *((Researcher(self.admin, readers, role).query, 1, 10) for role in ("members", "counts")),
             # The first site is the one that may be restored, which would undo a source's steps.
             *((Source(writers, site).step, 0.2 * has_sources, 1) for site in writers.sites[1:]),
+            (readers.query_exits, 1.5 * bool(readers.with_exits), 15),
+            (readers.query_and_wait, 0.4 * ("waits" not in self._history.header.lacks), 12),
         ]:
             if per_second:
                 self.every(turn, per_second * self._pace, at_once)
@@ -143,7 +145,7 @@ class Recorder:
         if late:
             return
         with ThreadPoolExecutor(4) as clients:
-            queries = [*self.readers.queries, *self.readers.shortcuts]
+            queries = [*self.readers.queries, *self.readers.shortcuts, *self.readers.with_exits]
             list(clients.map(lambda query: self.readers.ask(query, Random(query.number)), queries))
             replicas = [(site, node) for site in self.writers.sites for node in self._cluster.groups[site]]
             list(clients.map(lambda replica: self.readers.export(replica[0], replica[1], None), replicas))

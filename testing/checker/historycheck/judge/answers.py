@@ -25,7 +25,7 @@ class AnswerJudge:
         self._queries = {query.number: query for query in history.all(Query)}
         self._losses = history.all(LedgerLoss)
         self._rarity = Rarity(history)
-        self._blurred: dict[tuple[int | None, frozenset[str]], Answer] = {}
+        self._blurred: dict[tuple[int, int | None, frozenset[str]], Answer] = {}
         self._incomplete = IncompleteJudge(history, seen, self._contents)
 
     def check(self) -> Iterator[Finding]:
@@ -119,7 +119,9 @@ class AnswerJudge:
 
     def _check_noise(self, answer: Answer, tree: Json) -> Iterator[tuple[str, str]]:
         if answer.body.get("blurred"):
-            first = self._blurred.setdefault((answer.query, frozenset(self._contents.cohort(tree))), answer)
+            # The secret key is lost with the ledger, and so is every token that could have compared the two.
+            keys = sum(loss.applied < answer.end for loss in self._losses)
+            first = self._blurred.setdefault((keys, answer.query, frozenset(self._contents.cohort(tree))), answer)
             self._counts["blurred counts asked again over the same members"] += first is not answer
             if first.body["count"] != answer.body["count"]:
                 yield "blurred-says-so", f"the same members gave {first.body['count']}, then {answer.body['count']}"

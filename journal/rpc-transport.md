@@ -45,7 +45,7 @@ Three things that gRPC had done for us needed care:
 
 - **A sender must never block on a paused peer**, but a hand-off to a writer thread costs another wake-up. Each frame says how much its sender has read, so a caller writes for itself while
   under 16 KiB is unread, and queues otherwise.
-- **A long message must not hold up a heartbeat.** It goes in 64 KiB frames, and short messages pass between them.
+- **A long message must not hold up a heartbeat.** It goes in 64 KiB frames, and short messages pass between them. A stream has a connection of its own, so TCP is its flow control. At first it was also a new one: at full size a helper began its share 60 ms after the asker at the median, and 270 ms at the 90th percentile. So a finished stream's connection is now kept for the next. Streams were later removed: once large replies went as notes of an ordinary call, nothing made one.
 - **Deadlines** are swept by one thread that ticks each second, and is woken only by a call due sooner than that.
 
 The price is a package of some 1,700 lines that is ours to keep right, a thread for each connection (some 190 at a gateway of a full network), and no interoperability, which calls between our own nodes never needed.

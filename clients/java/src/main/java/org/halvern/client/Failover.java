@@ -74,23 +74,23 @@ final class Failover {
 
   /**
    * Repeats an attempt until it has a final outcome. Gives up once every node has been tried and
-   * {@code patience} has passed since the first failure.
+   * {@code retryTime} has passed since the first failure.
    */
-  <T> T call(Duration patience, Attempt<T> attempt) {
-    return call(patience, () -> true, attempt);
+  <T> T call(Duration retryTime, Attempt<T> attempt) {
+    return call(retryTime, () -> true, attempt);
   }
 
   /** Likewise, but a node's refusal is final unless {@code retriesRefusal} says otherwise. */
-  <T> T call(Duration patience, BooleanSupplier retriesRefusal, Attempt<T> attempt) {
+  <T> T call(Duration retryTime, BooleanSupplier retriesRefusal, Attempt<T> attempt) {
     try {
-      return repeat(patience, retriesRefusal, attempt);
+      return repeat(retryTime, retriesRefusal, attempt);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "interrupted while waiting for " + description);
     }
   }
 
-  private <T> T repeat(Duration patience, BooleanSupplier retriesRefusal, Attempt<T> attempt)
+  private <T> T repeat(Duration retryTime, BooleanSupplier retriesRefusal, Attempt<T> attempt)
       throws InterruptedException {
     if (nodes.isEmpty()) {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "no address is known for " + description);
@@ -124,8 +124,8 @@ final class Failover {
       if (tries == 1) {
         firstFailureNanos = now;
       }
-      if (tries >= nodes.size() && now - firstFailureNanos >= patience.toNanos()) {
-        // A node's own words say more than another's closed port.
+      if (tries >= nodes.size() && now - firstFailureNanos >= retryTime.toNanos()) {
+        // Report a node's refusal rather than another node's failure to connect.
         throw reason != null
             ? reason
             : new Refusal(
@@ -168,7 +168,10 @@ final class Failover {
    * connection.
    */
   <T> HttpResponse<T> send(
-      HttpRequest request, HttpResponse.BodyHandler<T> handler, Duration silence, Duration patience)
+      HttpRequest request,
+      HttpResponse.BodyHandler<T> handler,
+      Duration silence,
+      Duration retryTime)
       throws IOException, InterruptedException {
     URI node = request.uri();
     long sentNanos = System.nanoTime();
@@ -185,7 +188,7 @@ final class Failover {
         boolean mayLeave =
             !finishes(heard, silence)
                 && (anotherAnswers(node, silence)
-                    || System.nanoTime() - heardNanos > patience.toNanos());
+                    || System.nanoTime() - heardNanos > retryTime.toNanos());
         if (!reply.isDone() && check.showsRestartSince(sentNanos)) {
           throw new IOException("it has restarted");
         }

@@ -75,11 +75,11 @@ public final class HalvernClient implements AutoCloseable {
 
   /**
    * @param tls says whom to trust at {@code https} addresses; null for the JDK's default
-   * @param patience how long anything but a query is retried after its first failure
+   * @param retryTime how long anything but a query is retried after its first failure
    */
   public HalvernClient(
-      Endpoints endpoints, String token, @Nullable SSLContext tls, Duration patience) {
-    this.calls = new HttpCalls(token, tls, patience);
+      Endpoints endpoints, String token, @Nullable SSLContext tls, Duration retryTime) {
+    this.calls = new HttpCalls(token, tls, retryTime);
     this.gateways = calls.group("any gateway", endpoints.gateways());
     this.ledger = calls.group("any ledger node", endpoints.ledger());
     endpoints.sites().forEach((site, nodes) -> sites.put(site, calls.replicas(site, nodes)));

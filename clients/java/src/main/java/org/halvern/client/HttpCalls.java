@@ -24,7 +24,8 @@ final class HttpCalls implements AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
 
   /**
-   * How long a node may ignore health checks before a request moves on. A load has more to lose.
+   * How long a node may ignore health checks before a request moves on. A load waits longer, since
+   * it would have to start again.
    */
   private static final Duration SILENCE = Duration.ofMillis(600);
 
@@ -46,9 +47,9 @@ final class HttpCalls implements AutoCloseable {
       new ScheduledThreadPoolExecutor(1, Thread.ofVirtual().factory());
   private final HttpClient http;
   private final String token;
-  private final Duration patience;
+  private final Duration retryTime;
 
-  HttpCalls(String token, @Nullable SSLContext tls, Duration patience) {
+  HttpCalls(String token, @Nullable SSLContext tls, Duration retryTime) {
     var builder =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -56,7 +57,7 @@ final class HttpCalls implements AutoCloseable {
             .executor(executor);
     this.http = (tls == null ? builder : builder.sslContext(tls)).build();
     this.token = token;
-    this.patience = patience;
+    this.retryTime = retryTime;
     timer.setRemoveOnCancelPolicy(true);
   }
 
@@ -71,11 +72,11 @@ final class HttpCalls implements AutoCloseable {
   JsonNode call(Failover nodes, String method, String path, @Nullable Object body) {
     HttpRequest.Builder request = json(method, body).timeout(HalvernClient.DEFAULT_PATIENCE);
     return nodes.call(
-        patience,
+        retryTime,
         node -> {
           HttpRequest addressed = request.uri(node.resolve(path)).build();
           HttpResponse<HttpReply> reply =
-              nodes.send(addressed, HttpReply.HANDLER, SILENCE, patience);
+              nodes.send(addressed, HttpReply.HANDLER, SILENCE, retryTime);
           nodes.noteReply(node, reply);
           return reply.body().requireSuccess();
         });
@@ -119,11 +120,11 @@ final class HttpCalls implements AutoCloseable {
   HttpResponse<InputStream> download(Failover nodes, String path, String type) {
     HttpRequest.Builder request = authorized().header("Accept", type);
     return nodes.call(
-        patience,
+        retryTime,
         node -> {
           HttpRequest addressed = request.uri(node.resolve(path)).build();
           HttpResponse<InputStream> response =
-              nodes.send(addressed, this::watchedStream, SILENCE, patience);
+              nodes.send(addressed, this::watchedStream, SILENCE, retryTime);
           if (response.statusCode() != 200) {
             try (InputStream error = response.body()) {
               throw HttpReply.parse(response.statusCode(), error.readAllBytes()).refusal();
@@ -142,12 +143,12 @@ final class HttpCalls implements AutoCloseable {
             .expectContinue(true)
             .POST(HttpRequest.BodyPublishers.fromPublisher(body));
     return nodes.call(
-        patience,
+        retryTime,
         node -> {
           try {
             HttpRequest addressed = request.uri(node.resolve(path)).build();
             return nodes
-                .send(addressed, HttpReply.HANDLER, BULK_SILENCE, patience)
+                .send(addressed, HttpReply.HANDLER, BULK_SILENCE, retryTime)
                 .body()
                 .requireSuccess();
           } catch (IOException e) {
@@ -164,7 +165,7 @@ final class HttpCalls implements AutoCloseable {
   }
 
   private HttpResponse.BodySubscriber<InputStream> watchedStream(HttpResponse.ResponseInfo head) {
-    Duration limit = Comparators.min(STALL, patience);
+    Duration limit = Comparators.min(STALL, retryTime);
     return HttpResponse.BodySubscribers.mapping(
         HttpResponse.BodySubscribers.ofInputStream(), body -> new WatchedBody(body, timer, limit));
   }

@@ -122,7 +122,7 @@ final class DirectoryFollower implements Directories, AutoCloseable {
           .call(Command.newBuilder().setReadDirectory(ReadDirectory.newBuilder().setAfter(after)))
           .getDirectoryPages();
     } catch (Refusal ledgerIsAway) {
-      // Whoever waits is refused at their own deadline.
+      // Waiting callers are refused at their own deadlines.
       return DirectoryPages.getDefaultInstance();
     }
   }

@@ -19,7 +19,7 @@ final class RemoteSiteLedger implements SiteLedger {
   private final Ledger ledger;
   private final String site;
 
-  /** The ledger's last word, a guess at the base of the next report. */
+  /** The ledger's latest answer, on which the next report is first based. */
   private volatile Standing known = Standing.getDefaultInstance();
 
   /** The points of the reports in flight, at any of which the ledger may be by now. */
@@ -69,7 +69,7 @@ final class RemoteSiteLedger implements SiteLedger {
    * log, so the site's versions form one history even if two replicas believe that they lead.
    */
   private Standing cover(SiteReport report, Lineage lineage) {
-    // Read before the last word, which a report updates before it leaves this list.
+    // Read before the ledger's latest answer, which a report updates before it leaves this list.
     List<Point> otherBases =
         inFlight.stream()
             .filter(other -> other.getPosition() < report.position() && holds(lineage, other))

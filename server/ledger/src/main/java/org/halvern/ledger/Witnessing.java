@@ -74,7 +74,7 @@ final class Witnessing {
     telling.ifPresent(Telling::awaitMajority);
   }
 
-  /** Other nodes than a site's keep their marks in memory until they are asked to. */
+  /** Nodes other than site replicas write their marks to disk only when this is called. */
   void sync() {
     seen.sync();
   }

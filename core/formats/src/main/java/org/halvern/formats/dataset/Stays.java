@@ -130,7 +130,8 @@ final class Stays {
       Entry entry = visit.entry;
       if (!entry.table.equals("Encounter") || entry.needs.stream().anyMatch(Memos::isMemo)) {
         continue;
-      } else if (!hasOnlyWards) {
+      }
+      if (!hasOnlyWards) {
         entry.needs.add(Memos.ofJoinedVisit(entry.table, entry.rowKey, admission.entry.rowKey));
       } else if (!entry.equals(admission.entry)) {
         entry.wardOf(admission.entry.rowKey, visit.end);

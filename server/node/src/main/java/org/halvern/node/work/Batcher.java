@@ -100,7 +100,7 @@ public final class Batcher<I, O> {
     return call.result;
   }
 
-  /** Lets all that is queued go without waiting for company. */
+  /** Lets all that is queued go without waiting for more items. */
   public synchronized void hurry() {
     hurried = !queue.isEmpty();
     notifyAll();
@@ -144,7 +144,7 @@ public final class Batcher<I, O> {
     }
   }
 
-  /** An empty batch retires the sender. */
+  /** The sending thread ends if the batch is empty. */
   private synchronized List<Call<I, O>> take() {
     if (senders > sending + 1) {
       senders--;

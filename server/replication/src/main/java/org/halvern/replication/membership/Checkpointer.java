@@ -87,7 +87,7 @@ final class Checkpointer {
   }
 
   /** Starts whatever is due, in the background. */
-  void tend() {
+  void checkPeriodically() {
     boolean due = isCheckpointDue() || nextPrune.passed() || nextScrub.passed();
     if (due && member != null && scheduled.compareAndSet(false, true)) {
       Thread.ofPlatform().daemon().name("replica-checkpointer").start(this::work);

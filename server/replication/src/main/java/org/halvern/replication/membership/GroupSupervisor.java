@@ -138,7 +138,7 @@ final class GroupSupervisor {
     }
     RatisMember member = member().orElse(null);
     if (member != null && member.isTrusted()) {
-      tend(member);
+      checkPeriodically(member);
     } else if (phase.isChecked() && context.identity().mayFound()) {
       tryFounding();
     } else if (phase.isChecked() || restarts.suggestsDamage()) {
@@ -162,15 +162,15 @@ final class GroupSupervisor {
     return context.provenance().isProved();
   }
 
-  private void tend(RatisMember member) throws IOException {
+  private void checkPeriodically(RatisMember member) throws IOException {
     restarts.reached(appliedIndex());
     if (context.signals().takeFloorDoubted()
         && !member.floorGate().passesAfresh()
         && member.floorGate().isBelow()) {
       member.leadership().resign();
     }
-    member.tend();
-    checkpointer.tend();
+    member.checkPeriodically();
+    checkpointer.checkPeriodically();
     if (context.signals().takeBehind() && !member.isElected() && member.leaderNode().isPresent()) {
       skipAhead(member, member.leaderNode().orElseThrow());
     } else if (phase instanceof Phase.Newcomer newcomer) {
@@ -285,7 +285,7 @@ final class GroupSupervisor {
     if (advanced) {
       enter(new Phase.Newcomer(appliedIndex()));
     }
-    if (member.isSeated()) {
+    if (member.isFullMember()) {
       LOG.info("{} has caught up, and is a member again", member.id());
       enter(new Phase.FullMember());
       obstacle.clear();

@@ -76,7 +76,7 @@ public final class Leadership {
   }
 
   /** The supervisor's regular check: verifies a new leader, and makes an unfit one step down. */
-  void tend() {
+  void checkPeriodically() {
     long term = member.term(); // Read first, or it could be that of an election yet to be won.
     if (!member.info().isLeader()) {
       diskHungAt = Deadline.after(HUNG_DISK);

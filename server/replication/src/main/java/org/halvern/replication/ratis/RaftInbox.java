@@ -29,7 +29,7 @@ import org.halvern.replication.wire.AppendState;
 import org.halvern.replication.wire.FileInfo;
 import org.halvern.replication.wire.PeerReply;
 
-/** The gates that a peer's message passes before Ratis sees it. */
+/** The checks that a peer's message passes before Ratis sees it. */
 public final class RaftInbox {
   private final RatisMember member;
   private final RaftStateMachine machine;

@@ -197,8 +197,8 @@ public final class RatisMember implements FloorGate.Candidate, AutoCloseable {
   }
 
   /** The regular checks, for the supervisor's thread. */
-  public void tend() {
-    leadership.tend();
+  public void checkPeriodically() {
+    leadership.checkPeriodically();
   }
 
   public void distrust() {
@@ -211,7 +211,7 @@ public final class RatisMember implements FloorGate.Candidate, AutoCloseable {
   }
 
   /** Whether its log names it as a member, in a change that is complete and applied. */
-  public boolean isSeated() {
+  public boolean isFullMember() {
     return isNamed()
         && configuration().getLogEntryIndex() <= context.applier().progress().last().index();
   }

@@ -59,7 +59,7 @@ public final class EventWriter {
   /**
    * How long an entry keeps its place among those in flight while the ledger has yet to cover it.
    */
-  private static final Duration REPORT_PATIENCE = Duration.ofMillis(200);
+  private static final Duration MOST_WAIT_FOR_REPORT = Duration.ofMillis(200);
 
   /** Each waiting request looks for itself, so not as often as a proposal does. */
   private static final Duration LEADER_PAUSE = Duration.ofMillis(100);
@@ -235,7 +235,7 @@ public final class EventWriter {
             .toList();
     try {
       long version =
-          log.siblings().cover(applied.mark(), Deadline.after(REPORT_PATIENCE)).getVersion();
+          log.siblings().cover(applied.mark(), Deadline.after(MOST_WAIT_FOR_REPORT)).getVersion();
       results.forEach(result -> result.setVersion(version));
     } catch (Refusal _) {
       // Each request goes on waiting by itself, and learns the reason if there is one.

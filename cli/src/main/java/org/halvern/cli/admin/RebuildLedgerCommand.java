@@ -131,7 +131,7 @@ public final class RebuildLedgerCommand extends LedgerCommand {
 
   /** Waits while running sites report, and returns those that the ledger still lacks. */
   private Set<String> awaitSites(Inspector inspector) throws IOException, InterruptedException {
-    Deadline patience = Deadline.after(MOST_WAIT_WITHOUT_PROGRESS);
+    Deadline giveUp = Deadline.after(MOST_WAIT_WITHOUT_PROGRESS);
     JsonNode last = null;
     while (true) {
       JsonNode ledger = admin("GET", null, "ledger");
@@ -139,9 +139,9 @@ public final class RebuildLedgerCommand extends LedgerCommand {
       ledger.path("missingSites").fieldNames().forEachRemaining(missing::add);
       if (!ledger.path("missingSites").equals(last)) {
         last = ledger.path("missingSites");
-        patience = Deadline.after(MOST_WAIT_WITHOUT_PROGRESS);
+        giveUp = Deadline.after(MOST_WAIT_WITHOUT_PROGRESS);
       }
-      if (patience.passed() || missing.stream().noneMatch(site -> mostAnswer(inspector, site))) {
+      if (giveUp.passed() || missing.stream().noneMatch(site -> mostAnswer(inspector, site))) {
         return missing;
       }
       Thread.sleep(POLL);

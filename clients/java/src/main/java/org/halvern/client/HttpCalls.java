@@ -34,7 +34,9 @@ final class HttpCalls implements AutoCloseable {
   /** What a node is allowed beyond a request's own deadline, to send its answer. */
   private static final Duration GRACE = Duration.ofSeconds(5);
 
-  /** How long a reply that has begun may bring nothing, unless the client's patience is shorter. */
+  /**
+   * How long a reply that has begun may bring nothing, unless the client's retry time is shorter.
+   */
   private static final Duration STALL = Duration.ofSeconds(30);
 
   /** Takes a reply of any status. */

@@ -41,7 +41,8 @@ public final class FrozenStore implements AutoCloseable {
    */
   public void writeTo(Path target) {
     StoreState state = pin.state;
-    // A checkpoint lets the log go, so it must not stand on a file that is known to be bad.
+    // The log is deleted after a checkpoint, which must therefore include no file that is known to
+    // be damaged.
     state.segmentFiles().forEach(segment -> head.watch(segment.file::verifyIfTouched));
     StoreFiles.createFolder(target);
     List<FileRef> names = patients.saveTo(target, patientPairs);

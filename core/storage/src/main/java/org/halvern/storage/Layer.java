@@ -1,6 +1,6 @@
 package org.halvern.storage;
 
-/** The first {@code rows} rows of a segment or tail, with the kills they have suffered so far. */
+/** The first {@code rows} rows of a segment or tail, with their kills so far. */
 public record Layer(RowSource source, int rows, Kills kills) {
   static Layer of(Segment segment, Kills kills) {
     return new Layer(segment, segment.rows, kills);

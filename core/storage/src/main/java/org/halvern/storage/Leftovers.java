@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.LongPredicate;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Finds what an erasure has yet to do away with. */
+/** Finds what an erasure has yet to remove. */
 final class Leftovers {
   private Leftovers() {}
 

@@ -19,7 +19,7 @@ public final class PreparedBulk implements AutoCloseable {
   /** Stands for the load's own stamp until it has one. */
   private static final long NOT_YET = Long.MAX_VALUE;
 
-  /** A few mass kills get a segment rewritten, so a removal of few of its rows is not one. */
+  /** A few mass kills get a segment rewritten, so a removal of fewer rows makes single kills. */
   private static final int FEW_ROWS = 8;
 
   private static final int ROWS_PER_FEW = 4096;

@@ -303,7 +303,7 @@ public final class Segment extends RowSource {
     return firstAbove < to / PackedColumn.BLOCK ? firstAbove * PackedColumn.BLOCK : to;
   }
 
-  /** A block that is shared with another series has a base that says nothing. */
+  /** The base of a block that is shared with another series may be that series'. */
   private int lastWholeBlockBelow(int patient, int from, int to) {
     return patients.lastBlockBelow(
         Math.ceilDiv(from, PackedColumn.BLOCK), to / PackedColumn.BLOCK, patient);

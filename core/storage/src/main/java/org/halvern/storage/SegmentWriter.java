@@ -51,8 +51,8 @@ final class SegmentWriter implements AutoCloseable {
   }
 
   /**
-   * Writes and syncs a new file. It spoils the buffer's rows. No row, of which there is at least
-   * one, is newer than said.
+   * Writes and syncs a new file. It overwrites the buffer, which must have at least one row, and
+   * none newer than the given stamp.
    */
   static FileRef write(RowBuffer rows, long newestStamp, Path folder) {
     return write(rows, newestStamp, Stamps.NONE, folder);

@@ -1,10 +1,11 @@
 package org.halvern.formats.dataset;
 
 import com.google.common.base.Ascii;
+import org.halvern.model.query.Guard;
 
 /** The codes of what formats hold as columns and not as concepts. */
 public final class Codes {
-  public static final String BIRTH = "PERSON:birth";
+  public static final String BIRTH = Guard.Age.BIRTH_CODE;
   public static final String DEATH = "PERSON:death";
   public static final String MALE = "PERSON:sex:male";
   public static final String FEMALE = "PERSON:sex:female";

@@ -164,11 +164,7 @@ public final class VocabularyFile implements Vocabulary {
   }
 
   public Concept concept(int place) {
-    try {
-      return concept(record(place));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return unchecked(() -> concept(record(place)));
   }
 
   /**
@@ -224,14 +220,10 @@ public final class VocabularyFile implements Vocabulary {
   @Override
   public boolean isInHierarchy(String code) {
     int place = placeOf(code);
-    try {
-      CodeRecord record = place < 0 ? null : read(record(place));
-      return record != null
-          && ((record.flags & CodeRecord.IN_HIERARCHY) != 0
-              || record.count(Relation.DESCENDANT) > 0);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    CodeRecord record = place < 0 ? null : recordAt(place);
+    return record != null
+        && ((record.flags & CodeRecord.IN_HIERARCHY) != 0
+            || unchecked(() -> record.count(Relation.DESCENDANT)) > 0);
   }
 
   @Override
@@ -278,19 +270,12 @@ public final class VocabularyFile implements Vocabulary {
 
   IntStream linked(String code, Relation relation) {
     int place = placeOf(code);
-    try {
-      return place < 0 ? IntStream.empty() : IntStream.of(recordAt(place).places(relation));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return unchecked(
+        () -> place < 0 ? IntStream.empty() : IntStream.of(recordAt(place).places(relation)));
   }
 
   CodeRecord recordAt(int place) {
-    try {
-      return read(record(place));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return unchecked(() -> read(record(place)));
   }
 
   private List<String> codes(int[] places) {
@@ -299,11 +284,8 @@ public final class VocabularyFile implements Vocabulary {
 
   private BitSet below(String code, int limit) {
     int place = placeOf(code);
-    try {
-      return place < 0 ? new BitSet() : new Descent(at -> read(record(at)), limit).below(place);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return unchecked(
+        () -> place < 0 ? new BitSet() : new Descent(at -> read(record(at)), limit).below(place));
   }
 
   static Refusal tooLarge() {
@@ -329,11 +311,7 @@ public final class VocabularyFile implements Vocabulary {
   }
 
   private String code(int place) {
-    try {
-      return record(place).readString();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return unchecked(() -> record(place).readString());
   }
 
   private CodeRecord read(CodedInputStream record) throws IOException {
@@ -394,6 +372,18 @@ public final class VocabularyFile implements Vocabulary {
         text[i] = LOWER_CASE[text[i] & 0xFF];
       }
       return new String(text, ISO_8859_1);
+    }
+  }
+
+  private interface Read<T> {
+    T get() throws IOException;
+  }
+
+  private static <T> T unchecked(Read<T> read) {
+    try {
+      return read.get();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -16,7 +16,8 @@ public sealed interface Guard {
    * year or month. The age is negative before birth.
    */
   record Age(Comparison comparison, double years, Turns turns) implements Guard {
-    public static final Selector BIRTH = new Selector.Code("PERSON:birth");
+    public static final String BIRTH_CODE = "PERSON:birth";
+    public static final Selector BIRTH = new Selector.Code(BIRTH_CODE);
     public static final String PRECISION = "precision";
 
     /** When an age rises. A 29 February that is lacking becomes 1 March. */

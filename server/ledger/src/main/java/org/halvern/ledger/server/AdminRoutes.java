@@ -119,8 +119,8 @@ final class AdminRoutes {
       }
     }
     // The site gets its new version once it has a leader and has reported what it holds.
-    for (Deadline patience = Deadline.after(MOST_WAIT_FOR_REPORT);
-        now.getBehind() && !patience.passed();
+    for (Deadline giveUp = Deadline.after(MOST_WAIT_FOR_REPORT);
+        now.getBehind() && !giveUp.passed();
         now = admin.standing(site)) {
       Thread.sleep(POLL);
     }

@@ -32,11 +32,11 @@ public interface Peers {
   /** Waits for a reply that may take long, but only while its node answers pings. */
   default PeerReply await(String node, CompletableFuture<PeerReply> reply, Duration timeout) {
     Deadline deadline = Deadline.after(timeout);
-    Duration patience = Timing.ELECTION_TIMEOUT.multipliedBy(2);
+    Duration mostWait = Timing.ELECTION_TIMEOUT.multipliedBy(2);
     while (!Waits.done(reply, Timing.HEARTBEAT) && !deadline.passed()) {
       CompletableFuture<PeerReply> ping =
           send(node, PeerRequest.newBuilder().setPing(true).build(), timeout);
-      if (!Waits.done(CompletableFuture.anyOf(reply, ping), patience)) {
+      if (!Waits.done(CompletableFuture.anyOf(reply, ping), mostWait)) {
         reply.cancel(false);
         throw Waits.unavailable(node + " has fallen silent");
       }

@@ -32,7 +32,7 @@ public final class Eraser {
   private final SiteState state;
   private final Reporter reporter;
 
-  /** The contents that the next two fields speak of. */
+  /** The contents to which the next two fields apply. */
   private @Nullable Contents known;
 
   private long rowsErasedThrough;
@@ -65,7 +65,7 @@ public final class Eraser {
       }
       erase(true);
     } catch (Refusal _) {
-      // With no ledger or no leader nothing can have expired just now, and a backup is worth more.
+      // With no ledger or no leader nothing can have expired just now, so the backup goes ahead.
     }
   }
 
@@ -74,7 +74,7 @@ public final class Eraser {
     try {
       logErasure(state.contents(), 0);
     } catch (Refusal _) {
-      // The load's own refusal says more. The next erasure takes these names too.
+      // The load's own refusal is the one to report. The next erasure takes these names too.
     }
   }
 

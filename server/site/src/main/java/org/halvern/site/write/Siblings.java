@@ -108,11 +108,11 @@ public final class Siblings {
             .build();
     long startNanos = System.nanoTime();
     prepareHere(request, Deadline.after(PREPARE_TIMEOUT));
-    Duration patience = PREPARE_GRACE.plusNanos(System.nanoTime() - startNanos);
+    Duration mostWait = PREPARE_GRACE.plusNanos(System.nanoTime() - startNanos);
     List<CompletableFuture<Prepared>> others =
         node.cluster().replicas(node.self().requireSite()).stream()
             .filter(other -> !other.name().equals(node.self().name()))
-            .map(other -> node.rpcClient().callDirect(other, PREPARE, request, patience))
+            .map(other -> node.rpcClient().callDirect(other, PREPARE, request, mostWait))
             .toList();
     others.forEach(other -> other.exceptionally(_ -> Prepared.getDefaultInstance()).join());
   }

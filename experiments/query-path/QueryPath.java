@@ -81,7 +81,7 @@ public final class QueryPath {
         Strategy best = choose(plan, unit, sizes);
         for (int lead = Unit.NONE; unit == 0 && plan.plan.units().size() == 1 && lead < plan.unit(0).anchors().size(); lead++) {
           ways.add(new Strategy(true, lead, Ask.Kind.EXACT));
-          ways.add(new Strategy(true, lead, Strategy.canBlur(plan, 0, sizes.sites()) ? Ask.Kind.COARSE : Ask.Kind.EXACT));
+          ways.add(new Strategy(true, lead, Strategy.canBlur(plan, 0) ? Ask.Kind.COARSE : Ask.Kind.EXACT));
           ways.add(new Strategy(true, lead, plan.unit(0).locality() != null ? Ask.Kind.STRETCHES : Ask.Kind.EXACT));
         }
         return best;

@@ -69,7 +69,7 @@ class DenseHistoriesTest {
       add("a", "p" + patient, "A", 0);
       add("b", "p" + patient, "B", 1);
       add("b", "p" + patient, "B", patient % 3 == 0 ? -1 : 2);
-      for (int i = 0; patient % 10 == 9 && i < Scratch.SHARE_LONGS / 4; i++) {
+      for (int i = 0; patient % 10 == 9 && i < Scratch.BATCH_LONGS / 4; i++) {
         add("b", "p" + patient, "A", 100 + 7L * i);
       }
     }

@@ -57,9 +57,7 @@ class RequestsTest {
       Request.Question question, Request request, RangeLists.View patients) {
     IntArrayList runs = new IntArrayList();
     Sections sections = new Sections(question.patients(), request.rangeCount());
-    int lists =
-        (question.ask().hasFocus() ? 1 : 0)
-            + (question.ask().kind() == Ask.Kind.INTERLEAVED ? 1 : 0);
+    int lists = (question.ask().hasFocus() ? 1 : 0) + (question.ask().hasOwnWeeks() ? 1 : 0);
     for (int range = 0; range < request.rangeCount(); range++) {
       ByteSource in = sections.open(range);
       IntArrayList ranks = new IntArrayList();

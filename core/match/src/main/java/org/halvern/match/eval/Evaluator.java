@@ -297,8 +297,16 @@ public final class Evaluator {
 
     private long[] count(Rows among, Column low, Column high, int atLeast) {
       long[] passes = scratch.longs(size);
-      Sweeps.ranks(among, low, 0, size, passes);
       long[] keys = among.starts;
+      if (among.isOwn(high, 1)) {
+        long[] lows = low.values();
+        for (int row = 0; row < size; row++) {
+          int nth = row + (int) high.offset() + 1 - atLeast;
+          passes[row] = ~((keys[Math.max(nth, 0)] - lows[row] - low.offset()) | nth) >>> 63;
+        }
+        return passes;
+      }
+      Sweeps.ranks(among, low, 0, size, passes);
       long[] highs = high.values();
       long past = high.offset() + 1;
       for (int row = 0; row < size; row++) {

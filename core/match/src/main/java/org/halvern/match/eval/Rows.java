@@ -53,6 +53,12 @@ public final class Rows {
     return ends == null && keys == null && visits == null;
   }
 
+  /** Whether each of the times, plus {@code more}, is its own row's start or the second after. */
+  @SuppressWarnings("ReferenceEquality") // It must be that very array.
+  boolean isOwn(Column times, long more) {
+    return times.values() == starts && isPlain() && (times.offset() + more) >>> 1 == 0;
+  }
+
   /** About what its arrays take. */
   long heldLongs() {
     return starts.length

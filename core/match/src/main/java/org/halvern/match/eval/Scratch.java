@@ -35,8 +35,10 @@ public final class Scratch implements AutoCloseable {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
   /** With two threads a core, the shares come to an eighth of any but a tiny heap, or less. */
-  public static final int SHARE_LONGS =
-      Math.clamp(MOST_INSTANTS / CORES, KEPT_LONGS, 2 * KEPT_LONGS);
+  private static final int SHARE_LONGS = Math.max(MOST_INSTANTS / CORES, KEPT_LONGS);
+
+  /** Several patients take no more of a share than this, which the processor's cache prefers. */
+  public static final int BATCH_LONGS = Math.min(SHARE_LONGS, 2 * KEPT_LONGS);
 
   private static final long MILLIS_BETWEEN_CHECKS = 50;
   private static final ReentrantLock BEYOND_SHARE = new ReentrantLock(true);
@@ -50,6 +52,7 @@ public final class Scratch implements AutoCloseable {
   private final int[] used = new int[Integer.SIZE];
   private long heldLongs;
   private long chargedLongs;
+  private long limit = SHARE_LONGS;
   private boolean isDivisible;
   private boolean isBeyondShare;
 
@@ -78,6 +81,7 @@ public final class Scratch implements AutoCloseable {
   public boolean tryBatch(int patients, Runnable work) {
     reset();
     isDivisible = patients > 1;
+    limit = isDivisible ? BATCH_LONGS : SHARE_LONGS;
     try {
       work.run();
       return true;
@@ -86,20 +90,20 @@ public final class Scratch implements AutoCloseable {
     }
   }
 
-  /** How many times the last batch would fit comfortably in a share. */
+  /** How many times the last batch would fit comfortably. */
   public double timesThatFit() {
-    return SHARE_LONGS / 2.0 / (1 + chargedLongs);
+    return BATCH_LONGS / 2.0 / (1 + chargedLongs);
   }
 
   /** The longest array that {@link #longs} gives at once. */
   public int room() {
-    return isBeyondShare ? MOST_INSTANTS : (int) (SHARE_LONGS - chargedLongs);
+    return isBeyondShare ? MOST_INSTANTS : (int) (limit - chargedLongs);
   }
 
   /** Counts memory that the batch is about to take. */
   public void charge(long longs) {
     chargedLongs += longs;
-    if (chargedLongs > SHARE_LONGS && !isBeyondShare) {
+    if (chargedLongs > limit && !isBeyondShare) {
       if (isDivisible) {
         throw new TooLarge();
       }

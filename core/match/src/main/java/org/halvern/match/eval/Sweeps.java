@@ -10,8 +10,6 @@ public final class Sweeps {
   /** Past this many keys for each one sought, searching beats stepping. */
   private static final int KEYS_WORTH_A_SEARCH = 24;
 
-  private static final int ROWS_WORTH_TWO_STREAMS = 64;
-
   private Sweeps() {}
 
   /** For each of {@code size} times, how many of the rows start before it plus {@code more}. */
@@ -19,40 +17,49 @@ public final class Sweeps {
     long[] keys = among.starts;
     long[] sought = times.values();
     long offset = times.offset() + more;
+    if (among.isOwn(times, more)) {
+      for (int i = 0; i < size; i++) {
+        ranks[i] = i + offset;
+      }
+      return;
+    }
     if (!times.sorted() || among.size / KEYS_WORTH_A_SEARCH > size) {
       for (int i = 0, rank = 0; i < size; i++) {
         ranks[i] = rank = search(keys, among.size, rank, sought[i] + offset);
       }
       return;
     }
-    // Each step waits for the one before, so two halves are stepped side by side.
-    int half = size < ROWS_WORTH_TWO_STREAMS ? 0 : size / 2;
-    int i = 0;
-    int rank = 0;
-    int j = half;
-    int later = half == 0 ? 0 : search(keys, among.size, 0, sought[half] + offset);
-    while (i < half && j < size) {
-      ranks[i] = rank;
-      ranks[j] = later;
-      int behind = (int) ((keys[rank] - offset - sought[i]) >>> 63);
-      int laterBehind = (int) ((keys[later] - offset - sought[j]) >>> 63);
-      rank += behind;
-      i += 1 - behind;
-      later += laterBehind;
-      j += 1 - laterBehind;
+    int last = size == 0 ? 0 : search(keys, among.size, 0, sought[size - 1] + offset);
+    // Each step waits for the one before, so four quarters of the way are taken side by side.
+    int quarter = Math.max(0, size - 1 + last) / 4;
+    int second = Merges.keysPassed(keys, last, sought, size, offset, quarter);
+    int third = Merges.keysPassed(keys, last, sought, size, offset, 2 * quarter);
+    int fourth = Merges.keysPassed(keys, last, sought, size, offset, 3 * quarter);
+    int a = 0;
+    int b = second;
+    int c = third;
+    int d = fourth;
+    for (int step = 0; step < quarter; step++) {
+      a = step(keys, a, sought, offset, step - a, ranks);
+      b = step(keys, b, sought, offset, step + quarter - b, ranks);
+      c = step(keys, c, sought, offset, step + 2 * quarter - c, ranks);
+      d = step(keys, d, sought, offset, step + 3 * quarter - d, ranks);
     }
-    step(keys, rank, sought, offset, i, half, ranks);
-    step(keys, later, sought, offset, j, size, ranks);
+    for (int step = 4 * quarter; step - d < size; step++) {
+      d = step(keys, d, sought, offset, step - d, ranks);
+    }
+    // Where two quarters meet, the earlier wrote last.
+    for (int i : new int[] {quarter - second, 2 * quarter - third, 3 * quarter - fourth}) {
+      if (i < size) {
+        ranks[i] = search(keys, among.size, (int) ranks[i], sought[i] + offset);
+      }
+    }
   }
 
-  private static void step(
-      long[] keys, int first, long[] sought, long offset, int from, int to, long[] ranks) {
-    for (int i = from, rank = first; i < to; ) {
-      ranks[i] = rank;
-      int behind = (int) ((keys[rank] - offset - sought[i]) >>> 63);
-      rank += behind;
-      i += 1 - behind;
-    }
+  /** Passes the key or else the time, and returns the keys passed. */
+  private static int step(long[] keys, int rank, long[] sought, long offset, int i, long[] ranks) {
+    ranks[i] = rank;
+    return rank + (int) ((keys[rank] - offset - sought[i]) >>> 63);
   }
 
   /** How many keys are below the one sought. The nearer that is after {@code near}, the quicker. */
@@ -120,17 +127,7 @@ public final class Sweeps {
     if (one.size == 0 || other.size == 0) {
       return one.size == 0 ? other : one;
     }
-    long[] left = one.starts;
-    long[] right = other.starts;
-    long[] united = scratch.longs(one.size + other.size);
-    int count = 0;
-    for (int i = 0, j = 0; i < one.size || j < other.size; count++) {
-      long ahead = left[i] - right[j];
-      united[count] = right[j] + (ahead & (ahead >> 63));
-      i += (int) ((ahead - 1) >>> 63);
-      j += (int) (~ahead >>> 63);
-    }
-    return new Rows(united, count);
+    return distinctStarts(Merges.merged(one, other, scratch), scratch);
   }
 
   public static Rows distinctStarts(Rows rows, Scratch scratch) {
@@ -161,6 +158,9 @@ public final class Sweeps {
       }
       return trimmed(kept, count);
     }
+    if (n == 1) {
+      return trimmed(kept, thinnedToOne(keys, rows.size, thinning.width(), kept));
+    }
     // A window that holds an instant then holds the n kept before it, or the n that follow it.
     System.arraycopy(keys, 0, kept, 0, n);
     count = n;
@@ -172,46 +172,22 @@ public final class Sweeps {
     return trimmed(kept, count);
   }
 
+  /** The usual case, in which a step need not wait to read what the one before wrote. */
+  private static int thinnedToOne(long[] keys, int size, long width, long[] kept) {
+    long last = keys[0];
+    kept[0] = last;
+    int count = 1;
+    for (int i = 1; i < size; i++) {
+      long stays = (width - keys[i + 1] + last) >> 63;
+      kept[count] = keys[i];
+      count -= (int) stays;
+      last ^= (last ^ keys[i]) & stays;
+    }
+    return count;
+  }
+
   /** A dense patient's few instants do not keep a large array alive. */
   private static Rows trimmed(long[] keys, int count) {
     return new Rows(keys.length > Scratch.LARGE ? Arrays.copyOf(keys, count + 1) : keys, count);
-  }
-
-  /**
-   * Sorts numbers, none negative, that lie in sorted runs.
-   *
-   * @param ends where each run ends; it is used up
-   * @return {@code values} or {@code spare}, whichever then holds them from {@code from} on
-   */
-  public static long[] merged(long[] values, long[] spare, int from, int[] ends, int runs) {
-    long[] source = values;
-    long[] target = spare;
-    for (int left = runs; left > 1; left = (left + 1) / 2) {
-      for (int run = 0, start = from; run < left; run += 2) {
-        int middle = ends[run];
-        int end = run + 1 < left ? ends[run + 1] : middle;
-        merge(source, start, middle, end, target);
-        ends[run / 2] = start = end;
-      }
-      long[] sorted = target;
-      target = source;
-      source = sorted;
-    }
-    return source;
-  }
-
-  private static void merge(long[] source, int start, int middle, int end, long[] target) {
-    int i = start;
-    int j = middle;
-    int at = start;
-    while (i < middle && j < end) {
-      long lead = source[j] - source[i];
-      int second = (int) (lead >>> 63);
-      target[at++] = source[i] + (lead & -second);
-      i += 1 - second;
-      j += second;
-    }
-    int rest = i < middle ? i : j;
-    System.arraycopy(source, rest, target, at, end - at);
   }
 }

@@ -2,6 +2,7 @@ package org.halvern.match.merge;
 
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.halvern.match.plan.Unit;
@@ -26,12 +27,14 @@ final class Fragments {
   private final Unit unit;
   private final long[] members;
   private final int[] membersBefore;
+  private int openCandidates;
 
   Fragments(Unit unit, long[] candidateBits, Presence presence) {
     this.unit = unit;
     members = candidateBits;
     membersBefore = Bits.countsBefore(candidateBits);
     patients = Bits.list(candidateBits, 0);
+    openCandidates = patients.length;
     sourceEnds = new int[presence.sources.size()];
     int all = bits(unit.helping()) | bits(unit.undoing());
     for (int source = 0; source < sourceEnds.length && patients.length > 0; source++) {
@@ -61,6 +64,33 @@ final class Fragments {
   /** Or -1 if the patient is no candidate. */
   int candidateOf(int patient) {
     return Bits.has(members, patient) ? Bits.rank(members, membersBefore, patient) : -1;
+  }
+
+  /** Forgets the fragments of all other candidates, if that is worth a pass. */
+  void keepOnly(Collection<IntArrayList> open) {
+    int count = open.stream().mapToInt(IntArrayList::size).sum();
+    if (count > openCandidates / 2) {
+      return;
+    }
+    openCandidates = count;
+    long[] isOpen = Bits.none(patients.length);
+    for (IntArrayList some : open) {
+      for (int at = 0; at < some.size(); at++) {
+        Bits.set(isOpen, some.buffer[at]);
+      }
+    }
+    int kept = 0;
+    for (int source = 0, at = 0; source < sourceEnds.length; source++) {
+      for (int end = count == 0 ? 0 : sourceEnds[source]; at < end; at++) {
+        int candidate = candidates.buffer[at];
+        ranks.buffer[kept] = ranks.buffer[at];
+        held.buffer[kept] = held.buffer[at];
+        candidates.buffer[kept] = candidate;
+        kept += Bits.get(isOpen, candidate);
+      }
+      sourceEnds[source] = kept;
+    }
+    ranks.elementsCount = held.elementsCount = candidates.elementsCount = kept;
   }
 
   private void addSource(Presence presence, int source, int all) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Inquiry {
   final Verdicts verdicts;
-  final Verdicts.Turn turn;
+
   final Form form;
 
   /** The candidates asked about, in order. */
@@ -31,31 +31,35 @@ final class Inquiry {
   private final ByteSink questions = new ByteSink();
   private final int[] questionEnds;
 
-  /** The records that came, candidate by candidate: source, start and end of each. */
+  /** The records that came, candidate by candidate: the source, start and end of each. */
   private int[] records = new int[0];
 
   private int[] recordEnds = new int[0];
   private byte[][] replies = new byte[0][];
 
-  Inquiry(Verdicts verdicts, Verdicts.Turn turn, Form form, int[] candidates, Presence presence) {
+  @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
+  private int loaded;
+
+  Inquiry(Verdicts verdicts, Form form, int[] candidates, Presence presence) {
     this.verdicts = verdicts;
-    this.turn = turn;
+
     this.form = form;
     this.candidates = candidates;
     Fragments fragments = verdicts.fragments;
-    int[] places = new int[verdicts.turns.length];
+    int[] places = new int[fragments.patients.length];
     for (int place = 0; place < candidates.length; place++) {
       places[candidates[place]] = place + 1;
     }
     int wanted =
         fragments.bits(
-            turn == Verdicts.Turn.ALONE
+            form.ask.kind() == Ask.Kind.ALONE
                 ? verdicts.unit.helping()
                 : form.selectors.stream().boxed().toList());
     askedEnds = new int[fragments.sourceEnds.length];
     questionEnds = new int[askedEnds.length];
     IntArrayList ranks = new IntArrayList();
-    boolean hasWeeks = form.ask.hasFocus() || form.ask.kind() == Ask.Kind.INTERLEAVED;
+    boolean isCheck = form.ask.kind() == Ask.Kind.CHECK;
+    boolean hasWeeks = form.ask.hasFocus() || form.ask.hasOwnWeeks();
     for (int source = 0; source < askedEnds.length; source++) {
       int first = asked.size();
       ranks.elementsCount = 0;
@@ -67,7 +71,7 @@ final class Inquiry {
       for (int at = from; at < to; at++) {
         int candidate = fragments.candidates.buffer[at];
         int place = places[candidate];
-        if (turn == Verdicts.Turn.CHECK && verdicts.witnessSource(candidate) == source) {
+        if (isCheck && verdicts.witnessSource(candidate) == source) {
           continue;
         }
         ranks.buffer[count] = fragments.ranks.buffer[at];
@@ -98,46 +102,61 @@ final class Inquiry {
   void receive(IntFunction<@Nullable Sections> answers, int section) {
     replies = new byte[askedEnds.length][];
     recordEnds = new int[candidates.length + 1];
-    IntArrayList found = new IntArrayList();
+    ByteSource[] readers = new ByteSource[askedEnds.length];
+    int[] answeredCounts = new int[askedEnds.length];
     IntArrayList answered = new IntArrayList();
-    for (int source = 0; source < askedEnds.length; source++) {
-      int first = source == 0 ? 0 : askedEnds[source - 1];
-      if (first == askedEnds[source]) {
-        continue;
-      }
-      Sections sections = requireNonNull(answers.apply(source));
-      replies[source] = sections.array();
-      ByteSource in = sections.open(section);
-      Sets.read(in, askedEnds[source] - first, answered);
-      int at = found.size();
-      found.resize(at + 4 * answered.size());
-      for (int i = 0; i < answered.size(); i++, at += 4) {
-        int place = asked.buffer[first + answered.buffer[i]];
-        int length = in.readInt();
-        found.buffer[at] = place;
-        found.buffer[at + 1] = source;
-        found.buffer[at + 2] = in.position();
-        in.skip(length);
-        found.buffer[at + 3] = in.position();
-        recordEnds[place + 1] += 3;
+    int[] places = asked.buffer;
+    for (int source = 0, first = 0; source < askedEnds.length; first = askedEnds[source++]) {
+      if (first < askedEnds[source]) {
+        Sections sections = requireNonNull(answers.apply(source));
+        replies[source] = sections.array();
+        readers[source] = sections.open(section);
+        Sets.read(readers[source], askedEnds[source] - first, answered);
+        answeredCounts[source] = answered.size();
+        for (int i = 0; i < answered.size(); i++) {
+          places[first + i] = places[first + answered.buffer[i]];
+          recordEnds[places[first + i] + 1]++;
+        }
       }
     }
     for (int place = 0; place < candidates.length; place++) {
       recordEnds[place + 1] += recordEnds[place];
     }
-    records = new int[recordEnds[candidates.length]];
-    for (int at = 0; at < found.size(); at += 4) {
-      int to = recordEnds[found.buffer[at]];
-      records[to] = found.buffer[at + 1];
-      records[to + 1] = found.buffer[at + 2];
-      records[to + 2] = found.buffer[at + 3];
-      recordEnds[found.buffer[at]] = to + 3;
+    records = new int[3 * recordEnds[candidates.length]];
+    for (int source = 0, first = 0; source < askedEnds.length; first = askedEnds[source++]) {
+      ByteSource in = readers[source];
+      for (int at = first; at < first + answeredCounts[source]; at++) {
+        int length = in.readInt();
+        int to = 3 * recordEnds[places[at]]++;
+        records[to] = source;
+        records[to + 1] = in.position();
+        in.skip(length);
+        records[to + 2] = in.position();
+      }
     }
+  }
+
+  int bytesOf(int place) {
+    int bytes = 0;
+    for (int record = firstRecord(place); record < recordEnds[place]; record++) {
+      bytes += records[3 * record + 2] - records[3 * record + 1];
+    }
+    return bytes;
+  }
+
+  /** Decoding mispredicts, which would make the records' cache misses wait for one another. */
+  void prefetch(int fromPlace, int toPlace) {
+    int sum = 0;
+    for (int record = firstRecord(fromPlace); record < firstRecord(toPlace); record++) {
+      byte[] reply = replies[source(record)];
+      sum += reply[records[3 * record + 1] - 1] + reply[records[3 * record + 2] - 1];
+    }
+    loaded = sum;
   }
 
   /** Records are numbered candidate by candidate. This is the number of one's first, or of all. */
   int firstRecord(int place) {
-    return place == 0 ? 0 : recordEnds[place - 1] / 3;
+    return place == 0 ? 0 : recordEnds[place - 1];
   }
 
   int source(int record) {

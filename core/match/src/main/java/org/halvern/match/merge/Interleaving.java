@@ -1,52 +1,87 @@
 package org.halvern.match.merge;
 
 import com.carrotsearch.hppc.IntArrayList;
-import org.halvern.match.eval.Sweeps;
+import com.carrotsearch.hppc.LongArrayList;
+import org.halvern.match.eval.Rows;
+import org.halvern.match.eval.Scratch;
+import org.halvern.match.wire.ByteSource;
+import org.halvern.match.wire.Layers;
 import org.halvern.match.wire.Weeks;
 
-/** Finds where two sites' stretches meet. */
+/** Finds where two sites' stretches meet, in a batch. A site's own stretches never meet. */
 final class Interleaving {
-  private final IntArrayList runEnds = new IntArrayList();
-  private long[] stretches = new long[0];
-  private long[] spare = new long[0];
+  // A stretch is its lane, its first cell and its length, in one number.
+  private static final int CELL_BITS = 26;
+  private static final long CELL_MASK = (1L << CELL_BITS) - 1;
+  private static final long CELL_BIAS = 1L << (CELL_BITS - 1);
 
-  /**
-   * Lists the weeks that hold every instant within {@code reach} of another site's, and returns
-   * whether there are any. A site's own stretches never meet.
-   *
-   * @param cells runs of cells, one site's after another's
-   */
-  boolean find(IntArrayList cells, long reach, IntArrayList weeks) {
-    int count = cells.size() / 2;
-    if (stretches.length < count) {
-      stretches = new long[2 * count];
-      spare = new long[2 * count];
+  /** Is told the weeks that hold each of a lane's instants within reach of another site's. */
+  interface Meetings {
+    void accept(int lane, IntArrayList weeks);
+  }
+
+  private final long reach;
+  private final Layers stretches;
+  private final IntArrayList runs = new IntArrayList();
+
+  Interleaving(long reach, Scratch scratch) {
+    this.reach = reach;
+    stretches = new Layers(scratch);
+  }
+
+  void startBatch() {
+    stretches.clear();
+  }
+
+  /** Reads a record's stretches. Lanes come in order. */
+  void add(int lane, ByteSource record) {
+    skip(record);
+    int count = runs.size() / 2;
+    LongArrayList list = stretches.next(lane, count);
+    long origin = ((long) lane << CELL_BITS) + CELL_BIAS;
+    long[] packed = list.buffer;
+    int[] cells = runs.buffer;
+    for (int run = 0, at = list.size(); run < count; run++) {
+      packed[at + run] =
+          ((origin + cells[2 * run]) << CELL_BITS) + cells[2 * run + 1] - cells[2 * run];
     }
-    runEnds.elementsCount = 0;
-    for (int i = 0; i < count; i++) {
-      int first = cells.buffer[2 * i];
-      stretches[i] = ((first + (1L << 30)) << 31) | (cells.buffer[2 * i + 1] - first);
-      if (i > 0 && stretches[i] < stretches[i - 1]) {
-        runEnds.add(i);
-      }
-    }
-    runEnds.add(count);
-    long[] sorted = Sweeps.merged(stretches, spare, 0, runEnds.buffer, runEnds.size());
-    weeks.elementsCount = 0;
-    long latest = Long.MIN_VALUE;
-    for (int i = 0; i < count; i++) {
-      long first = (sorted[i] >>> 31) - (1L << 30);
-      long last = first + (sorted[i] & Integer.MAX_VALUE);
+    list.elementsCount += count;
+  }
+
+  void skip(ByteSource record) {
+    runs.elementsCount = 0;
+    Weeks.readCells(record, reach, runs);
+  }
+
+  void find(Meetings meetings) {
+    Rows sorted = stretches.merged();
+    IntArrayList weeks = new IntArrayList();
+    int lane = 0;
+    long latest = -1;
+    for (int i = 0; i < sorted.size; i++) {
+      long first = sorted.starts[i] >>> CELL_BITS;
+      long last = first + (sorted.starts[i] & CELL_MASK);
       if (first <= latest) {
+        if (first >>> CELL_BITS != lane && !weeks.isEmpty()) {
+          meetings.accept(lane, weeks);
+          weeks.elementsCount = 0;
+        }
+        lane = (int) (first >>> CELL_BITS);
         // The later of two near instants lies in both stretches, and the earlier is within reach.
         Weeks.addRun(
             weeks,
             0,
-            Weeks.weekOf((first << Weeks.CELL_SHIFT) - reach),
-            Weeks.weekOf(Math.min(last, latest) << Weeks.CELL_SHIFT));
+            Weeks.weekOf(startOf(first) - reach),
+            Weeks.weekOf(startOf(Math.min(last, latest))));
       }
       latest = Math.max(latest, last);
     }
-    return !weeks.isEmpty();
+    if (!weeks.isEmpty()) {
+      meetings.accept(lane, weeks);
+    }
+  }
+
+  private static long startOf(long cell) {
+    return ((cell & CELL_MASK) - CELL_BIAS) << Weeks.CELL_SHIFT;
   }
 }

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -98,12 +97,7 @@ final class RangeMerge {
     }
 
     for (int unit = 0; unit < units.size(); unit++) {
-      Verdicts verdicts = units.get(unit);
-      for (int candidate = 0; candidate < verdicts.turns.length; candidate++) {
-        if (!Bits.has(needed[unit], verdicts.fragments.patients[candidate])) {
-          verdicts.turns[candidate] = Verdicts.Turn.DONE;
-        }
-      }
+      units.get(unit).keepOnly(needed[unit]);
     }
   }
 
@@ -120,14 +114,7 @@ final class RangeMerge {
 
   /** Adds how many candidates of the unit await a strategy, and how many fragments they have. */
   void countOpen(int unit, long[] sums) {
-    Verdicts verdicts = units.get(unit);
-    for (Verdicts.Turn turn : verdicts.turns) {
-      sums[0] += turn == Verdicts.Turn.FIRST ? 1 : 0;
-    }
-    for (int at = 0; at < verdicts.fragments.size(); at++) {
-      sums[1] +=
-          verdicts.turns[verdicts.fragments.candidates.buffer[at]] == Verdicts.Turn.FIRST ? 1 : 0;
-    }
+    units.get(unit).countOpen(sums);
   }
 
   /** Works out the next round's questions. */
@@ -136,22 +123,21 @@ final class RangeMerge {
     for (int unit = 0; unit < units.size(); unit++) {
       Verdicts verdicts = units.get(unit);
       Strategy strategy = strategies.get(unit);
-      verdicts.follow(strategy);
-      Map<Verdicts.Turn, IntArrayList> byTurn = new EnumMap<>(Verdicts.Turn.class);
-      for (int candidate = 0; candidate < verdicts.turns.length; candidate++) {
-        if (verdicts.turns[candidate] != Verdicts.Turn.DONE) {
-          byTurn.computeIfAbsent(verdicts.turns[candidate], _ -> new IntArrayList()).add(candidate);
-        }
-      }
-      for (var asked : byTurn.entrySet()) {
-        Ask ask = ask(asked.getKey(), strategy, verdicts.unit);
+      Map<Ask, IntArrayList> asked = new LinkedHashMap<>();
+      verdicts
+          .takeTurns(strategy)
+          .forEach(
+              (turn, candidates) ->
+                  asked
+                      .computeIfAbsent(ask(turn, strategy, verdicts.unit), _ -> new IntArrayList())
+                      .add(candidates.buffer, 0, candidates.size()));
+      for (var question : asked.entrySet()) {
         inquiries.put(
-            new Topic(unit, ask),
+            new Topic(unit, question.getKey()),
             new Inquiry(
                 verdicts,
-                asked.getKey(),
-                prepared.form(unit, ask),
-                asked.getValue().toArray(),
+                prepared.form(unit, question.getKey()),
+                question.getValue().toArray(),
                 presence));
       }
     }
@@ -164,6 +150,8 @@ final class RangeMerge {
       case LEAD -> new Ask(Ask.Kind.LEAD, strategy.lead());
       case SUMMARY -> strategy.summaryAsk();
       case FINER -> strategy.finerAsk(unit);
+      case SAMPLE -> new Ask(Ask.Kind.SAMPLE, Unit.NONE);
+      case WHOLE -> new Ask(Ask.Kind.EXACT, strategy.lead());
       case FIRST, DONE -> throw new IllegalArgumentException("nothing is asked in that turn");
     };
   }
@@ -177,7 +165,7 @@ final class RangeMerge {
     inquiries.forEach(
         (topic, inquiry) -> {
           inquiry.receive(source -> answers.get(source).get(topic), presence.section);
-          try (Stitcher stitcher = new Stitcher(prepared, topic.unit(), inquiry)) {
+          try (Stitcher stitcher = new Stitcher(prepared, inquiry)) {
             stitcher.run();
           }
         });

@@ -18,9 +18,11 @@ import org.halvern.match.wire.Entries;
 import org.halvern.match.wire.Form;
 import org.halvern.match.wire.OutputWriter;
 import org.halvern.match.wire.PreparedPlan;
+import org.halvern.match.wire.Slice;
 import org.halvern.match.wire.SummaryReader;
 import org.halvern.match.wire.Weeks;
 import org.halvern.model.Keys;
+import org.halvern.model.Times;
 import org.jspecify.annotations.Nullable;
 
 /** Draws the verdicts that one {@link Inquiry}'s records allow. */
@@ -29,6 +31,12 @@ final class Stitcher implements AutoCloseable {
 
   /** A focus of more runs than this costs more to send than it saves. */
   private static final int MOST_FOCUS_RUNS = 24;
+
+  /** A sample is the weeks of one place in so many, or so many weeks from a witness on. */
+  private static final int SAMPLE_SHARE = 16;
+
+  /** A site that is active inside another's witness is guessed to have so many places. */
+  private static final int PLACES_PER_RIVAL = 128;
 
   private final Inquiry inquiry;
   private final Verdicts verdicts;
@@ -40,10 +48,9 @@ final class Stitcher implements AutoCloseable {
   private final SummaryReader reader;
   private final ByteSource record = new ByteSource();
   private final IntArrayList focus = new IntArrayList();
-  private final IntArrayList interleaved = new IntArrayList();
-  private final IntArrayList stretches = new IntArrayList();
+
   private final ByteSink pieces = new ByteSink();
-  private final Interleaving interleaving = new Interleaving();
+  private final @Nullable Interleaving interleaving;
 
   /** By lane: whether the summary may lack something that matters. */
   private final BitSet inDoubt = new BitSet();
@@ -52,15 +59,19 @@ final class Stitcher implements AutoCloseable {
   private int firstPlace;
   private int lanes;
 
-  Stitcher(PreparedPlan plan, int unit, Inquiry inquiry) {
+  Stitcher(PreparedPlan plan, Inquiry inquiry) {
     this.inquiry = inquiry;
     this.verdicts = inquiry.verdicts;
     this.unit = verdicts.unit;
     presenceGoals = verdicts.unit.presenceGoals();
     form = inquiry.form;
-    blur = form.cellShift > 0 ? plan.blur(unit) : null;
+    blur = form.cellShift > 0 ? form.blur() : null;
     evaluator = new Evaluator(blur == null ? plan.program() : blur.program(), scratch);
     reader = new SummaryReader(form, scratch);
+    interleaving =
+        form.ask.kind() == Ask.Kind.STRETCHES
+            ? new Interleaving(requireNonNull(form.stretches).reach(), scratch)
+            : null;
   }
 
   void run() {
@@ -69,9 +80,9 @@ final class Stitcher implements AutoCloseable {
       case CHECK -> IntStream.range(0, inquiry.candidates.length).forEach(this::checkWitness);
       case LEAD -> forEachBatch(this::lead);
       case COARSE -> forEachBatch(() -> judgeBlurred(requireNonNull(blur)));
-      case STRETCHES, INTERLEAVED, EARLY, EXACT -> forEachBatch(this::judgeExact);
+      case STRETCHES, INTERLEAVED, EARLY, SAMPLE, EXACT -> forEachBatch(this::judgeExact);
     }
-    verdicts.publish();
+    verdicts.publish(inquiry.candidates);
   }
 
   private void takeAlone(int place) {
@@ -105,7 +116,17 @@ final class Stitcher implements AutoCloseable {
       focus.elementsCount = 0;
       verdicts.setFocus(candidate, focus);
     }
-    verdicts.moveOn(candidate, Proof.WITNESS, Verdicts.Turn.SUMMARY);
+    int rivals = inquiry.firstRecord(place + 1) - inquiry.firstRecord(place);
+    if (!stands && verdicts.isWorthASample(PLACES_PER_RIVAL * rivals)) {
+      int week = verdicts.witnessWeek(candidate, 1);
+      takeSample(
+          candidate,
+          Proof.WITNESS,
+          week - SAMPLE_SHARE / 2,
+          verdicts.witnessWeek(candidate, 2) + SAMPLE_SHARE / 2);
+    } else {
+      verdicts.moveOn(candidate, Proof.WITNESS, Verdicts.Turn.SUMMARY);
+    }
   }
 
   private void forEachBatch(Runnable judge) {
@@ -127,43 +148,56 @@ final class Stitcher implements AutoCloseable {
 
   private void runBatch(int most, Runnable judge) {
     inDoubt.clear();
+    if (interleaving != null) {
+      interleaving.startBatch();
+    }
     lanes = 0;
     for (int bytes = 0; lanes < most && bytes < BATCH_BYTES; lanes++) {
-      bytes += readPatient(lanes);
+      bytes += inquiry.bytesOf(firstPlace + lanes) + earlierPieces(lanes).size();
+    }
+    inquiry.prefetch(firstPlace, firstPlace + lanes);
+    for (int lane = 0; lane < lanes; lane++) {
+      readPatient(lane);
+    }
+    if (interleaving != null) {
+      interleaving.find(this::keepForNextRound);
     }
     judge.run();
   }
 
-  private int readPatient(int lane) {
-    int bytes = 0;
-    int first = inquiry.firstRecord(firstPlace + lane);
-    int end = inquiry.firstRecord(firstPlace + lane + 1);
-    if (form.ask.kind() == Ask.Kind.INTERLEAVED) {
-      ByteSource earlier = verdicts.pieces.get(candidate(lane)).reader();
-      bytes += earlier.remaining();
-      while (earlier.remaining() > 0) {
-        reader.add(lane, earlier.readInt(), earlier.readSized().reader());
-      }
+  private Slice earlierPieces(int lane) {
+    return form.ask.kind() == Ask.Kind.INTERLEAVED
+        ? verdicts.pieces.get(candidate(lane))
+        : Slice.EMPTY;
+  }
+
+  private void readPatient(int lane) {
+    for (ByteSource earlier = earlierPieces(lane).reader(); earlier.remaining() > 0; ) {
+      reader.add(lane, earlier.readInt(), earlier.readSized().reader());
     }
-    stretches.elementsCount = 0;
-    pieces.clear();
-    for (int number = first; number < end; number++) {
-      bytes += inquiry.open(number, record).remaining();
-      if (form.stretches != null) {
-        Weeks.readCells(record, form.stretches.reach(), stretches);
-        pieces.writeUnsigned(inquiry.source(number)).writeSized(record.rest());
+    int end = inquiry.firstRecord(firstPlace + lane + 1);
+    for (int number = inquiry.firstRecord(firstPlace + lane); number < end; number++) {
+      inquiry.open(number, record);
+      if (interleaving != null) {
+        interleaving.add(lane, record);
       }
       reader.add(lane, inquiry.source(number), record);
     }
-    if (form.stretches != null
-        && end - first > 1
-        && interleaving.find(stretches, form.stretches.reach(), interleaved)) {
-      inDoubt.set(lane);
-      verdicts.setInterleaved(candidate(lane), interleaved);
-      verdicts.pieces.put(candidate(lane), pieces.slice());
+  }
+
+  /** For a patient whose stretches met in these weeks. */
+  private void keepForNextRound(int lane, IntArrayList weeks) {
+    inDoubt.set(lane);
+    verdicts.setOwnWeeks(candidate(lane), weeks);
+    pieces.clear();
+    int end = inquiry.firstRecord(firstPlace + lane + 1);
+    for (int number = inquiry.firstRecord(firstPlace + lane); number < end; number++) {
+      requireNonNull(interleaving).skip(inquiry.open(number, record));
+      if (record.remaining() > 0) {
+        pieces.writeUnsigned(inquiry.source(number)).writeSized(record.rest());
+      }
     }
-    reader.endPatient(lane);
-    return bytes;
+    verdicts.pieces.put(candidate(lane), pieces.slice());
   }
 
   private int candidate(int lane) {
@@ -172,17 +206,29 @@ final class Stitcher implements AutoCloseable {
 
   private void lead() {
     Unit.Anchor anchor = unit.anchors().get(form.ask.anchor());
-    Rows places = evaluator.rows(anchor.places());
-    int[] possible = depths(List.of(anchor.places()));
+    int placesOp = blur == null ? anchor.places() : blur.possible().getFirst();
+    Rows places = evaluator.rows(placesOp);
+    int[] possible = depths(List.of(placesOp));
     int[] sure = depths(anchor.sure() == Unit.NONE ? List.of() : List.of(anchor.sure()));
     int first = presenceGoals;
     int all = unit.goals().size();
     for (int lane = 0, row = 0; lane < lanes; lane++) {
       verdicts.bound(
           candidate(lane), sure[lane] > 0 ? all : first, possible[lane] > 0 ? all : first);
-      row = setFocus(lane, places, row, 0);
-      verdicts.moveOn(candidate(lane), Proof.LEAD, Verdicts.Turn.SUMMARY);
+      int from = row;
+      row = setFocus(lane, places, from);
+      if (verdicts.isWorthASample(row - from)) {
+        long end = Keys.time(places.starts[from + (row - from) / SAMPLE_SHARE]);
+        takeSample(candidate(lane), Proof.LEAD, Weeks.weekOf(Times.EARLIEST), Weeks.weekOf(end));
+      } else {
+        verdicts.moveOn(candidate(lane), Proof.LEAD, Verdicts.Turn.SUMMARY);
+      }
     }
+  }
+
+  private void takeSample(int candidate, Proof proof, int firstWeek, int lastWeek) {
+    verdicts.setOwnWeeks(candidate, IntArrayList.from(firstWeek, lastWeek));
+    verdicts.moveOn(candidate, proof, Verdicts.Turn.SAMPLE);
   }
 
   private void judgeBlurred(Blur blurred) {
@@ -194,7 +240,7 @@ final class Stitcher implements AutoCloseable {
     for (int lane = 0, row = 0; lane < lanes; lane++) {
       verdicts.bound(candidate(lane), first + sure[lane], first + possible[lane]);
       if (unit.closing() != Unit.NONE && sure[lane] < possible[lane]) {
-        row = setFocus(lane, ends, row, (1L << form.cellShift) - 1);
+        row = setFocus(lane, ends, row);
       }
       verdicts.moveOn(candidate(lane), Proof.COARSE, Verdicts.Turn.FINER);
     }
@@ -211,12 +257,12 @@ final class Stitcher implements AutoCloseable {
     if (!unit.outputs().isEmpty()) {
       takeOutputs();
     }
-    Proof proof =
-        inquiry.turn == Verdicts.Turn.FINER
-            ? Proof.FINER
-            : form.stretches == null ? Proof.EXACT : Proof.COARSE;
+    Proof proof = form.stretches == null ? Proof.EXACT : Proof.COARSE;
     for (int lane = 0; lane < lanes; lane++) {
-      if (inDoubt.get(lane)) {
+      if (form.ask.kind() == Ask.Kind.SAMPLE) {
+        verdicts.bound(candidate(lane), first + depths[lane], unit.goals().size());
+        verdicts.moveOn(candidate(lane), proof, Verdicts.Turn.WHOLE);
+      } else if (inDoubt.get(lane)) {
         verdicts.bound(
             candidate(lane), first + Math.min(depths[lane], monotone), unit.goals().size());
         verdicts.moveOn(candidate(lane), proof, Verdicts.Turn.FINER);
@@ -255,7 +301,8 @@ final class Stitcher implements AutoCloseable {
   }
 
   /** Makes the weeks of the lane's rows its focus, and returns the row after them. */
-  private int setFocus(int lane, Rows rows, int from, long cellMask) {
+  private int setFocus(int lane, Rows rows, int from) {
+    long cellMask = (1L << form.cellShift) - 1;
     int row = from;
     while (Keys.lane(rows.starts[row]) < lane) {
       row++;

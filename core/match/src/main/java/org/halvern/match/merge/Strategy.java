@@ -20,8 +20,11 @@ import org.halvern.match.wire.Trial;
  *
  * @param checks whether witnesses are checked
  * @param lead the anchor that is asked for first, or {@link Unit#NONE}
+ * @param sampleFrom with so many places to match, a patient sends a sample before the summary
  */
-public record Strategy(boolean checks, int lead, Ask.Kind summary) {
+public record Strategy(boolean checks, int lead, Ask.Kind summary, int sampleFrom) {
+  private static final int SAMPLE_FROM = 512;
+
   public static final Strategy DIRECT = new Strategy(false, Unit.NONE, Ask.Kind.EXACT);
 
   // Prices, in about nanoseconds of CPU. Each byte counts for 15, which is more than it takes to
@@ -61,6 +64,10 @@ public record Strategy(boolean checks, int lead, Ask.Kind summary) {
 
   private record Priced(Strategy strategy, double price) {}
 
+  public Strategy(boolean checks, int lead, Ask.Kind summary) {
+    this(checks, lead, summary, SAMPLE_FROM);
+  }
+
   /** Takes the way that is expected to cost least. */
   public static Strategy cheapest(PreparedPlan plan, int unit, Sizes sizes) {
     Trial trial = sizes.trial();
@@ -75,7 +82,7 @@ public record Strategy(boolean checks, int lead, Ask.Kind summary) {
     double reading = asking + READING * trial.read();
     Map<Ask.Kind, Double> summaries = new EnumMap<>(Ask.Kind.class);
     summaries.put(Ask.Kind.EXACT, EXACT * trial.sent());
-    if (canBlur(plan, unit, sizes.sites())) {
+    if (canBlur(plan, unit)) {
       summaries.put(Ask.Kind.COARSE, BLURRED * trial.sent());
     }
     if (plan.unit(unit).locality() != null) {
@@ -103,7 +110,11 @@ public record Strategy(boolean checks, int lead, Ask.Kind summary) {
             double share =
                 step.single() ? own * sizes.patients() / sizes.fragments() : Math.sqrt(own);
             double runs = lead.runs() * (step.single() ? 1 : sizes.fragments() / sizes.patients());
-            double leading = round + asking + READING * lead.read() + EXACT * lead.sent();
+            double leading =
+                round
+                    + asking
+                    + READING * lead.read()
+                    + (step.cellShift() > 0 ? BLURRED : EXACT) * lead.sent();
             double rest = Math.sqrt(share) * reading + FOCUS_RUN * runs + share * sending;
             ways.add(
                 new Priced(
@@ -119,21 +130,23 @@ public record Strategy(boolean checks, int lead, Ask.Kind summary) {
     Unit unit = plan.unit(number);
     List<Ask.Kind> kinds = new ArrayList<>(List.of(Ask.Kind.EXACT));
     kinds.addAll(Collections.nCopies(unit.locality() == null ? 0 : 2, Ask.Kind.STRETCHES));
-    kinds.addAll(
-        Collections.nCopies(canBlur(plan, number, sizes.sites()) ? 4 : 0, Ask.Kind.COARSE));
+    kinds.addAll(Collections.nCopies(canBlur(plan, number) ? 4 : 0, Ask.Kind.COARSE));
     kinds.addAll(Collections.nCopies(unit.horizon() == Unit.NONE ? 0 : 2, Ask.Kind.EARLY));
     int lead =
         unit.anchors().isEmpty() || random.nextInt(3) == 0
             ? Unit.NONE
             : random.nextInt(unit.anchors().size());
-    return new Strategy(random.nextInt(4) > 0, lead, kinds.get(random.nextInt(kinds.size())));
+    return new Strategy(
+        random.nextInt(4) > 0,
+        lead,
+        kinds.get(random.nextInt(kinds.size())),
+        random.nextBoolean() ? SAMPLE_FROM : 1 + random.nextInt(2));
   }
 
-  public static boolean canBlur(PreparedPlan plan, int unit, int sites) {
+  public static boolean canBlur(PreparedPlan plan, int unit) {
     return plan.unit(unit).cellShift() > 0
-        && sites <= SummaryReader.MOST_BLURRED_SITES
         && plan.form(unit, new Ask(Ask.Kind.EXACT, Unit.NONE)).channels.size()
-            <= SummaryReader.MOST_BLURRED_CHANNELS / 2;
+            <= SummaryReader.MOST_BLURRED_CHANNELS;
   }
 
   Ask summaryAsk() {

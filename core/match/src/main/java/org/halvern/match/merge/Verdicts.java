@@ -4,7 +4,10 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.halvern.match.plan.Unit;
 import org.halvern.match.wire.Ask;
 import org.halvern.match.wire.Bits;
@@ -24,13 +27,20 @@ final class Verdicts {
     LEAD,
     SUMMARY,
     FINER,
+    /** A dense patient is likely to match in a few weeks, and so sends those first. */
+    SAMPLE,
+    /** The sample held no match. */
+    WHOLE,
     DONE
   }
 
   final Unit unit;
   final List<Bounds> goals = new ArrayList<>();
   final Fragments fragments;
-  final Turn[] turns;
+  private final int count;
+  private Map<Turn, IntArrayList> waiting = new EnumMap<>(Turn.class);
+  private final long[] wasInDoubt;
+  private int sampleFrom;
   final long[] settled = new long[Proof.values().length];
 
   /** Each candidate meets at least so many goals, and at most so many. See {@link #publish}. */
@@ -52,7 +62,9 @@ final class Verdicts {
   /** As requests give them. */
   private final Notes focuses;
 
-  private final Notes interleavedWeeks;
+  /** Those where stretches met, or those of a sample. */
+  private final Notes ownWeeks;
+
   private final ByteSink weeks = new ByteSink();
 
   /** Each source and its record, of those whose stretches met. */
@@ -78,22 +90,23 @@ final class Verdicts {
       }
     }
     fragments = new Fragments(unit, candidates, presence);
-    turns = new Turn[fragments.patients.length];
-    sites = new int[turns.length];
-    focuses = new Notes(turns.length);
-    interleavedWeeks = new Notes(turns.length);
-    pieces = new Notes(turns.length);
-    outputs = new Notes(turns.length);
-    least = new int[turns.length];
-    most = new int[turns.length];
+    count = fragments.patients.length;
+    wasInDoubt = Bits.none(count);
+    sites = new int[count];
+    focuses = new Notes(count);
+    ownWeeks = new Notes(count);
+    pieces = new Notes(count);
+    outputs = new Notes(count);
+    least = new int[count];
+    most = new int[count];
     for (Bounds goal : goals) {
-      for (int candidate = 0; candidate < turns.length; candidate++) {
+      for (int candidate = 0; candidate < count; candidate++) {
         most[candidate] += 1 - Bits.get(goal.out(), fragments.patients[candidate]);
       }
     }
-    if (turns.length > 0) {
+    if (count > 0) {
       takeHomeMatches(number, presence);
-      publish();
+      publish(IntStream.range(0, count).toArray());
     }
   }
 
@@ -101,8 +114,8 @@ final class Verdicts {
   private void takeHomeMatches(int number, Presence presence) {
     int helping = fragments.bits(unit.helping());
     int undoing = fragments.bits(unit.undoing());
-    int[] helpers = new int[turns.length];
-    int[] undoers = new int[turns.length];
+    int[] helpers = new int[count];
+    int[] undoers = new int[count];
     int[] held = fragments.held.buffer;
     int[] candidates = fragments.candidates.buffer;
     int[] ranks = fragments.ranks.buffer;
@@ -113,8 +126,8 @@ final class Verdicts {
     }
     int monotone = presenceGoals + unit.monotoneGoals();
     // For each candidate, how many sites that could add to a match have said what they found.
-    int[] reports = new int[turns.length];
-    int[] deepest = new int[turns.length];
+    int[] reports = new int[count];
+    int[] deepest = new int[count];
     for (int source = 0; source < fragments.sourceEnds.length; source++) {
       Source.Home home = presence.sources.get(source).homes.get(number);
       long[][] matched = new long[home.matched().size()][];
@@ -138,7 +151,7 @@ final class Verdicts {
         takeWitnesses(home.witnesses().open(presence.section), source, presence);
       }
     }
-    for (int candidate = 0; candidate < turns.length; candidate++) {
+    for (int candidate = 0; candidate < count; candidate++) {
       boolean isKnown = helpers[candidate] < 2 && reports[candidate] == helpers[candidate];
       bound(
           candidate,
@@ -152,7 +165,7 @@ final class Verdicts {
   }
 
   private void takeWitnesses(ByteSource in, int source, Presence presence) {
-    witnesses = witnesses.length == 0 ? new int[3 * turns.length] : witnesses;
+    witnesses = witnesses.length == 0 ? new int[3 * count] : witnesses;
     IntArrayList ranks = new IntArrayList();
     IntArrayList cells = new IntArrayList();
     Sets.read(in, presence.countAt(source), ranks);
@@ -176,13 +189,13 @@ final class Verdicts {
     most[candidate] = Math.min(most[candidate], atMost);
   }
 
-  /** Brings {@link #goals} up to date with what has been recorded. */
-  void publish() {
+  /** Brings {@link #goals} up to date with what has been recorded of some candidates. */
+  void publish(int[] candidates) {
     int[] patients = fragments.patients;
     for (int goal = presenceGoals; goal < goals.size(); goal++) {
       long[] in = goals.get(goal).in();
       long[] out = goals.get(goal).out();
-      for (int candidate = 0; candidate < patients.length; candidate++) {
+      for (int candidate : candidates) {
         int patient = patients[candidate];
         in[patient >>> 6] |= (long) ((goal - least[candidate]) >>> 31) << patient;
         out[patient >>> 6] |= (long) ((most[candidate] - goal - 1) >>> 31) << patient;
@@ -196,28 +209,80 @@ final class Verdicts {
         least[candidate] < most[candidate]
             || (hasOutputs && most[candidate] == goals.size() && !outputs.has(candidate));
     checkState(!isOpen || next != Turn.DONE, "an exact summary left a patient undecided");
-    turns[candidate] = isOpen ? next : Turn.DONE;
-    settled[proof.place()] += !isOpen && sites[candidate] > 1 ? 1 : 0;
+    if (isOpen) {
+      waitingFor(next).add(candidate);
+      if (next == Turn.FINER || next == Turn.WHOLE) {
+        Bits.set(wasInDoubt, candidate);
+      }
+    } else {
+      settled[(Bits.has(wasInDoubt, candidate) ? Proof.FINER : proof).place()] +=
+          sites[candidate] > 1 ? 1 : 0;
+    }
   }
 
-  /** Gives those who have had only the first round their second. */
-  void follow(Strategy strategy) {
-    IntArrayList focus = new IntArrayList();
-    for (int candidate = 0; candidate < turns.length; candidate++) {
-      if (turns[candidate] != Turn.FIRST) {
-        continue;
-      }
-      Turn turn = strategy.lead() == Unit.NONE ? Turn.SUMMARY : Turn.LEAD;
-      if (strategy.checks() && witnessSource(candidate) >= 0) {
-        turn = Turn.CHECK;
-        focus.elementsCount = 0;
-        focus.add(
-            Math.floorDiv(witnesses[3 * candidate + 1], Weeks.CELLS_PER_WEEK),
-            Math.floorDiv(witnesses[3 * candidate + 2], Weeks.CELLS_PER_WEEK));
-        setFocus(candidate, focus);
-      }
-      turns[candidate] = turn;
+  private IntArrayList waitingFor(Turn turn) {
+    IntArrayList candidates = waiting.get(turn);
+    if (candidates == null) {
+      candidates = new IntArrayList();
+      waiting.put(turn, candidates);
     }
+    return candidates;
+  }
+
+  /** Ends the rounds of all but these patients. */
+  void keepOnly(long[] patients) {
+    for (IntArrayList candidates : waiting.values()) {
+      int kept = 0;
+      for (int at = 0; at < candidates.size(); at++) {
+        candidates.buffer[kept] = candidates.buffer[at];
+        kept += Bits.get(patients, fragments.patients[candidates.buffer[at]]);
+      }
+      candidates.elementsCount = kept;
+    }
+  }
+
+  /** Adds how many candidates await a strategy, and how many fragments they have. */
+  void countOpen(long[] sums) {
+    IntArrayList open = waitingFor(Turn.FIRST);
+    sums[0] += open.size();
+    for (int at = 0; at < open.size(); at++) {
+      sums[1] += sites[open.buffer[at]];
+    }
+  }
+
+  /** Who is to be asked what in the next round. They then wait for nothing. */
+  Map<Turn, IntArrayList> takeTurns(Strategy strategy) {
+    sampleFrom = strategy.sampleFrom();
+    IntArrayList first = waitingFor(Turn.FIRST);
+    IntArrayList checked = waitingFor(Turn.CHECK);
+    IntArrayList others = waitingFor(strategy.lead() == Unit.NONE ? Turn.SUMMARY : Turn.LEAD);
+    IntArrayList focus = IntArrayList.from(0, 0);
+    for (int at = 0; at < first.size(); at++) {
+      int candidate = first.buffer[at];
+      if (strategy.checks() && witnessSource(candidate) >= 0) {
+        focus.buffer[0] = witnessWeek(candidate, 1);
+        focus.buffer[1] = witnessWeek(candidate, 2);
+        setFocus(candidate, focus);
+        checked.add(candidate);
+      } else {
+        others.add(candidate);
+      }
+    }
+    Map<Turn, IntArrayList> turns = waiting;
+    waiting = new EnumMap<>(Turn.class);
+    turns.remove(Turn.FIRST);
+    turns.values().removeIf(IntArrayList::isEmpty);
+    fragments.keepOnly(turns.values());
+    return turns;
+  }
+
+  boolean isWorthASample(int places) {
+    return places >= sampleFrom && !hasOutputs;
+  }
+
+  /** Of its first cell for an edge of 1, and of its last for 2. */
+  int witnessWeek(int candidate, int edge) {
+    return Math.floorDiv(witnesses[3 * candidate + edge], Weeks.CELLS_PER_WEEK);
   }
 
   /** Or -1. */
@@ -234,17 +299,17 @@ final class Verdicts {
     focuses.put(candidate, weeks.slice());
   }
 
-  void setInterleaved(int candidate, IntArrayList runs) {
+  void setOwnWeeks(int candidate, IntArrayList runs) {
     Weeks.writeWeeks(runs, weeks.clear());
-    interleavedWeeks.put(candidate, weeks.slice());
+    ownWeeks.put(candidate, weeks.slice());
   }
 
   void writeWeeks(int candidate, Ask ask, ByteSink out) {
     if (ask.hasFocus()) {
       out.write(focuses.has(candidate) ? focuses.get(candidate) : Weeks.NO_RUNS);
     }
-    if (ask.kind() == Ask.Kind.INTERLEAVED) {
-      out.write(interleavedWeeks.get(candidate));
+    if (ask.hasOwnWeeks()) {
+      out.write(ownWeeks.get(candidate));
     }
   }
 

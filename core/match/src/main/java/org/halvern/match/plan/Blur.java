@@ -1,38 +1,87 @@
 package org.halvern.match.plan;
 
+import static org.halvern.model.Times.FOREVER;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.halvern.model.query.Guard;
+import org.halvern.model.query.Range;
 
 /**
- * A unit's goals for times that are blurred to cells. Such times keep their order, but a distance
- * is good only to a cell. So a <em>sure</em> match must hold with every window a cell narrower, and
+ * Operators for times that are blurred to cells. Such times keep their order, but a distance is
+ * good only to a cell. So a <em>sure</em> match must hold with every window a cell narrower, and
  * every negated one a cell wider; a <em>possible</em> match the other way round.
  */
 public final class Blur {
+  /** With windows of fewer cells than this, too many verdicts would hang on an edge. */
+  private static final int CELLS_PER_WINDOW_SHIFT = 5;
+
+  private static final int SMALLEST_CELL_SHIFT = 14;
+  private static final int LARGEST_CELL_SHIFT = 18;
+  private static final int SURE_SHARE_SHIFT = 4;
+
   private final List<Op> ops;
-  private final long cell;
+
+  /** More than blurring can change a distance by. */
+  private final long slack;
+
   private final Map<Integer, Integer> bounds = new HashMap<>();
   private final Program program;
   private final List<Integer> sure;
   private final List<Integer> possible;
 
-  public Blur(Program exact, Unit unit) {
+  public Blur(Program exact, List<Integer> roots, int cellShift) {
     ops = new ArrayList<>(exact.ops());
-    cell = 1L << unit.cellShift();
-    sure = unit.roots().stream().map(root -> bound(root, false)).toList();
-    possible = unit.roots().stream().map(root -> bound(root, true)).toList();
+    slack = (1L << cellShift) + sureSeconds(cellShift);
+    sure = roots.stream().map(root -> bound(root, false)).toList();
+    possible = roots.stream().map(root -> bound(root, true)).toList();
     program = new Program(exact.selectors(), exact.leaves(), exact.uses(), List.copyOf(ops));
+  }
+
+  /**
+   * The size of the cells that a chain's times can be blurred to, as a power of 2, or 0. A window
+   * may end next to its step, since blurring keeps order. Every other edge must be far.
+   */
+  static int cellShift(Chain chain) {
+    List<Range> windows = new ArrayList<>(List.of(new Range(0, chain.maxSeconds())));
+    for (Chain.Step step : chain.steps()) {
+      windows.add(step.gap());
+      for (Guard guard : step.guards()) {
+        if (guard instanceof Guard.Around around) {
+          windows.add(around.offsets());
+        } else if (!(guard instanceof Guard.Between)) {
+          return 0;
+        }
+      }
+    }
+    long nearest = FOREVER;
+    for (Range window : windows) {
+      boolean openedByOrder = window.min() == 0 || window.min() == 1;
+      boolean closedByOrder = window.max() == 0 || window.max() == -1;
+      nearest = Math.min(nearest, openedByOrder ? FOREVER : Math.abs(window.min()));
+      nearest = Math.min(nearest, closedByOrder ? FOREVER : Math.abs(window.max()));
+      nearest =
+          Math.min(nearest, openedByOrder && closedByOrder ? FOREVER : window.max() - window.min());
+    }
+    int shift =
+        Long.SIZE - 1 - Long.numberOfLeadingZeros(Math.max(1, nearest)) - CELLS_PER_WINDOW_SHIFT;
+    return chain.isSimple() && shift >= SMALLEST_CELL_SHIFT
+        ? Math.min(shift, LARGEST_CELL_SHIFT)
+        : 0;
+  }
+
+  /** A blurred time is in its cell, and at most this long after the true one. */
+  public static long sureSeconds(int cellShift) {
+    return 1L << (cellShift - SURE_SHARE_SHIFT);
   }
 
   public Program program() {
     return program;
   }
 
-  /**
-   * For each of {@link Unit#roots}, rows that are all true; likewise rows that include all true.
-   */
+  /** For each root, rows that are all true; likewise rows that include all true. */
   public List<Integer> sure() {
     return sure;
   }
@@ -67,7 +116,7 @@ public final class Blur {
       case Op.Plus(int time, long seconds) ->
           new Op.Plus(
               bound(time, upper),
-              Math.abs(seconds) == 1 ? seconds : seconds + (upper ? cell : -cell));
+              Math.abs(seconds) == 1 ? seconds : seconds + (upper ? slack : -slack));
       case Op.Extreme extreme ->
           new Op.Extreme(
               extreme.greatest(), extreme.of().stream().map(time -> bound(time, upper)).toList());

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.halvern.model.Timelines;
+import org.halvern.model.Times;
 import org.halvern.model.query.Guard;
 import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Range;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The ways in which a chain can be decided, or narrowed down, before all of it is summarized. */
 final class Shortcuts {
+  private static final int CELL_SHIFT_WITHIN_A_WEEK = 16;
+
   private final ProgramBuilder ops;
   private final boolean byDay;
   private final Lowering home;
@@ -39,13 +42,16 @@ final class Shortcuts {
       boolean single = step.operand() instanceof Pattern.Edge;
       int bare = merged.ends(step.operand());
       int guarded = merged.ends(step.pattern());
-      anchors.add(new Unit.Anchor(window, bare, Unit.NONE, single));
+      anchors.add(
+          new Unit.Anchor(
+              window, bare, Unit.NONE, single, cellShift(chain, List.of(step.with(List.of())))));
       if (guarded != bare) {
-        anchors.add(new Unit.Anchor(window, guarded, Unit.NONE, single));
+        anchors.add(
+            new Unit.Anchor(window, guarded, Unit.NONE, single, cellShift(chain, List.of(step))));
       }
       int sure = mayConfirm ? stitched(chain, number, guarded) : Unit.NONE;
       if (sure != Unit.NONE) {
-        anchors.add(new Unit.Anchor(window, guarded, sure, single));
+        anchors.add(new Unit.Anchor(window, guarded, sure, single, 0));
       }
     }
     return List.copyOf(anchors);
@@ -61,14 +67,29 @@ final class Shortcuts {
     List<Chain.Step> steps = new ArrayList<>();
     for (int number : kept) {
       int before = kept.get(Math.max(0, steps.size() - 1));
-      steps.add(
-          new Chain.Step(chain.offset(before, number), chain.step(number).operand(), List.of()));
+      Range gap = chain.offset(before, number);
+      // The few seconds that the steps between need rule out little, and would forbid blurring.
+      long min =
+          gap.min() <= number - before && gap.max() > Times.SECONDS_PER_DAY
+              ? Math.min(1, gap.min())
+              : gap.min();
+      steps.add(new Chain.Step(new Range(min, gap.max()), chain.step(number).operand(), List.of()));
     }
     return new Unit.Anchor(
         anchorSteps.indexOf(kept.getLast()),
         new Lowering(ops, byDay, reductions).ends(Chain.sequenceOf(steps)),
         Unit.NONE,
-        false);
+        false,
+        cellShift(chain, steps));
+  }
+
+  /** Cells that are large beside the chain's own windows would widen its focus. */
+  private static int cellShift(Chain chain, List<Chain.Step> leading) {
+    List<Chain.Step> steps = new ArrayList<>(leading);
+    steps.set(0, new Chain.Step(Range.AT, steps.getFirst().operand(), steps.getFirst().guards()));
+    return Math.min(
+        Blur.cellShift(new Chain(steps, FOREVER)),
+        Math.max(CELL_SHIFT_WITHIN_A_WEEK, Blur.cellShift(chain)));
   }
 
   /**

@@ -1,7 +1,5 @@
 package org.halvern.match.plan;
 
-import static org.halvern.model.Times.FOREVER;
-
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -14,10 +12,8 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.halvern.model.AsWritten;
-import org.halvern.model.query.Guard;
 import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Patterns;
-import org.halvern.model.query.Range;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Selectors;
 import org.jspecify.annotations.Nullable;
@@ -36,12 +32,6 @@ final class UnitPlanner {
           AsWritten.PERIOD);
 
   private static final int MOST_ANCHORS = 3;
-
-  /** With windows of fewer cells than this, too many verdicts would hang on an edge. */
-  private static final int CELLS_PER_WINDOW_SHIFT = 5;
-
-  private static final int SMALLEST_CELL_SHIFT = 14;
-  private static final int LARGEST_CELL_SHIFT = 18;
 
   private final ProgramBuilder ops;
   private final boolean byDay;
@@ -97,7 +87,7 @@ final class UnitPlanner {
             .filter(a -> anchors.get(a).window() == last)
             .findFirst()
             .orElse(Unit.NONE);
-    int cellShift = open.stream().mapToInt(UnitPlanner::cellShift).min().orElseThrow();
+    int cellShift = open.stream().mapToInt(Blur::cellShift).min().orElseThrow();
     return unit(
         goals,
         List.of(),
@@ -235,37 +225,6 @@ final class UnitPlanner {
 
   private List<Integer> rarestFirst(BitSet selectors) {
     return selectors.stream().boxed().sorted(Comparator.comparingDouble(this::density)).toList();
-  }
-
-  /**
-   * A window may end next to its step, since blurring keeps order. Every other edge must be far.
-   */
-  private static int cellShift(Chain chain) {
-    List<Range> windows = new ArrayList<>(List.of(new Range(0, chain.maxSeconds())));
-    for (Chain.Step step : chain.steps()) {
-      windows.add(step.gap());
-      for (Guard guard : step.guards()) {
-        if (guard instanceof Guard.Around around) {
-          windows.add(around.offsets());
-        } else if (!(guard instanceof Guard.Between)) {
-          return 0;
-        }
-      }
-    }
-    long nearest = FOREVER;
-    for (Range window : windows) {
-      boolean openedByOrder = window.min() == 0 || window.min() == 1;
-      boolean closedByOrder = window.max() == 0 || window.max() == -1;
-      nearest = Math.min(nearest, openedByOrder ? FOREVER : Math.abs(window.min()));
-      nearest = Math.min(nearest, closedByOrder ? FOREVER : Math.abs(window.max()));
-      nearest =
-          Math.min(nearest, openedByOrder && closedByOrder ? FOREVER : window.max() - window.min());
-    }
-    int shift =
-        Long.SIZE - 1 - Long.numberOfLeadingZeros(Math.max(1, nearest)) - CELLS_PER_WINDOW_SHIFT;
-    return chain.isSimple() && shift >= SMALLEST_CELL_SHIFT
-        ? Math.min(shift, LARGEST_CELL_SHIFT)
-        : 0;
   }
 
   private Unit unit(

@@ -10,13 +10,13 @@ import org.halvern.model.query.Range;
  *     out
  * @param early the same, less what only a match later than the site's own earliest could read
  * @param local the same, if the site also reports its stretches: see {@link Unit.Locality}
- * @param margin the offsets, from the weeks where stretches met, at which the rest is then needed
+ * @param margin the offsets from its own step at which it is read
  * @param windows by {@link Unit.Anchor#window}: the offsets from the anchor that a match can read
  */
 public record Use(
     int filtered, int early, int local, Range margin, Thinning thinning, List<Range> windows) {
   /** Of rows that stretches do nothing to lessen. */
   static Use of(int rows, Thinning thinning, List<Range> windows) {
-    return new Use(rows, rows, rows, Range.AT, thinning, windows);
+    return new Use(rows, rows, rows, Range.ALWAYS, thinning, windows);
   }
 }

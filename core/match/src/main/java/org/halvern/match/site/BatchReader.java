@@ -3,7 +3,7 @@ package org.halvern.match.site;
 import com.carrotsearch.hppc.IntObjectHashMap;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.Arrays;
-import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.halvern.match.eval.Evaluator;
 import org.halvern.match.eval.Rows;
@@ -16,6 +16,7 @@ import org.halvern.match.plan.Thinning;
 import org.halvern.match.wire.Entries;
 import org.halvern.model.Keys;
 import org.halvern.model.Timelines;
+import org.halvern.model.query.Range;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a site's patients in batches that fit the processor's cache, for an evaluator. */
@@ -30,8 +31,8 @@ final class BatchReader implements Evaluator.Inputs, AutoCloseable {
   final Scratch scratch = Scratch.borrow();
   final Evaluator evaluator;
 
-  /** Drops what has no bearing on the batch at hand, given a leaf's number and rows. */
-  BiFunction<Integer, Rows, Rows> confinement = (_, rows) -> rows;
+  /** For a leaf, the spans outside which it has no bearing on the batch at hand, or null. */
+  IntFunction<@Nullable Rows> confinement = _ -> null;
 
   /** The selectors of which {@link Timelines.Extent#SOME} instants will do. */
   IntPredicate skimmed = _ -> false;
@@ -55,7 +56,7 @@ final class BatchReader implements Evaluator.Inputs, AutoCloseable {
       patients = Arrays.copyOfRange(ordinals, from, to);
       keysRead = 0;
       leaves.clear();
-      if (keys.buffer.length > Scratch.SHARE_LONGS) {
+      if (keys.buffer.length > Scratch.BATCH_LONGS) {
         keys.release();
       }
       evaluator.start(this);
@@ -73,8 +74,10 @@ final class BatchReader implements Evaluator.Inputs, AutoCloseable {
   public Rows read(Op.Select select, @Nullable Rows among) {
     Rows rows = leaves.get(select.leaf());
     if (rows == null) {
-      rows =
-          confinement.apply(select.leaf(), read(selections.program.leafOf(select), lanesOf(among)));
+      Leaf leaf = selections.program.leafOf(select);
+      Rows spans = confinement.apply(select.leaf());
+      rows = read(leaf, batch(among, leaf.extent() == Timelines.Extent.ALL ? spans : null));
+      rows = spans == null ? rows : Sweeps.near(rows, spans, Range.AT, scratch);
       if (rows.size < Scratch.LARGE || patients.length > 1) {
         leaves.put(select.leaf(), rows);
       }
@@ -82,7 +85,7 @@ final class BatchReader implements Evaluator.Inputs, AutoCloseable {
     return rows;
   }
 
-  private Timelines.Batch lanesOf(@Nullable Rows among) {
+  private Timelines.Batch batch(@Nullable Rows among, @Nullable Rows spans) {
     int[] lanes = new int[patients.length + 1];
     int count = 0;
     if (among == null) {
@@ -99,7 +102,12 @@ final class BatchReader implements Evaluator.Inputs, AutoCloseable {
     for (int i = 0; i < count; i++) {
       ordinals[i] = patients[lanes[i]];
     }
-    return new Timelines.Batch(ordinals, lanes);
+    return new Timelines.Batch(
+        ordinals,
+        lanes,
+        spans == null
+            ? null
+            : new Timelines.Windows(spans.starts, spans.endsOrStarts(), spans.size));
   }
 
   private Rows read(Leaf leaf, Timelines.Batch batch) {

@@ -3,11 +3,14 @@ package org.halvern.match.site;
 import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.IntArrayList;
+import com.google.common.math.IntMath;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 import org.halvern.match.eval.Rows;
 import org.halvern.match.eval.Scratch;
+import org.halvern.match.eval.SpanSweeps;
 import org.halvern.match.eval.Sweeps;
 import org.halvern.match.plan.Unit;
 import org.halvern.match.wire.Ask;
@@ -35,6 +38,7 @@ final class Summarizer {
   private static final int TASK_EVENTS = 1 << 17;
 
   private static final int PATIENT_COSTS_EVENTS = 16;
+  private static final int SECTION_BYTES = 16;
 
   private final Form form;
   private final Unit unit;
@@ -42,6 +46,8 @@ final class Summarizer {
   private final Scope scope;
   private final Sections questions;
   private final double eventsPerPatient;
+
+  /** A power of 2. */
   private final int taskPatients;
 
   /** Those asked about, in the order of storage, and where the weeks of each are written. */
@@ -85,7 +91,9 @@ final class Summarizer {
       }
     }
     eventsPerPatient = selections.eventsPerPatient(form.selectors.stream().boxed().toList());
-    taskPatients = (int) Math.ceil(TASK_EVENTS / (PATIENT_COSTS_EVENTS + eventsPerPatient));
+    taskPatients =
+        IntMath.ceilingPowerOfTwo(
+            (int) Math.ceil(TASK_EVENTS / (PATIENT_COSTS_EVENTS + eventsPerPatient)));
     records = new ByteSink[Math.ceilDiv(ordinals.length, taskPatients)];
     recordEnds = new int[ordinals.length];
   }
@@ -93,7 +101,7 @@ final class Summarizer {
   private void readQuestions(IntArrayList asked, IntArrayList positions) {
     IntArrayList ranks = new IntArrayList();
     IntArrayList skipped = new IntArrayList();
-    int lists = (form.ask.hasFocus() ? 1 : 0) + (form.ask.kind() == Ask.Kind.INTERLEAVED ? 1 : 0);
+    int lists = (form.ask.hasFocus() ? 1 : 0) + (form.ask.hasOwnWeeks() ? 1 : 0);
     for (int range = 0; range < scope.ranges; range++) {
       ByteSource in = questions.open(range);
       Sets.read(in, scope.count(range), ranks);
@@ -143,39 +151,46 @@ final class Summarizer {
     OutputWriter outputs = new OutputWriter(unit, reader.evaluator);
     for (int lane = 0; lane < depths.length; lane++) {
       int depth = depths[lane] & 0xff;
+      int start = out.startSized();
       if (!unit.outputs().isEmpty() && unit.presenceGoals() + depth == unit.goals().size()) {
         times.add(outputs.write(lane, out.writeUnsigned(depth)));
       } else if (depth > 0) {
         out.writeUnsigned(depth);
       }
-      recordEnds[from + lane] = out.size();
+      recordEnds[from + lane] = out.endSized(start);
     }
   }
 
   private void summarize(int from, int to, BatchReader reader, ByteSink out) {
+    boolean isFocused = form.ask.hasFocus() || form.ask.kind() == Ask.Kind.SAMPLE;
     WeekSpans focus = new WeekSpans();
     WeekSpans interleaved = new WeekSpans();
     ByteSource in = new ByteSource();
     for (int at = from; at < to && weeksAt.length > 0; at++) {
       in.open(questions.array(), weeksAt[at], questions.array().length);
-      if (form.ask.hasFocus() && !focus.read(at - from, in)) {
+      if (isFocused && !focus.read(at - from, in)) {
         focus.addAllTime(at - from);
       }
       if (form.ask.kind() == Ask.Kind.INTERLEAVED) {
         interleaved.read(at - from, in);
       }
     }
-    Rows weeks = form.ask.hasFocus() ? focus.rows() : null;
+    Rows weeks = isFocused ? focus.rows() : null;
     Rows met = form.ask.kind() == Ask.Kind.INTERLEAVED ? interleaved.rows() : null;
     long reach = met == null ? 0 : requireNonNull(unit.locality()).reach();
     Scratch scratch = reader.scratch;
+    Rows reached = met == null ? null : SpanSweeps.widened(met, new Range(-reach, reach), scratch);
     reader.confinement =
-        (leaf, rows) ->
-            near(
-                near(rows, met, new Range(-reach, reach), scratch),
-                weeks,
-                form.windowOf(leaf),
-                scratch);
+        leaf -> {
+          Range window = form.windowOf(leaf);
+          Rows focused =
+              weeks == null || window.equals(Range.ALWAYS)
+                  ? null
+                  : SpanSweeps.widened(weeks, window, scratch);
+          return focused == null
+              ? reached
+              : reached == null ? focused : SpanSweeps.shared(reached, focused, scratch);
+        };
     List<Rows> channels = new ArrayList<>();
     long longs = 0;
     for (Form.Channel channel : form.channels) {
@@ -193,8 +208,9 @@ final class Summarizer {
     Rows active = form.stretches == null ? Rows.NONE : reader.evaluator.rows(form.stretches.rows());
     SummaryWriter writer = new SummaryWriter(form, channels, active, reader.scratch);
     for (int at = from; at < to; at++) {
+      int start = out.startSized();
       writer.write(at - from, out);
-      recordEnds[at] = out.size();
+      recordEnds[at] = out.endSized(start);
     }
     times.add(writer.times());
     stretches.add(writer.stretches());
@@ -208,28 +224,42 @@ final class Summarizer {
 
   /** Once every task has run. */
   Slice answer() {
-    IntArrayList answered = new IntArrayList();
-    return Sections.write(
-        scope.ranges,
-        (out, range) -> {
-          int first = range == 0 ? 0 : rangeEnds[range - 1];
-          answered.elementsCount = 0;
-          for (int i = first; i < rangeEnds[range]; i++) {
-            if (recordEnds[places[i]] > recordStart(places[i])) {
-              answered.add(i - first);
-            }
-          }
-          Sets.write(answered.buffer, 0, answered.size(), rangeEnds[range] - first, out);
-          for (int i = 0; i < answered.size(); i++) {
-            int place = places[first + answered.buffer[i]];
-            out.writeSized(
-                records[place / taskPatients].slice(recordStart(place), recordEnds[place]));
-          }
-        });
+    int bytes = Stream.of(records).mapToInt(ByteSink::size).sum();
+    ByteSink all = new ByteSink(bytes + ordinals.length / 2 + SECTION_BYTES * scope.ranges);
+    ByteSink set = new ByteSink();
+    int[] answered = new int[ordinals.length + 1];
+    for (int range = 0, first = 0; range < scope.ranges; first = rangeEnds[range++]) {
+      int count = 0;
+      int size = 0;
+      for (int i = first; i < rangeEnds[range]; i++) {
+        int length = recordEnds[places[i]] - recordStart(places[i]);
+        answered[count] = i - first;
+        count += -length >>> 31;
+        size += length;
+      }
+      Sets.write(answered, 0, count, rangeEnds[range] - first, set.clear());
+      all.writeUnsigned(set.size() + size).write(set.slice());
+      copyRecords(first, rangeEnds[range], all);
+    }
+    return all.slice();
+  }
+
+  /** Neighbours in a range are often neighbours in storage, and are then copied at once. */
+  private void copyRecords(int first, int end, ByteSink out) {
+    for (int i = first; i < end; ) {
+      int from = places[i++];
+      int to = from + 1;
+      for (int limit = (from | (taskPatients - 1)) + 1;
+          to < limit && i < end && places[i] == to;
+          i++) {
+        to++;
+      }
+      out.write(records[from / taskPatients].slice(recordStart(from), recordEnds[to - 1]));
+    }
   }
 
   private int recordStart(int place) {
-    return place % taskPatients == 0 ? 0 : recordEnds[place - 1];
+    return (place & (taskPatients - 1)) == 0 ? 0 : recordEnds[place - 1];
   }
 
   long instants() {

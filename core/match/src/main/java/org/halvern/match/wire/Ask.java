@@ -24,6 +24,8 @@ public record Ask(Kind kind, int anchor) {
     INTERLEAVED,
     /** A summary of what a match can read that starts no later than the site's own earliest. */
     EARLY,
+    /** A summary of the matches whose steps all lie in some weeks. */
+    SAMPLE,
     /** A summary that decides. */
     EXACT
   }
@@ -31,5 +33,10 @@ public record Ask(Kind kind, int anchor) {
   /** Whether the request gives each patient a focus: runs of weeks, of which none means all. */
   public boolean hasFocus() {
     return kind == Kind.CHECK || (anchor != Unit.NONE && kind != Kind.LEAD);
+  }
+
+  /** Whether it then gives each the weeks where stretches met, or those of a sample. */
+  public boolean hasOwnWeeks() {
+    return kind == Kind.INTERLEAVED || kind == Kind.SAMPLE;
   }
 }

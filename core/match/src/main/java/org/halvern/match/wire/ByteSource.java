@@ -51,29 +51,48 @@ public final class ByteSource {
 
   /** The eight bytes from so far ahead, of which those past the end are any. */
   long wordAt(int ahead) {
-    int at = position + ahead;
-    checkArgument(at < end, "a message ends early");
-    if (at + Long.BYTES <= bytes.length) {
-      return (long) WORDS.get(bytes, at);
-    }
+    checkArgument(ahead < remaining(), "a message ends early");
+    return word(bytes, position + ahead);
+  }
+
+  /** For loops that keep their own position, and {@link #skip} to it when they end. */
+  byte[] array() {
+    return bytes;
+  }
+
+  static long word(byte[] bytes, int at) {
+    return at <= bytes.length - Long.BYTES ? (long) WORDS.get(bytes, at) : lastWord(bytes, at);
+  }
+
+  private static long lastWord(byte[] bytes, int at) {
+    checkArgument(at <= bytes.length, "a message ends early");
     return (long) WORDS.get(Arrays.copyOfRange(bytes, at, at + Long.BYTES), 0);
+  }
+
+  /** The bytes of the number that starts a word, or 9 if it goes on. */
+  static int lengthAt(long word) {
+    return (Long.numberOfTrailingZeros(~word & CONTINUATION_BITS) >>> 3) + 1;
+  }
+
+  /** That number, or as much of it as the word holds. */
+  static long numberAt(long word) {
+    long stops = ~word & CONTINUATION_BITS;
+    return Long.compress(word & (stops ^ (stops - 1)), ~CONTINUATION_BITS);
   }
 
   /** Lengths vary at random, so a word is decoded at once: a loop's exit would be mispredicted. */
   public long readUnsigned() {
     long word = wordAt(0);
-    long stops = ~word & CONTINUATION_BITS;
-    if (stops != 0) {
-      position += (Long.numberOfTrailingZeros(stops) >>> 3) + 1;
-      return Long.compress(word & (stops ^ (stops - 1)), ~CONTINUATION_BITS);
+    int length = lengthAt(word);
+    if (length <= Long.BYTES) {
+      position += length;
+      return numberAt(word);
     }
     position += Long.BYTES;
     long top = wordAt(0);
     boolean hasTenth = (top & 0x80) != 0;
     position += hasTenth ? 2 : 1;
-    return Long.compress(word, ~CONTINUATION_BITS)
-        | ((top & 0x7f) << 56)
-        | (hasTenth ? Long.MIN_VALUE : 0);
+    return numberAt(word) | ((top & 0x7f) << 56) | (hasTenth ? Long.MIN_VALUE : 0);
   }
 
   /** How many numbers are left, if nothing else is. */

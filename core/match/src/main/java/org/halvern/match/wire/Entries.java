@@ -1,6 +1,5 @@
 package org.halvern.match.wire;
 
-import com.carrotsearch.hppc.LongArrayList;
 import java.util.Arrays;
 import org.halvern.match.eval.Rows;
 import org.halvern.match.eval.Scratch;
@@ -11,10 +10,11 @@ import org.halvern.model.Keys;
 public final class Entries {
   public static final int MOST_LANES = 1 << 10;
   static final int CHANNEL_BITS = Integer.numberOfTrailingZeros(Unit.MOST_CHANNELS);
+  static final long SECOND = 1L << CHANNEL_BITS;
   private static final int TIME_BITS = 39;
 
   /** Makes every time of an event positive. */
-  static final long TIME_BIAS = 1L << 36;
+  private static final long TIME_BIAS = 1L << 36;
 
   private Entries() {}
 
@@ -37,21 +37,23 @@ public final class Entries {
   /**
    * Each channel's instants. Within a channel the entries are in order, and repeats are neighbours.
    */
-  static Rows[] split(LongArrayList entries, int channels, Scratch scratch) {
-    int[] sizes = new int[channels];
-    long[] all = entries.buffer;
-    for (int i = 0; i < entries.size(); i++) {
-      sizes[channel(all[i])]++;
+  static Rows[] split(Rows entries, int channels, Scratch scratch) {
+    int[] sizes = new int[Integer.highestOneBit(Math.max(1, 2 * channels - 1))];
+    int mask = sizes.length - 1;
+    long[] all = entries.starts;
+    for (int i = 0; i < entries.size; i++) {
+      sizes[(int) all[i] & mask]++;
     }
-    long[][] keys = new long[channels][];
+    long[][] keys = new long[sizes.length][];
     Arrays.setAll(keys, channel -> scratch.longs(sizes[channel]));
     Arrays.fill(sizes, 0);
-    long previous = -1;
-    for (int i = 0; i < entries.size(); i++) {
+    long previous = Keys.SENTINEL;
+    for (int i = 0; i < entries.size; i++) {
       long entry = all[i];
-      int channel = channel(entry);
-      keys[channel][sizes[channel]] = Keys.of(lane(entry), time(entry));
-      sizes[channel] += entry == previous ? 0 : 1;
+      int channel = (int) entry & mask;
+      int size = sizes[channel];
+      keys[channel][size] = Keys.of(lane(entry), time(entry));
+      sizes[channel] = size + (int) (-(entry ^ previous) >>> 63);
       previous = entry;
     }
     Rows[] rows = new Rows[channels];

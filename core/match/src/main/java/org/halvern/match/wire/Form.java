@@ -3,12 +3,15 @@ package org.halvern.match.wire;
 import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.IntIntHashMap;
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.halvern.match.plan.Blur;
 import org.halvern.match.plan.Leaf;
 import org.halvern.match.plan.Op;
 import org.halvern.match.plan.Program;
@@ -65,12 +68,18 @@ public final class Form {
   /** A site that holds none of these for a patient has nothing to say. */
   public final BitSet selectors = new BitSet();
 
+  private final Supplier<Blur> blur;
   private final IntIntHashMap channelsByUse = new IntIntHashMap();
   private final Map<Integer, Range> windowsByLeaf = new HashMap<>();
 
   Form(Program program, Unit unit, Ask ask) {
     this.ask = ask;
-    cellShift = ask.kind() == Ask.Kind.COARSE ? unit.cellShift() : 0;
+    cellShift =
+        switch (ask.kind()) {
+          case COARSE -> unit.cellShift();
+          case LEAD -> unit.anchors().get(ask.anchor()).cellShift();
+          default -> 0;
+        };
     int window =
         ask.anchor() == Unit.NONE || ask.kind() == Ask.Kind.LEAD
             ? Unit.NONE
@@ -82,15 +91,16 @@ public final class Form {
             Unit.Locality locality = requireNonNull(unit.locality());
             yield new Stretches(locality.active(), locality.reach());
           }
-          case ALONE, LEAD, COARSE, INTERLEAVED, EARLY, EXACT -> null;
+          case ALONE, LEAD, COARSE, INTERLEAVED, EARLY, SAMPLE, EXACT -> null;
         };
     List<Integer> roots =
         switch (ask.kind()) {
           case ALONE, CHECK -> List.of();
           case LEAD -> leading(unit.anchors().get(ask.anchor()));
           case EARLY -> Stream.concat(unit.roots().stream(), Stream.of(unit.horizon())).toList();
-          case COARSE, STRETCHES, INTERLEAVED, EXACT -> unit.roots();
+          case COARSE, STRETCHES, INTERLEAVED, SAMPLE, EXACT -> unit.roots();
         };
+    blur = Suppliers.memoize(() -> new Blur(program, roots, cellShift));
     boolean local = ask.kind() == Ask.Kind.STRETCHES || ask.kind() == Ask.Kind.INTERLEAVED;
     Map<Source, Integer> numbers = new HashMap<>();
     for (Op.Select select : program.selectsUnder(roots)) {
@@ -105,7 +115,9 @@ public final class Form {
               },
               select.leaf(),
               program.leafOf(select),
-              window == Unit.NONE ? Range.ALWAYS : use.windows().get(window),
+              ask.kind() == Ask.Kind.SAMPLE
+                  ? use.margin()
+                  : window == Unit.NONE ? Range.ALWAYS : use.windows().get(window),
               use.margin(),
               use.thinning());
       int number =
@@ -141,6 +153,11 @@ public final class Form {
     return anchor.sure() == Unit.NONE
         ? List.of(anchor.places())
         : List.of(anchor.places(), anchor.sure());
+  }
+
+  /** What the merge works out of it, if its times are blurred. */
+  public Blur blur() {
+    return blur.get();
   }
 
   /** The offsets from the focus outside which a leaf's rows have no bearing on the summary. */

@@ -62,12 +62,16 @@ final class Golomb {
     }
   }
 
+  /** What it reads is sure to have been the source's own only once it has finished. */
   static final class Reader {
     private final ByteSource in;
-    private int bit;
+    private final byte[] bytes;
+    private long bit;
 
     Reader(ByteSource in) {
       this.in = in;
+      bytes = in.array();
+      bit = (long) Byte.SIZE * in.position();
     }
 
     int read(int order) {
@@ -80,7 +84,7 @@ final class Golomb {
 
     /** The next 57 bits or more. */
     long peek() {
-      return in.wordAt(bit >>> 3) >>> (bit & 7);
+      return ByteSource.word(bytes, (int) (bit >>> 3)) >>> (bit & 7);
     }
 
     void skip(int bits) {
@@ -88,7 +92,7 @@ final class Golomb {
     }
 
     void finish() {
-      in.skip((bit + 7) >>> 3);
+      in.skip((int) ((bit + 7) >>> 3) - in.position());
     }
   }
 }

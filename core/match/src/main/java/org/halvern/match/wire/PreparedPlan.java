@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
-import org.halvern.match.plan.Blur;
 import org.halvern.match.plan.Plan;
 import org.halvern.match.plan.Program;
 import org.halvern.match.plan.Unit;
@@ -27,7 +26,6 @@ public final class PreparedPlan {
   public final String digest;
   public final List<Integer> tracked;
   private final Map<Asked, Form> forms = new ConcurrentHashMap<>();
-  private final Map<Integer, Blur> blurs = new ConcurrentHashMap<>();
 
   private PreparedPlan(Plan plan, Slice bytes) {
     this.plan = plan;
@@ -74,9 +72,5 @@ public final class PreparedPlan {
 
   public Form form(int unit, Ask ask) {
     return forms.computeIfAbsent(new Asked(unit, ask), _ -> new Form(program(), unit(unit), ask));
-  }
-
-  public Blur blur(int unit) {
-    return blurs.computeIfAbsent(unit, _ -> new Blur(program(), unit(unit)));
   }
 }

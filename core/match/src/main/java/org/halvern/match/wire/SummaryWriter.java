@@ -5,11 +5,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.halvern.match.eval.Merges;
 import org.halvern.match.eval.Rows;
 import org.halvern.match.eval.Scratch;
-import org.halvern.match.eval.Sweeps;
 import org.halvern.match.plan.Leaf;
 import org.halvern.model.Keys;
 import org.halvern.model.Times;
@@ -21,7 +22,7 @@ import org.halvern.model.Times;
  * record  = [ cells ] { count row* } ( exact* | blurred )    rows for each channel that is not plain
  * row     = zigzag(start - last) ends key visit              each only if its leaf has it
  * exact   = (2 * distance + inDays) * 2^channelBits + channel
- * blurred = count firstCell { channel ( 00 | 01 | 1 cellsSkipped ) }
+ * blurred = count firstCell channel { channel ( 00 | 01 | 1 cellsSkipped ) }
  * </pre>
  *
  * <p>The plain channels come together, in order of time. Exact entries are varints, of which the
@@ -29,7 +30,7 @@ import org.halvern.model.Times;
  * same instant, and 01 a later one in the same cell.
  */
 public final class SummaryWriter {
-  static final int USUAL_COUNT_BITS = 3;
+  static final int USUAL_COUNT_BITS = 1;
 
   /** As powers of 2 of seconds: visits lie weeks apart, and histories start within years. */
   static final int USUAL_GAP_SHIFT = 21;
@@ -66,24 +67,22 @@ public final class SummaryWriter {
             .filter(c -> !form.channels.get(c).leaf().isPlain())
             .toArray();
     nextRows = new int[wide.length];
-    int total = channels.stream().mapToInt(rows -> rows.size).sum();
-    long[] unsorted = scratch.longs(total);
-    int[] ends = new int[channels.size()];
-    int count = 0;
-    int filled = 0;
+    List<Rows> plain = new ArrayList<>();
     for (int channel = 0; channel < channels.size(); channel++) {
-      Rows rows = channels.get(channel);
-      if (rows.size > 0 && form.channels.get(channel).leaf().isPlain()) {
-        for (int row = 0; row < rows.size; row++) {
-          unsorted[count + row] =
-              Entries.of(Keys.lane(rows.starts[row]), Keys.time(rows.starts[row]), channel);
-        }
-        ends[filled++] = count += rows.size;
+      if (channels.get(channel).size > 0 && form.channels.get(channel).leaf().isPlain()) {
+        plain.add(entriesOf(channels.get(channel), channel, scratch));
       }
     }
-    entries =
-        filled > 1 ? Sweeps.merged(unsorted, scratch.longs(total), 0, ends, filled) : unsorted;
-    entries[count] = Long.MAX_VALUE;
+    entries = Merges.merged(plain, scratch).starts;
+  }
+
+  private static Rows entriesOf(Rows rows, int channel, Scratch scratch) {
+    long[] keys = rows.starts;
+    long[] entries = scratch.longs(rows.size);
+    for (int row = 0; row < rows.size; row++) {
+      entries[row] = Entries.of(Keys.lane(keys[row]), Keys.time(keys[row]), channel);
+    }
+    return new Rows(entries, rows.size);
   }
 
   /** How many distinct times of events have been written, exact or blurred. */
@@ -188,9 +187,11 @@ public final class SummaryWriter {
 
   private void writeBlurred(int lane, ByteSink out) {
     int first = nextEntry;
-    while (Entries.lane(entries[nextEntry]) == lane) {
-      nextEntry++;
+    int past = first;
+    while (Entries.lane(entries[past]) == lane) {
+      past++;
     }
+    nextEntry = past;
     if (first == nextEntry) {
       return;
     }
@@ -201,8 +202,9 @@ public final class SummaryWriter {
     bits.write(
         ByteSink.zigzag((last >> shift) - (Weeks.ORIGIN >> shift)), USUAL_HISTORY_SHIFT - shift);
     int order = USUAL_GAP_SHIFT - shift;
-    times++;
-    for (int at = first; at < nextEntry; at++) {
+    bits.append(Entries.channel(entries[first]), channelBits);
+    long cellCount = 1;
+    for (int at = first + 1; at < past; at++) {
       long time = Entries.time(entries[at]);
       long cells = (time >> shift) - (last >> shift);
       long moves = -cells >> 63;
@@ -212,9 +214,10 @@ public final class SummaryWriter {
       bits.append(
           Entries.channel(entries[at]) | (step << channelBits),
           channelBits + 2 + ((Golomb.length(gap, order) - 1) & (int) moves));
-      times -= moves;
+      cellCount -= moves;
       last = time;
     }
+    times += cellCount;
     bits.finish();
   }
 }

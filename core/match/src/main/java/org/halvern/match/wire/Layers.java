@@ -1,0 +1,53 @@
+package org.halvern.match.wire;
+
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import org.halvern.match.eval.Merges;
+import org.halvern.match.eval.Rows;
+import org.halvern.match.eval.Scratch;
+
+/**
+ * Sorts what a batch's records hold. Each patient's first record goes to the first layer, the
+ * second to the second, and so on. A layer is then in order, and a few long merges do the work of
+ * many short ones.
+ */
+public final class Layers {
+  private final List<LongArrayList> layers = new ArrayList<>();
+  private final Scratch scratch;
+  private int lane = -1;
+  private int layer;
+  private long numbers;
+
+  public Layers(Scratch scratch) {
+    this.scratch = scratch;
+  }
+
+  public void clear() {
+    if (numbers > Scratch.LARGE) {
+      layers.clear();
+    }
+    layers.forEach(list -> list.elementsCount = 0);
+    lane = -1;
+    numbers = 0;
+  }
+
+  /** The list to which a record's numbers are to be added, with room for so many. */
+  public LongArrayList next(int recordLane, int most) {
+    layer = recordLane == lane ? layer + 1 : 0;
+    lane = recordLane;
+    if (layer == layers.size()) {
+      layers.add(new LongArrayList());
+    }
+    numbers += most;
+    scratch.charge(most);
+    LongArrayList list = layers.get(layer);
+    list.ensureCapacity(list.size() + most + 1);
+    return list;
+  }
+
+  public Rows merged() {
+    return Merges.merged(
+        layers.stream().map(list -> new Rows(list.buffer, list.size())).toList(), scratch);
+  }
+}

@@ -71,6 +71,8 @@ class CodeSearchTest {
           .isEqualTo(told(query, "5"));
     }
     assertThat(told("'LAB:1' > 0", "")).contains("several units", "mg").doesNotContain("Ruiz");
+
+    assertThat(told("'DOSE:1' > 0", "")).contains("Write ANY UNIT").doesNotContain("such as");
     assertThat(told("'LAB:1' > 0 'mg'", "")).contains("passed over").doesNotContain("Ruiz");
   }
 

@@ -38,7 +38,7 @@ record QueryRoute(
   /** A query of 1 MiB fits even if JSON escapes every character of it. */
   static final long MAX_BODY_BYTES = 8 << 20;
 
-  /** The text and the trees that are made of it. */
+  /** The texts, and the query that is parsed from them. */
   private static final int HEAP_PER_BODY_BYTE = 8;
 
   void addTo(HttpServer http) {
@@ -127,7 +127,7 @@ record QueryRoute(
     // As it arrives: a length that is only stated costs nothing, and must not reserve anything.
     IntConsumer charge = bytes -> account.charge((long) HEAP_PER_BODY_BYTE * bytes);
     try {
-      return Json.readQuery(RequestBody.open(http, MAX_BODY_BYTES, charge));
+      return Json.readQuery(RequestBody.open(http, MAX_BODY_BYTES, charge), account::charge);
     } catch (Refusal | JsonProcessingException | CharConversionException refused) {
       account.close();
       RequestBody.skip(http, 4 * MAX_BODY_BYTES);

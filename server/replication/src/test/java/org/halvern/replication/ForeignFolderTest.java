@@ -76,6 +76,36 @@ class ForeignFolderTest {
   }
 
   @Test
+  void theOperatorsWordLabelsAFolderThatNobodyKnowsAndTheGroupThenMendsIt() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      group.write(1);
+      group.awaitAgreement();
+      group.kill("c");
+      group.write(1);
+      group.kill("a", "b");
+      Path label = group.dataDir("c").resolve("owner");
+      Files.delete(label);
+      group.start("c");
+      group.awaitProblem("c", Problem.Cause.MISMATCH);
+      assertThat(label).doesNotExist();
+      group.kill("c");
+
+      System.setProperty("halvern.adoptFolder", "true");
+      try {
+        group.start("c");
+        await("c labels its folder", () -> Files.exists(label));
+      } finally {
+        System.clearProperty("halvern.adoptFolder");
+      }
+
+      assertThat(group.replica("c").holds(group.floor.get())).isFalse();
+      group.start("a", "b");
+      group.awaitAgreement();
+      assertThat(group.replica("c").holds(group.floor.get())).isTrue();
+    }
+  }
+
+  @Test
   void aVoteFileThatAFullDiskEmptiedCostsNoVote() throws IOException {
     try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
       String id = group.memberId("b");

@@ -15,7 +15,12 @@ import org.halvern.model.Units;
  * several, and one that names a unit which those values never have. Having no unit is a unit.
  */
 public final class UnitRules {
+  /** Stand for the first unit whose text the asker may not see, and for all further ones. */
+  public static final List<String> HIDDEN = List.of("(a hidden unit)", "(more hidden units)");
+
   private static final int UNITS_SHOWN = 50;
+
+  private static final String ANY_UNIT = "Write ANY UNIT after the number.";
 
   private UnitRules() {}
 
@@ -50,29 +55,45 @@ public final class UnitRules {
     }
     boolean cutShort = stored.size() >= Timelines.MOST_UNITS;
     String subject = subject(stored.values());
-    String example = Selectors.quote(new TreeSet<>(stored.keySet()).last());
+    Optional<String> example =
+        stored.keySet().stream()
+            .filter(unit -> !HIDDEN.contains(unit))
+            .max(String::compareTo)
+            .map(Selectors::quote);
     if (comparison.unit() instanceof Selector.Unit.Unstated) {
       return cutShort || stored.keySet().stream().map(Units::canonical).distinct().count() > 1
           ? Optional.of(
-              "%s stored in several units: %s. Write the unit after the number, such as %s, or write ANY UNIT there to compare them all."
-                  .formatted(subject, list(stored.keySet()), example))
+              "%s stored in several units: %s. %s"
+                  .formatted(
+                      subject,
+                      list(stored.keySet()),
+                      example
+                          .map(
+                              "Write the unit after the number, such as %s, or write ANY UNIT there to compare them all."
+                                  ::formatted)
+                          .orElse(ANY_UNIT)))
           : Optional.empty();
     }
     return ofAllSites && !cutShort && stored.keySet().stream().noneMatch(comparison.unit()::admits)
         ? Optional.of(
-            "%s never stored in this unit, but in: %s. Write one of those, such as %s."
-                .formatted(subject, list(stored.keySet()), example))
+            "%s never stored in this unit, but in: %s. %s"
+                .formatted(
+                    subject,
+                    list(stored.keySet()),
+                    example.map("Write one of those, such as %s."::formatted).orElse(ANY_UNIT)))
         : Optional.empty();
   }
 
   /** Texts in quotes and in order, for a message. */
   public static String list(Collection<String> units) {
-    return units.stream()
-            .sorted()
-            .limit(UNITS_SHOWN)
-            .map(unit -> unit.isEmpty() ? "\"\" (none)" : Selectors.quote(unit))
-            .collect(joining(", "))
+    return units.stream().sorted().limit(UNITS_SHOWN).map(UnitRules::shown).collect(joining(", "))
         + (units.size() > UNITS_SHOWN ? " and more" : "");
+  }
+
+  private static String shown(String unit) {
+    return HIDDEN.contains(unit)
+        ? "some that few patients have"
+        : Selectors.quote(unit) + (unit.isEmpty() ? " (none)" : "");
   }
 
   private static String subject(Collection<String> codes) {

@@ -15,6 +15,7 @@ import org.halvern.model.query.CodeCounts;
 import org.halvern.model.query.Measure;
 import org.halvern.model.query.Probes;
 import org.halvern.model.query.Selector;
+import org.halvern.model.query.UnitRules;
 import org.halvern.node.Deadline;
 
 /**
@@ -24,8 +25,6 @@ import org.halvern.node.Deadline;
 public final class CommonCodes {
   /** More codes than this would add nothing to a note or to a check of units. */
   private static final int MOST_PROBED = 1000;
-
-  private static final String RARE_UNIT = "(a unit that few patients have)";
 
   final Map<String, StoredCode> byCode;
   private final CodeCounts sorted;
@@ -83,7 +82,8 @@ public final class CommonCodes {
           .flatMap(code -> usageOf(code).units().entrySet().stream())
           .filter(unit -> unit.getValue() >= Disclosure.MANY)
           .forEach(unit -> spellings.putIfAbsent(Units.canonical(unit.getKey()), unit.getKey()));
-      census.renameUnits(probe, unit -> spellings.getOrDefault(Units.canonical(unit), RARE_UNIT));
+      census.renameUnits(
+          probe, unit -> spellings.getOrDefault(Units.canonical(unit), UnitRules.HIDDEN));
     }
   }
 

@@ -1,9 +1,12 @@
 package org.halvern.node.http;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -11,7 +14,9 @@ import io.javalin.http.Context;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.function.LongConsumer;
 import org.halvern.model.Refusal;
+import org.jspecify.annotations.Nullable;
 
 /** JSON bodies, in and out. */
 public final class Json {
@@ -28,6 +33,11 @@ public final class Json {
 
   /** An ATLAS definition takes some thirty tokens a concept, and five levels a nested group. */
   private static final ObjectMapper QUERY_MAPPER = limitedTo(400_000, 128);
+
+  /** Objects of one key each take the most. */
+  private static final int HEAP_PER_TOKEN = 96;
+
+  private static final int TOKENS_A_CHARGE = 256;
 
   public static final String CONTENT_TYPE = "application/json";
 
@@ -46,18 +56,35 @@ public final class Json {
   }
 
   public static JsonNode readObject(InputStream body) throws IOException {
-    return readObject(body, REQUEST_MAPPER);
+    return readObject(REQUEST_MAPPER, REQUEST_MAPPER.createParser(body));
   }
 
-  /** The same with room for an ATLAS definition, whose tree may take some tens of megabytes. */
-  public static JsonNode readQuery(InputStream body) throws IOException {
-    return readObject(body, QUERY_MAPPER);
+  /**
+   * The same with room for an ATLAS definition, whose tree may take some tens of megabytes.
+   *
+   * @param charge told of the heap that the tree takes besides its texts, as it grows. It may
+   *     refuse
+   */
+  public static JsonNode readQuery(InputStream body, LongConsumer charge) throws IOException {
+    return readObject(
+        QUERY_MAPPER,
+        new JsonParserDelegate(QUERY_MAPPER.createParser(body)) {
+          private int tokens;
+
+          @Override
+          public @Nullable JsonToken nextToken() throws IOException {
+            if (++tokens % TOKENS_A_CHARGE == 0) {
+              charge.accept((long) TOKENS_A_CHARGE * HEAP_PER_TOKEN);
+            }
+            return super.nextToken();
+          }
+        });
   }
 
-  private static JsonNode readObject(InputStream body, ObjectMapper mapper) throws IOException {
+  private static JsonNode readObject(ObjectMapper mapper, JsonParser body) throws IOException {
     try (body) {
       JsonNode root = mapper.readTree(body);
-      if (!root.isObject()) {
+      if (root == null || !root.isObject()) {
         throw new Refusal(Refusal.Kind.BAD_INPUT, "the body must be a JSON object");
       }
       return root;

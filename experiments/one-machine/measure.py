@@ -37,7 +37,7 @@ def call(node, path, body=None, method=None):
     line = re.search(rf"name: {node},.*http: (\d+)", (FOLDER / "cluster.yaml").read_text())
     request = urllib.request.Request(
         f"http://127.0.0.1:{line[1]}{path}",
-        json.dumps(body).encode() if body else None,
+        body if isinstance(body, bytes | None) else json.dumps(body).encode(),
         {"Authorization": "Bearer " + (FOLDER / "admin.token").read_text().strip()},
         method=method,
     )

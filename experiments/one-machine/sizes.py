@@ -1,70 +1,78 @@
-"""Times every command and endpoint at one size: sizes.py EMPTY_FOLDER small|large VOCABULARY_FOLDER.
+"""Times every command and endpoint, and checks its answer: sizes.py EMPTY_FOLDER SCALE [clients].
 
-$HALVERN names the launcher. The cluster has five sites of one replica. Each line printed is a row of a table.
+SCALE is 1 for the usual size, or 10. $HALVERN names a package's launcher, and datasets.py needs duckdb.
+The cluster has five sites of one replica. Each line printed is a name and its seconds.
+With `clients` it loads only the study, and times only the Java, Python and R clients.
 """
 
 import hashlib
+import io
 import itertools
 import json
 import os
-import resource
+import re
 import shutil
 import statistics
 import subprocess
 import sys
 import time
+import zipfile
+from datetime import date, timedelta
+from pathlib import Path
 from urllib.error import HTTPError
 
-from measure import COHORTS, FOLDER, call, node_cpu_seconds, settle
+from measure import COHORTS, FOLDER, call, settle
 
-SIZES = {
-    # Large is ten times what one site loads, one request holds, or the design's network has.
-    "small": {"patients": 200, "file_patients": 20, "events": 1, "codes": 1, "tokens": 1, "audit": 1, "sites": 3},
-    "large": {
-        "patients": 200_000,
-        "file_patients": 20_000,
-        "events": 10_000,
-        "codes": 1000,
-        "tokens": 500,
-        "audit": 10_000,
-        "sites": 600,
-    },
-}
-SIZE = SIZES[sys.argv[2]]
-VOCABULARY = sys.argv[3]
+SCALE = int(sys.argv[2])
+PATIENTS, FILE_PATIENTS, PERSONS, OMOP_ROWS = 20_000 * SCALE, 2000 * SCALE, 100_000 * SCALE, 1_000_000 * SCALE
+CONCEPTS, EVENTS, CODES, TOKENS, AUDIT, SITES = (n * SCALE for n in (500_000, 1000, 100, 50, 1000, 60))
+HERE, HALVERN = Path(__file__).parent, Path(os.environ["HALVERN"])
 FILES = FOLDER.with_name(FOLDER.name + "-files")
 GATEWAY, LEDGER, SITE = "gateway-1", "ledger-1", "site-01-1"
 STATIN = COHORTS["statin"] % 90
-EVERYONE = '"*"'
-LONG = " OR ".join(f'"RXNORM:{83367 + n}"' for n in range(SIZE["codes"]))
+# Two concepts of datasets.py's vocabulary. Person p has the second 1 + p % 50 days after the first.
+DRUG, BLEED = 3_010_002, 3_010_005
+DRUG_CODE, BLEED_CODE = (str((concept - 3_000_000) * 7919) for concept in (DRUG, BLEED))
+STUDY = f'"SNOMED:{DRUG_CODE}" THEN WITHIN 30 DAYS "SNOMED:{BLEED_CODE}"'
+MEMBERS = {str(person) for person in range(1, PERSONS + 1) if person % 50 < 30}
+COUNT = len(MEMBERS)
+LONG = " OR ".join([f'"SNOMED:{DRUG_CODE}"', *(f'"NONE:{n}"' for n in range(CODES))])
 serial = itertools.count()
 
 
-def cpu_seconds():
-    """Of the commands that have ended, and of the nodes that run."""
-    children = resource.getrusage(resource.RUSAGE_CHILDREN)
-    return children.ru_utime + children.ru_stime, node_cpu_seconds()
+def report(name, seconds, fault):
+    if name or fault:
+        print(f"{name}\t{seconds:.3f}", *([f"WRONG: {fault}"] if fault else []), flush=True)
 
 
-def command(words, *more, label=None, folder=FOLDER):
-    line = [os.environ["HALVERN"], *words.split(), *(["--dir", folder] if folder else []), *more]
-    before, start = cpu_seconds(), time.perf_counter()
-    done = subprocess.run(map(str, line), stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
-    seconds = time.perf_counter() - start
-    own, nodes = (now - then for now, then in zip(cpu_seconds(), before, strict=True))
-    failure = f" EXIT {done.returncode}: {done.stderr[-300:]}" if done.returncode else ""
-    if label != "" or failure:
-        print(f"| `{label or words}` | {seconds:.1f} ({own:.1f} + {max(0, nodes):.1f}) |{failure}", flush=True)
+def program(name, line, expected=""):
+    """`expected` is a pattern in its output, or a test of that."""
+    output = FILES / "output"
+    with output.open("w") as out:
+        start = time.perf_counter()
+        done = subprocess.run(map(str, line), stdout=out, stderr=subprocess.PIPE, text=True)
+        seconds = time.perf_counter() - start
+    text = output.read_text()
+    right = done.returncode == 0 and (expected(text) if callable(expected) else re.search(expected, text))
+    report(name, seconds, "" if right else f"{line[1]} gave {done.returncode}, {text[-300:]!r} {done.stderr[-300:]!r}")
+    return text
 
 
-def endpoint(node, request, body=lambda: None, label="", runs=7):
+def command(words, *more, name=None, expected="", folder=FOLDER):
+    line = [HALVERN, *words.split(), *more, *(["--dir", folder] if folder else [])]
+    return program(words if name is None else name, line, expected)
+
+
+def endpoint(node, request, body=lambda: None, name="", right=lambda _: True, runs=5):
     """The median, after one untimed request. A {} in the path stands for a new number each time."""
     method, path = request.split()
     try:
-        times = [call(node, path.format(next(serial)), body(), method)[0] for _ in range(runs + 1)][1:]
-        print(f"| `{request}` {label} | {statistics.median(times):.0f} |", flush=True)
+        replies = [call(node, path.format(next(serial)), body(), method) for _ in range(runs + 1)][1:]
+        answer = replies[-1][1]
+        fault = "" if right(json.loads(answer) if answer.startswith(b'{"') else answer) else answer[:300]
+        report(f"{request} {name}".strip(), statistics.median(millis for millis, _ in replies) / 1000, fault)
     except HTTPError as failure:
-        print(f"| `{request}` {label} | FAILED: {failure.code} {failure.read()} |", flush=True)
+        report(f"{request} {name}".strip(), 0, f"{failure.code} {failure.read()[:300]}")
 
 
 def new_token():
@@ -74,106 +82,202 @@ def new_token():
 
 def new_events():
     event = {"code": "TIMING:1", "time": "2024-01-01"}
-    return {"events": [{"id": f"t{next(serial)}", "patient": f"t{n % 100}", **event} for n in range(SIZE["events"])]}
+    return {"events": [{"id": f"t{next(serial)}", "patient": f"t{n % 100}", **event} for n in range(EVENTS)]}
+
+
+def write_study():
+    def day(number):
+        return date(2020, 1, 1) + timedelta(number)
+
+    tables = {
+        "person": ("gender_concept_id,year_of_birth", lambda p: f"{8507 + p % 2 * 25},{1930 + p % 70}"),
+        "observation_period": ("{}_start_date,{}_end_date", lambda _: "2018-01-01,2023-12-31"),
+        "drug_exposure": ("drug_concept_id,{}_start_date", lambda p: f"{DRUG},{day(p % 700)}"),
+        "condition_occurrence": (
+            "condition_concept_id,condition_start_date",
+            lambda p: f"{BLEED},{day(p % 700 + 1 + p % 50)}",
+        ),
+    }
+    (FILES / "study").mkdir()
+    for table, (columns, cells) in tables.items():
+        with (FILES / f"study/{table}.csv").open("w") as out:
+            print("person_id," + columns.replace("{}", table), file=out)
+            out.writelines(f"{person},{cells(person)}\n" for person in range(1, PERSONS + 1))
+    concepts = f"concept_id,vocabulary_id,concept_code\n{DRUG},SNOMED,{DRUG_CODE}\n{BLEED},SNOMED,{BLEED_CODE}\n"
+    (FILES / "study/concept.csv").write_text(concepts)
+
+
+def write_atlas():
+    """The manual's example, with the study's concepts among many others."""
+    definition = json.loads((HERE / "../../docs/example/atlas.json").read_text())
+    for concept_set, concept in zip(definition["ConceptSets"], (DRUG, BLEED), strict=True):
+        numbers = [concept - 3_000_000, *range(30_000, 30_000 + 3 * CODES, 3)]
+        concept_set["expression"]["items"] = [
+            {
+                "concept": {"CONCEPT_ID": 3_000_000 + n, "VOCABULARY_ID": "SNOMED", "CONCEPT_CODE": str(n * 7919)},
+                "includeDescendants": True,
+            }
+            for n in numbers
+        ]
+    (FILES / "atlas.json").write_text(json.dumps(definition))
+
+
+def start():
+    FILES.mkdir()
+    write_study()
+    write_atlas()
+    command("up", "--sites", 5, "--replicas", 1, name="up, new")
+    command("load", "--deal", "--source", "study", FILES / "study", name="load --deal")
 
 
 def fill():
-    command("up", "--sites", 5, "--replicas", 1, label="")
-    command("generate", "--patients", SIZE["patients"], "--threads", 4)
-    command("bench", "--mode", "serial", "--queries", 50, "--warm-up", 0, "--checks-per-shape", 0)
-    first = SIZE["patients"]
-    command(
-        "generate",
-        "--out",
-        FILES,
-        "--sites",
-        "a",
-        "--from-patient",
-        first,
-        "--patients",
-        first + SIZE["file_patients"],
-        label="generate --out",
-        folder=None,
-    )
-    command("load", "--site", "site-05", FILES / "a.csv")
-    command("load", "--site", "site-05", FILES / "a.csv", label="load, again")
+    for form, rows in (("vocabulary", CONCEPTS), ("omop-csv", OMOP_ROWS)):
+        subprocess.run([sys.executable, HERE / "datasets.py", form, str(rows), FILES / form], check=True)
+    command("generate", "--patients", PATIENTS)
+    command("bench", "--mode", "serial", "--queries", 50, "--warm-up", 0, "--checks-per-shape", 0, expected="PASS")
+    patients = ("--from-patient", PATIENTS, "--patients", PATIENTS + FILE_PATIENTS)
+    command("generate --sites a --out", FILES, *patients, name="generate --out", folder=None)
+    load = "load --site site-05"
+    command(load, FILES / "a.csv", name="load, event file", expected=r"([\d,]+) rows read, \1 new")
+    command(load, FILES / "a.csv", name="load, event file again", expected=" 0 new")
     (FILES / "a.csv").unlink()
-    command("vocabulary", VOCABULARY)
-    for number in range(SIZE["tokens"]):
+    omop = (load, "--ids", "local", FILES / "omop-csv")
+    command(*omop, name="load, OMOP", expected=f"{OMOP_ROWS * 9 // 10:,}")
+    command(*omop, "--replace", name="load --replace, OMOP", expected=r"\b0 new")
+    command("unload --site site-05 --source omop", name="unload")
+    command("vocabulary", FILES / "vocabulary", expected=f"{CONCEPTS:,}")
+    for number in range(TOKENS):
         call(LEDGER, f"/v1/admin/tokens/many-{number}", new_token(), "PUT")
-    for _ in range(SIZE["audit"]):
+    for _ in range(AUDIT):
         call(GATEWAY, "/v1/queries", {"query": '"NOTHING"'})
     settle()
 
 
-def endpoints():
+def has_members(archive):
+    files = zipfile.ZipFile(io.BytesIO(archive))
+    return is_cohort(files.read(next(name for name in files.namelist() if name.endswith(".csv"))).decode())
+
+
+def is_cohort(table):
+    return sorted(line.split(",")[0] for line in table.splitlines()[1:]) == sorted(MEMBERS)
+
+
+def query_endpoints():
+    def query(name, fields, right=lambda _: True, count=COUNT):
+        endpoint(GATEWAY, "POST /v1/queries", lambda: fields, name, lambda got: got["count"] == count and right(got))
+
+    atlas = json.loads((FILES / "atlas.json").read_text())
+    study = {"query": STUDY}
+    query("count", study)
+    query("many codes", {"query": LONG}, count=PERSONS)
+    query("UNDER", {"query": f'UNDER "LOINC:1156-6" AND ({STUDY})'})
+    query("members", study | {"members": True}, lambda got: set(got["members"]) == MEMBERS)
+    for extra in ("index", "attrition", "breakdown", "explain"):
+        query(extra, study | {extra: True})
+    query("atlas", {"atlas": atlas})
+    endpoint(GATEWAY, "POST /v1/cohorts", lambda: study, right=has_members)
+    endpoint(GATEWAY, "POST /v1/cohorts", lambda: {"atlas": atlas}, "atlas", has_members)
+    endpoint(GATEWAY, "POST /v1/readings", lambda: {"query": LONG}, right=lambda got: DRUG_CODE in got["reading"])
+    endpoint(GATEWAY, "POST /v1/readings", lambda: {"atlas": atlas}, "atlas", lambda got: DRUG_CODE in got["query"])
+
+
+def other_endpoints():
     for path in ("/health", "/ready", "/v1/status", "/v1/token", "/v1/sites", "/metrics", "/openapi.yaml", "/"):
         endpoint(GATEWAY, "GET " + path)
-    endpoint(GATEWAY, "POST /v1/readings", lambda: {"query": LONG}, "many codes")
-    endpoint(GATEWAY, "POST /v1/queries", lambda: {"query": LONG}, "many codes")
-    endpoint(GATEWAY, "POST /v1/queries", lambda: {"query": STATIN}, "three events")
-    endpoint(GATEWAY, "POST /v1/queries", lambda: {"query": 'UNDER "LOINC:1100-0" OR "RXNORM:83367"'}, "UNDER")
-    endpoint(GATEWAY, "POST /v1/queries", lambda: {"query": EVERYONE}, "everyone")
-    endpoint(GATEWAY, "POST /v1/queries", lambda: {"query": EVERYONE, "index": True}, "everyone, with index")
-    endpoint(GATEWAY, "POST /v1/cohorts", lambda: {"query": EVERYONE}, "everyone")
-    endpoint(GATEWAY, "GET /v1/codes?search=LOINC:17")
-    endpoint(GATEWAY, "GET /v1/codes?search=celecoxib+oral+lung+bone")
+    for words in ("LOINC:17", "celecoxib+oral+lung"):
+        endpoint(GATEWAY, "GET /v1/codes?search=" + words, right=lambda got: got["codes"])
+    for name, system in (("known", "LOINC"), ("misspelt", "LIONC")):
+        codes = {"codes": [f"{system}:{1000 + n}-{n % 10}" for n in range(CODES)]}
+        known = [name == "known"] * CODES
+        right = lambda got: [code["known"] for code in got["codes"]] == known  # noqa: B023, E731
+        endpoint(GATEWAY, "POST /v1/code-names", lambda: codes, name, right)  # noqa: B023
+    ids = "".join(f"{person}\n" for person in range(1, PERSONS + 1)).encode()
+    endpoint(GATEWAY, "POST /v1/sites/site-01/shared-ids", lambda: ids, right=lambda got: got["plainNumbers"], runs=1)
     endpoint(GATEWAY, "GET /v1/vocabularies/1", runs=1)
-    endpoint(SITE, "POST /v1/events", new_events)
+    endpoint(SITE, "POST /v1/events", new_events, right=lambda got: got["version"])
     endpoint(SITE, "DELETE /v1/corrections/{}")
-    endpoint(SITE, "GET /v1/export", runs=1)
-    endpoint(SITE, "GET /v1/backup", runs=1)
-    for path in ("/v1/audit", "/v1/audit?who=nobody", "/v1/audit/1", "/v1/admin/ledger", "/v1/admin/tokens"):
-        endpoint(LEDGER, "GET " + path)
+    endpoint(SITE, "GET /v1/sources", right=lambda got: "study" in got["sources"])
+    endpoint(SITE, "GET /v1/sources/study", right=lambda got: got["ids"] == "NETWORK")
+    endpoint(SITE, "GET /v1/export", right=lambda got: got.count(b"TIMING:1") == 6 * EVENTS, runs=1)
+    endpoint(SITE, "GET /v1/backup", right=lambda got: not zipfile.ZipFile(io.BytesIO(got)).testzip(), runs=1)
+    endpoint(SITE, "GET /v1/audit", name="at a site", right=lambda got: got["entries"])
+    endpoint(LEDGER, "GET /v1/audit?who=nobody", right=lambda got: not got["entries"])
+    for path in ("audit", "audit/1", "admin/ledger", "admin/tokens", "admin/audit/archives", "admin/backup"):
+        endpoint(LEDGER, "GET /v1/" + path)
     endpoint(LEDGER, "PUT /v1/admin/tokens/new-{}", new_token)
     endpoint(LEDGER, "DELETE /v1/admin/tokens/many-0")
-    endpoint(LEDGER, "PUT /v1/admin/pins/" + newest_snapshot(), lambda: {"note": "timing"})
     endpoint(LEDGER, "POST /v1/admin/expire", lambda: {"olderThanSeconds": 7 * 86400})
 
 
-def newest_snapshot():
-    return json.loads(call(LEDGER, "/v1/admin/ledger")[1])["newestSnapshot"]
+def clients():
+    """Each program times its own calls, and prints lines as this one does."""
+    port = re.search(rf"name: {GATEWAY},.*http: (\d+)", (FOLDER / "cluster.yaml").read_text())[1]
+    os.environ["HALVERN_TOKEN"] = (FOLDER / "admin.token").read_text().strip()
+    java = [Path(os.environ["JAVA_HOME"], "bin/java"), "-cp", HALVERN.parent / "../lib/halvern-cli.jar"]
+    for line in ([*java, "JavaClient.java"], [sys.executable, "python_client.py"], ["Rscript", "r_client.R"]):
+        if shutil.which(line[0]):
+            arguments = (f"http://127.0.0.1:{port}", STUDY, COUNT, FOLDER)
+            print(program("", [*line[:-1], HERE / "clients" / line[-1], *arguments]), end="")
 
 
 def reading_commands():
     for words in ("status", "snapshots show", "token list", "audit"):
         command(words)
-    snapshot = newest_snapshot()
+    snapshot = json.loads(call(LEDGER, "/v1/admin/ledger")[1])["newestSnapshot"]
     command("snapshots pin", snapshot)
     command("snapshots release", snapshot)
     command("snapshots expire")
     command("token create", "ada", "--role", "counts")
     command("token revoke", "ada")
-    command("codes", "celecoxib", "oral", "lung", "bone")
-    command("query", STATIN)
-    command("query --index", EVERYONE)
-    command("cohort", "--out", FILES / "cohort.csv", EVERYONE)
-    command("export", "--site", "site-01")
+    command("codes", "celecoxib", "oral", "lung", expected="celecoxib")
+    count = f"{COUNT:,}".replace(",", ",?")
+    command("query", STUDY, expected=count)
+    command("query --index", STUDY, expected=lambda text: len(text.splitlines()) >= COUNT)
+    command("query --atlas", FILES / "atlas.json", expected=count)
+    command("atlas", FILES / "atlas.json", expected=DRUG_CODE)
+    table = FILES / "cohort.csv"
+    command("cohort", "--out", table, STUDY, expected=lambda _: is_cohort(table.read_text()))
+    command("export", "--site", "site-01", expected=lambda text: text.count("TIMING:1") == 6 * EVENTS)
     command("verify", STATIN)
+    tomorrow = date.today() + timedelta(1)
+    command("archive-audit", "--before", tomorrow, FILES / "audit")
+
+
+def lose(*nodes):
+    command("down", "--node", ",".join(nodes), name="")
+    for node in nodes:
+        shutil.rmtree(FOLDER / "data" / node)
 
 
 def operating_commands():
     command("backup", "--site", "site-01", FILES / "backup.zip")
     call(SITE, "/v1/events", new_events())
     call(GATEWAY, "/v1/queries", {"query": STATIN})
-    command("down", "--node", SITE, label="")
-    shutil.rmtree(FOLDER / "data" / SITE)
+    lose(SITE)
     command("restore", "--site", "site-01", FILES / "backup.zip")
-    command("up", "--node", SITE, label="")
+    command("up", "--node", SITE, name="")
     command("accept-loss", "--site", "site-01")
     command("add-site", "--site", "late")
     command("retire-site", "--site", "late", "--yes", "--drain", 0)
     command("down")
     command("up")
     command("restart", "--node", "ledger-1,gateway-1")
-    hosts = ",".join(f"h{number}.example" for number in range(3 * SIZE["sites"]))
-    command("layout", "--sites", SIZE["sites"], "--hosts", hosts, folder=FILES / "network")
+    command("backup --ledger", FILES / "ledger.zip")
+    lose("ledger-1", "ledger-2", "ledger-3")
+    command("rebuild-ledger", "--backup", FILES / "ledger.zip")
+    command("query --wait 60s", STUDY, name="query, after all that", expected=f"{COUNT:,}".replace(",", ",?"))
+    hosts = ",".join(f"h{number}.example" for number in range(3 * SITES))
+    command("layout", "--sites", SITES, "--hosts", hosts, folder=FILES / "network")
     command("bundle", "--out", FILES / "bundles", folder=FILES / "network")
+    command("down", name="")
+    command("demo", folder=None)
 
 
 try:
-    for step in (fill, endpoints, reading_commands, operating_commands):
+    start()
+    everything = (fill, query_endpoints, other_endpoints, clients, reading_commands, operating_commands)
+    for step in (clients,) if sys.argv[3:] else everything:
         step()
 finally:
-    command("down", label="")
+    command("down", name="")
     shutil.rmtree(FILES)

@@ -43,6 +43,7 @@ final class DemoCommand extends HalvernCommand {
     // A hook, so that Ctrl-C leaves nothing behind either.
     Runtime.getRuntime().addShutdownHook(new Thread(() -> remove(directory)));
     String dir = directory.root().toString();
+    String token = "--token-file=" + directory.adminTokenFile();
 
     heading("1. Starting three hospitals of three replicas, the ledger and the gateways");
     int exitCode = run("up", "--dir", dir, "--sites", String.join(",", SITES));
@@ -55,12 +56,12 @@ final class DemoCommand extends HalvernCommand {
     heading(
         "3. Who had a liver spike within 90 days of a first statin, with no discharge between?");
     out().println(QUERY.indent(4));
-    exitCode = run("query", "--dir", dir, QUERY);
+    exitCode = run("query", "--dir", dir, token, QUERY);
     if (exitCode != ExitCode.DONE) {
       return exitCode;
     }
     heading("4. Checking that by brute force over all of the events");
-    return run("verify", "--dir", dir, QUERY);
+    return run("verify", "--dir", dir, token, QUERY);
   }
 
   private void load(ClusterDirectory directory) throws IOException {

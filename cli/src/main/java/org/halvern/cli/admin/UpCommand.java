@@ -59,6 +59,7 @@ public final class UpCommand extends HalvernCommand {
   public Integer call() throws IOException, InterruptedException {
     if (!Files.exists(cluster.directory().configFile()) && selection.isEverything()) {
       Bootstrap.createOnThisMachine(cluster.directory(), shape.shape(), firstPort);
+      cluster.useAdminToken();
     }
     ClusterConfig config = cluster.config();
     shape.requireAgreement(config);

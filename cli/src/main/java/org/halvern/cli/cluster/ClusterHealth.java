@@ -54,6 +54,10 @@ public record ClusterHealth(List<NodeReport> reports) {
     return LaggingSites.notes(latestTimes);
   }
 
+  boolean refusesToken() {
+    return reports.stream().anyMatch(report -> report.state().equals(NodeReport.UNKNOWN));
+  }
+
   /** Sentences for the operator, with the effects on users first. Empty when all is well. */
   public List<String> problems() {
     if (reports.stream()
@@ -61,7 +65,7 @@ public record ClusterHealth(List<NodeReport> reports) {
             report -> report.state().equals(NodeReport.STOPPED) && report.refusal().isEmpty())) {
       return List.of("The cluster is stopped. Start it with 'halvern up'.");
     }
-    if (reports.stream().anyMatch(report -> report.state().equals(NodeReport.UNKNOWN))) {
+    if (refusesToken()) {
       return List.of("Nodes refuse this token. Use one that may read their status.");
     }
     List<String> problems = new ArrayList<>();

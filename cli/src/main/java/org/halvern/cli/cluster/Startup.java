@@ -98,7 +98,7 @@ public final class Startup {
       boolean stuck =
           health.serves()
               ? awaited.stream().allMatch(NodeReport::awaitsAdmin)
-              : health.awaitsAdmin();
+              : health.awaitsAdmin() || health.refusesToken();
       if (!stuck) {
         giveUp = Deadline.after(STALE_STATUS);
       }

@@ -60,6 +60,11 @@ public final class ClusterOptions {
         directory(), config, HalvernClient.forCluster(directory(), config, token()));
   }
 
+  /** A cluster that was just created knows no other token, whatever the environment holds. */
+  public void useAdminToken() {
+    tokenFile = directory().adminTokenFile();
+  }
+
   private String token() throws IOException {
     String fromEnvironment = System.getenv(TOKEN_VARIABLE);
     if (tokenFile != null) {

@@ -18,7 +18,9 @@ import org.halvern.client.SiteSource;
 import org.halvern.formats.DataSet;
 import org.halvern.formats.EventSink;
 import org.halvern.formats.Notation;
+import org.halvern.formats.Pipeline;
 import org.halvern.formats.dataset.Intake;
+import org.halvern.formats.dataset.Terms;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadOrder.PatientIds;
 import org.halvern.formats.source.LoadReport;
@@ -38,6 +40,10 @@ record DataSetLoad(
     PrintWriter out,
     PrintWriter err) {
   private static final int SITES_AT_ONCE = 4;
+
+  /** Each keeps tables of the words and tags that it has seen, which may take some megabytes. */
+  private static final int MOST_WRITERS = 30;
+
   private static final String NOTHING_SAVED = "Nothing of this data set was saved.";
 
   void run(DataSet data, Notation notation, @Nullable Path visitFile) throws IOException {
@@ -52,8 +58,7 @@ record DataSetLoad(
       LoadOrder order;
       try {
         intake = read(data, notation, visitFile, shares);
-        order = options.orderFor(data, intake.declared());
-        order = deal ? order.with(PatientIds.NETWORK) : order;
+        order = orderFor(data, intake);
         check(order, shares);
       } catch (Refusal refusal) {
         throw adding(refusal, NOTHING_SAVED);
@@ -72,28 +77,32 @@ record DataSetLoad(
     var ids =
         new PatientIdCheck(
             client, sites.getFirst(), said == PatientIds.UNSAID ? shares.getFirst().ids() : said);
-    List<EventSink> sinks = new ArrayList<>();
-    for (SiteShare share : shares) {
-      EventSink sink = share.sinkAmong(shares);
-      sinks.add(
-          event -> {
-            ids.note(event);
-            sink.write(event);
-          });
+    List<List<EventSink>> sinks = new ArrayList<>();
+    while (sinks.size() < Math.clamp(MOST_WRITERS / shares.size(), 1, Pipeline.WORKERS)) {
+      sinks.add(ids.noting(SiteShare.sinksOf(shares, sinks.isEmpty())));
     }
     try (var progress = ProgressDisplay.of(err, "Reading rows", ProgressDisplay.UNKNOWN)) {
-      var intake = new Intake(sinks, options.terms(seed), () -> progress.add(1));
+      Terms terms = options.terms(seed, shares.stream().anyMatch(SiteShare::siteHasEvents));
+      var intake = new Intake(sinks, terms, () -> progress.add(1));
       intake.visitMap().fallBackOn(() -> NetworkVocabulary.newest(client, intake::warn));
       if (visitFile != null) {
         intake.visitMap().read(visitFile, notation);
       }
+      if (shares.size() == 1) {
+        intake.whenRead(() -> shares.getFirst().startLoad(orderFor(data, intake)));
+      }
       data.read(notation, intake);
+      ids.ask();
       for (SiteShare share : shares) {
         share.finish();
       }
-      ids.ask();
       return intake;
     }
+  }
+
+  private LoadOrder orderFor(DataSet data, Intake intake) {
+    LoadOrder order = options.orderFor(data, intake.declared());
+    return deal ? order.with(PatientIds.NETWORK) : order;
   }
 
   /**
@@ -150,7 +159,7 @@ record DataSetLoad(
     }
   }
 
-  private static LoadReport join(CompletableFuture<LoadReport> result) {
+  static LoadReport join(CompletableFuture<LoadReport> result) {
     try {
       return result.join();
     } catch (CompletionException e) {

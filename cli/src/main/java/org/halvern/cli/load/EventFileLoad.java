@@ -5,9 +5,10 @@ import static org.halvern.cli.common.HalvernCommand.printable;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.Closer;
-import com.google.common.io.CountingInputStream;
 import com.google.common.io.MoreFiles;
+import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -28,7 +29,6 @@ import org.halvern.formats.EventStreamWriter;
 import org.halvern.formats.Notation;
 import org.halvern.formats.source.LoadReport;
 import org.halvern.model.Details;
-import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 
 /** Saves event files at a site, together whole or not at all. */
@@ -39,7 +39,7 @@ record EventFileLoad(
     Notation notation,
     PrintWriter out,
     PrintWriter err) {
-  private static final int ROWS_PER_PROGRESS_STEP = 4096;
+
   private static final int NAME_HEX_DIGITS = 12;
 
   /** A file that can be read again, and what the user calls it. */
@@ -93,8 +93,19 @@ record EventFileLoad(
     }
     var shown = new AtomicLong();
     try (var progress = ProgressDisplay.ofBytes(err, "Loading", size)) {
-      LongConsumer bytesRead = bytes -> progress.add(bytes - shown.getAndSet(bytes));
-      BodyWriter body = stream -> send(files, source, stream, bytesRead, remarks);
+      BodyWriter body =
+          stream -> {
+            progress.add(-shown.getAndSet(0)); // A retry starts again.
+            send(
+                files,
+                source,
+                stream,
+                bytes -> {
+                  shown.addAndGet(bytes);
+                  progress.add(bytes);
+                },
+                remarks);
+          };
       if (options.source() != null) {
         return new SiteSource(client, site, source).load(options.orderForEventFiles(), body);
       }
@@ -122,26 +133,32 @@ record EventFileLoad(
       throws IOException {
     var stream = new EventStreamWriter(body);
     Details onlySource = Details.NONE.withSource(source);
-    long earlierBytes = 0;
-    long count = 0;
     for (NamedFile file : files) {
-      var in = new CountingInputStream(Files.newInputStream(file.path));
-      try (var rows = new EventFileReader(in, file.name, notation)) {
-        for (Event event = rows.next(); event != null; event = rows.next()) {
-          Details details = event.details();
-          stream.write(event.with(details.isNone() ? onlySource : details.withSource(source)));
-          if (++count % ROWS_PER_PROGRESS_STEP == 0) {
-            bytesRead.accept(earlierBytes + in.getCount());
-          }
-        }
-        earlierBytes += in.getCount();
-        bytesRead.accept(earlierBytes);
+      try (var rows =
+          new EventFileReader(
+              reporting(Files.newInputStream(file.path), bytesRead), file.name, notation)) {
+        rows.transferTo(
+            event -> {
+              Details details = event.details();
+              stream.write(event.with(details.isNone() ? onlySource : details.withSource(source)));
+            });
         if (!rows.ignoredColumns().isEmpty()) {
           remarks.add(file.name + ": ignored columns: " + String.join(", ", rows.ignoredColumns()));
         }
       }
     }
     stream.finish();
+  }
+
+  private static InputStream reporting(InputStream input, LongConsumer bytesRead) {
+    return new FilterInputStream(input) {
+      @Override
+      public int read(byte[] bytes, int offset, int length) throws IOException {
+        int read = super.read(bytes, offset, length);
+        bytesRead.accept(Math.max(0, read));
+        return read;
+      }
+    };
   }
 
   private void report(String names, LoadReport report) {

@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.ByteArrayOutputStream;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.halvern.client.HalvernClient;
+import org.halvern.formats.EventSink;
 import org.halvern.formats.source.LoadOrder.PatientIds;
-import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 
 /**
@@ -25,7 +27,6 @@ final class PatientIdCheck {
   private final PatientIds choice;
   private final ByteArrayOutputStream lines = new ByteArrayOutputStream();
   private int count;
-  private String last = "";
 
   /**
    * @param choice what the user has said, now or in an earlier load of the source
@@ -36,19 +37,33 @@ final class PatientIdCheck {
     this.choice = choice;
   }
 
-  /** Takes the events, of which each patient's come together. */
-  void note(Event event) {
-    if (choice != PatientIds.LOCAL && !event.deleted() && !event.patient().equals(last)) {
-      last = event.patient();
-      lines.writeBytes((last + "\n").getBytes(UTF_8));
-      if (++count == MOST_IDS || lines.size() >= MOST_BYTES) {
-        ask();
-      }
+  /** The same sinks, for one thread at a time. Each patient's events come together. */
+  List<EventSink> noting(List<EventSink> sinks) {
+    var last = new AtomicReference<>("");
+    return sinks.stream()
+        .<EventSink>map(
+            sink ->
+                event -> {
+                  if (choice != PatientIds.LOCAL
+                      && !event.deleted()
+                      && !event.patient().equals(last.get())) {
+                    last.set(event.patient());
+                    note(event.patient());
+                  }
+                  sink.write(event);
+                })
+        .toList();
+  }
+
+  private synchronized void note(String patient) {
+    lines.writeBytes((patient + "\n").getBytes(UTF_8));
+    if (++count == MOST_IDS || lines.size() >= MOST_BYTES) {
+      ask();
     }
   }
 
   /** Asks about the ids noted since it last did, and refuses as the answer demands. */
-  void ask() {
+  synchronized void ask() {
     if (count < FEWEST_IDS) {
       return;
     }

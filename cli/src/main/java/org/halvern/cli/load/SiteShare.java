@@ -1,11 +1,16 @@
 package org.halvern.cli.load;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.halvern.client.SiteSource;
 import org.halvern.formats.EventSink;
 import org.halvern.formats.dataset.Codes;
@@ -16,17 +21,14 @@ import org.halvern.formats.source.Notice;
 import org.halvern.formats.source.ResourceVersions;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
+import org.jspecify.annotations.Nullable;
 
 /** The events of a data set that go to one site. */
 final class SiteShare implements Closeable {
   private final SiteSource source;
   private final SiteSource.State before;
   private final Spool spool;
-
-  /** The patient whose events are passing, and those of their visits that other sites know of. */
-  private String patient = "";
-
-  private final Set<String> visitsTold = new HashSet<>();
+  private @Nullable CompletableFuture<LoadReport> started;
 
   SiteShare(SiteSource source) throws IOException {
     this.source = source;
@@ -34,22 +36,40 @@ final class SiteShare implements Closeable {
     spool = new Spool();
   }
 
+  boolean siteHasEvents() {
+    return before.siteHasEvents();
+  }
+
   /** The choice that the source remembers. */
   LoadOrder.PatientIds ids() {
     return before.ids();
   }
 
-  /** Tells the other sites that were loaded before of what bears on their rows. */
-  EventSink sinkAmong(List<SiteShare> all) {
-    List<SiteShare> others =
-        all.stream().filter(other -> !other.equals(this) && other.wasLoaded()).toList();
+  /**
+   * A sink for each share, for one thread at a time. They tell the other sites that were loaded
+   * before of what bears on their rows.
+   *
+   * @param isFirst whether these are the first sinks that are asked for
+   */
+  static List<EventSink> sinksOf(List<SiteShare> all, boolean isFirst) {
+    Map<SiteShare, EventSink> spools =
+        Maps.toMap(all, share -> isFirst ? share.spool : share.spool.addWriter());
+    return all.stream().map(share -> share.sinkAmong(spools)).toList();
+  }
+
+  private EventSink sinkAmong(Map<SiteShare, EventSink> all) {
+    List<EventSink> others =
+        List.copyOf(
+            Maps.filterKeys(all, other -> !other.equals(this) && other.wasLoaded()).values());
+    EventSink own = requireNonNull(all.get(this));
+    var news = new News();
     return event -> {
       if (wasLoaded() || Notice.of(event) == null) {
-        spool.write(event);
+        own.write(event);
       }
-      for (Event told : others.isEmpty() ? List.<Event>of() : forOtherSites(event)) {
-        for (SiteShare other : others) {
-          other.spool.write(told);
+      for (Event told : others.isEmpty() ? List.<Event>of() : news.of(event)) {
+        for (EventSink other : others) {
+          other.write(told);
         }
       }
     };
@@ -60,23 +80,30 @@ final class SiteShare implements Closeable {
   }
 
   /** An earlier load may have dealt this resource, visit or stay to another site. */
-  private List<Event> forOtherSites(Event event) {
-    List<Event> told = new ArrayList<>(0);
-    ResourceVersions.elsewhere(event).ifPresent(told::add);
-    if (!event.patient().equals(patient)) {
-      patient = event.patient();
-      visitsTold.clear();
+  private static final class News {
+    /** The patient whose events are passing, and those of their visits that other sites know of. */
+    private String patient = "";
+
+    private final Set<String> visitsTold = new HashSet<>();
+
+    List<Event> of(Event event) {
+      List<Event> told = new ArrayList<>(0);
+      ResourceVersions.elsewhere(event).ifPresent(told::add);
+      if (!event.patient().equals(patient)) {
+        patient = event.patient();
+        visitsTold.clear();
+      }
+      if (event.code().equals(Codes.STAY)) {
+        told.add(
+            Notice.STAY_ELSEWHERE.asEvent(
+                patient, event.time(), event.details().withRowCodes(List.of())));
+      }
+      String visit = event.details().visit();
+      if (!visit.isEmpty() && visitsTold.add(visit)) {
+        told.add(Notice.VISIT_ELSEWHERE.asEvent(patient, 0, Details.NONE.withVisit(visit)));
+      }
+      return told;
     }
-    if (event.code().equals(Codes.STAY)) {
-      told.add(
-          Notice.STAY_ELSEWHERE.asEvent(
-              patient, event.time(), event.details().withRowCodes(List.of())));
-    }
-    String visit = event.details().visit();
-    if (!visit.isEmpty() && visitsTold.add(visit)) {
-      told.add(Notice.VISIT_ELSEWHERE.asEvent(patient, 0, Details.NONE.withVisit(visit)));
-    }
-    return told;
   }
 
   void finish() throws IOException {
@@ -87,12 +114,23 @@ final class SiteShare implements Closeable {
     return source.check(order, spool::copyTo);
   }
 
+  /** Sends the events as they are written. The site saves nothing unless they are finished. */
+  void startLoad(LoadOrder order) {
+    started =
+        CompletableFuture.supplyAsync(
+            () -> source.load(order, spool::copyTo), Thread::startVirtualThread);
+  }
+
   LoadReport load(LoadOrder order) {
-    return source.load(order, spool::copyTo);
+    return started == null ? source.load(order, spool::copyTo) : DataSetLoad.join(started);
   }
 
   @Override
   public void close() throws IOException {
+    spool.abandon();
+    if (started != null) {
+      started.handle((_, _) -> true).join();
+    }
     spool.close();
   }
 }

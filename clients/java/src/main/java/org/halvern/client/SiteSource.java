@@ -23,8 +23,9 @@ public record SiteSource(HalvernClient client, String site, String name) {
    *
    * @param generation 0 if no load has named it
    * @param ids the choice that it remembers
+   * @param siteHasEvents from any source or none, retracted ones too
    */
-  public record State(long generation, LoadOrder.PatientIds ids) {}
+  public record State(long generation, LoadOrder.PatientIds ids, boolean siteHasEvents) {}
 
   /** The version without the source, and how many live events it had. */
   public record Unloaded(long version, long removed) {}

@@ -1,17 +1,16 @@
 package org.halvern.formats;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.CharMatcher;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
-import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.halvern.formats.table.CellText;
 import org.halvern.formats.table.DelimitedRows;
+import org.halvern.formats.table.Row;
+import org.halvern.formats.table.Table;
 import org.halvern.formats.table.WrittenTimes;
 import org.halvern.model.Event;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * any order. A bad row is refused with its file, line and column, where columns count fields from
  * 1.
  */
-public final class EventFileReader implements EventSource {
+public final class EventFileReader implements Closeable {
   private static final List<String> LABELS =
       Arrays.stream(Field.values()).map(Field::label).toList();
 
@@ -29,16 +28,8 @@ public final class EventFileReader implements EventSource {
   private final String name;
   private final Notation notation;
   private final int[] positions = new int[LABELS.size()];
-  private final Function<Field, @Nullable String> texts = this::text;
-  private final Function<String, DatedTime> times = this::time;
-  private final ToDoubleFunction<String> numbers = this::number;
   private int[] ignoredPositions = new int[0];
-  private @Nullable DelimitedRows rows;
-
-  /** A visit's events follow one another, and share their time. */
-  private @Nullable String lastTimeText;
-
-  private DatedTime lastTime = new DatedTime(0, 0, false);
+  private List<String> columns = List.of();
 
   /** Whether the header shows that the file pads its cells, so that a space marks nothing. */
   private boolean padded;
@@ -52,20 +43,17 @@ public final class EventFileReader implements EventSource {
     this.notation = notation;
   }
 
-  @Override
-  public @Nullable Event next() throws IOException {
-    if (rows == null) {
-      rows = DelimitedRows.open(input, name, notation, LABELS, /* bareTabs= */ false);
-      readHeader(rows);
-    }
-    return rows.next() ? toEvent(rows) : null;
+  /** Reads rows on several threads. The sink gets their events in order, one at a time. */
+  public void transferTo(EventSink sink) throws IOException {
+    var rows = DelimitedRows.open(input, name, notation, LABELS, /* bareTabs= */ false);
+    columns = rows.columns();
+    readHeader(rows);
+    rows.read(RowEvents::new, (Event event, long _) -> sink.write(event));
   }
 
   /** The header's other columns, among which a misspelt one may hide. */
   public List<String> ignoredColumns() {
-    return rows == null
-        ? List.of()
-        : rows.columns().stream().filter(c -> !c.isEmpty() && !LABELS.contains(c)).toList();
+    return columns.stream().filter(c -> !c.isEmpty() && !LABELS.contains(c)).toList();
   }
 
   @Override
@@ -108,53 +96,59 @@ public final class EventFileReader implements EventSource {
     }
   }
 
-  private Event toEvent(DelimitedRows row) {
-    for (int position : ignoredPositions) {
-      requireNoRowsIn(position, row.cell(position));
+  /** Makes the events of some rows, on one thread. */
+  private final class RowEvents implements Table.Conversion<Event> {
+    /** A visit's events follow one another, and share their time. */
+    private @Nullable String lastTimeText;
+
+    private DatedTime lastTime = new DatedTime(0, 0, false);
+
+    @Override
+    public Event convert(Row row) {
+      for (int position : ignoredPositions) {
+        requireNoRowsIn(row, position);
+      }
+      try {
+        return EventFields.parse(field -> text(row, field), this::time, row.numbers()::parse);
+      } catch (BadField e) {
+        throw row.bad(Math.max(0, position(e.field())), String.valueOf(e.getMessage()));
+      }
     }
-    try {
-      return EventFields.parse(texts, times, numbers);
-    } catch (BadField e) {
-      throw row.bad(Math.max(0, position(e.field())), String.valueOf(e.getMessage()));
+
+    private DatedTime time(String text) {
+      if (!text.equals(lastTimeText)) {
+        lastTime = WrittenTimes.parseDated(text, notation);
+        lastTimeText = text;
+      }
+      return lastTime;
     }
   }
 
   /** Two stray quotes in a column enclose a whole row's separators for each line break. */
-  private void requireNoRowsIn(int position, String cell) {
+  private void requireNoRowsIn(Row row, int position) {
+    String cell = row.cell(position);
     if (cell.indexOf('\n') < 0) {
       return;
     }
-    DelimitedRows row = requireNonNull(rows);
-    int columns = row.columns().size();
-    long separators = cell.lines().skip(1).filter(line -> !line.isBlank()).count() * (columns - 1);
+
+    long separators =
+        cell.lines().skip(1).filter(line -> !line.isBlank()).count() * (columns.size() - 1);
     if (separators > 0
         && ",;\t|".chars().anyMatch(c -> CharMatcher.is((char) c).countIn(cell) == separators)) {
       throw row.bad(position, "a stray quote makes the rows below part of this cell");
     }
   }
 
-  private DatedTime time(String text) {
-    if (!text.equals(lastTimeText)) {
-      lastTime = WrittenTimes.parseDated(text, notation);
-      lastTimeText = text;
-    }
-    return lastTime;
-  }
-
-  private double number(String text) {
-    return requireNonNull(rows).numbers().parse(text);
-  }
-
   /**
    * Empty for no value. A space before a text keeps it literal; {@link EventFileWriter} uses it.
    */
-  private String text(Field field) {
+  private String text(Row row, Field field) {
     int position = position(field);
     if (position < 0) {
       return "";
     }
-    String cell = requireNonNull(rows).cell(position);
-    return isOrdinary(cell) ? cell : cleaned(field, cell);
+    String cell = row.cell(position);
+    return isOrdinary(cell) ? cell : cleaned(row, field, cell);
   }
 
   /** A quick test that most cells pass, and then skip {@link #cleaned}. */
@@ -167,8 +161,8 @@ public final class EventFileReader implements EventSource {
     return ordinary || cell.isEmpty();
   }
 
-  private String cleaned(Field field, String cell) {
-    requireNoRowsIn(position(field), cell);
+  private String cleaned(Row row, Field field, String cell) {
+    requireNoRowsIn(row, position(field));
     if (cell.charAt(0) == ' ' && !padded && field.isText()) {
       return cell;
     }

@@ -15,7 +15,7 @@ import org.halvern.model.Event;
  *
  * <pre>
  * stream = "HVEV" version:byte { block } end
- * block  = length:int32 { event } checksum:int32
+ * block  = writer:byte length:int24 { event } checksum:int32
  * end    = 0:int32 checksum:int32
  * event  = flags:byte id:text [ revision:varint ]
  *          [ [ patient:text ] code:word timeDelta:zigzag [ value ] [ unit:word ] [ details ] ]
@@ -35,8 +35,11 @@ import org.halvern.model.Event;
  * <p>From its lowest bit, {@code parts} has two bits each for the day shift plus one; the end
  * (none, timed, a date alone, open); the end's day shift plus one; and the visit (none, the last
  * one spelled out, a new one). Each variant that is spelled out joins a table, which is emptied
- * when it is full. A retraction's details are only its variant. Version 1 is version 2 without
- * details.
+ * when it is full. A retraction's details are only its variant.
+ *
+ * <p>Several threads can write one stream, each as a writer of its own. Tables and defaults are
+ * those of the block's writer, and all but writer 0 have smaller tables. Version 1 is version 2
+ * with one writer and without details.
  */
 public final class EventStream {
   public static final String MEDIA_TYPE = "application/x-halvern-events";
@@ -55,7 +58,12 @@ public final class EventStream {
       FULL_BLOCK_BYTES + MAX_TEXTS * (3 * EventFields.MAX_TEXT_CHARS + 4) + 64;
 
   /** Bounds the memory of both ends. */
-  static final int MAX_WORDS = 1 << 16;
+  private static final int MAX_WORDS = 1 << 16;
+
+  /** Besides the first. */
+  public static final int MAX_MORE_WRITERS = 6;
+
+  static final int WRITER_SHIFT = 24;
 
   static final int DELETED = 1;
   static final int HAS_REVISION = 1 << 1;
@@ -73,9 +81,17 @@ public final class EventStream {
   static final int NEW_VISIT = 2;
 
   /** The table of variants is full once their {@link Details#weight} adds up to this. */
-  static final int MAX_VARIANTS_WEIGHT = 1 << 24;
+  private static final int MAX_VARIANTS_WEIGHT = 1 << 24;
 
   private EventStream() {}
+
+  static int maxWords(int writer) {
+    return writer == 0 ? MAX_WORDS : MAX_WORDS / 2;
+  }
+
+  static int maxVariantsWeight(int writer) {
+    return writer == 0 ? MAX_VARIANTS_WEIGHT : MAX_VARIANTS_WEIGHT / 3;
+  }
 
   public static byte[] encode(Iterable<Event> events) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();

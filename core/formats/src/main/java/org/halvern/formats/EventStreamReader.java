@@ -1,6 +1,8 @@
 package org.halvern.formats;
 
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -26,16 +28,35 @@ import org.jspecify.annotations.Nullable;
 public final class EventStreamReader implements EventSource {
   private static final List<Bound.Kind> BOUND_KINDS = List.of(Bound.Kind.values());
 
+  /** Gives several writers' equal words and variants one instance, which is quicker to compare. */
+  private static final Interner<Object> SHARED = Interners.newWeakInterner();
+
+  /** The tables and defaults of one of the stream's writers. */
+  private static final class Writer {
+    final int number;
+    final List<String> words = new ArrayList<>();
+    final List<Details> variants = new ArrayList<>();
+    int variantsWeight;
+    String visit = "";
+    String patient = "";
+    long time;
+
+    Writer(int number) {
+      this.number = number;
+    }
+
+    <T> T shared(T value, Class<T> type) {
+      return number == 0 ? value : type.cast(SHARED.intern(value));
+    }
+  }
+
   private final DataInputStream input;
   private final CRC32C checksum = new CRC32C();
-  private final List<String> words = new ArrayList<>();
-  private final List<Details> variants = new ArrayList<>();
-  private int variantsWeight;
-  private String visit = "";
+  private final List<Writer> writers = new ArrayList<>(List.of(new Writer(0)));
+  private Writer writer = writers.getFirst();
   private byte[] block = new byte[0];
   private CodedInputStream decoder = CodedInputStream.newInstance(block);
-  private String patient = "";
-  private long time;
+
   private long count;
   private boolean started;
   private boolean ended;
@@ -85,21 +106,29 @@ public final class EventStreamReader implements EventSource {
   }
 
   private void readBlock() throws IOException {
-    int length = input.readInt();
-    if (length < 0 || length > EventStream.MAX_BLOCK_BYTES) {
+    int head = input.readInt();
+    int number = head >>> EventStream.WRITER_SHIFT;
+    int length = head - (number << EventStream.WRITER_SHIFT);
+    if (number > EventStream.MAX_MORE_WRITERS
+        || length > EventStream.MAX_BLOCK_BYTES
+        || (length == 0 && number != 0)) {
       throw refusal("a block has an impossible length");
     }
     if (block.length < length) {
       block = new byte[length];
     }
     input.readFully(block, 0, length);
-    checksum.update(Ints.toByteArray(length));
+    checksum.update(Ints.toByteArray(head));
     checksum.update(block, 0, length);
     if (input.readInt() != (int) checksum.getValue()) {
       throw refusal("a block fails its checksum");
     }
     decoder = CodedInputStream.newInstance(block, 0, length);
     ended = length == 0;
+    while (writers.size() <= number) {
+      writers.add(new Writer(writers.size()));
+    }
+    writer = writers.get(number);
   }
 
   private Event readEvent() throws IOException {
@@ -114,11 +143,11 @@ public final class EventStreamReader implements EventSource {
       return (flags & EventStream.HAS_DETAILS) != 0 ? retraction.with(readVariant()) : retraction;
     }
     if ((flags & EventStream.HAS_PATIENT) != 0) {
-      patient = decoder.readStringRequireUtf8();
-      EventFields.checkText(Field.PATIENT, patient);
+      writer.patient = decoder.readStringRequireUtf8();
+      EventFields.checkText(Field.PATIENT, writer.patient);
     }
     String code = readWord(Field.CODE);
-    time += decoder.readSInt64();
+    writer.time += decoder.readSInt64();
     double value = Double.NaN;
     if ((flags & EventStream.HAS_HUNDREDTHS) != 0) {
       value = decoder.readSInt64() / 100.0;
@@ -128,7 +157,7 @@ public final class EventStreamReader implements EventSource {
     }
     String unit = (flags & EventStream.HAS_UNIT) != 0 ? readWord(Field.UNIT) : "";
     Details details = (flags & EventStream.HAS_DETAILS) != 0 ? readDetails() : Details.NONE;
-    return new Event(id, revision, false, patient, code, time, value, unit, details);
+    return new Event(id, revision, false, writer.patient, code, writer.time, value, unit, details);
   }
 
   private Details readDetails() throws IOException {
@@ -137,19 +166,19 @@ public final class EventStreamReader implements EventSource {
     int endKind = (parts >> 2) & 3;
     End end = endKind == EventStream.OPEN_END ? End.OPEN : null;
     if (endKind == EventStream.TIMED_END || endKind == EventStream.DATE_END) {
-      long endTime = time + decoder.readUInt64();
+      long endTime = writer.time + decoder.readUInt64();
       end = new End(endTime, ((parts >> 4) & 3) - 1, endKind == EventStream.DATE_END);
     }
     if (parts >> 6 == EventStream.NEW_VISIT) {
-      visit = decoder.readStringRequireUtf8();
+      writer.visit = decoder.readStringRequireUtf8();
     }
-    return variant.withOwnParts((parts & 3) - 1, end, parts >> 6 == 0 ? "" : visit);
+    return variant.withOwnParts((parts & 3) - 1, end, parts >> 6 == 0 ? "" : writer.visit);
   }
 
   private Details readVariant() throws IOException {
-    int reference = readUpTo(variants.size());
+    int reference = readUpTo(writer.variants.size());
     if (reference > 0) {
-      return variants.get(reference - 1);
+      return writer.variants.get(reference - 1);
     }
     int form = readUpTo(2 * BOUND_KINDS.size() - 1);
     Bound.Kind kind = BOUND_KINDS.get(form / 2);
@@ -169,11 +198,12 @@ public final class EventStreamReader implements EventSource {
     var tags = ImmutableSortedMap.copyOfSorted(pairs);
     Details variant = new Details(0, form % 2 == 1, null, bound, tags, "", rowCodes, source);
     DetailChecks.checkVariant(variant);
-    variants.add(variant);
-    variantsWeight += variant.weight();
-    if (variantsWeight >= EventStream.MAX_VARIANTS_WEIGHT) {
-      variants.clear();
-      variantsWeight = 0;
+    variant = writer.shared(variant, Details.class);
+    writer.variants.add(variant);
+    writer.variantsWeight += variant.weight();
+    if (writer.variantsWeight >= EventStream.maxVariantsWeight(writer.number)) {
+      writer.variants.clear();
+      writer.variantsWeight = 0;
     }
     return variant;
   }
@@ -188,16 +218,17 @@ public final class EventStreamReader implements EventSource {
 
   private String readWord(Field field) throws IOException {
     int reference = decoder.readUInt32();
-    if (reference < 0 || reference > words.size()) {
+    if (reference < 0 || reference > writer.words.size()) {
       throw refusal("an event refers to an unknown word");
     }
     if (reference > 0) {
-      return words.get(reference - 1);
+      return writer.words.get(reference - 1);
     }
     String word = decoder.readStringRequireUtf8();
     EventFields.checkText(field, word);
-    if (words.size() < EventStream.MAX_WORDS) {
-      words.add(word);
+    if (writer.words.size() < EventStream.maxWords(writer.number)) {
+      word = writer.shared(word, String.class);
+      writer.words.add(word);
     }
     return word;
   }

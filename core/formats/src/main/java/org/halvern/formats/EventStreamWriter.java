@@ -6,15 +6,15 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.zip.CRC32C;
 import org.halvern.model.Bound;
 import org.halvern.model.Details;
 import org.halvern.model.End;
 import org.halvern.model.Event;
-import org.jspecify.annotations.Nullable;
+import org.halvern.model.VariantNumbers;
 
 /**
  * Writes an {@link EventStream}. It is not {@code Closeable} on purpose: only {@link #finish} marks
@@ -24,24 +24,32 @@ public final class EventStreamWriter implements EventSink {
   /** Small, because most streams are a log entry of a few events. */
   private static final int ENCODER_BUFFER_BYTES = 1024;
 
-  private static final int RECENT_SLOTS = 1 << 16;
+  /** What the writers of one stream share. */
+  private static final class Frames {
+    final OutputStream output;
+    final CRC32C checksum = new CRC32C();
 
-  private record Known(Details variant, Integer number) {}
+    Frames(OutputStream output) {
+      this.output = output;
+    }
 
-  private final OutputStream output;
+    synchronized void write(int writer, byte[] block) throws IOException {
+      ByteBuffer frame = ByteBuffer.allocate(block.length + 2 * Integer.BYTES);
+      frame.putInt(writer << EventStream.WRITER_SHIFT | block.length).put(block);
+      checksum.update(frame.array(), 0, frame.position());
+      output.write(frame.putInt((int) checksum.getValue()).array());
+    }
+  }
+
+  private final Frames frames;
+  private final int number;
+  private final List<EventStreamWriter> others = new ArrayList<>(0);
   private final ByteArrayOutputStream block = new ByteArrayOutputStream();
   private final CodedOutputStream encoder =
       CodedOutputStream.newInstance(block, ENCODER_BUFFER_BYTES);
-  private final CRC32C checksum = new CRC32C();
-  private final WordIndexes wordIndexes = new WordIndexes();
-  private final Map<Details, Integer> variants = new HashMap<>();
+  private final WordIndexes wordIndexes;
 
-  /**
-   * In a long stream, by the identity of their tags: events share those, and hashing them is slow.
-   */
-  private @Nullable Known[] recent = {};
-
-  private int variantsWeight;
+  private VariantNumbers variants = new VariantNumbers();
   private String visit = "";
   private int blockStart;
   private String patient = "";
@@ -50,9 +58,22 @@ public final class EventStreamWriter implements EventSink {
   private boolean finished;
 
   public EventStreamWriter(OutputStream output) throws IOException {
-    this.output = output;
+    this(new Frames(output), 0);
     output.write(
         ByteBuffer.allocate(5).putInt(EventStream.MAGIC).put((byte) EventStream.VERSION).array());
+  }
+
+  private EventStreamWriter(Frames frames, int number) {
+    this.frames = frames;
+    this.number = number;
+    wordIndexes = new WordIndexes(EventStream.maxWords(number));
+  }
+
+  /** A sink for another thread, whose events join this stream in no set order with the others'. */
+  public EventSink addWriter() {
+    Preconditions.checkState(others.size() < EventStream.MAX_MORE_WRITERS);
+    others.add(new EventStreamWriter(frames, others.size() + 1));
+    return others.getLast();
   }
 
   @Override
@@ -67,7 +88,7 @@ public final class EventStreamWriter implements EventSink {
     if (!event.deleted()) {
       writeContent(event, flags);
     } else if ((flags & EventStream.HAS_DETAILS) != 0) {
-      writeVariant(event.details().variant());
+      writeVariant(event.details());
     }
     count++;
     if (blockBytes() >= EventStream.FULL_BLOCK_BYTES) {
@@ -77,13 +98,21 @@ public final class EventStreamWriter implements EventSink {
 
   /** Ends the stream and flushes it, leaving it open. Returns the number of events. */
   public long finish() throws IOException {
+    long total = end();
+    for (EventStreamWriter other : others) {
+      total += other.end();
+    }
+    writeBlock();
+    frames.output.flush();
+    return total;
+  }
+
+  private long end() throws IOException {
     Preconditions.checkState(!finished, "the stream has ended");
     finished = true;
     if (blockBytes() > 0) {
       writeBlock();
     }
-    writeBlock();
-    output.flush();
     return count;
   }
 
@@ -138,7 +167,7 @@ public final class EventStreamWriter implements EventSink {
       parts |= (newVisit ? EventStream.NEW_VISIT : EventStream.SAME_VISIT) << 6;
     }
     encoder.writeRawByte((byte) parts);
-    writeVariant(details.variant());
+    writeVariant(details);
     if (end != null && !end.isOpen()) {
       encoder.writeUInt64NoTag(end.time() - time);
     }
@@ -150,9 +179,9 @@ public final class EventStreamWriter implements EventSink {
 
   @SuppressWarnings("EnumOrdinal") // The kinds' order is fixed.
   private void writeVariant(Details variant) throws IOException {
-    Integer known = numberOf(variant);
-    encoder.writeUInt32NoTag(known == null ? 0 : known + 1);
-    if (known != null) {
+    int known = variants.numberOf(variant);
+    encoder.writeUInt32NoTag(known + 1);
+    if (known != VariantNumbers.ABSENT) {
       return;
     }
     Bound bound = variant.bound();
@@ -170,30 +199,10 @@ public final class EventStreamWriter implements EventSink {
     for (String code : variant.rowCodes()) {
       writeWord(code);
     }
-    variants.put(variant, variants.size());
-    variantsWeight += variant.weight();
-    if (variantsWeight >= EventStream.MAX_VARIANTS_WEIGHT) {
-      variants.clear();
-      Arrays.fill(recent, null);
-      variantsWeight = 0;
+    variants.add(variant);
+    if (variants.weight() >= EventStream.maxVariantsWeight(number)) {
+      variants = new VariantNumbers();
     }
-  }
-
-  private @Nullable Integer numberOf(Details variant) {
-    if (recent.length == 0) {
-      if (count < RECENT_SLOTS) {
-        return variants.get(variant);
-      }
-      recent = new Known[RECENT_SLOTS];
-    }
-    int slot = System.identityHashCode(variant.tags()) & (RECENT_SLOTS - 1);
-    Known known = recent[slot];
-    if (known != null && known.variant.equals(variant)) {
-      return known.number;
-    }
-    Integer number = variants.get(variant);
-    recent[slot] = number == null ? null : new Known(variant, number);
-    return number;
   }
 
   private static long hundredths(Event event) {
@@ -215,10 +224,7 @@ public final class EventStreamWriter implements EventSink {
 
   private void writeBlock() throws IOException {
     encoder.flush();
-    ByteBuffer frame = ByteBuffer.allocate(block.size() + 2 * Integer.BYTES);
-    frame.putInt(block.size()).put(block.toByteArray());
-    checksum.update(frame.array(), 0, frame.position());
-    output.write(frame.putInt((int) checksum.getValue()).array());
+    frames.write(number, block.toByteArray());
     block.reset();
     blockStart = encoder.getTotalBytesWritten();
   }

@@ -20,8 +20,7 @@ import java.util.concurrent.ThreadFactory;
  */
 public final class Pipeline<T> implements AutoCloseable {
   /** More would wait for the one thread that reads, or the one that takes the results. */
-  public static final int WORKERS =
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 3);
+  public static final int WORKERS = Math.min(Runtime.getRuntime().availableProcessors(), 6);
 
   /** The work on one batch. */
   public interface Work<T> {

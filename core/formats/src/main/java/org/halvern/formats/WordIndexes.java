@@ -27,20 +27,25 @@ final class WordIndexes {
   private final ByteBuffer padded = ByteBuffer.allocate(TEXT_LONGS * Long.BYTES);
   private long[] slots = new long[8 * SLOT_LONGS];
   private int size;
+  private final int most;
+
+  WordIndexes(int most) {
+    this.most = most;
+  }
 
   /** The word's index. If it has none, it gets the next one while there is room. */
   int findOrAdd(String word) {
     byte[] utf8 = word.getBytes(UTF_8);
     if (!pack(utf8)) {
       Integer known = others.get(word);
-      if (known == null && size < EventStream.MAX_WORDS) {
+      if (known == null && size < most) {
         others.put(word, size++);
       }
       return known == null ? ABSENT : known;
     }
     int at = slotOf(text, 0, utf8.length);
     int known = (int) slots[at + TEXT_LONGS] - 1;
-    if (known == ABSENT && size < EventStream.MAX_WORDS) {
+    if (known == ABSENT && size < most) {
       System.arraycopy(text, 0, slots, at, TEXT_LONGS);
       slots[at + TEXT_LONGS] = (long) utf8.length << Integer.SIZE | ++size;
       if (size * 4 > slots.length / SLOT_LONGS * 3) {

@@ -3,9 +3,14 @@ package org.halvern.formats;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -68,9 +73,29 @@ class EventStreamTest {
                 + ".{8}00000000.{8}");
   }
 
+  /** Each of two writers has all of the example. */
+  private static byte[] ofTwoWriters(int repeats) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    var first = new EventStreamWriter(bytes);
+    first.addWriter();
+    EventSink third = first.addWriter();
+    for (Event event : Iterables.concat(Collections.nCopies(repeats, EXAMPLE))) {
+      first.write(event);
+      third.write(event);
+    }
+    assertThat(first.finish()).isEqualTo(2L * repeats * EXAMPLE.size());
+    return bytes.toByteArray();
+  }
+
   @Test
-  void refusesEveryTruncationAndEveryFlippedBit() {
-    byte[] whole = EventStream.encode(EXAMPLE);
+  void writersKeepTheirOwnTablesAndDefaultsAcrossEachOthersBlocks() throws IOException {
+    assertThat(HashMultiset.create(EventStream.decode(ofTwoWriters(5000))))
+        .isEqualTo(HashMultiset.create(Iterables.concat(Collections.nCopies(10_000, EXAMPLE))));
+  }
+
+  @Test
+  void refusesEveryTruncationAndEveryFlippedBit() throws IOException {
+    byte[] whole = ofTwoWriters(1);
     for (int i = 0; i < whole.length; i++) {
       byte[] cut = Arrays.copyOf(whole, i);
       assertThatThrownBy(() -> EventStream.decode(cut)).isInstanceOf(Refusal.class);

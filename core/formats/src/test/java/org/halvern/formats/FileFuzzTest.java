@@ -120,9 +120,7 @@ class FileFuzzTest {
   private static List<Event> read(InputStream input) throws IOException {
     List<Event> events = new ArrayList<>();
     try (EventFileReader reader = new EventFileReader(input, "file", Notation.DEFAULT)) {
-      for (Event event = reader.next(); event != null; event = reader.next()) {
-        events.add(event);
-      }
+      reader.transferTo(events::add);
     }
     return events;
   }

@@ -29,7 +29,7 @@ public record Imported(Map<Event, Integer> siteOfEvent, Intake intake) {
         IntStream.range(0, SITES)
             .<EventSink>mapToObj(site -> withoutNeeds(event -> events.put(event, site)))
             .toList();
-    var intake = new Intake(sites, Terms.USUAL, () -> {});
+    var intake = new Intake(List.of(sites), Terms.USUAL, () -> {});
     DataSet.inFolder(folder, null).read(notation, intake);
     return new Imported(events, intake);
   }

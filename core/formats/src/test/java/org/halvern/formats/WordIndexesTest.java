@@ -14,7 +14,7 @@ final class WordIndexesTest {
   @Test
   void numbersWordsAsAMapWouldUntilItIsFull() {
     var random = new SplittableRandom(1);
-    var indexes = new WordIndexes();
+    var indexes = new WordIndexes(EventStream.maxWords(0));
     Map<String, Integer> expected = new HashMap<>();
     for (int i = 0; i < 300_000; i++) {
       var letters = new StringBuilder();
@@ -25,10 +25,10 @@ final class WordIndexesTest {
       String word = letters.toString();
       assertThat(indexes.findOrAdd(word))
           .isEqualTo(expected.getOrDefault(word, WordIndexes.ABSENT));
-      if (expected.size() < EventStream.MAX_WORDS) {
+      if (expected.size() < EventStream.maxWords(0)) {
         expected.putIfAbsent(word, expected.size());
       }
     }
-    assertThat(expected).hasSize(EventStream.MAX_WORDS);
+    assertThat(expected).hasSize(EventStream.maxWords(0));
   }
 }

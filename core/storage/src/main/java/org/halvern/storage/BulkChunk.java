@@ -28,6 +28,7 @@ final class BulkChunk implements AutoCloseable {
   private NameTable names = new NameTable();
   private String lastName = "";
   private int lastPatient;
+  private int[] numbers = new int[0];
 
   BulkChunk(int usualRows) {
     this.usualRows = usualRows;
@@ -55,13 +56,15 @@ final class BulkChunk implements AutoCloseable {
     rows.add(event.id().getBytes(UTF_8), event.revision(), 0, noKills, lastPatient, content);
   }
 
-  /** Writes the chunk's files, and starts the next chunk. */
-  BulkManifest.Chunk writeTo(Path folder, PatientNumbers registry) {
-    int[] numbers = new int[0];
-    if (names.size() > 0) {
-      int[] registered = number(registry);
-      rows.renumberPatients(patient -> registered[patient]);
-      numbers = registered;
+  /** Ends the chunk. */
+  void end(PatientNumbers registry) {
+    numbers = names.size() == 0 ? new int[0] : number(registry);
+  }
+
+  /** Writes the ended chunk's files, and starts the next chunk. */
+  BulkManifest.Chunk writeTo(Path folder) {
+    if (numbers.length > 0) {
+      rows.renumberPatients(patient -> numbers[patient]);
     }
     var chunk =
         new BulkManifest.Chunk(

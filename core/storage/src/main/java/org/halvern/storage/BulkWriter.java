@@ -3,12 +3,15 @@ package org.halvern.storage;
 import com.carrotsearch.hppc.LongIntHashMap;
 import com.google.common.base.Throwables;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
@@ -24,13 +27,17 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Turns a stream of events into a flat folder of immutable, synced files, which any replica can
- * {@link EventStore#prepare} and adopt at any stamp. It needs no store, and holds two segments'
- * worth of events: it writes one while it collects the next. For one thread at a time. After a
+ * {@link EventStore#prepare} and adopt at any stamp. It needs no store, and holds a few segments'
+ * worth of events: it writes some while it collects the next. For one thread at a time. After a
  * failure, delete the folder.
  */
 public final class BulkWriter implements AutoCloseable {
   /** The most rows with one id in a segment. Checking them against a store takes their square. */
   public static final int MAX_ROWS_OF_ONE_ID = 10_000;
+
+  /** Each takes a segment's memory while a load is that large. */
+  private static final int WRITERS =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 3);
 
   private final Path folder;
   private final PatientNumbers numbers;
@@ -40,36 +47,52 @@ public final class BulkWriter implements AutoCloseable {
   private final IdGroups earlierChunks;
   private final Map<Segment, BulkManifest.Chunk> written = new LinkedHashMap<>();
   private final ExecutorService background =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("write-load").daemon().factory());
-  private CompletableFuture<?> writing = CompletableFuture.completedFuture(null);
+      Executors.newFixedThreadPool(
+          WRITERS, Thread.ofPlatform().name("write-load").daemon().factory());
+  private final StoreOptions options;
+  private final List<BulkChunk> chunks = new ArrayList<>();
+
+  /** Full chunks that wait to be written, the oldest first. */
+  private final Queue<BulkChunk> full = new ArrayDeque<>();
+
+  /** Each ends after the one before it, and gives its chunk back empty. */
+  private final Deque<CompletableFuture<BulkChunk>> writing = new ArrayDeque<>();
+
   private BulkChunk open;
-  private BulkChunk other;
 
   public BulkWriter(Path folder, PatientNumbers numbers, StoreOptions options) {
     StoreFiles.createFolder(folder);
     this.folder = folder;
     this.numbers = numbers;
-    open = new BulkChunk(options.segmentRows());
-    other = new BulkChunk(options.segmentRows());
+    this.options = options;
+    open = newChunk();
     removed = new BulkChunk(options.segmentRows());
     earlierChunks = new IdGroups(options);
   }
 
   /** Throws a {@link Refusal} if the stream so far turns out to contradict itself. */
   public void add(Event event) {
-    if (open.shouldEndBefore(event)) {
-      endChunk();
+    if (!addInMemory(event)) {
+      full.add(open);
+      writeFull();
+      open = chunks.size() <= WRITERS ? newChunk() : await(writing.remove());
+      open.add(event);
+    } else if (!full.isEmpty()) {
+      writeFull();
     }
-    open.add(event);
   }
 
   /** Adds the event, unless that would write a segment and so have its patients numbered. */
   public boolean addInMemory(Event event) {
-    boolean hasRoom = !open.shouldEndBefore(event);
-    if (hasRoom) {
-      open.add(event);
+    if (open.shouldEndBefore(event)) {
+      if (chunks.size() >= WRITERS) {
+        return false;
+      }
+      full.add(open);
+      open = newChunk();
     }
-    return hasRoom;
+    open.add(event);
+    return true;
   }
 
   /** Lists an id for the load's {@link Removal}, which comes before the load's own events. */
@@ -84,34 +107,51 @@ public final class BulkWriter implements AutoCloseable {
   /** Completes and syncs the folder. Throws a {@link Refusal} if the stream contradicts itself. */
   public void finish() {
     if (!open.isEmpty()) {
-      endChunk();
+      full.add(open);
     }
+    writeFull();
     if (!removed.isEmpty()) {
       removedIds.add(removed.writeSegment(folder));
     }
-    awaitWriting();
+    writing.forEach(BulkWriter::await);
     new BulkManifest(List.copyOf(written.values()), removedIds).write(folder);
   }
 
-  private void endChunk() {
-    awaitWriting();
-    BulkChunk full = open;
-    open = other;
-    other = full;
-    writing = CompletableFuture.runAsync(() -> write(full), background);
+  private BulkChunk newChunk() {
+    chunks.add(new BulkChunk(options.segmentRows()));
+    return chunks.getLast();
   }
 
-  private void awaitWriting() {
+  /** Patients are numbered here, in the stream's order. */
+  private void writeFull() {
+    while (!full.isEmpty()) {
+      BulkChunk chunk = full.remove();
+      chunk.end(numbers);
+      CompletableFuture<BulkChunk> previous = writing.peekLast();
+      writing.add(
+          CompletableFuture.supplyAsync(
+              () -> {
+                BulkManifest.Chunk files = chunk.writeTo(folder);
+                if (previous != null) {
+                  await(previous);
+                }
+                settle(files);
+                return chunk;
+              },
+              background));
+    }
+  }
+
+  private static BulkChunk await(CompletableFuture<BulkChunk> work) {
     try {
-      writing.join();
+      return work.join();
     } catch (CompletionException e) {
       Throwables.throwIfUnchecked(Objects.requireNonNullElse(e.getCause(), e));
       throw e;
     }
   }
 
-  private void write(BulkChunk full) {
-    BulkManifest.Chunk chunk = full.writeTo(folder, numbers);
+  private void settle(BulkManifest.Chunk chunk) {
     List<Segment> earlier = new ArrayList<>(written.keySet());
     Segment segment = Segment.openFresh(folder, chunk.segment(), false);
     written.put(segment, chunk);
@@ -188,8 +228,7 @@ public final class BulkWriter implements AutoCloseable {
       return;
     }
     background.close();
-    open.close();
-    other.close();
+    chunks.forEach(BulkChunk::close);
     removed.close();
     earlierChunks.close();
     written.keySet().forEach(Segment::release);

@@ -97,7 +97,7 @@ final class RowBuffer implements AutoCloseable {
     hasDetails = true;
     of.hasEndDistances |= Dating.hasEndDistance(dating);
     return new RowRecords.Numbered(
-        variants.numberOf(details.variant()) << Dating.BITS | dating,
+        variants.numberOf(details) << Dating.BITS | dating,
         visitIds.keyOf(details.visit()),
         Dating.endDistance(content.time(), details.end()));
   }

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.ImmutableSortedMap;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,12 +12,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.halvern.model.Bound;
 import org.halvern.model.Details;
+import org.halvern.model.VariantNumbers;
 import org.halvern.storage.codec.PackedColumn;
 import org.halvern.storage.codec.PackedColumnWriter;
 import org.halvern.storage.codec.SealedFileWriter;
 import org.halvern.storage.codec.SectionReader;
 import org.halvern.storage.codec.TextColumn;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A segment's distinct {@link Details#variant variants}, whose texts are each stored once.
@@ -108,36 +107,19 @@ final class VariantDictionary {
     /** Bounds the heap that they take, to about twice this many bytes. */
     private static final int MAX_WEIGHT = 1 << 25;
 
-    private record Known(Details variant, int number) {}
-
-    private final Map<Details, Known> all = new LinkedHashMap<>();
-
-    /** Readers give a variant's rows the same tags, which are slow to hash and quick to compare. */
-    private final @Nullable Known[] recent = new Known[1 << 14];
-
-    private int weight;
+    private final VariantNumbers variants = new VariantNumbers();
 
     Writer() {
       numberOf(Details.NONE);
     }
 
     boolean isOutOfRoom() {
-      return weight >= MAX_WEIGHT;
+      return variants.weight() >= MAX_WEIGHT;
     }
 
-    int numberOf(Details variant) {
-      int slot = System.identityHashCode(variant.tags()) & (recent.length - 1);
-      Known known = recent[slot];
-      if (known == null || !known.variant.equals(variant)) {
-        known = all.computeIfAbsent(variant, this::add);
-        recent[slot] = known;
-      }
-      return known.number;
-    }
-
-    private Known add(Details variant) {
-      weight += variant.weight();
-      return new Known(variant, all.size());
+    int numberOf(Details details) {
+      int number = variants.numberOf(details);
+      return number == VariantNumbers.ABSENT ? variants.add(details) : number;
     }
 
     @SuppressWarnings("EnumOrdinal") // The kinds' order is fixed.
@@ -148,7 +130,7 @@ final class VariantDictionary {
           var uppers = new PackedColumnWriter();
           var firstWords = new PackedColumnWriter();
           var wordNumbers = new PackedColumnWriter()) {
-        for (Details variant : all.keySet()) {
+        for (Details variant : variants.all()) {
           int kind = variant.bound().kind().ordinal();
           heads.add(16L * variant.tags().size() + 2L * kind + (variant.dateAlone() ? 1 : 0));
           uppers.add(Double.doubleToLongBits(variant.bound().upper()));

@@ -103,12 +103,13 @@ final class EntryCodec {
     }
   }
 
-  static String patient(byte[] entry) throws IOException {
-    return CodedInputStream.newInstance(entry).readString();
+  /** Reads only as far as the patient. */
+  static String patient(CodedInputStream entry) throws IOException {
+    return entry.readString();
   }
 
   Entry read(CodedInputStream in) throws IOException {
-    String patient = in.readString();
+    String patient = patient(in);
     var entry = new Entry(readWord(in), in.readString(), patient);
     entry.visit = in.readString();
     entry.site = in.readSInt32();

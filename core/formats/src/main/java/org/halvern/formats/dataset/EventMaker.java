@@ -2,8 +2,8 @@ package org.halvern.formats.dataset;
 
 import static org.halvern.model.Times.SECONDS_PER_DAY;
 
+import com.dynatrace.hash4j.hashing.HashValue128;
 import com.google.common.collect.ImmutableSortedMap;
-import com.google.common.hash.HashCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,12 +27,18 @@ final class EventMaker {
   /** What gives an event its tags. */
   private record TagSources(String table, String column, List<String> ofRow, List<String> ofFact) {}
 
-  private record TagSet(ImmutableSortedMap<String, String> tags, HashCode hash) {}
+  private record TagSet(ImmutableSortedMap<String, String> tags, HashValue128 hash) {}
 
   /**
    * Rows mostly repeat a few sets of tags, and sorting and hashing one costs more than finding it.
    */
   private final Map<TagSources, TagSet> tagSets = new ConcurrentHashMap<>();
+
+  private final boolean withFormerIds;
+
+  EventMaker(boolean withFormerIds) {
+    this.withFormerIds = withFormerIds;
+  }
 
   /** Adds to the events that the happening's row has given so far. */
   void make(Happening happening, List<Event> events) {
@@ -145,10 +151,10 @@ final class EventMaker {
     return new TagSet(ImmutableSortedMap.copyOfSorted(tags), RowIds.hashOfTags(tags));
   }
 
-  private static String withFormer(String id, Happening happening, Fact.Code code) {
+  private String withFormer(String id, Happening happening, Fact.Code code) {
     Entry entry = happening.entry;
     Fact.Former former = happening.former;
-    if (former.time() == null || code.former().isEmpty()) {
+    if (!withFormerIds || former.time() == null || code.former().isEmpty()) {
       return id;
     }
     boolean same = entry.formerOrigin.isEmpty();

@@ -4,21 +4,19 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.halvern.formats.BadField;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.EventSink;
 import org.halvern.formats.Pipeline;
 import org.halvern.formats.dataset.History.Outcome;
 import org.halvern.formats.source.Declared;
-import org.halvern.formats.source.Memos;
-import org.halvern.formats.source.NeededRows;
-import org.halvern.formats.source.ResourceVersions;
 import org.halvern.formats.table.Table;
 import org.halvern.model.Event;
 import org.jspecify.annotations.Nullable;
@@ -44,14 +42,20 @@ public final class Intake {
     void run() throws IOException;
   }
 
-  private static final int PILE_BYTES_AT_ONCE = 2 * Pipeline.WORKERS * PatientPiles.PILE_BYTES;
+  /** What the rows of one thread's patients became. */
+  private static final class Accounts {
+    final List<RowCounts> files;
+    long rowsDealtByHash;
 
-  private final EventMaker maker = new EventMaker();
-  private final List<? extends EventSink> sites;
+    Accounts(int fileCount) {
+      files = IntStream.range(0, fileCount).mapToObj(RowCounts::new).toList();
+    }
+  }
+
+  private final EventMaker maker;
+  private final List<Outlet> outlets;
   private final Terms terms;
   private final SiteChooser siteChooser;
-  private final Set<NeededRows> needsOfAll = EnumSet.noneOf(NeededRows.class);
-  private final Set<String> lacking = new HashSet<>();
   private final Runnable rowTaken;
   private final PatientPiles piles = new PatientPiles();
   private final Map<Path, RowCounts> tallies = new LinkedHashMap<>();
@@ -61,14 +65,19 @@ public final class Intake {
   private final VisitMap visitMap = new VisitMap();
 
   private long rowsDealtByHash;
+  private Runnable whenRead = () -> {};
 
   /**
+   * @param sinks lists with a sink for each site. The more lists, the less threads wait for each
+   *     other. A patient's events go together to one list
    * @param rowTaken told of each row, for a progress bar
    */
-  public Intake(List<? extends EventSink> sites, Terms terms, Runnable rowTaken) {
-    this.sites = sites;
+  public Intake(List<List<EventSink>> sinks, Terms terms, Runnable rowTaken) {
+    Set<String> saidOnce = ConcurrentHashMap.newKeySet();
+    this.outlets = sinks.stream().map(sites -> new Outlet(sites, saidOnce)).toList();
     this.terms = terms;
-    this.siteChooser = new SiteChooser(sites.size(), terms.seed());
+    this.maker = new EventMaker(terms.mayMeetFormerIds());
+    this.siteChooser = new SiteChooser(sinks.getFirst().size(), terms.seed());
     this.rowTaken = rowTaken;
   }
 
@@ -80,16 +89,21 @@ public final class Intake {
     return siteChooser;
   }
 
+  /** The action runs once every row has proved good, before the patients' events are written. */
+  public void whenRead(Runnable action) {
+    whenRead = action;
+  }
+
   /** Runs the reading, and then writes the events. Once only. */
   public void takeAll(Reading reading) throws IOException {
     try (piles) {
       reading.run();
       warnings.addAll(visitMap.warnings());
-      List<RowCounts> files = List.copyOf(tallies.values());
-      try (var settling =
-          new Pipeline<List<Outcome>>(
-              "settle", PILE_BYTES_AT_ONCE, outcomes -> write(outcomes, files))) {
-        piles.drain(pile -> settling.add(pile.bytes(), () -> settle(pile)));
+      whenRead.run();
+      try (var settling = new Pipeline<Accounts>("settle", Pipeline.WORKERS, this::add)) {
+        for (int thread : IntStream.range(0, Pipeline.WORKERS).toArray()) {
+          settling.add(1, () -> settle(outlets.get(thread % outlets.size())));
+        }
         settling.finish();
       }
     }
@@ -128,17 +142,21 @@ public final class Intake {
       return new Ready(entry, null);
     }
     check(entry);
+    if (!terms.mayMeetFormerIds()) {
+      entry.facts.forEach(fact -> fact.former = null);
+    }
     return new Ready(entry, piles.encode(entry));
   }
 
   public void take(RowCounts tally, long line, Ready row) throws IOException {
     rowTaken.run();
-    sendNeeds(row.entry);
+    outlets.getFirst().sendNeeds(row.entry);
     if (row.bytes != null) {
       piles.add(row.entry.patient, tally.number, line, row.bytes);
     } else {
       row.entry.line = line;
-      skipped(tally, row.entry);
+      tally.count(row.entry, 0);
+      outlets.getFirst().takeBack(row.entry);
     }
   }
 
@@ -152,30 +170,9 @@ public final class Intake {
     }
   }
 
-  private void skipped(RowCounts tally, Entry entry) throws IOException {
-    tally.count(entry, 0);
-    if (entry.version != null) {
-      toEverySite(
-          ResourceVersions.withoutEvents(entry.table, entry.rowKey, entry.version, entry.patient));
-    }
-  }
-
-  private void sendNeeds(Entry entry) throws IOException {
-    for (Event event : entry.needs) {
-      NeededRows need = NeededRows.of(event);
-      if (need == null
-          ? !Memos.isOfLacking(event) || lacking.add(event.id())
-          : !need.isOfAll() || needsOfAll.add(need)) {
-        toEverySite(event);
-      }
-    }
-  }
-
   /** Passes on an event that belongs to no row, such as a deletion. */
   public void toEverySite(Event event) throws IOException {
-    for (EventSink site : sites) {
-      site.write(event);
-    }
+    outlets.getFirst().toEverySite(event);
   }
 
   /** Records that a file was read to explain the others. */
@@ -219,28 +216,30 @@ public final class Intake {
     return rowsDealtByHash;
   }
 
-  private List<Outcome> settle(PatientPiles.Pile pile) throws IOException {
+  /**
+   * One thread takes a patient from bytes to bytes, and so finds all of their rows in its cache.
+   */
+  private Accounts settle(Outlet outlet) throws IOException {
     var history = new History(maker, siteChooser, terms.adds());
-    List<Outcome> outcomes = new ArrayList<>();
-    for (List<Entry> patient : pile.patients()) {
-      outcomes.addAll(history.settle(patient));
-    }
-    return outcomes;
+    var accounts = new Accounts(tallies.size());
+
+    piles.drain(
+        patient -> {
+          List<Outcome> outcomes = history.settle(patient);
+          outlet.write(outcomes);
+          for (Outcome outcome : outcomes) {
+            accounts
+                .files
+                .get(outcome.entry().file)
+                .count(outcome.entry(), outcome.events().size());
+            accounts.rowsDealtByHash += outcome.byHash() && !outcome.events().isEmpty() ? 1 : 0;
+          }
+        });
+    return accounts;
   }
 
-  private void write(List<Outcome> outcomes, List<RowCounts> files) throws IOException {
-    for (Outcome outcome : outcomes) {
-      Entry entry = outcome.entry();
-      sendNeeds(entry);
-      if (outcome.events().isEmpty()) {
-        skipped(files.get(entry.file), entry);
-        continue;
-      }
-      files.get(entry.file).count(entry, outcome.events().size());
-      rowsDealtByHash += outcome.byHash() ? 1 : 0;
-      for (Event event : outcome.events()) {
-        sites.get(entry.site).write(event);
-      }
-    }
+  private void add(Accounts accounts) {
+    tallies.values().forEach(tally -> tally.add(accounts.files.get(tally.number)));
+    rowsDealtByHash += accounts.rowsDealtByHash;
   }
 }

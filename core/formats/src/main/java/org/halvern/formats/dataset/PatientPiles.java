@@ -1,5 +1,6 @@
 package org.halvern.formats.dataset;
 
+import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.CodedInputStream;
@@ -11,10 +12,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,33 +23,13 @@ import org.jspecify.annotations.Nullable;
  * scratch file, and a pile that is too large for the heap is dealt again.
  */
 final class PatientPiles implements Closeable {
-  /** Takes a pile, which stays readable after the call. */
-  interface PileSink {
-    void accept(Pile pile) throws IOException;
+  /** Takes all rows of one patient, in the order read. */
+  interface PatientSink {
+    void accept(List<Entry> rows) throws IOException;
   }
 
-  /** All rows of some patients, as bytes. */
-  record Pile(EntryCodec codec, List<byte[]> blocks, long bytes) {
-    /** Each patient's rows, in the order read. */
-    Collection<List<Entry>> patients() throws IOException {
-      Map<String, List<Entry>> patients = new LinkedHashMap<>();
-      for (byte[] block : blocks) {
-        for (var in = CodedInputStream.newInstance(block); !in.isAtEnd(); ) {
-          int file = in.readUInt32();
-          long line = in.readUInt64();
-          in.readUInt32();
-          Entry entry = codec.read(in);
-          entry.file = file;
-          entry.line = line;
-          patients.computeIfAbsent(entry.patient, _ -> new ArrayList<>()).add(entry);
-        }
-      }
-      return patients.values();
-    }
-  }
-
-  /** About 1,000 rows: few enough that they are garbage before the collector has to copy them. */
-  static final int PILE_BYTES = 1 << 16;
+  /** The most of a pile that a thread holds as bytes, unless it is one patient's. */
+  private static final int PILE_BYTES = 1 << 22;
 
   private static final int MAX_PILES = 512;
   private static final int BLOCK_BYTES = 1 << 14;
@@ -57,6 +38,7 @@ final class PatientPiles implements Closeable {
   private final int depth;
   private final @Nullable Writer[] writers;
 
+  private final AtomicInteger drained = new AtomicInteger();
   private @Nullable FileChannel file;
   private String lastPatient = "";
   private int lastPile;
@@ -90,9 +72,11 @@ final class PatientPiles implements Closeable {
     writer.add(patient, fileNumber, line, bytes);
   }
 
-  /** Passes on every pile, once. Only one patient's rows can make it exceed {@link #PILE_BYTES}. */
-  void drain(PileSink sink) throws IOException {
-    for (int number = 0; number < writers.length; number++) {
+  /** Passes on patients until none is left. Several threads may do so at once. */
+  void drain(PatientSink sink) throws IOException {
+    for (int number = drained.getAndIncrement();
+        number < writers.length;
+        number = drained.getAndIncrement()) {
       Writer writer = writers[number];
       writers[number] = null;
       if (writer != null) {
@@ -113,6 +97,34 @@ final class PatientPiles implements Closeable {
       file = Spool.scratchFile();
     }
     return file;
+  }
+
+  /**
+   * Decodes one patient at a time, so that their rows are garbage before the collector meets them.
+   */
+  private void passOn(byte[] pile, PatientSink sink) throws IOException {
+    Map<String, IntArrayList> starts = new LinkedHashMap<>();
+    for (var in = CodedInputStream.newInstance(pile); !in.isAtEnd(); ) {
+      int start = in.getTotalBytesRead();
+      in.readUInt32();
+      in.readUInt64();
+      int end = in.readUInt32() + in.getTotalBytesRead();
+      starts.computeIfAbsent(EntryCodec.patient(in), _ -> new IntArrayList()).add(start);
+      in.skipRawBytes(end - in.getTotalBytesRead());
+    }
+    for (IntArrayList ofPatient : starts.values()) {
+      List<Entry> rows = new ArrayList<>(ofPatient.size());
+      for (var start : ofPatient) {
+        var in = CodedInputStream.newInstance(pile, start.value, pile.length - start.value);
+        int fileNumber = in.readUInt32();
+        long line = in.readUInt64();
+        in.readUInt32();
+        rows.add(codec.read(in));
+        rows.getLast().file = fileNumber;
+        rows.getLast().line = line;
+      }
+      sink.accept(rows);
+    }
   }
 
   /** One pile: full blocks in the file, and the last on the heap. */
@@ -142,16 +154,15 @@ final class PatientPiles implements Closeable {
       }
     }
 
-    void drain(PileSink sink) throws IOException {
+    void drain(PatientSink sink) throws IOException {
       byte[] tail = takeLast();
       int count = offsetsAndSizes.size() / 2;
       if (bytes <= PILE_BYTES || !severalPatients) {
-        List<byte[]> blocks = new ArrayList<>();
+        ByteBuffer all = ByteBuffer.allocate(Math.toIntExact(bytes));
         for (int block = 0; block < count; block++) {
-          blocks.add(read(block));
+          all.put(read(block));
         }
-        blocks.add(tail);
-        sink.accept(new Pile(codec, blocks, bytes));
+        passOn(all.put(tail).array(), sink);
         return;
       }
       int parts = (int) Math.min(MAX_PILES, 2 * bytes / PILE_BYTES + 1);
@@ -162,7 +173,11 @@ final class PatientPiles implements Closeable {
             int fileNumber = in.readUInt32();
             long line = in.readUInt64();
             byte[] encoded = in.readByteArray();
-            smaller.add(EntryCodec.patient(encoded), fileNumber, line, encoded);
+            smaller.add(
+                EntryCodec.patient(CodedInputStream.newInstance(encoded)),
+                fileNumber,
+                line,
+                encoded);
           }
         }
         smaller.drain(sink);

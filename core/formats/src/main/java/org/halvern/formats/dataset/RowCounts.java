@@ -39,6 +39,14 @@ public final class RowCounts {
     }
   }
 
+  void add(RowCounts more) {
+    read += more.read;
+    saved += more.saved;
+    events += more.events;
+    more.skipped.forEach((reason, rows) -> skipped.merge(reason, rows, Rows::plus));
+    more.notes.forEach((note, rows) -> notes.merge(note, rows, Rows::plus));
+  }
+
   public long read() {
     return read;
   }

@@ -3,7 +3,9 @@ package org.halvern.formats.dataset;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -12,16 +14,22 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CountDownLatch;
 import org.halvern.formats.EventSink;
 import org.halvern.formats.EventSource;
 import org.halvern.formats.EventStreamReader;
 import org.halvern.formats.EventStreamWriter;
 import org.halvern.model.Event;
+import org.halvern.model.Refusal;
 
-/** One site's events, kept on disk as an event stream until the whole data set has proved good. */
+/** One site's events, kept on disk as an event stream, so that they can be sent again. */
 public final class Spool implements EventSink, Closeable {
+  private static final int MILLIS_BETWEEN_LOOKS = 20;
+
   private final FileChannel file;
   private final EventStreamWriter writer;
+  private final CountDownLatch ended = new CountDownLatch(1);
+  private volatile boolean isWhole;
 
   public Spool() throws IOException {
     this(scratchFile());
@@ -51,9 +59,22 @@ public final class Spool implements EventSink, Closeable {
     writer.write(event);
   }
 
+  /** See {@link EventStreamWriter#addWriter}. */
+  public EventSink addWriter() {
+    return writer.addWriter();
+  }
+
   /** Ends the stream, and returns the number of events. */
   public long finish() throws IOException {
-    return writer.finish();
+    long count = writer.finish();
+    isWhole = true;
+    ended.countDown();
+    return count;
+  }
+
+  /** Makes any copy fail, unless the stream is finished. */
+  public void abandon() {
+    ended.countDown();
   }
 
   /** Reads the finished stream from its start. Closing the spool closes the result. */
@@ -61,11 +82,20 @@ public final class Spool implements EventSink, Closeable {
     return new EventStreamReader(Channels.newInputStream(file.position(0)));
   }
 
-  /** Writes the finished stream, from its start each time. */
+  /** Writes the stream, from its start each time. If it is still being written, this follows it. */
   public void copyTo(OutputStream out) throws IOException {
     ByteBuffer buffer = ByteBuffer.allocate(1 << 16);
-    for (long at = 0; file.read(buffer.clear(), at) > 0; at += buffer.position()) {
-      out.write(buffer.array(), 0, buffer.position());
+    long at = 0;
+    for (boolean hasEnded = false; !hasEnded; ) {
+      hasEnded = Uninterruptibles.awaitUninterruptibly(ended, MILLIS_BETWEEN_LOOKS, MILLISECONDS);
+      for (;
+          (isWhole || ended.getCount() > 0) && file.read(buffer.clear(), at) > 0;
+          at += buffer.position()) {
+        out.write(buffer.array(), 0, buffer.position());
+      }
+    }
+    if (!isWhole) {
+      throw new Refusal(Refusal.Kind.BAD_INPUT, "the load was given up");
     }
   }
 

@@ -208,9 +208,15 @@ final class Stays {
 
   /** A patient who is in intensive care already, by another row, is not transferred to it. */
   private static void markIntensiveCare(List<Happening> happenings) {
+    List<Happening> transfers = new ArrayList<>(0);
+    for (Happening happening : happenings) {
+      if (happening.fact.intensiveCare) {
+        transfers.add(happening);
+      }
+    }
+    transfers.sort(BY_START);
     Happening current = null;
-    for (Happening next :
-        happenings.stream().filter(h -> h.fact.intensiveCare).sorted(BY_START).toList()) {
+    for (Happening next : transfers) {
       boolean isThere =
           current != null
               && ((current.end != null && next.start.isBefore(current.end))

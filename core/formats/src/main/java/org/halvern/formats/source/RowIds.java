@@ -2,10 +2,10 @@ package org.halvern.formats.source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.hash.HashCode;
-import com.google.common.hash.HashFunction;
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
+import com.dynatrace.hash4j.hashing.HashStream128;
+import com.dynatrace.hash4j.hashing.HashValue128;
+import com.dynatrace.hash4j.hashing.Hasher128;
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SortedMap;
@@ -34,7 +34,7 @@ public final class RowIds {
   /** No minus, which would make a spreadsheet take an exported id for a formula. */
   static final String DIGITS = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789._";
 
-  private static final HashFunction HASH = Hashing.murmur3_128();
+  private static final Hasher128 HASH = Hashing.murmur3_128();
 
   private RowIds() {}
 
@@ -46,7 +46,7 @@ public final class RowIds {
    * @param tags {@link #hashOfTags} of the event's tags, which name its table
    */
   @SuppressWarnings("EnumOrdinal") // The kinds' order is fixed.
-  public static String ofContent(String rowKey, Event event, HashCode tags) {
+  public static String ofContent(String rowKey, Event event, HashValue128 tags) {
     Details details = event.details();
     End end = details.end();
     // A hasher takes one array several times faster than as many small pieces.
@@ -59,7 +59,7 @@ public final class RowIds {
     byte[] utf8 = texts.toString().getBytes(UTF_8);
     ByteBuffer content = ByteBuffer.allocate(utf8.length + 6 * Long.BYTES + 1);
     content
-        .put(tags.asBytes())
+        .put(tags.toByteArray())
         .putLong(event.time())
         .putLong(Double.doubleToLongBits(event.value()));
     content.putLong(end == null ? Long.MIN_VALUE : end.time());
@@ -67,14 +67,14 @@ public final class RowIds {
         .put((byte) details.bound().kind().ordinal())
         .putDouble(details.bound().upper())
         .put(utf8);
-    return OF_CONTENT + digits(HASH.hashBytes(content.array()), CONTENT_CHARS);
+    return OF_CONTENT + digits(HASH.hashBytesTo128Bits(content.array()), CONTENT_CHARS);
   }
 
   /** Many events have the same tags, so a caller can keep this. */
-  public static HashCode hashOfTags(SortedMap<String, String> tags) {
-    Hasher hasher = HASH.newHasher();
+  public static HashValue128 hashOfTags(SortedMap<String, String> tags) {
+    HashStream128 hasher = HASH.hashStream();
     tags.forEach((key, value) -> put(put(hasher, key), value));
-    return hasher.hash();
+    return hasher.get();
   }
 
   /**
@@ -107,17 +107,17 @@ public final class RowIds {
     return ordinal < DIGITS.length() ? last : suffix(ordinal / DIGITS.length()) + last;
   }
 
-  static HashCode hash(String... texts) {
-    Hasher hasher = HASH.newHasher();
+  static HashValue128 hash(String... texts) {
+    HashStream128 hasher = HASH.hashStream();
     for (String text : texts) {
       put(hasher, text);
     }
-    return hasher.hash();
+    return hasher.get();
   }
 
   /** The hash's first bits, six to a digit. */
-  static String digits(HashCode hash, int count) {
-    byte[] bytes = hash.asBytes();
+  static String digits(HashValue128 hash, int count) {
+    byte[] bytes = hash.toByteArray();
     char[] digits = new char[count];
     for (int i = 0; i < count; i++) {
       int at = 6 * i / Byte.SIZE;
@@ -127,7 +127,7 @@ public final class RowIds {
     return new String(digits);
   }
 
-  private static Hasher put(Hasher hasher, String text) {
+  private static HashStream128 put(HashStream128 hasher, String text) {
     return hasher.putInt(text.length()).putBytes(text.getBytes(UTF_8));
   }
 }

@@ -11,11 +11,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntFunction;
 import org.halvern.formats.Notation;
 import org.halvern.formats.Notation.DecimalMark;
 import org.halvern.formats.TextInput;
@@ -23,33 +21,51 @@ import org.halvern.model.Refusal;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cursor over delimited text, plain or gzipped. It passes over a title above the header, rows
- * with no content, and repeats of the header, which joining files leaves behind.
+ * The rows of delimited text, plain or gzipped. It passes over a title above the header, rows with
+ * no content, and repeats of the header, which joining files leaves behind.
  */
 public final class DelimitedRows extends FileRows {
-  private static final int MAX_ROW_CHARS = 1 << 20;
+  static final int MAX_ROW_CHARS = 1 << 20;
   private static final int REPEATED = -2;
 
   private final String name;
-  private final Notation notation;
-  private final ObjectIntHashMap<String> positions = new ObjectIntHashMap<>();
-  private Iterator<CsvRecord> records = Collections.emptyIterator();
-  private List<String> columns = List.of();
-  private WrittenNumbers numbers;
-  private @Nullable CsvRecord record;
-  private String lastHeaderCell = "";
-  private int linesAbove;
-  private long line;
 
-  private DelimitedRows(String name, Notation notation) {
+  private final ObjectIntHashMap<String> positions = new ObjectIntHashMap<>();
+  private final CsvReader.CsvReaderBuilder parsers = CsvReader.builder();
+  private final RowTexts texts;
+  private final int linesAbove;
+  private final WrittenNumbers numbers;
+  private RowTexts.@Nullable Piece first;
+  private List<String> header = List.of();
+  private List<String> columns = List.of();
+
+  private DelimitedRows(
+      String name,
+      Notation notation,
+      BufferedReader text,
+      DelimitedLayout layout,
+      boolean bareTabs) {
     super(notation);
     this.name = name;
-    this.notation = notation;
-    numbers = new WrittenNumbers(notation.decimalMark(), DecimalMark.POINT);
+    char separator = layout.separator();
+    char quote = bareTabs && separator == '\t' && !layout.hasQuotes() ? '\0' : '"';
+    boolean padded = layout.isPadded() && separator != '\t';
+    parsers
+        .fieldSeparator(separator)
+        .quoteCharacter(quote)
+        .trimWhitespacesAroundQuotes(padded)
+        .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .allowUnclosedQuote(false);
+    texts = new RowTexts(text, separator, quote, padded, PART_CHARS);
+    linesAbove = layout.linesAbove().size();
+    numbers =
+        new WrittenNumbers(
+            notation.decimalMark(), separator == ';' ? DecimalMark.COMMA : DecimalMark.POINT);
   }
 
   /**
-   * Reads up to the header, which is then the current row. The caller closes the input.
+   * Reads up to the header. The caller closes the input.
    *
    * @param expected the names by which to know the header
    * @param bareTabs whether quotes mean nothing between tabs, unless the header has some
@@ -61,41 +77,23 @@ public final class DelimitedRows extends FileRows {
       Collection<String> expected,
       boolean bareTabs)
       throws IOException {
-    var rows = new DelimitedRows(name, notation);
     try {
       BufferedReader text = TextInput.open(input, notation.encoding());
       DelimitedLayout layout = DelimitedLayout.find(text, expected);
-      rows.records = records(text, layout, bareTabs);
+      var rows = new DelimitedRows(name, notation, text, layout, bareTabs);
       rows.readHeader(layout);
+      return rows;
     } catch (IOException | UncheckedIOException | CsvParseException e) {
-      throw rows.unreadable(e);
+      throw TextInput.refusal(name, 1, 1, problem(e, notation));
     }
-    return rows;
   }
 
+  /** The first part has the header too, and passes over it as over any repeat. */
   @Override
-  public boolean next() throws IOException {
-    try {
-      while (records.hasNext()) {
-        CsvRecord cells = records.next();
-        record = cells;
-        line = linesAbove + cells.getStartingLineNumber();
-        if (isBlank(cells) || repeatsHeader(cells)) {
-          continue;
-        }
-        // A short row may be a file cut off mid-number, and a long one has shifted columns.
-        if (cells.getFieldCount() != columns.size()) {
-          throw bad(
-              Math.min(cells.getFieldCount(), columns.size()),
-              "the row has %d fields but the header has %d"
-                  .formatted(cells.getFieldCount(), columns.size()));
-        }
-        return true;
-      }
-      return false;
-    } catch (UncheckedIOException | CsvParseException e) {
-      throw unreadable(e);
-    }
+  @Nullable Part nextPart() {
+    RowTexts.Piece piece = first == null ? texts.next() : first;
+    first = null;
+    return piece == null ? null : new Part(piece.text().length(), seen -> new Rows(piece, seen));
   }
 
   /** The header's names in lower case; none if the file is empty. */
@@ -105,22 +103,21 @@ public final class DelimitedRows extends FileRows {
 
   @Override
   public long line() {
-    return line;
+    return linesAbove + 1L;
   }
 
   @Override
   public int position(String column) {
     int position = positions.getOrDefault(column, -1);
     if (position == REPEATED) {
-      throw bad(
-          linesAbove + 1L, columns.lastIndexOf(column), "the header names " + column + " twice");
+      throw bad(line(), columns.lastIndexOf(column), "the header names " + column + " twice");
     }
     return position;
   }
 
   @Override
   public String cell(int position) {
-    return record == null ? "" : record.getField(position);
+    return header.get(position);
   }
 
   @Override
@@ -128,58 +125,34 @@ public final class DelimitedRows extends FileRows {
     return numbers;
   }
 
-  @Override
-  IntFunction<String> cells() {
-    return Objects.requireNonNull(record)::getField;
-  }
-
-  @Override
-  int size() {
-    int size = columns.size();
-    for (int position = 0; position < columns.size(); position++) {
-      size += cell(position).length();
-    }
-    return size;
-  }
-
-  private static Iterator<CsvRecord> records(
-      BufferedReader text, DelimitedLayout layout, boolean bareTabs) {
-    boolean bare = bareTabs && layout.separator() == '\t' && !layout.hasQuotes();
-    return CsvReader.builder()
-        .fieldSeparator(layout.separator())
-        .quoteCharacter(bare ? '\0' : '"')
-        .trimWhitespacesAroundQuotes(layout.isPadded() && layout.separator() != '\t')
-        .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
-        .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-        .allowUnclosedQuote(false)
-        .maxBufferSize(MAX_ROW_CHARS)
+  private Iterator<CsvRecord> records(RowTexts.Piece piece) {
+    return parsers
         .build(
             CsvRecordHandler.builder()
                 .maxFieldSize(MAX_ROW_CHARS)
                 .maxRecordSize(MAX_ROW_CHARS)
                 .build(),
-            text)
+            piece.text())
         .iterator();
   }
 
-  private void readHeader(DelimitedLayout layout) {
-    linesAbove = layout.linesAbove().size();
-    if (layout.separator() == ';') {
-      numbers = new WrittenNumbers(notation.decimalMark(), DecimalMark.COMMA);
-    }
+  private void readHeader(DelimitedLayout layout) throws IOException {
+    RowTexts.Piece piece = Objects.requireNonNull(texts.next());
+    first = piece;
+    Iterator<CsvRecord> records = records(piece);
     if (records.hasNext()) {
-      record = records.next();
-      lastHeaderCell = record.getField(record.getFieldCount() - 1);
-      columns = record.getFields().stream().map(CellText::columnName).toList();
+      header = records.next().getFields();
+      columns = header.stream().map(CellText::columnName).toList();
+    } else if (piece.failure() != null) {
+      throw piece.failure();
     }
-    line = linesAbove + 1L;
     for (int position = 0; position < columns.size(); position++) {
       String column = columns.get(position);
       positions.put(column, positions.containsKey(column) ? REPEATED : position);
     }
     int stray = layout.rowAboveHeader(columns.size());
     if (stray > 0) {
-      throw bad(stray, 0, "a row stands above the header, which is on line " + line);
+      throw bad(stray, 0, "a row stands above the header, which is on line " + line());
     }
   }
 
@@ -195,16 +168,71 @@ public final class DelimitedRows extends FileRows {
   private boolean repeatsHeader(CsvRecord cells) {
     // One cheap comparison rules out nearly every row.
     return cells.getFieldCount() == columns.size()
-        && cells.getField(columns.size() - 1).equals(lastHeaderCell)
+        && cells.getField(columns.size() - 1).equals(header.getLast())
         && cells.getFields().stream().map(CellText::columnName).toList().equals(columns);
   }
 
-  private IOException unreadable(Exception failure) throws IOException {
-    throw bad(line + 1, 0, TextInput.problem(failure, notation.encoding(), "CSV"));
+  private static String problem(Exception failure, Notation notation) throws IOException {
+    return failure instanceof RowTexts.TooLong
+        ? "the row is longer than %d characters, or has a quote that is not closed"
+            .formatted(MAX_ROW_CHARS)
+        : TextInput.problem(failure, notation.encoding(), "CSV");
   }
 
   @Override
   Refusal bad(long badLine, int position, String problem) {
     return TextInput.refusal(name, badLine, position + 1, problem);
+  }
+
+  private final class Rows extends Cursor {
+    private final RowTexts.Piece piece;
+    private final Iterator<CsvRecord> records;
+    private @Nullable CsvRecord record;
+    private long line;
+
+    Rows(RowTexts.Piece piece, WrittenNumbers numbers) {
+      super(DelimitedRows.this, numbers);
+      this.piece = piece;
+      records = records(piece);
+      line = linesAbove + piece.linesAbove();
+    }
+
+    @Override
+    boolean next() throws IOException {
+      try {
+        while (records.hasNext()) {
+          CsvRecord cells = records.next();
+          record = cells;
+          line = linesAbove + piece.linesAbove() + cells.getStartingLineNumber();
+          if (isBlank(cells) || repeatsHeader(cells)) {
+            continue;
+          }
+          // A short row may be a file cut off mid-number, and a long one has shifted columns.
+          if (cells.getFieldCount() != columns.size()) {
+            throw bad(
+                Math.min(cells.getFieldCount(), columns.size()),
+                "the row has %d fields but the header has %d"
+                    .formatted(cells.getFieldCount(), columns.size()));
+          }
+          return true;
+        }
+        if (piece.failure() != null) {
+          throw piece.failure();
+        }
+        return false;
+      } catch (IOException | CsvParseException e) {
+        throw DelimitedRows.this.bad(line + 1, 0, problem(e, notation()));
+      }
+    }
+
+    @Override
+    public long line() {
+      return line;
+    }
+
+    @Override
+    public String cell(int position) {
+      return Objects.requireNonNull(record).getField(position);
+    }
   }
 }

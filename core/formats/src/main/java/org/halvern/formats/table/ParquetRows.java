@@ -17,18 +17,19 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.function.IntFunction;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.halvern.formats.EventTimes;
 import org.halvern.formats.Notation;
 import org.halvern.formats.Notation.DecimalMark;
 import org.halvern.model.Refusal;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of a Parquet file. Cells are spelled as text, so that one set of rules reads them. */
 final class ParquetRows extends FileRows {
@@ -49,6 +50,7 @@ final class ParquetRows extends FileRows {
   private final WrittenNumbers numbers = new WrittenNumbers(DecimalMark.POINT, DecimalMark.POINT);
   private final long claimedRows;
   private long number;
+  private boolean ended;
 
   private ParquetRows(
       Path file, Notation notation, RowReader rows, FileSchema schema, long claimedRows) {
@@ -110,19 +112,73 @@ final class ParquetRows extends FileRows {
 
   @Override
   public String cell(int position) {
-    return text(value(position), position);
+    return columns.get(position).name();
   }
 
   @Override
-  IntFunction<String> cells() {
-    Object[] values = new Object[columns.size()];
-    Arrays.setAll(values, this::value);
-    return position -> text(values[position], position);
+  @Nullable Part nextPart() {
+    if (ended) {
+      return null;
+    }
+    long first = number + 1;
+    List<Object[]> values = new ArrayList<>();
+    Refusal fault = fill(values);
+    return new Part(values.size() * rowChars(), seen -> new Rows(first, values, fault, seen));
   }
 
-  @Override
-  int size() {
-    return USUAL_CELL_CHARS * columns.size();
+  /** Returns why the next row cannot be read, if that is what stopped it. */
+  private @Nullable Refusal fill(List<Object[]> values) {
+    try {
+      while (values.size() * rowChars() < PART_CHARS) {
+        if (!next()) {
+          ended = true;
+          break;
+        }
+        Object[] row = new Object[columns.size()];
+        Arrays.setAll(row, this::value);
+        values.add(row);
+      }
+      return null;
+    } catch (Refusal fault) {
+      ended = true;
+      return fault;
+    }
+  }
+
+  private int rowChars() {
+    return USUAL_CELL_CHARS * (columns.size() + 1);
+  }
+
+  private final class Rows extends Cursor {
+    private final long first;
+    private final List<Object[]> values;
+    private final @Nullable Refusal fault;
+    private int current = -1;
+
+    Rows(long first, List<Object[]> values, @Nullable Refusal fault, WrittenNumbers numbers) {
+      super(ParquetRows.this, numbers);
+      this.first = first;
+      this.values = values;
+      this.fault = fault;
+    }
+
+    @Override
+    boolean next() {
+      if (++current == values.size() && fault != null) {
+        throw fault;
+      }
+      return current < values.size();
+    }
+
+    @Override
+    public long line() {
+      return first + current;
+    }
+
+    @Override
+    public String cell(int position) {
+      return ParquetRows.this.text(values.get(current)[position], position);
+    }
   }
 
   /** A cell that cannot be decoded matters only if it is asked for. */
@@ -180,8 +236,7 @@ final class ParquetRows extends FileRows {
     return utcTime.substring(0, utcTime.length() - "Z".length());
   }
 
-  @Override
-  public boolean next() {
+  private boolean next() {
     boolean hasNext = decode(file, this::advance);
     if (!hasNext && number != claimedRows) {
       throw bad(0, "the file ends before the last of the rows that it claims");

@@ -108,24 +108,15 @@ public record Table(String name, List<Path> paths, Notation notation) {
 
   /** Reads every row. A bad one is refused with its line and column. */
   public void read(List<String> requiredColumns, RowSink sink) throws IOException {
-    readParts(
-        requiredColumns,
-        (rows, whole) -> {
-          while (rows.next()) {
-            sink.accept(whole.apply(rows));
-          }
-        });
+    readParts(requiredColumns, (rows, whole) -> rows.read(row -> sink.accept(whole.apply(row))));
   }
 
-  /**
-   * Likewise, but converts rows on many threads, some twice. The sink gets them in order, on one.
-   */
+  /** Likewise, but converts rows on many threads, some twice. The sink gets them in order. */
   public <T> void read(List<String> requiredColumns, Conversion<T> conversion, ResultSink<T> sink)
       throws IOException {
     readParts(
         requiredColumns,
-        (rows, whole) ->
-            new ParallelRows<T>(rows, row -> conversion.convert(whole.apply(row)), sink).read());
+        (rows, whole) -> rows.read(() -> row -> conversion.convert(whole.apply(row)), sink));
   }
 
   private void readParts(List<String> requiredColumns, PartReading reading) throws IOException {

@@ -4,14 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class PatientPilesTest {
   @Test
-  void aPatientsRowsComeTogetherAndOnlyOneLongHistoryOverfillsAPile() throws IOException {
-    String padding = "x".repeat(250);
+  void aPatientsRowsComeTogetherAndInOrderThoughALongHistoryOverfillsAPile() throws IOException {
+    String padding = "x".repeat(500);
     Map<String, Integer> rows = new HashMap<>();
     try (var piles = new PatientPiles()) {
       for (int row = 0; row < 30_000; row++) {
@@ -19,12 +18,9 @@ class PatientPilesTest {
         piles.add(entry.patient, 0, row, piles.encode(entry));
       }
       piles.drain(
-          pile -> {
-            assertThat(pile.bytes() <= PatientPiles.PILE_BYTES || pile.patients().size() == 1)
-                .isTrue();
-            for (List<Entry> patient : pile.patients()) {
-              assertThat(rows.put(patient.getFirst().patient, patient.size())).isNull();
-            }
+          patient -> {
+            assertThat(patient.stream().map(entry -> entry.line)).isSorted();
+            assertThat(rows.put(patient.getFirst().patient, patient.size())).isNull();
           });
     }
     assertThat(rows.remove("long")).isEqualTo(10_000);

@@ -48,7 +48,7 @@ final class OmopFolder {
   }
 
   OmopFolder asDelta() {
-    terms = new Terms(1, true, false, "");
+    terms = new Terms(1, true, false, "", true);
     return this;
   }
 
@@ -63,7 +63,8 @@ final class OmopFolder {
     events.clear();
     intake =
         new Intake(
-            IntStream.range(0, 7).mapToObj(this::site).map(Imported::withoutNeeds).toList(),
+            List.of(
+                IntStream.range(0, 7).mapToObj(this::site).map(Imported::withoutNeeds).toList()),
             terms,
             () -> {});
     prepare.accept(intake);

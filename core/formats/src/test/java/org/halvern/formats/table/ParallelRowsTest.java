@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Files of many batches are read as one thread would read them. */
 class ParallelRowsTest {
-  private static final String WHOLE_NUMBERS = "a;7\n".repeat(RowBatch.CHARS);
+  private static final String WHOLE_NUMBERS = "a;7\n".repeat(FileRows.PART_CHARS);
 
   @TempDir Path folder;
 
@@ -32,10 +32,10 @@ class ParallelRowsTest {
 
   @Test
   void anEarlierBatchSettlesTheDecimalMark() throws IOException {
-    String fewer = "a;7\n".repeat(RowBatch.CHARS / 2);
+    String fewer = "a;7\n".repeat(FileRows.PART_CHARS / 2);
     assertThat(read(WHOLE_NUMBERS + "b;0.5\n" + fewer + "c;1.234\n"))
-        .hasSize(RowBatch.CHARS * 3 / 2 + 2)
-        .endsWith("1.234@" + (RowBatch.CHARS * 3 / 2 + 3));
+        .hasSize(FileRows.PART_CHARS * 3 / 2 + 2)
+        .endsWith("1.234@" + (FileRows.PART_CHARS * 3 / 2 + 3));
     assertThatThrownBy(() -> read("b;0.5\n" + fewer + "c;1,5\n"))
         .hasMessageContaining("has another decimal mark");
   }
@@ -43,7 +43,7 @@ class ParallelRowsTest {
   @Test
   void theFirstFaultIsTheOneReported() {
     assertThatThrownBy(() -> read(WHOLE_NUMBERS + "b;x\n" + WHOLE_NUMBERS + "c;y\nshort\n"))
-        .hasMessageContaining("line " + (RowBatch.CHARS + 2) + ", column 2");
+        .hasMessageContaining("line " + (FileRows.PART_CHARS + 2) + ", column 2");
     assertThatThrownBy(() -> read("b;x\nshort\n")).hasMessageContaining("line 2, column 2");
   }
 }

@@ -3,6 +3,7 @@ package org.halvern.model.query;
 import static java.util.stream.Collectors.joining;
 
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -86,7 +87,13 @@ public final class UnitRules {
 
   /** Texts in quotes and in order, for a message. */
   public static String list(Collection<String> units) {
-    return units.stream().sorted().limit(UNITS_SHOWN).map(UnitRules::shown).collect(joining(", "))
+    return units.stream()
+            .sorted(
+                Comparator.<String, Boolean>comparing(HIDDEN::contains).thenComparing(unit -> unit))
+            .limit(UNITS_SHOWN)
+            .map(UnitRules::shown)
+            .distinct()
+            .collect(joining(", "))
         + (units.size() > UNITS_SHOWN ? " and more" : "");
   }
 

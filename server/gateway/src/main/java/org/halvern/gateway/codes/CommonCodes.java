@@ -82,8 +82,13 @@ public final class CommonCodes {
           .flatMap(code -> usageOf(code).units().entrySet().stream())
           .filter(unit -> unit.getValue() >= Disclosure.MANY)
           .forEach(unit -> spellings.putIfAbsent(Units.canonical(unit.getKey()), unit.getKey()));
+      int common = spellings.size();
       census.renameUnits(
-          probe, unit -> spellings.getOrDefault(Units.canonical(unit), UnitRules.HIDDEN));
+          probe,
+          unit ->
+              spellings.computeIfAbsent(
+                  Units.canonical(unit),
+                  _ -> UnitRules.HIDDEN.get(spellings.size() == common ? 0 : 1)));
     }
   }
 

@@ -73,7 +73,13 @@ final class LoadRoutes {
     Json.send(
         request,
         200,
-        ImmutableMap.of("generation", source.getGeneration(), "ids", LoadRequest.idsOf(source)));
+        ImmutableMap.of(
+            "generation",
+            source.getGeneration(),
+            "ids",
+            LoadRequest.idsOf(source),
+            "siteHasEvents",
+            loader.hasEvents()));
   }
 
   private void loadInto(Context request) throws IOException {

@@ -40,7 +40,8 @@ final class BatchComparison {
       NewestRows stored,
       PatientTable patients,
       NewestRows.Marks kept,
-      NewestRows.Marks overtaken) {}
+      NewestRows.Marks overtaken,
+      TableCheck tables) {}
 
   final Differences findings = new Differences();
   final List<Event> newEvents = new ArrayList<>();
@@ -83,7 +84,7 @@ final class BatchComparison {
       compare(request.name().isEmpty() ? sent : asStored(sent, sent.id()));
       return;
     }
-    if (sent.revision() != 1 || Differences.tableOf(sent).isEmpty()) {
+    if (sent.revision() != 1 || !shared.tables.hasTable(sent.details())) {
       throw new Refusal(Refusal.Kind.BAD_INPUT, "a data set's events have revision 1 and a table");
     }
     StoredIds.Ids ids = shared.ids.of(sent.id());

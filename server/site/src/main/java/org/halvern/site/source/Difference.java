@@ -37,6 +37,7 @@ import org.roaringbitmap.RoaringBitmap;
  */
 public final class Difference implements Closeable {
   private static final int BATCH_EVENTS = 2048;
+  private static final int CACHED_EVENTS = 256;
   private static final int EVENTS_BETWEEN_PROGRESS = 1 << 18;
 
   private static final int EVENTS_AT_ONCE = 3 * Pipeline.WORKERS * BATCH_EVENTS;
@@ -95,7 +96,8 @@ public final class Difference implements Closeable {
               stored,
               store.patients(),
               stored.new Marks(),
-              stored.new Marks());
+              stored.new Marks(),
+              new TableCheck());
       compare(load, shared, progress);
       legacyComparison = LegacyEvents.check(request, stored, findings);
       Consumer<Row> lose = row -> lose(row, shared.patients());
@@ -124,13 +126,9 @@ public final class Difference implements Closeable {
     return addedCount;
   }
 
-  /** Passes on the new events that were kept, on another thread than the one that decodes them. */
-  public void forEachBatchAdded(Pipeline.Sink<List<Event>> sink) throws IOException {
-    EventSource source = added.read();
-    try (var pipeline = new Pipeline<>("build-load", EVENTS_AT_ONCE, sink)) {
-      forEachBatch(source::next, events -> pipeline.add(events.size(), () -> events));
-      pipeline.finish();
-    }
+  /** The new events that were kept. */
+  public EventSource added() throws IOException {
+    return added.read();
   }
 
   /** Events that have the ids of the source's rows that go. */
@@ -160,23 +158,31 @@ public final class Difference implements Closeable {
 
   private void compare(Events load, BatchComparison.Shared shared, Progress progress)
       throws IOException {
+    if (shared.isFresh() && !request.mayMeetLegacy()) {
+      // With no look-ups, handing events to another core would cost more than comparing them.
+      forEachBatch(
+          load, CACHED_EVENTS, events -> collect(BatchComparison.of(events, shared), progress));
+      return;
+    }
     try (var pipeline =
         new Pipeline<BatchComparison>(
             "compare-load", EVENTS_AT_ONCE, batch -> collect(batch, progress))) {
       forEachBatch(
-          load, events -> pipeline.add(events.size(), () -> BatchComparison.of(events, shared)));
+          load,
+          BATCH_EVENTS,
+          events -> pipeline.add(events.size(), () -> BatchComparison.of(events, shared)));
       pipeline.finish();
     }
   }
 
-  private static void forEachBatch(Events load, Pipeline.Sink<List<Event>> sink)
+  private static void forEachBatch(Events load, int size, Pipeline.Sink<List<Event>> sink)
       throws IOException {
-    List<Event> events = new ArrayList<>(BATCH_EVENTS);
+    List<Event> events = new ArrayList<>(size);
     for (Event event = load.next(); event != null; event = load.next()) {
       events.add(event);
-      if (events.size() == BATCH_EVENTS) {
+      if (events.size() == size) {
         sink.accept(events);
-        events = new ArrayList<>(BATCH_EVENTS);
+        events = new ArrayList<>(size);
       }
     }
     sink.accept(events);

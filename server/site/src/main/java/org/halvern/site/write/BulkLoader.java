@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicLong;
 import org.halvern.formats.EventSource;
 import org.halvern.formats.source.LoadReport;
 import org.halvern.formats.source.SourceNames;
@@ -41,6 +40,7 @@ import org.halvern.storage.MemoryLimit;
 import org.halvern.storage.NewestRows;
 import org.halvern.storage.PatientNumbers;
 import org.halvern.storage.StoreOptions;
+import org.halvern.storage.StoreStats;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,7 +51,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class BulkLoader {
   private static final Logger LOG = LoggerFactory.getLogger(BulkLoader.class);
-  private static final int BATCHES_BETWEEN_ROOM_CHECKS = 128;
+  private static final int EVENTS_BETWEEN_ROOM_CHECKS = 1 << 18;
   private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(60);
 
   /** The slowest link between replicas on which a load should still succeed. */
@@ -113,6 +113,11 @@ public final class BulkLoader {
       throw sourceChanged();
     }
     return source;
+  }
+
+  public boolean hasEvents() {
+    StoreStats stats = state.contents().store().stats();
+    return stats.rows() + stats.tailRows() > 0;
   }
 
   public void requireRoom() {
@@ -258,14 +263,14 @@ public final class BulkLoader {
   private void build(BulkWriter bulk, Difference difference) throws IOException {
     try (bulk) {
       difference.removed().transferTo(event -> bulk.remove(event.id()));
-      var batches = new AtomicLong();
-      difference.forEachBatchAdded(
-          events -> {
-            events.forEach(bulk::add);
-            if (batches.incrementAndGet() % BATCHES_BETWEEN_ROOM_CHECKS == 0) {
-              requireRoom();
-            }
-          });
+      EventSource added = difference.added();
+      long count = 0;
+      for (Event event = added.next(); event != null; event = added.next()) {
+        bulk.add(event);
+        if (++count % EVENTS_BETWEEN_ROOM_CHECKS == 0) {
+          requireRoom();
+        }
+      }
       bulk.finish();
     }
   }

@@ -165,7 +165,7 @@ public final class BulkWriter implements AutoCloseable {
 
   /** Rows with one id have one key, and so are neighbours in the index. */
   private void settleWithin(Segment segment) {
-    KeyIndex.Scan scan = segment.idIndex.new Scan();
+    KeyIndex.Scan scan = segment.idIndex.new Scan(0);
     for (int count = scan.next(); count > 0; count = scan.next()) {
       long[] entries = scan.entries();
       for (int first = 0, end = 1; first < count; first = end++) {

@@ -61,6 +61,9 @@ public final class EventStore implements AutoCloseable {
     var store = new EventStore(workFolder, options, new StoreHead(saved.state(), saved.releases()));
     try {
       store.patientFiles.restore(checkpoint, saved.patients());
+      try (StoreHead.Pin pin = store.head.pin()) {
+        store.idGroups.coverAtStart(pin.state.segmentFiles());
+      }
       return store;
     } catch (RuntimeException e) {
       store.close();

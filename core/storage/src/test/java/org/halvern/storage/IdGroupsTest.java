@@ -50,6 +50,17 @@ final class IdGroupsTest {
   }
 
   @Test
+  void aStoreIsGroupedBeforeItsLogIsReplayed() {
+    store.checkpoint(folder.resolve("saved"));
+
+    try (EventStore opened =
+        EventStore.open(folder.resolve("again"), folder.resolve("saved"), OPTIONS)) {
+      assertThat(opened.head().state().segmentFiles()).allMatch(Segment::isGrouped);
+      assertThat(opened.apply(2, events(0, EVENTS, 1))).isEqualTo(new BatchOutcome.Applied(0));
+    }
+  }
+
+  @Test
   void aLookupOutlivesTheGroupsThatCompactionEmptied() {
     try (StoreHead.Pin pin = store.head().pin();
         var lookup = new IdLookup(pin.state.segmentFiles())) {

@@ -130,6 +130,12 @@ public final class KeyIndex {
     private int bucket;
     private int at;
 
+    /** Starts at the bucket of a key, which may also hold lower ones. */
+    public Scan(long fromKey) {
+      bucket = (int) (fromKey >>> restBits);
+      at = (int) buckets.get(bucket);
+    }
+
     /** Reads the next whole buckets, so that equal keys stay together. Returns 0 at the end. */
     public int next() {
       int count = 0;

@@ -1,8 +1,10 @@
 package org.halvern.storage.codec;
 
+import com.carrotsearch.hppc.LongArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.stream.IntStream;
 
 /**
  * Tells which of up to 63 {@link KeyIndex}es, its <i>members</i>, may have a key, for about one
@@ -55,46 +57,83 @@ public final class KeyLocator implements AutoCloseable {
     return count;
   }
 
-  /** Adds members with consecutive numbers, and returns the first of those. */
-  public int addAll(List<KeyIndex> indexes) {
+  /**
+   * Adds members with consecutive numbers, and returns the first of those.
+   *
+   * @param threads how many may share the work, each with a range of keys and of words
+   */
+  public int addAll(List<KeyIndex> indexes, int threads) {
     if (roomFor(indexes) < indexes.size()) {
       throw new IllegalArgumentException("the locator is full");
     }
-    record Cursor(KeyIndex.Scan scan, int member, long reached) {}
     int first = members + 1;
-    // The scans advance side by side, so the words that they fill stay in the processor's cache.
-    var cursors = new PriorityQueue<>(Comparator.comparingLong(Cursor::reached));
-    for (KeyIndex index : indexes) {
-      cursors.add(new Cursor(index.new Scan(), ++members, 0));
-      keys += index.size();
-    }
-    for (Cursor cursor = cursors.poll(); cursor != null; cursor = cursors.poll()) {
-      int count = cursor.scan.next();
-      if (count > 0) {
-        long[] entries = cursor.scan.entries();
-        touched += touchAll(entries, count);
-        for (int i = 0; i < count; i++) {
-          add(KeyIndex.keyOf(entries[i]), cursor.member);
+    members += indexes.size();
+    keys += indexes.stream().mapToLong(KeyIndex::size).sum();
+    long allKeys = 1L << KeyIndex.KEY_BITS;
+    List<LongArrayList> overflows =
+        IntStream.range(0, threads)
+            .parallel()
+            .mapToObj(
+                i -> addRange(indexes, first, allKeys * i / threads, allKeys * (i + 1) / threads))
+            .toList();
+    for (LongArrayList overflow : overflows) {
+      for (long entry : overflow.toArray()) {
+        if (!tryAdd(
+            KeyIndex.keyOf(entry),
+            KeyIndex.rowOf(entry),
+            homeOf(KeyIndex.keyOf(entry)),
+            wordCount)) {
+          var _ = tryAdd(KeyIndex.keyOf(entry), KeyIndex.rowOf(entry), 0, wordCount);
         }
-        cursors.add(new Cursor(cursor.scan, cursor.member, entries[count - 1]));
       }
     }
     return first;
   }
 
-  private void add(long key, int member) {
+  /** Returns the keys, each above its member, that find no room in the range's own words. */
+  private LongArrayList addRange(
+      List<KeyIndex> indexes, int firstMember, long fromKey, long untilKey) {
+    record Cursor(KeyIndex.Scan scan, int member, long reached) {}
+    int untilWord = homeOf(untilKey - 1);
+    LongArrayList overflow = new LongArrayList();
+    // The scans advance side by side, so the words that they fill stay in the processor's cache.
+    var cursors = new PriorityQueue<>(Comparator.comparingLong(Cursor::reached));
+    for (int i = 0; i < indexes.size(); i++) {
+      cursors.add(new Cursor(indexes.get(i).new Scan(fromKey), firstMember + i, 0));
+    }
+    for (Cursor cursor = cursors.poll(); cursor != null; cursor = cursors.poll()) {
+      int count = cursor.scan.next();
+      long[] entries = cursor.scan.entries();
+      touched += touchAll(entries, count);
+      for (int i = 0; i < count; i++) {
+        long key = KeyIndex.keyOf(entries[i]);
+        if (key >= fromKey
+            && key < untilKey
+            && !tryAdd(key, cursor.member, homeOf(key), untilWord)) {
+          overflow.add(KeyIndex.entry(key, cursor.member));
+        }
+      }
+      if (count > 0 && KeyIndex.keyOf(entries[count - 1]) < untilKey) {
+        cursors.add(new Cursor(cursor.scan, cursor.member, entries[count - 1]));
+      }
+    }
+    return overflow;
+  }
+
+  private boolean tryAdd(long key, int member, int fromWord, int untilWord) {
     long entry = tagOf(key) | member;
-    for (int at = homeOf(key); ; at = after(at)) {
+    for (int at = fromWord; at < untilWord; at++) {
       long word = words.getLong(at);
       if (zeroEntries(word ^ (entry * EACH_ENTRY)) != 0) {
-        return;
+        return true;
       }
       if (!isFull(word)) {
         int usedBits = (Bitsets.widthOf(word) + ENTRY_BITS - 1) & -ENTRY_BITS;
         words.setLong(at, word | entry << usedBits);
-        return;
+        return true;
       }
     }
+    return false;
   }
 
   /** A bit for each member that may have the key, at the member's number. */

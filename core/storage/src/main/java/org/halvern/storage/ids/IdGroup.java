@@ -23,10 +23,10 @@ public final class IdGroup {
   }
 
   /** Takes in as many of the segments as fit, from the first on, and says how many. */
-  int admit(List<Segment> segments) {
+  int admit(List<Segment> segments, int threads) {
     List<KeyIndex> indexes = segments.stream().map(segment -> segment.idIndex).toList();
     int count = locator.roomFor(indexes);
-    int first = locator.addAll(indexes.subList(0, count));
+    int first = locator.addAll(indexes.subList(0, count), threads);
     for (int i = 0; i < count; i++) {
       addedRows += segments.get(i).rows;
       segments.get(i).place = new Place(this, first + i);

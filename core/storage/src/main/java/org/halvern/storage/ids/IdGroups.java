@@ -34,7 +34,7 @@ public final class IdGroups implements AutoCloseable {
   /** Groups the segments, which the caller keeps open, with room for as much again. */
   void coverForGrowth(List<Segment> segments) {
     if (!ungrouped(segments).isEmpty()) {
-      cover(segments, rowsOf(segments));
+      cover(segments, rowsOf(segments), 1);
     }
   }
 
@@ -49,16 +49,27 @@ public final class IdGroups implements AutoCloseable {
         group ->
             group.isMostlyGone()
                 || (!growing && group.locator.capacity() - group.liveRows() > 2 * spareRows));
-    cover(segments, spareRows);
+    cover(segments, spareRows, 1);
   }
 
-  private synchronized void cover(List<Segment> segments, long spareRows) {
+  /**
+   * Groups a store that has just opened, on every core. Its log is replayed next, and without
+   * groups each event there would read a page of every segment.
+   */
+  public void coverAtStart(List<Segment> segments) {
+    cover(
+        segments,
+        rowsOf(segments) / ROWS_PER_SPARE_ROW,
+        Runtime.getRuntime().availableProcessors());
+  }
+
+  private synchronized void cover(List<Segment> segments, long spareRows, int threads) {
     List<Segment> left = ungrouped(segments);
     for (int next = 0; !closed && !left.isEmpty(); next++) {
       if (next == groups.size()) {
         groups.add(new IdGroup(capacityFor(left, spareRows)));
       }
-      left = left.subList(groups.get(next).admit(left), left.size());
+      left = left.subList(groups.get(next).admit(left, threads), left.size());
     }
   }
 

@@ -31,7 +31,7 @@ public final class IdJoin {
       lookup.ungrouped().forEach(segment -> joinDirectly(added, segment, match));
       var matches = new KeyMatches(added, match);
       Match sameKey = matches::add;
-      KeyIndex.Scan scan = added.idIndex.new Scan();
+      KeyIndex.Scan scan = added.idIndex.new Scan(0);
       for (int count = scan.next(); count > 0; count = scan.next()) {
         lookup.forEachGroupedWith(scan.entries(), count, (entry, in) -> lookUp(entry, in, sameKey));
       }
@@ -45,7 +45,7 @@ public final class IdJoin {
     Segment smaller = swap ? stored : added;
     var matches = new KeyMatches(added, match);
     Match found = swap ? (storedRow, _, row) -> matches.add(row, stored, storedRow) : matches::add;
-    KeyIndex.Scan scan = smaller.idIndex.new Scan();
+    KeyIndex.Scan scan = smaller.idIndex.new Scan(0);
     for (int count = scan.next(); count > 0; count = scan.next()) {
       for (int i = 0; i < count; i++) {
         lookUp(scan.entries()[i], swap ? added : stored, found);

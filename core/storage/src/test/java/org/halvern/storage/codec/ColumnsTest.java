@@ -208,11 +208,13 @@ final class ColumnsTest {
           .isEqualTo(
               IntStream.range(0, keys.length).filter(i -> keys[i] == keys[row]).boxed().toList());
     }
-    try (var filter = new KeyLocator(keys.length)) {
-      filter.addAll(List.of(index));
-      assertThat(passing(filter, Arrays.stream(keys))).isEqualTo(keys.length);
-      assertThat(passing(filter, random.longs(100_000, 0, 1L << KeyIndex.KEY_BITS)))
-          .isLessThan(1_500);
+    for (int threads : new int[] {1, 7, 5000}) {
+      try (var filter = new KeyLocator(keys.length)) {
+        filter.addAll(List.of(index), threads);
+        assertThat(passing(filter, Arrays.stream(keys))).isEqualTo(keys.length);
+        assertThat(passing(filter, random.longs(100_000, 0, 1L << KeyIndex.KEY_BITS)))
+            .isLessThan(1_500);
+      }
     }
   }
 

@@ -27,7 +27,7 @@ final class ColumnsTest {
   private final List<CheckedFile> opened = new ArrayList<>();
 
   @TempDir private Path folder;
-  private final Arena arena = Arena.ofConfined();
+  private final Arena arena = Arena.ofShared();
   private final SplittableRandom random = new SplittableRandom(1);
   private int files;
 

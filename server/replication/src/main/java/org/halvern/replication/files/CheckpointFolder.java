@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.halvern.model.Fsync;
 import org.halvern.replication.CorruptFileException;
@@ -55,10 +56,29 @@ public record CheckpointFolder(Path folder, Manifest manifest) {
   }
 
   public void verify() throws IOException {
-    for (FileInfo info : manifest.getFilesList()) {
-      if (!Checksums.matches(file(info.getName()), info)) {
-        throw new CorruptFileException(file(info.getName()), "is missing or fails its checksum");
-      }
+    verify(manifest.getFilesList().stream());
+  }
+
+  /** For a start, when the replica has nothing else to do. */
+  public void verifyOnEveryCore() throws IOException {
+    verify(manifest.getFilesList().parallelStream());
+  }
+
+  private void verify(Stream<FileInfo> files) throws IOException {
+    Optional<IOException> failure = files.flatMap(info -> failureOf(info).stream()).findAny();
+    if (failure.isPresent()) {
+      throw failure.get();
+    }
+  }
+
+  private Optional<IOException> failureOf(FileInfo info) {
+    try {
+      Path file = file(info.getName());
+      return Checksums.matches(file, info)
+          ? Optional.empty()
+          : Optional.of(new CorruptFileException(file, "is missing or fails its checksum"));
+    } catch (IOException e) {
+      return Optional.of(e);
     }
   }
 

@@ -224,7 +224,7 @@ final class MemberStarter {
     Optional<CheckpointFolder> checkpoint = context.checkpoints().load();
     checkpoint.map(CheckpointFolder::history).ifPresent(context.provenance()::learn);
     if (checkpoint.isPresent() && checkpoint.get().index() != verifiedIndex) {
-      checkpoint.get().verify();
+      checkpoint.get().verifyOnEveryCore();
     }
     verifiedIndex = EntryId.NO_INDEX;
     if (checkpoint.isEmpty() && !raftFolder.exists()) {

@@ -3,7 +3,6 @@ package org.halvern.site;
 import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import org.halvern.model.Refusal;
 import org.slf4j.Logger;
@@ -16,8 +15,10 @@ final class Chore implements AutoCloseable {
   private final ScheduledExecutorService executor;
   private volatile boolean closed;
 
-  Chore(ThreadFactory thread, Duration pause, Runnable task) {
-    executor = Executors.newSingleThreadScheduledExecutor(thread);
+  Chore(String name, Duration pause, Runnable task) {
+    executor =
+        Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name(name).daemon().factory());
     var _ =
         executor.scheduleWithFixedDelay(
             () -> attempt(task), pause.toNanos(), pause.toNanos(), TimeUnit.NANOSECONDS);

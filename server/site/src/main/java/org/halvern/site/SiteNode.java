@@ -42,7 +42,10 @@ import org.halvern.site.write.StoreMemory;
 public final class SiteNode implements AutoCloseable {
   private static final String SCRATCH_FOLDER = "scratch";
 
-  private static final Duration CHORE_PAUSE = Duration.ofMillis(500);
+  private static final Duration LEADER_CHORE_PAUSE = Duration.ofMillis(500);
+
+  /** Nobody waits for the others, and every turn wakes a thread on every replica. */
+  private static final Duration CHORE_PAUSE = Duration.ofSeconds(2);
 
   private final LedgerClient ledgerClient;
   private final SiteState state;
@@ -108,12 +111,10 @@ public final class SiteNode implements AutoCloseable {
     StoreUpkeep upkeep = new StoreUpkeep(replica, state, settings.scrubInterval());
     chores =
         List.of(
-            new Chore(Thread.ofVirtual().factory(), CHORE_PAUSE, leaderChores::tidy),
-            new Chore(Thread.ofVirtual().factory(), CHORE_PAUSE, ledgerClient.lateAudit()::send),
-            new Chore(
-                Thread.ofPlatform().name("eraser").daemon().factory(), CHORE_PAUSE, eraser::tidy),
-            new Chore(
-                Thread.ofPlatform().name("upkeep").daemon().factory(), CHORE_PAUSE, upkeep::tidy));
+            new Chore("leader-chores", LEADER_CHORE_PAUSE, leaderChores::tidy),
+            new Chore("late-audit", CHORE_PAUSE, ledgerClient.lateAudit()::send),
+            new Chore("eraser", CHORE_PAUSE, eraser::tidy),
+            new Chore("upkeep", CHORE_PAUSE, upkeep::tidy));
   }
 
   /** A {@link org.halvern.node.NodeRole}. */

@@ -47,7 +47,7 @@ class AnswerJudge:
                 yield Finding("undecided", snapshot.first_seen, f"no load gave the vocabulary {snapshot.vocabulary}")
                 continue
             misnamed = not set(snapshot.versions) <= set(self._history.header.sites)
-            if snapshot.id in doubts and (misnamed or was_cut_off(self._history, snapshot.first_seen)):
+            if snapshot.id in doubts and (misnamed or was_cut_off(self._history, snapshot)):
                 self._counts["snapshots that an act or a loss left unjudged"] += 1
                 continue
             if snapshot.id in doubts:

@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 from ..history import NO_ANSWER, Act, Answer, Attempt, Call, Export, Fault, History, LedgerLoss, Mark, Record, Write
-from .visibility import Visibility
+from .visibility import Snapshot, Visibility
 
 IN_FLIGHT_SECONDS = 10
 """A query may first show a snapshot this long after the ledger made it."""
@@ -73,10 +73,10 @@ def is_leaving(history: History, sites: list[str], moment: float) -> bool:
     return retired is not None and retired.site in sites and retired.start < moment
 
 
-def was_cut_off(history: History, first_seen: float) -> bool:
+def was_cut_off(history: History, snapshot: Snapshot) -> bool:
     """True for a snapshot made while an act or a loss was putting such snapshots out of reach of a census."""
     causes: list[Act | LedgerLoss] = [*_cutting_acts(history), *history.all(LedgerLoss)]
-    return any(each.start < first_seen < each.end + IN_FLIGHT_SECONDS for each in causes)
+    return any(each.start < snapshot.first_seen and snapshot.made < each.end + IN_FLIGHT_SECONDS for each in causes)
 
 
 def may_be_asked(history: History, first_seen: float) -> bool:

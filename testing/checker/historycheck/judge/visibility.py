@@ -18,6 +18,8 @@ class Snapshot:
     versions: dict[str, int]
     first_seen: float
     vocabulary: int
+    made: float
+    """When it was first seen, or asked for if that query could wait for a site."""
 
 
 @dataclass
@@ -74,9 +76,9 @@ class Visibility:
         self._exclude_the_past()
 
     def made(self, read: Answer | Export) -> float:
-        """When the snapshot that the read asked for was first seen. The newest is as new as the read."""
+        """When the snapshot that the read asked for was made. The newest is as new as the read."""
         asked = self.snapshots.get(read.asked_snapshot or "")
-        return asked.first_seen if asked else 0 if read.asked_snapshot else read.start
+        return asked.made if asked else 0 if read.asked_snapshot else read.start
 
     def highest_seen(self, site: str, before: float) -> int:
         """The highest version of the site that any client had been told."""
@@ -110,7 +112,14 @@ class Visibility:
             return
         name, versions = answer.body["snapshot"]["id"], answer.body["snapshot"]["versions"]
         self.snapshots.setdefault(
-            name, Snapshot(name, versions, answer.end, answer.body["snapshot"].get("vocabularyVersion", 0))
+            name,
+            Snapshot(
+                name,
+                versions,
+                answer.end,
+                answer.body["snapshot"].get("vocabularyVersion", 0),
+                answer.start if answer.wait_ms else answer.end,
+            ),
         )
         for site, version in versions.items():
             self._seen[site].append((answer.end, version))

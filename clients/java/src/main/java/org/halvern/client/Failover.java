@@ -173,6 +173,17 @@ final class Failover {
       Duration silence,
       Duration retryTime)
       throws IOException, InterruptedException {
+    return send(request, handler, silence, retryTime, () -> false);
+  }
+
+  /** Likewise, and abandons it once its body has stalled. */
+  <T> HttpResponse<T> send(
+      HttpRequest request,
+      HttpResponse.BodyHandler<T> handler,
+      Duration silence,
+      Duration retryTime,
+      BooleanSupplier stalled)
+      throws IOException, InterruptedException {
     URI node = request.uri();
     long sentNanos = System.nanoTime();
     HttpRequest.Builder named = HttpRequest.newBuilder(request, (_, _) -> true);
@@ -183,6 +194,9 @@ final class Failover {
     try {
       long heardNanos = System.nanoTime();
       while (!finishes(reply, silence.dividedBy(2))) {
+        if (stalled.getAsBoolean()) {
+          throw new IOException("it has stopped reading");
+        }
         HealthCheck check = healthCheck(node);
         CompletableFuture<?> heard = CompletableFuture.anyOf(reply, check.uptime());
         boolean mayLeave =

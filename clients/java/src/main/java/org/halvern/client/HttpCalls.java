@@ -31,6 +31,9 @@ final class HttpCalls implements AutoCloseable {
 
   private static final Duration BULK_SILENCE = Duration.ofSeconds(15);
 
+  /** Longer than a replica lets a load wait for its turn. */
+  private static final Duration UPLOAD_STALL = Duration.ofSeconds(90);
+
   /** What a node is allowed beyond a request's own deadline, to send its answer. */
   private static final Duration GRACE = Duration.ofSeconds(5);
 
@@ -137,7 +140,7 @@ final class HttpCalls implements AutoCloseable {
   }
 
   JsonNode upload(Failover nodes, String path, String contentType, BodyWriter writer) {
-    var body = new StreamedBody(writer, executor);
+    var body = new StreamedBody(writer, executor, UPLOAD_STALL);
     // Waiting for "100 Continue" lets a refusal be read, not lost in a connection reset.
     HttpRequest.Builder request =
         authorized()
@@ -150,10 +153,11 @@ final class HttpCalls implements AutoCloseable {
           try {
             HttpRequest addressed = request.uri(node.resolve(path)).build();
             return nodes
-                .send(addressed, HttpReply.HANDLER, BULK_SILENCE, retryTime)
+                .send(addressed, HttpReply.HANDLER, BULK_SILENCE, retryTime, body::takeStall)
                 .body()
                 .requireSuccess();
           } catch (IOException e) {
+            var _ = body.takeStall(); // It must not count against the next attempt.
             body.rethrowFailure();
             throw e;
           }

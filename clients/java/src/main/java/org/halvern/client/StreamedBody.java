@@ -5,11 +5,14 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Flow;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.SubmissionPublisher;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** A request body that is written while it is sent, afresh for each attempt, in bounded memory. */
@@ -25,9 +28,15 @@ final class StreamedBody implements Flow.Publisher<ByteBuffer> {
   /** The writer is the caller's code, so an abandoned attempt's run ends before the next begins. */
   private final Semaphore writing = new Semaphore(1);
 
+  private final Duration mostStall;
+  private final AtomicBoolean stalled = new AtomicBoolean();
   private volatile @Nullable RuntimeException failure;
 
-  StreamedBody(HalvernClient.BodyWriter writer, Executor executor) {
+  /**
+   * @param mostStall how long an attempt may take no bytes
+   */
+  StreamedBody(HalvernClient.BodyWriter writer, Executor executor, Duration mostStall) {
+    this.mostStall = mostStall;
     this.writer = writer;
     this.executor = executor;
   }
@@ -37,6 +46,14 @@ final class StreamedBody implements Flow.Publisher<ByteBuffer> {
     var pipe = new SubmissionPublisher<ByteBuffer>(executor, BUFFERED_CHUNKS);
     pipe.subscribe(subscriber);
     Thread.ofPlatform().daemon().name("upload").start(() -> fill(pipe));
+  }
+
+  /**
+   * Whether an attempt has stalled since this last said so. Java's client may never notice that a
+   * node has closed a TLS connection on which it is still sending.
+   */
+  boolean takeStall() {
+    return stalled.getAndSet(false);
   }
 
   /** Throws what the writer threw, if anything: another attempt would only meet it again. */
@@ -65,13 +82,13 @@ final class StreamedBody implements Flow.Publisher<ByteBuffer> {
   }
 
   private void fail(SubmissionPublisher<ByteBuffer> pipe, RuntimeException cause) {
-    if (pipe.hasSubscribers()) {
+    if (!pipe.isClosed() && pipe.hasSubscribers()) {
       failure = cause;
     }
     pipe.closeExceptionally(cause);
   }
 
-  private static final class PipeStream extends OutputStream {
+  private final class PipeStream extends OutputStream {
     private final SubmissionPublisher<ByteBuffer> pipe;
 
     PipeStream(SubmissionPublisher<ByteBuffer> pipe) {
@@ -88,7 +105,13 @@ final class StreamedBody implements Flow.Publisher<ByteBuffer> {
       if (!pipe.hasSubscribers()) {
         throw new IOException("the request has ended");
       }
-      pipe.submit(ByteBuffer.wrap(Arrays.copyOfRange(bytes, offset, offset + length)));
+      ByteBuffer chunk = ByteBuffer.wrap(Arrays.copyOfRange(bytes, offset, offset + length));
+      if (pipe.offer(chunk, mostStall.toNanos(), TimeUnit.NANOSECONDS, null) < 0) {
+        var stall = new IOException("it has stopped reading");
+        stalled.set(true);
+        pipe.closeExceptionally(stall);
+        throw stall;
+      }
     }
   }
 }

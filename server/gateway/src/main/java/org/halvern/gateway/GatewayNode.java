@@ -10,6 +10,7 @@ import org.halvern.gateway.codes.CodeRoutes;
 import org.halvern.gateway.codes.KnownTotals;
 import org.halvern.gateway.codes.Vocabularies;
 import org.halvern.gateway.codes.VocabularyStore;
+import org.halvern.gateway.flow.Clock;
 import org.halvern.gateway.flow.FlowControl;
 import org.halvern.gateway.flow.FlowSettings;
 import org.halvern.gateway.flow.Health;
@@ -39,7 +40,6 @@ public final class GatewayNode implements AutoCloseable {
 
   private final NodeContext node;
   private final Scheduler scheduler = new Scheduler(CORES);
-  private final SystemClock clock = new SystemClock();
 
   /** The gateway's {@link org.halvern.node.NodeRole}. */
   public static AutoCloseable start(NodeContext node) throws IOException {
@@ -48,9 +48,11 @@ public final class GatewayNode implements AutoCloseable {
     VocabularyStore vocabularies = new VocabularyStore(ledger.blobs(), node.dataDir());
     Directories directories = ledger.followDirectory();
     CodeCensus census = new CodeCensus(node, ledger.snapshots(), vocabularies::prepareFor);
+    SystemClock clock = new SystemClock();
     GatewayNode gateway =
         new GatewayNode(
             node,
+            clock,
             ledger.snapshots(),
             directories,
             vocabularies,
@@ -62,6 +64,7 @@ public final class GatewayNode implements AutoCloseable {
     new Workbench(Keywords.reserved(), Keywords.phrases()).addTo(node.http());
     return () -> {
       census.close();
+      clock.close();
       gateway.close();
       ledger.close();
     };
@@ -69,6 +72,7 @@ public final class GatewayNode implements AutoCloseable {
 
   GatewayNode(
       NodeContext node,
+      Clock clock,
       Snapshots snapshots,
       Directories directories,
       Vocabularies vocabularies,
@@ -140,7 +144,6 @@ public final class GatewayNode implements AutoCloseable {
 
   @Override
   public void close() {
-    clock.close();
     scheduler.close();
   }
 }

@@ -71,6 +71,7 @@ final class FakeCluster implements Snapshots, AutoCloseable {
   /** The shares that have reached the second gateway. */
   final AtomicInteger helpedShares = new AtomicInteger();
 
+  final SkippingClock clock = new SkippingClock();
   final AtomicInteger offers = new AtomicInteger();
   final AtomicInteger heldCalls = new AtomicInteger();
   volatile ImmutableSet<String> goneSites = ImmutableSet.of();
@@ -110,6 +111,7 @@ final class FakeCluster implements Snapshots, AutoCloseable {
               node ->
                   new GatewayNode(
                       node,
+                      clock,
                       this,
                       directories,
                       (_, _) -> TinyDomain.VOCABULARY,
@@ -216,6 +218,7 @@ final class FakeCluster implements Snapshots, AutoCloseable {
   public void close() {
     never.cancel(false);
     http.shutdownNow();
+    clock.close();
     gateways.values().forEach(Node::close);
     replicas.values().forEach(RpcServer::close);
     transport.close();

@@ -1,5 +1,6 @@
 package org.halvern.gateway;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -36,6 +37,9 @@ class GatewayTest {
       new TimelineGenerator(7).patients(200, FakeCluster.SITES);
   private static final String QUERY = "\"A\" THEN WITHIN 2 DAYS \"B\" AND NOT \"C\" BEFORE IT";
 
+  /** Longer than a test may take, so an answer shows that no deadline was awaited. */
+  private static final long NEVER_MILLIS = 600_000;
+
   private FakeCluster cluster;
   private MeterRegistry metrics;
 
@@ -51,6 +55,7 @@ class GatewayTest {
   }
 
   @AfterEach
+  @Timeout(30)
   void nothingIsLeftRunning() throws InterruptedException {
     try {
       await(() -> cluster.heldCalls.get() == 0);
@@ -61,9 +66,7 @@ class GatewayTest {
   }
 
   private static void await(BooleanSupplier condition) throws InterruptedException {
-    long giveUp = System.nanoTime() + 5_000_000_000L;
     while (!condition.getAsBoolean()) {
-      assertThat(System.nanoTime() - giveUp).as("the wait ran out").isNegative();
       Thread.sleep(10);
     }
   }
@@ -100,7 +103,7 @@ class GatewayTest {
   }
 
   private Reply members() throws IOException {
-    return cluster.query(Map.of("query", QUERY, "members", true));
+    return cluster.query(Map.of("query", QUERY, "members", true, "timeoutMs", NEVER_MILLIS));
   }
 
   private void awaitSecondGateway() throws IOException {
@@ -185,29 +188,34 @@ class GatewayTest {
   void aDeadSiteGivesAQuickIncompleteAnswerAndIsUsedTheMomentItReturns() throws IOException {
     assertExact(members());
     cluster.stopSite("b");
-    Reply without = members();
-    assertIncomplete(without, "b");
-    assertThat(without.body().at("/stats/millis").asInt()).isLessThan(2000);
+    assertIncomplete(members(), "b");
     cluster.startSite("b");
     assertExact(members());
   }
 
   @Test
-  void aStalledSiteIsAwaitedToTheDeadline() throws IOException {
+  void aStalledSiteIsAwaitedToTheDeadline() throws Exception {
     assertExact(members());
     cluster.stalledSites.add("c");
-    Reply reply = cluster.query(Map.of("query", QUERY, "members", true, "timeoutMs", 2000));
-    assertIncomplete(reply, "c");
-    assertThat(reply.body().at("/stats/millis").asInt()).isBetween(1800, 2000);
+    CompletableFuture<Reply> reply =
+        cluster.submit(Map.of("query", QUERY, "members", true, "timeoutMs", NEVER_MILLIS));
+    await(() -> cluster.heldCalls.get() > 0);
+    cluster.clock.skip(MILLISECONDS.toNanos(NEVER_MILLIS / 2));
+    // It gives up its place once it has the answer without that site.
+    await(
+        () ->
+            metrics.get("halvern.gateway.queries.running").tag("lane", "light").gauge().value()
+                == 0);
+    assertThat(reply).isNotDone();
+    cluster.clock.skip(MILLISECONDS.toNanos(NEVER_MILLIS / 2));
+    assertIncomplete(reply.join(), "c");
   }
 
   @Test
   void aSiteThatHasLostTheVersionIsNotAwaited() throws IOException {
     assertExact(members());
     cluster.rewoundSites.add("b");
-    Reply reply = members();
-    assertIncomplete(reply, "b");
-    assertThat(reply.body().at("/stats/millis").asInt()).isLessThan(2000);
+    assertIncomplete(members(), "b");
   }
 
   @Test
@@ -244,7 +252,8 @@ class GatewayTest {
   @Test
   void aClientThatHangsUpStopsTheWorkAtTheSites() throws Exception {
     cluster.stalledSites.add("c");
-    CompletableFuture<Reply> reply = cluster.submit(Map.of("query", QUERY, "timeoutMs", 600_000));
+    CompletableFuture<Reply> reply =
+        cluster.submit(Map.of("query", QUERY, "timeoutMs", NEVER_MILLIS));
     await(() -> cluster.heldCalls.get() > 0);
     reply.cancel(true);
     await(() -> metrics.find("halvern.gateway.queries").tag("outcome", "refused").timer() != null);

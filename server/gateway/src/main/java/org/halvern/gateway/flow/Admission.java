@@ -50,10 +50,11 @@ final class Admission {
       this.start = start;
       long arrival = demand.arrivalNanos();
       expiry = arrival + demand.nanosOf(metOverload ? OVERLOAD_WAIT_SHARE : LONGEST_WAIT_SHARE);
-      long byCost = new Priority(arrival, demand.costNanos()).rank();
-      long left = demand.nanosOf(1);
-      // Of two that are alike, the one that is short of time goes first.
-      rank = arrival + Math.min(byCost - arrival, left) + Math.min(left, 2 * OVERLOAD) - origin;
+      // A query gives way to cheaper ones for a part of its time. Of two that are alike, the one
+      // that is short of time goes first.
+      long left = Math.min(demand.nanosOf(1), 2 * OVERLOAD);
+      double costShare = demand.costNanos() / (1.0 + left + demand.costNanos());
+      rank = arrival + (long) (left * (1 + costShare)) - origin;
     }
 
     @Override
@@ -106,7 +107,9 @@ final class Admission {
 
   long count(boolean started, boolean heavy) {
     return (started ? running : waiting)
-        .stream().filter(e -> new Priority(0, e.demand.costNanos()).isHeavy() == heavy).count();
+        .stream()
+            .filter(e -> !e.lent && new Priority(0, e.demand.costNanos()).isHeavy() == heavy)
+            .count();
   }
 
   private void leave(Entry entry) {

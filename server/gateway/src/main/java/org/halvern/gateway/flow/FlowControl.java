@@ -30,7 +30,7 @@ public final class FlowControl {
   final Load load;
   final Hedger calls;
   final Hedger parts;
-  private final Admission admission;
+  final Admission admission;
 
   /**
    * @param self this gateway's name, which the nodes must include
@@ -89,16 +89,6 @@ public final class FlowControl {
   public Rounds rounds(
       Assignment assignment, Map<String, Integer> patients, Consumer<Progress> progress) {
     return new Rounds(this, assignment, patients, progress);
-  }
-
-  /** A merge has waited so long for this gateway's cores. */
-  public void waited(long nanos) {
-    loop.run(() -> load.waited(nanos));
-  }
-
-  /** A merge has been refused memory, so more queries must not start. */
-  public void ranShortOfMemory() {
-    waited(FlowSettings.QUIET);
   }
 
   private void reportTo(MeterRegistry metrics) {

@@ -95,8 +95,11 @@ public record FlowSettings(
   /** A reply that takes longer is held up by something else than this gateway's link. */
   static final long WINDOW_LEASE = 80 * MS;
 
-  /** A round may bring a window of replies unasked, and that of a heavy query this share of one. */
-  static final double HEAVY_UNASKED_SHARE = 0.125;
+  /**
+   * A round may bring a window of replies unasked, and that of a heavy query this share of one. Its
+   * parts divide that between them while the link is in use.
+   */
+  static final double HEAVY_UNASKED_SHARE = 0.5;
 
   /** A site this far away is never made to offer a reply, and is called on all its replicas. */
   static final long FAR = 150 * MS;
@@ -154,10 +157,14 @@ public record FlowSettings(
     return 1 << DoubleMath.log2(parts, RoundingMode.HALF_UP);
   }
 
-  /** One for each part, or more if its share of the memory is larger than that of the places. */
+  /**
+   * One for each part, but leaving room for a second query to work between its rounds. More if its
+   * share of the memory is larger.
+   */
   double placesFor(Demand demand, int parts) {
     double heapBytes = (double) demand.costNanos() / COST_OF_A_HEAP_BYTE;
-    return Math.max(parts, surePlaces * Math.min(1, heapBytes / memoryBytes));
+    return Math.max(
+        Math.min(parts, surePlaces / 2.0), surePlaces * Math.min(1, heapBytes / memoryBytes));
   }
 
   private static int positive(String name, int otherwise) {

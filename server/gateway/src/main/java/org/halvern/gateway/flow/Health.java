@@ -149,8 +149,13 @@ public final class Health {
    * back for a while, its slowness is part of its failure, and says nothing of the network's load.
    */
   boolean hasJustFailed(String site) {
-    Long time = lastFailed.get(site);
-    return time != null && loop.now() - time < DOWN;
+    return hasFailedAround(site, loop.now());
+  }
+
+  /** Shortly before that time, or since. */
+  boolean hasFailedAround(String site, long time) {
+    Long last = lastFailed.get(site);
+    return last != null && time - last < DOWN;
   }
 
   void tick() {

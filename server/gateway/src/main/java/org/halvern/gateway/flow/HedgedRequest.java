@@ -170,6 +170,11 @@ final class HedgedRequest<R> {
     if (peer == null) {
       return;
     }
+    if (reason == Hedger.Reason.RETRY && peer.isDown()) {
+      // One ping finds out for all the requests that wait.
+      group.stream().filter(Peer::isDown).forEach(health::ping);
+      return;
+    }
     Attempt attempt = new Attempt(peer);
     going.add(attempt);
     peer.attempts++;

@@ -37,6 +37,11 @@ final class Load {
     return had;
   }
 
+  /** On starved machines a healthy site may show no sign for a while, and that proves nothing. */
+  boolean explains(long silenceNanos) {
+    return 2 * recentWait() >= silenceNanos;
+  }
+
   boolean isHigh() {
     return recentWait() > TARGET_WAIT;
   }

@@ -1,5 +1,7 @@
 package org.halvern.gateway.flow;
 
+import static org.halvern.gateway.flow.FlowSettings.HEAVY_UNASKED_SHARE;
+import static org.halvern.gateway.flow.FlowSettings.PARTS_AT_ONCE;
 import static org.halvern.gateway.flow.FlowSettings.WINDOW_LEASE;
 
 import java.util.PriorityQueue;
@@ -54,6 +56,11 @@ final class ReplyWindow {
     waiting.add(turn);
     accept();
     return turn;
+  }
+
+  /** How much of the window a heavy round may bring unasked. An offer costs it a round trip. */
+  double heavyShare() {
+    return HEAVY_UNASKED_SHARE / (bytesOnTheWay == 0 ? 1 : PARTS_AT_ONCE);
   }
 
   private void accept() {

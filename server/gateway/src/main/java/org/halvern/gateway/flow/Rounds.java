@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.halvern.gateway.flow.FlowSettings.COST_OF_A_REQUEST_BYTE;
 import static org.halvern.gateway.flow.FlowSettings.COST_WORTH_SPREADING;
 import static org.halvern.gateway.flow.FlowSettings.FAR;
-import static org.halvern.gateway.flow.FlowSettings.HEAVY_UNASKED_SHARE;
 import static org.halvern.gateway.flow.FlowSettings.STUCK;
 import static org.halvern.gateway.flow.FlowSettings.TICK;
 
@@ -75,6 +74,16 @@ public final class Rounds {
     return priority;
   }
 
+  /** The merge has waited so long for this gateway's cores. */
+  public void waited(long nanos) {
+    loop.run(() -> flow.load.waited(nanos));
+  }
+
+  /** The merge has been refused memory, so more queries must not start. */
+  public void ranShortOfMemory() {
+    waited(FlowSettings.QUIET);
+  }
+
   /**
    * Calls each of the sites. It keeps trying until all have answered, one has refused the query
    * itself, or the future is cancelled.
@@ -113,7 +122,7 @@ public final class Rounds {
             replicas, peer -> peer.isDown() || peer.roundTrip > FAR + flow.load.recentWait());
     boolean spread = far || share * assignment.priority().costNanos() > COST_WORTH_SPREADING;
     Priority now = priority;
-    double windows = far ? 1 : share * (now.isHeavy() ? HEAVY_UNASKED_SHARE : 1);
+    double windows = far ? 1 : share * (now.isHeavy() ? flow.calls.window.heavyShare() : 1);
     int unasked = (int) (windows * flow.settings.windowBytes());
     var _ =
         new HedgedRequest<>(
@@ -144,8 +153,7 @@ public final class Rounds {
     boolean silent =
         request.idleNanos() > assignment.stallNanos()
             || Iterables.all(request.group, Peer::isQuiet);
-    // A silence that the other sites' waits come near may be mere load.
-    if (silent && 2 * flow.load.recentWait() < assignment.stallNanos()) {
+    if (silent && !flow.load.explains(assignment.stallNanos())) {
       flow.health.failed(site);
     }
     return silent || (flow.health.hasJustFailed(site) && batch.ageNanos() > STUCK);
@@ -180,7 +188,8 @@ public final class Rounds {
             .sorted()
             .toArray();
     // Not the longest, which is one machine's trouble and no reason to start fewer queries.
-    flow.load.waited(waits[(waits.length - 1) * 9 / 10]);
+    long wait = waits[(waits.length - 1) * 9 / 10];
+    flow.load.waited(wait);
     Map<String, R> replies = new HashMap<>();
     for (int i = 0; i < sites.size(); i++) {
       HedgedRequest<R> request = batch.requests.get(i);

@@ -3,6 +3,7 @@ package org.halvern.gateway.flow;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.halvern.gateway.flow.FlowSettings.MOST_RUNS;
 import static org.halvern.gateway.flow.FlowSettings.PARTS_AT_ONCE;
+import static org.halvern.gateway.flow.FlowSettings.QUIET;
 import static org.halvern.gateway.flow.FlowSettings.REDIAL;
 import static org.halvern.gateway.flow.FlowSettings.STALL_SHARE;
 import static org.halvern.gateway.flow.FlowSettings.STUCK;
@@ -52,8 +53,8 @@ final class Supervisor<R> {
       this.missing = missing;
       parts = new Batch<>(flow.parts, priority.rank(), _ -> review(), (_, failure) -> end(failure));
       List<Peer> gateways = flow.health.gateways();
-      long stallNanos =
-          Math.max(STUCK, (long) (STALL_SHARE * (demand.deadlineNanos() - loop.now())));
+      // A later run follows a failure, and has less time to find the next.
+      long stallNanos = Math.max(STUCK, runs.isEmpty() ? demand.nanosOf(STALL_SHARE) : 0);
       for (int part = 0; part < partCount; part++) {
         Assignment assignment = new Assignment(part, partCount, missing, priority, stallNanos);
         var _ =
@@ -171,7 +172,9 @@ final class Supervisor<R> {
     Set<String> down = flow.health.downAmong(demand.patients().keySet());
     down.addAll(gone);
     failed.addAll(down);
-    stalled().stream().filter(flow.health::hasJustFailed).forEach(failed::add);
+    stalled().stream()
+        .filter(site -> flow.health.hasFailedAround(site, demand.arrivalNanos()))
+        .forEach(failed::add);
     boolean due = loop.now() - demand.deadlineNanos() >= 0;
     Optional<Run> best =
         runs.stream()
@@ -200,9 +203,8 @@ final class Supervisor<R> {
     }
   }
 
-  /** On starved machines a healthy site may show no sign for a while, and that proves nothing. */
   private boolean mayNameMissing(Run run) {
-    return Sets.union(failed, stalled()).containsAll(run.missing) || !flow.load.isHigh();
+    return Sets.union(failed, stalled()).containsAll(run.missing) || !flow.load.explains(STUCK);
   }
 
   private Set<String> stalled() {
@@ -267,7 +269,7 @@ final class Supervisor<R> {
 
   /** A refusal beside failing sites is rare, and only the runs can explain it. */
   private void logFailure() {
-    if (!failed.isEmpty() || runs.size() > 1) {
+    if (demand.nanosOf(1) > QUIET && (!failed.isEmpty() || runs.size() > 1)) {
       String line = "A query ran out of time; failed sites: %s; runs: %s".formatted(failed, runs);
       loop.outside(() -> LOG.info(line));
     }

@@ -132,7 +132,7 @@ public final class Merger {
     public void run(int count, IntConsumer task) {
       Scheduler.Job job = scheduler.job(rounds.priority(), findings::isDone);
       job.run(count, task);
-      flow.waited(job.waitedNanos());
+      rounds.waited(job.waitedNanos());
       event.coreTime += job.spentNanos();
       event.waitedForCores += job.waitedNanos();
     }
@@ -213,7 +213,7 @@ public final class Merger {
         memory.charge(bytes);
         return true;
       } catch (Refusal shortage) {
-        flow.ranShortOfMemory();
+        rounds.ranShortOfMemory();
         findings.completeExceptionally(shortage);
         return false;
       }

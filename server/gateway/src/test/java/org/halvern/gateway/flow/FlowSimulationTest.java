@@ -5,10 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.halvern.model.ErrorCode;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The settings that the flow control is for, at full size and in simulated time. {@code -Dseed=N}
@@ -168,56 +165,6 @@ class FlowSimulationTest {
     }
     traffic.run(USUAL_RATE, SECONDS / 3);
     traffic.finish("first replicas hang").assertAllMiss();
-  }
-
-  @Test
-  void aSiteThatHasLostTheVersionIsNotAwaited() {
-    network.replicas(SITE).forEach(node -> node.rewound = true);
-    SimulatedNetwork.Result result = alone(PLAIN);
-    assertThat(result.missing()).containsExactly(SITE);
-    assertThat(result.took()).isLessThan(SECOND / 2);
-  }
-
-  @Test
-  void aQueryThatIsOnlyTooCostlyBlamesNoSite() {
-    network.replicas(SITE).forEach(node -> node.slowness = 20_000);
-    SimulatedNetwork.Result result = alone(PLAIN);
-    assertThat(result.refusal()).isEqualTo(ErrorCode.OUT_OF_TIME);
-  }
-
-  @Test
-  void aSilenceAmidLongWaitsIsNoFailureOfTheSite() {
-    network.replicas(SITE).forEach(node -> node.slowness = 20_000);
-    network.replicas(SITE).forEach(node -> node.pause(3 * SECOND));
-    for (int second = 0; second < 9; second++) {
-      network.time.after(second * SECOND, this::reportALongWait);
-    }
-    assertThat(alone(PLAIN).refusal()).isEqualTo(ErrorCode.OUT_OF_TIME);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {3, 8})
-  void aSiteThatStalledIsBlamedThoughTheNetworkIsBusyOnceItReturns(int seconds) {
-    network.replicas(SITE).forEach(node -> node.slowness = 20_000);
-    network.replicas(SITE).forEach(node -> node.pause(seconds * SECOND));
-    network.time.after(8 * SECOND, this::reportALongWait);
-    assertThat(alone(PLAIN).missing()).containsExactly(SITE);
-  }
-
-  @Test
-  void aSiteThatReturnedJustBeforeTheQueryAndIsStillColdIsBlamed() {
-    network.replicas(SITE).forEach(SimulatedNode::kill);
-    network.time.pass(3 * SECOND);
-    network.replicas(SITE).forEach(SimulatedNode::revive);
-    network.replicas(SITE).forEach(node -> node.slowness = 20_000);
-    network.time.pass(2 * SECOND);
-    network.time.after(8 * SECOND, this::reportALongWait);
-    assertThat(alone(PLAIN).missing()).containsExactly(SITE);
-    assertThat(alone(PLAIN).refusal()).isEqualTo(ErrorCode.OUT_OF_TIME);
-  }
-
-  private void reportALongWait() {
-    network.gateways.forEach(gateway -> gateway.flow.waited(2 * SECOND));
   }
 
   @Test

@@ -1,14 +1,18 @@
 package org.halvern.gateway.flow;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -22,10 +26,9 @@ import org.halvern.model.Refusal;
 import org.halvern.node.config.HostConfig;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
-import org.halvern.node.summaries.SiteCalls;
 
 /**
- * The full-size layout, with the real flow control in each gateway. Matching is replaced by its
+ * Sites of three replicas, with the real flow control in each gateway. Matching is replaced by its
  * cost in core time and bytes. The seed fixes everything.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A lost outcome shows in the results.
@@ -54,17 +57,31 @@ final class SimulatedNetwork {
   final List<SimulatedNode> gateways = new ArrayList<>();
   final List<Result> results = new ArrayList<>();
   int submitted;
+
+  /** The sites that each run was to do without, in the order of their first parts. */
+  final Set<Set<String>> runs = new LinkedHashSet<>();
+
+  /** Likewise, once for each part that a gateway is merging now. */
+  final Multiset<Set<String>> going = HashMultiset.create();
+
+  private final FlowSettings settings;
   private final Map<String, SimulatedNode> nodes = new LinkedHashMap<>();
   private final Map<String, Integer> patients = new TreeMap<>();
 
+  /** At full size. */
   SimulatedNetwork(long seed) {
+    this(seed, 60, 28, 8, FlowSettings.defaults(8L << 30));
+  }
+
+  SimulatedNetwork(long seed, int sites, int machines, int gatewayCount, FlowSettings settings) {
+    this.settings = settings;
     random = new SplittableRandom(seed);
-    for (int machine = 0; machine < 28; machine++) {
+    for (int machine = 0; machine < machines; machine++) {
       siteMachines.add(new SimulatedMachine(time, random, 6));
     }
-    double all = IntStream.range(0, 60).mapToDouble(site -> 1.0 / (site + 3)).sum();
+    double all = IntStream.range(0, sites).mapToDouble(site -> 1.0 / (site + 3)).sum();
     long[] held = new long[siteMachines.size()];
-    for (int site = 0; site < 60; site++) {
+    for (int site = 0; site < sites; site++) {
       int count = (int) (PATIENTS / all / (site + 3));
       patients.put("s" + site, count);
       List<Integer> emptiest =
@@ -78,7 +95,7 @@ final class SimulatedNetwork {
         add("s" + site + "-" + replica, "s" + site, siteMachines.get(machine));
       }
     }
-    for (int gateway = 0; gateway < 8; gateway++) {
+    for (int gateway = 0; gateway < gatewayCount; gateway++) {
       gateways.add(add("g" + gateway, null, new SimulatedMachine(time, random, 8)));
     }
     gateways.forEach(this::start);
@@ -99,8 +116,11 @@ final class SimulatedNetwork {
         new FlowControl(
             gateway,
             random,
-            FlowSettings.defaults(8L << 30),
-            (node, _) -> gateway.call(nodes.get(node.name()), 0, call -> call.reply(true, 0)),
+            settings,
+            (node, afresh) ->
+                afresh
+                    ? gateway.pingAfresh(nodes.get(node.name()))
+                    : gateway.ping(nodes.get(node.name())),
             gateway.config.name(),
             nodes.values().stream().map(node -> node.config).toList(),
             new SimpleMeterRegistry());
@@ -152,7 +172,14 @@ final class SimulatedNetwork {
       SimulatedNode.Call<Integer> call, Query query, Assignment assignment, Consumer<Progress> to) {
     CompletableFuture<Integer> findings =
         new Part(call.server, query, assignment, news -> call.note(() -> to.accept(news))).findings;
-    findings.thenAccept(found -> call.reply(found, 1000));
+    findings.whenComplete(
+        (found, failure) -> {
+          if (failure == null) {
+            call.reply(found, 1000);
+          } else {
+            call.fail(failure);
+          }
+        });
     call.atServer.whenComplete((_, _) -> findings.cancel(false));
   }
 
@@ -168,7 +195,16 @@ final class SimulatedNetwork {
       this.query = query;
       this.assignment = assignment;
       rounds = gateway.flow.rounds(assignment, patients, progress);
-      round(0);
+      runs.add(assignment.missingSites());
+      going.add(assignment.missingSites());
+      findings.whenComplete((_, _) -> going.remove(assignment.missingSites()));
+      gateway.requests++;
+      if (gateway.refusal == null) {
+        round(0);
+      } else {
+        rounds.ranShortOfMemory();
+        findings.completeExceptionally(gateway.refusal);
+      }
     }
 
     void round(int number) {
@@ -180,6 +216,10 @@ final class SimulatedNetwork {
       // One round of a wide query brings most of its bytes.
       double share =
           (!query.wide ? 1.0 / query.rounds : number == 2 ? 0.7 : 0.1) / assignment.parts();
+      if (assignment.missingSites().containsAll(patients.keySet())) {
+        round(number + 1);
+        return;
+      }
       double asked = number == 0 ? 0 : share * query.bytes * (1 - SHARE_OF_REPLIES);
       Set<String> sites = Sets.difference(patients.keySet(), assignment.missingSites());
       CompletableFuture<?> round =
@@ -195,7 +235,11 @@ final class SimulatedNetwork {
                     call -> serve(call, terms, ofSite * share, progress));
               });
       findings.whenComplete((_, _) -> round.cancel(false));
-      long cost = (long) (share * query.cost * (1 - SHARE_OF_SITES)) + COST_OF_A_CALL * 60 / 3;
+      round.whenComplete(
+          (_, failure) -> Optional.ofNullable(failure).ifPresent(findings::completeExceptionally));
+      long cost =
+          (long) (gateway.slowness * share * query.cost * (1 - SHARE_OF_SITES))
+              + COST_OF_A_CALL * patients.size() / 3;
       round.thenRun(
           () -> {
             long start = time.nanos();
@@ -205,7 +249,7 @@ final class SimulatedNetwork {
                 cost,
                 findings,
                 () -> {
-                  gateway.flow.waited(time.nanos() - start - gateway.machine.least(cost));
+                  rounds.waited(time.nanos() - start - gateway.machine.least(cost));
                   round(number + 1);
                 });
           });
@@ -214,10 +258,11 @@ final class SimulatedNetwork {
     void serve(
         SimulatedNode.Call<Served> call, Rounds.Call terms, double share, Consumer<Progress> to) {
       SimulatedNode replica = call.server;
-      if (replica.rewound) {
-        call.fail(new Refusal(SiteCalls.NEVER_HERE, "another history"));
+      replica.requests++;
+      if (replica.refusal != null) {
+        call.fail(replica.refusal);
       }
-      if (replica.hung || replica.rewound) {
+      if (replica.hung || replica.refusal != null) {
         return;
       }
       if (random.nextDouble() < CHANCE_OF_A_PAUSE / assignment.parts()) {

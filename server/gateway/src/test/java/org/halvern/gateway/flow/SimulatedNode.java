@@ -1,10 +1,12 @@
 package org.halvern.gateway.flow;
 
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.halvern.model.Refusal;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
 import org.halvern.node.rpc.RpcException;
@@ -58,11 +60,21 @@ final class SimulatedNode implements Clock {
   /** How many times the usual core time its work takes. */
   double slowness = 1;
 
-  /** Whether a replica holds another history. */
-  boolean rewound;
+  /** What it says to every call or part, if anything. */
+  Refusal refusal;
+
+  /** What a replica says to pings. */
+  boolean servesReads = true;
+
+  /** Whether what is sent over the connections that it has now is lost. */
+  boolean connectionsDead;
+
+  /** The calls and parts that have reached it, without pings. */
+  int requests;
 
   private final SimulatedTime time;
   private final Set<Call<?>> calling = new LinkedHashSet<>();
+  private final List<Call<?>> lost = new ArrayList<>();
   private long pausedUntil;
   private boolean dead;
   private int life;
@@ -124,6 +136,26 @@ final class SimulatedNode implements Clock {
     dead = false;
   }
 
+  /** Over a new connection, which then replaces any dead one. */
+  CompletableFuture<Boolean> pingAfresh(SimulatedNode to) {
+    boolean wasDead = to.connectionsDead;
+    to.connectionsDead = false;
+    CompletableFuture<Boolean> pong = ping(to);
+    to.connectionsDead = wasDead;
+    pong.thenRun(
+        () -> {
+          to.connectionsDead = false;
+          List<Call<?>> closed = List.copyOf(to.lost);
+          to.lost.clear();
+          closed.forEach(call -> call.atCaller.completeExceptionally(unreachable()));
+        });
+    return pong;
+  }
+
+  CompletableFuture<Boolean> ping(SimulatedNode to) {
+    return call(to, 0, call -> call.reply(to.servesReads, 0));
+  }
+
   <R> CompletableFuture<R> call(SimulatedNode to, long bytes, Consumer<Call<R>> handler) {
     Call<R> call = new Call<>(to);
     calling.add(call);
@@ -134,7 +166,9 @@ final class SimulatedNode implements Clock {
             send(to, 0, () -> call.atServer.cancel(false));
           }
         });
-    if (!cutOff || to.config.role() == Role.GATEWAY) {
+    if (to.connectionsDead) {
+      to.lost.add(call);
+    } else if (!cutOff || to.config.role() == Role.GATEWAY) {
       machine.send(
           to.machine,
           bytes,

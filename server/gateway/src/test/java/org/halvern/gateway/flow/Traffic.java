@@ -11,12 +11,24 @@ import java.util.random.RandomGenerator;
 /** Queries for a simulated network, and what became of them. Times are in milliseconds. */
 @SuppressWarnings("FutureReturnValueIgnored") // A lost outcome shows in the results.
 final class Traffic {
-  /** Wide queries' megabytes and core-seconds, from least to most. Most are near the least. */
-  record Mix(double leastMb, double mostMb, double leastCost, double mostCost) {
+  /**
+   * Wide queries' megabytes and core-seconds, and everyday ones' core-seconds, from least to most.
+   * Most are near the least.
+   */
+  record Mix(
+      double leastMb,
+      double mostMb,
+      double leastCost,
+      double mostCost,
+      double leastEveryday,
+      double mostEveryday) {
     /** As the protocol's prototype measured them: about 95 MB and 9 core-seconds on average. */
-    static final Mix USUAL = new Mix(25, 470, 3.5, 29);
+    static final Mix USUAL = new Mix(25, 470, 3.5, 29, 0.5, 1);
 
-    static final Mix HARSH = new Mix(100, 1000, 10, 60);
+    static final Mix HARSH = new Mix(100, 1000, 10, 60, 0.5, 1);
+
+    /** As the first runs at full size measured them. The sites' cores are the limit, not links. */
+    static final Mix COSTLY = new Mix(30, 1000, 18, 200, 1.3, 12);
   }
 
   final SimulatedNetwork network;
@@ -32,7 +44,11 @@ final class Traffic {
   SimulatedNetwork.Query draw() {
     boolean wide = random.nextInt(5) == 0;
     double size = Math.pow(random.nextDouble(), 2);
-    double cost = 1e9 * (wide ? between(mix.leastCost, mix.mostCost, size) : between(0.5, 1, size));
+    double cost =
+        1e9
+            * (wide
+                ? between(mix.leastCost, mix.mostCost, size)
+                : between(mix.leastEveryday, mix.mostEveryday, size));
     double mb = wide ? between(mix.leastMb, mix.mostMb, size) : between(5, 40, size);
     return new SimulatedNetwork.Query(
         wide,

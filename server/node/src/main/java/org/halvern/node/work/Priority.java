@@ -10,8 +10,11 @@ public record Priority(long startNanos, long costNanos) {
   /** From this cost on, a query has threads and connections apart from the light ones. */
   public static final long HEAVY_COST_NANOS = 4_000_000_000L;
 
-  /** So that even the costliest query goes before new ones in the end. */
-  private static final double LONGEST_DELAY_NANOS = 8e9;
+  /**
+   * So that even the costliest query goes before new ones in the end, but not within the usual time
+   * limit: in an overload all wide queries grow old, and would then hold up the rest.
+   */
+  private static final double LONGEST_DELAY_NANOS = 60e9;
 
   /** For work that starts now, and is not known to be costly. */
   public static Priority fresh() {

@@ -1,0 +1,156 @@
+package org.halvern.gateway.flow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.halvern.gateway.flow.SimulatedTime.MS;
+import static org.halvern.gateway.flow.SimulatedTime.SECOND;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.halvern.model.ErrorCode;
+import org.halvern.model.Refusal;
+import org.halvern.node.work.Priority;
+import org.junit.jupiter.api.Test;
+
+class AdmissionTest {
+  private static final int PLACES = 4;
+  private static final int QUEUE_LENGTH = 8;
+  private static final long LIGHT = 100 * MS;
+  private static final long HEAVY = 10 * Priority.HEAVY_COST_NANOS;
+
+  private final SimulatedTime time = new SimulatedTime();
+  private final Loop loop = new Loop(time);
+  private final Load load = new Load(loop);
+  private final Admission admission =
+      new Admission(loop, new FlowSettings(PLACES, QUEUE_LENGTH, 1, 1, 1), load);
+
+  private final class Query {
+    final CompletableFuture<Boolean> outcome = new CompletableFuture<>();
+    Admission.Place place;
+
+    Query(String token, long cost, long limit) {
+      Demand demand =
+          new Demand(token, cost, time.nanos(), time.nanos() + limit, Map.of(), Set.of());
+      loop.run(() -> admission.enter(demand, 1, outcome, given -> place = given));
+    }
+
+    boolean hasStarted() {
+      return place != null;
+    }
+
+    boolean isRefused() {
+      return outcome.isCompletedExceptionally()
+          && outcome.exceptionNow() instanceof Refusal refusal
+          && refusal.code() == ErrorCode.OVERLOADED;
+    }
+
+    void end() {
+      outcome.complete(true);
+    }
+  }
+
+  private Query enter(String token, long cost) {
+    return new Query(token, cost, 9 * SECOND);
+  }
+
+  private List<Query> enter(int count, String token, long cost) {
+    return Stream.generate(() -> enter(token, cost)).limit(count).toList();
+  }
+
+  private void endRounds(int count, long waitNanos) {
+    for (int i = 0; i < count; i++) {
+      loop.run(() -> load.waited(waitNanos));
+      time.pass(FlowSettings.TARGET_WAIT);
+    }
+  }
+
+  @Test
+  void aFullQueueRefusesAtOnceAndOneTokenCannotFillIt() {
+    enter(PLACES, "greedy", LIGHT);
+    assertThat(enter(6, "greedy", LIGHT)).noneMatch(Query::hasStarted).noneMatch(Query::isRefused);
+    assertThat(enter("greedy", LIGHT).isRefused()).isTrue();
+    assertThat(enter(2, "second", LIGHT)).noneMatch(Query::isRefused);
+    assertThat(enter("third", LIGHT).isRefused()).isTrue();
+  }
+
+  @Test
+  void aClientThatLeavesGivesUpItsPlaceInTheQueue() {
+    List<Query> running = enter(PLACES, "t", LIGHT);
+    List<Query> waiting = enter(6, "t", LIGHT);
+    waiting.getFirst().outcome.cancel(false);
+    assertThat(enter("t", LIGHT).isRefused()).isFalse();
+    running.getFirst().end();
+    assertThat(waiting).filteredOn(Query::hasStarted).containsExactly(waiting.get(1));
+  }
+
+  @Test
+  void aFreePlaceGoesToTheTokenWithFewestRunning() {
+    List<Query> running = enter(PLACES, "greedy", LIGHT);
+    Query earlier = enter("greedy", LIGHT);
+    Query later = enter("other", LIGHT);
+    running.getFirst().end();
+    assertThat(List.of(earlier, later)).filteredOn(Query::hasStarted).containsExactly(later);
+  }
+
+  @Test
+  void ofTwoThatAreAlikeTheOneThatIsShortOfTimeGoesFirst() {
+    List<Query> running = enter(PLACES, "t", LIGHT);
+    Query relaxed = enter("t", LIGHT);
+    Query hurried = new Query("t", LIGHT, SECOND);
+    running.getFirst().end();
+    assertThat(List.of(relaxed, hurried)).filteredOn(Query::hasStarted).containsExactly(hurried);
+  }
+
+  @Test
+  void heavyQueriesTakeNoPlaceFromLightOnesAndWaitWhileThoseDo() {
+    assertThat(enter(PLACES, "t", HEAVY)).allMatch(Query::hasStarted).allSatisfy(Query::end);
+    enter(PLACES - 1, "t", HEAVY);
+    List<Query> light = enter(PLACES, "t", LIGHT);
+    assertThat(light).allMatch(Query::hasStarted);
+    Query heavy = enter("t", HEAVY);
+    assertThat(heavy.hasStarted()).isFalse();
+    light.forEach(Query::end);
+    assertThat(heavy.hasStarted()).isTrue();
+  }
+
+  @Test
+  void moreStartOnlyAfterRoundsThatHardlyWaited() {
+    enter(PLACES, "t", LIGHT);
+    List<Query> waiting = enter(2, "t", LIGHT);
+    time.pass(3 * SECOND);
+    assertThat(waiting).noneMatch(Query::hasStarted);
+    endRounds(4, 200 * MS);
+    assertThat(waiting).noneMatch(Query::hasStarted);
+    endRounds(6, MS);
+    assertThat(waiting).allMatch(Query::hasStarted);
+  }
+
+  @Test
+  void aQueryThatOnlyWaitsForAStalledSiteLendsItsPlace() {
+    Query stalled = enter(PLACES, "t", LIGHT).getFirst();
+    Query next = enter("t", LIGHT);
+    loop.run(() -> stalled.place.lend(true));
+    assertThat(next.hasStarted()).isTrue();
+  }
+
+  @Test
+  void aQueryThatCouldNotFinishIsRefusedThoughAPlaceComesFree() {
+    List<Query> running = enter(PLACES, "t", LIGHT);
+    Query hopeless = enter("t", LIGHT);
+    time.pass(8 * SECOND);
+    running.forEach(Query::end);
+    assertThat(hopeless.hasStarted()).isFalse();
+    assertThat(hopeless.isRefused()).isTrue();
+  }
+
+  @Test
+  void onceTheQueueHasStayedLongNewcomersAreRefusedSoon() {
+    enter(PLACES + 1, "t", LIGHT);
+    time.pass(5 * SECOND);
+    Query newcomer = enter("t", LIGHT);
+    time.pass(SECOND - MS);
+    assertThat(newcomer.isRefused()).isTrue();
+  }
+}

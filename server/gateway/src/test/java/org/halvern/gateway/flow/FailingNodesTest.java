@@ -1,0 +1,108 @@
+package org.halvern.gateway.flow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import org.halvern.model.ErrorCode;
+import org.halvern.model.Refusal;
+import org.junit.jupiter.api.Test;
+
+/** Single replicas, gateways and connections fail, or run short of memory. */
+@SuppressWarnings("FutureReturnValueIgnored") // A lost outcome shows in the results.
+class FailingNodesTest extends SmallNetwork {
+  private static final Refusal NO_MEMORY = new Refusal(ErrorCode.SHORT_OF_MEMORY, "no memory");
+
+  @Test
+  void aSiteBehindDeadConnectionsIsReachedOverNewOnesAndIsNeverDown() {
+    each(A, node -> node.connectionsDead = true);
+    SimulatedNetwork.Result result = ask();
+    assertThat(result.missing()).isEmpty();
+    assertThat(result.took()).isLessThan(FlowSettings.DOWN);
+
+    each(A, node -> node.connectionsDead = true);
+    for (int tick = 0; tick < 100; tick++) {
+      network.time.pass(100 * MS);
+      assertThat(gateway.flow.health().downAmong(List.of(A))).isEmpty();
+    }
+    assertThat(replicas(A)).noneMatch(node -> node.connectionsDead);
+  }
+
+  @Test
+  void theLastReplicaServesWhenOneIsDeadAndOneDeclines() {
+    replicas(A).get(0).kill();
+    replicas(A).get(1).refusal = new Refusal(ErrorCode.UNAVAILABLE, "behind");
+    assertThat(ask().missing()).isEmpty();
+    assertThat(network.runs).containsExactly(Set.of());
+  }
+
+  @Test
+  void pausedReplicasAreHedgedAndThenAvoided() {
+    replicas(A).subList(0, 2).forEach(node -> node.pause(100 * SECOND));
+    SimulatedNetwork.Result first = ask();
+    assertThat(first.missing()).isEmpty();
+    assertThat(first.took()).isLessThan(SECOND);
+    network.time.pass(2 * SECOND);
+    assertThat(ask().took()).isLessThan(120 * MS);
+  }
+
+  @Test
+  void workThatIsLongAtEverySiteIsNotRepeated() {
+    List.of(A, B, C).forEach(site -> each(site, node -> node.slowness = 5000));
+    assertThat(ask().missing()).isEmpty();
+    assertThat(requestsAt(A)).isEqualTo(2 * PLAIN.rounds());
+  }
+
+  @Test
+  void aRefusalOfTheQueryItselfIsNotRetried() {
+    each(A, node -> node.refusal = new Refusal(ErrorCode.EXPIRED, "expired"));
+    assertThat(ask().refusal()).isEqualTo(ErrorCode.EXPIRED);
+    assertThat(requestsAt(A)).as("one for each part").isEqualTo(2);
+  }
+
+  @Test
+  void aSiteThatIsShortOfMemoryIsAskedAgainAndNeverNamed() {
+    each(A, node -> node.refusal = NO_MEMORY);
+    assertThat(ask().refusal()).isEqualTo(ErrorCode.OUT_OF_TIME);
+    after(4 * SECOND, A, node -> node.refusal = null);
+    assertThat(ask().missing()).isEmpty();
+    assertThat(network.runs).containsExactly(Set.of());
+  }
+
+  @Test
+  void aPartThatIsRefusedMemoryGoesToAnotherGateway() {
+    gateway.refusal = NO_MEMORY;
+    SimulatedNetwork.Result result = ask();
+    assertThat(result.missing()).isEmpty();
+    assertThat(result.took()).isLessThan(200 * MS);
+  }
+
+  @Test
+  void whileEveryGatewayIsShortOfMemoryPartsAreTriedAgainAndNoMoreQueriesStart() {
+    network.gateways.forEach(each -> each.refusal = NO_MEMORY);
+    for (int i = 0; i < 3; i++) {
+      submit();
+    }
+    network.time.pass(3 * SECOND);
+    assertThat(gateway.flow.admission.count(/* started= */ false, /* heavy= */ false)).isOne();
+    network.gateways.forEach(each -> each.refusal = null);
+    network.time.pass(SECOND);
+    assertThat(network.results).hasSize(3).allMatch(result -> result.missing().isEmpty());
+  }
+
+  @Test
+  void aPartThatIsTooLargeForAnyMemoryEndsTheQueryAtOnce() {
+    gateway.refusal = new Refusal(ErrorCode.TOO_COSTLY, "narrow it");
+    SimulatedNetwork.Result result = ask();
+    assertThat(result.refusal()).isEqualTo(ErrorCode.TOO_COSTLY);
+    assertThat(result.took()).isZero();
+  }
+
+  @Test
+  void theWorkOfAGatewayThatCannotHearTheSitesIsDoneHere() {
+    network.gateways.getLast().cutOff = true;
+    SimulatedNetwork.Result result = ask();
+    assertThat(result.missing()).isEmpty();
+    assertThat(result.took()).isLessThan(SECOND);
+  }
+}

@@ -1,0 +1,181 @@
+package org.halvern.gateway.flow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Sets;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.halvern.model.ErrorCode;
+import org.halvern.model.Refusal;
+import org.halvern.node.summaries.SiteCalls;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which answer a query gets, and when, while whole sites fail. */
+@SuppressWarnings("FutureReturnValueIgnored") // A lost outcome shows in the results.
+class FailingSitesTest extends SmallNetwork {
+  private static final Refusal EXPIRED = new Refusal(ErrorCode.EXPIRED, "expired");
+
+  private void reportALongWait() {
+    network.gateways.forEach(each -> each.flow.load.waited(2 * SECOND));
+  }
+
+  @Test
+  void healthySitesNeedOneRun() {
+    assertThat(ask().missing()).isEmpty();
+    assertThat(network.runs).containsExactly(Set.of());
+  }
+
+  @Test
+  void aSiteThatGoesDownInMidQueryIsNotAwaited() {
+    each(B, SmallNetwork::hang);
+    after(200 * MS, B, SimulatedNode::kill);
+    SimulatedNetwork.Result result = ask();
+    assertThat(result.missing()).containsExactly(B);
+    assertThat(result.took()).isLessThan(SECOND);
+  }
+
+  @Test
+  void aSiteWhoseReplicasRunButServeNothingIsDown() {
+    each(B, node -> node.servesReads = false);
+    network.time.pass(2 * SECOND);
+    assertThat(ask().missing()).containsExactly(B);
+    replicas(B).getLast().servesReads = true;
+    assertThat(ask().missing()).isEmpty();
+  }
+
+  @Test
+  void aSiteThatHasLostTheVersionIsNotAwaitedThoughOneReplicaIsPaused() {
+    each(B, node -> node.refusal = new Refusal(SiteCalls.NEVER_HERE, "another history"));
+    replicas(B).getLast().pause(100 * SECOND);
+    SimulatedNetwork.Result result = ask();
+    assertThat(result.missing()).containsExactly(B);
+    assertThat(result.took()).isLessThan(SECOND / 2);
+  }
+
+  @Test
+  void aSlowSiteIsAwaitedEvenWithAFallbackInHand() {
+    each(C, node -> node.pause(4 * SECOND));
+    assertThat(ask().missing()).isEmpty();
+    assertThat(network.runs).containsExactly(Set.of(), Set.of(C));
+  }
+
+  @Test
+  void aSiteThatNeverRepliesIsMissingAtTheDeadline() {
+    each(C, SmallNetwork::hang);
+    SimulatedNetwork.Result result = ask();
+    assertThat(result.missing()).containsExactly(C);
+    assertThat(result.took()).isEqualTo(LIMIT);
+  }
+
+  @Test
+  void sitesThatComeBackOneByOneButNeverReplyCostNoAnswer() {
+    List.of(B, C).forEach(site -> each(site, SmallNetwork::hang));
+    List.of(B, C).forEach(site -> each(site, node -> node.servesReads = false));
+    network.time.pass(2 * SECOND);
+    // No later run can give that answer again.
+    after(200 * MS, A, SmallNetwork::hang);
+    after(300 * MS, B, node -> node.servesReads = true);
+    after(400 * MS, C, node -> node.servesReads = true);
+    network.time.after(LIMIT - SECOND, this::reportALongWait);
+    assertThat(ask().missing()).containsExactly(B, C);
+    assertThat(network.runs).startsWith(Set.of(B, C)).contains(Set.of(C), Set.of());
+  }
+
+  @Test
+  void aSecondSiteThatStallsTheFallbackIsLeftOutToo() {
+    each(B, SmallNetwork::hang);
+    after(2 * SECOND, C, SmallNetwork::hang);
+    assertThat(ask().missing()).containsExactly(B, C);
+    assertThat(network.runs).containsExactly(Set.of(), Set.of(B), Set.of(B, C));
+  }
+
+  @Test
+  void aFallbackThatABusySiteHoldsUpIsKeptBesideTheNextOne() {
+    each(C, SmallNetwork::hang);
+    after(2 * SECOND, B, node -> node.pause(3 * SECOND));
+    assertThat(ask().missing()).containsExactly(C);
+    assertThat(network.runs).contains(Set.of(B, C));
+  }
+
+  @Test
+  void flappingSitesKeepFewRunsGoing() {
+    Set<String> sites = Set.of(A, B, C);
+    // No run can end, and no site stays down for long enough to be given up.
+    network.gateways.forEach(each -> each.slowness = 1e9);
+    CompletableFuture<?> outcome = submit();
+    for (Set<String> down : Sets.powerSet(sites)) {
+      if (down.size() < sites.size()) {
+        sites.forEach(site -> each(site, node -> node.servesReads = !down.contains(site)));
+        network.time.pass(1200 * MS);
+        assertThat(network.going.elementSet())
+            .contains(down)
+            .hasSizeLessThanOrEqualTo(FlowSettings.MOST_RUNS);
+      }
+    }
+    assertThat(network.runs).hasSize(7);
+    assertThat(outcome.cancel(false)).isTrue();
+  }
+
+  @Test
+  void aSnapshotThatExpiresWhileASiteStallsIsRefusedAsExpired() {
+    each(C, SmallNetwork::hang);
+    after(SECOND, A, node -> node.refusal = EXPIRED);
+    assertThat(ask().refusal()).isEqualTo(ErrorCode.EXPIRED);
+  }
+
+  @Test
+  void aQueryThatIsOnlyTooCostlyNamesNoSite() {
+    each(B, SmallNetwork::slowDown);
+    assertThat(ask().refusal()).isEqualTo(ErrorCode.OUT_OF_TIME);
+    assertThat(network.runs).containsExactly(Set.of());
+  }
+
+  @Test
+  void aSilenceAmidLongWaitsIsNoFailureOfTheSite() {
+    each(B, SmallNetwork::slowDown);
+    each(B, node -> node.pause(3 * SECOND));
+    for (int second = 0; second < 9; second++) {
+      network.time.after(second * SECOND, this::reportALongWait);
+    }
+    assertThat(ask().refusal()).isEqualTo(ErrorCode.OUT_OF_TIME);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 8})
+  void aSiteThatStalledIsNamedThoughTheNetworkIsBusyOnceItReturns(int seconds) {
+    each(B, SmallNetwork::slowDown);
+    each(B, node -> node.pause(seconds * SECOND));
+    network.time.after(8 * SECOND, this::reportALongWait);
+    assertThat(ask().missing()).containsExactly(B);
+  }
+
+  @Test
+  void aSiteThatReturnedJustBeforeTheQueryIsNamedWhileItIsStillCold() {
+    takeDown(B);
+    each(B, SimulatedNode::revive);
+    each(B, SmallNetwork::slowDown);
+    network.time.pass(2 * SECOND);
+    network.time.after(8 * SECOND, this::reportALongWait);
+    assertThat(ask().missing()).containsExactly(B);
+    assertThat(ask().refusal()).isEqualTo(ErrorCode.OUT_OF_TIME);
+  }
+
+  @Test
+  void requestsThatWaitForADownSiteShareItsPings() {
+    each(A, SmallNetwork::slowDown);
+    each(B, SmallNetwork::hang);
+    submit();
+    network.time.pass(100 * MS);
+    each(B, node -> node.servesReads = false);
+    each(B, node -> node.refusal = new Refusal(ErrorCode.UNAVAILABLE, "catching up"));
+    each(B, SimulatedNode::kill);
+    each(B, SimulatedNode::revive);
+    network.time.pass(2 * SECOND);
+    int before = requestsAt(B);
+    network.time.pass(5 * SECOND);
+    assertThat(requestsAt(B)).isEqualTo(before);
+  }
+}

@@ -43,7 +43,7 @@ public final class Recorder {
       int replica = part.fromRange() * parts / Ranges.COUNT % Trace.REPLICAS;
       new Merge(plan, sites.snapshot(), sites.directory, requests -> {
         Map<String, Slice> replies = new HashMap<>();
-        requests.forEach((site, request) -> replies.put(site, sites.answer(site, request, matchers.computeIfAbsent(site + replica, _ -> new SiteMatcher()), view -> trace.around(site, replica, view))));
+        requests.forEach((site, request) -> replies.put(site, sites.answer(site, request, matchers.computeIfAbsent(site + replica, _ -> new SiteMatcher()), view -> trace.around(site, replica, request, view))));
         return replies;
       }, Workers.THIS_THREAD, chooser, System::nanoTime).run(part);
     }

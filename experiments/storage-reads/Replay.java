@@ -15,29 +15,50 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.halvern.match.wire.RecordCodec;
+import org.halvern.match.site.SiteMatcher;
+import org.halvern.match.site.SitePatients;
+import org.halvern.match.wire.Request;
 import org.halvern.match.wire.Slice;
+import org.halvern.match.wire.Workers;
+import org.halvern.model.SiteVersion;
 import org.halvern.model.Keys;
 import org.halvern.model.Timelines;
 import org.halvern.model.query.Selector;
 import org.halvern.storage.EventStore;
 import org.halvern.storage.StoreOptions;
 import org.halvern.storage.StoreView;
+import org.halvern.synthetic.Workload;
 
 /** Replays {@link Trace}s on one thread, and gives storage's CPU scaled to 9 billion events. See README.md. */
 public final class Replay {
   static final StoreOptions OPTIONS = new StoreOptions(16_000, 4_000_000, Long.getLong("cache", 256) << 20, false);
+  private static final boolean SHAPES = Boolean.getBoolean("shapes");
+  private static final boolean ENGINE = Boolean.getBoolean("engine");
+  private static final SiteVersion VERSION = new SiteVersion(1, 1, 0, List.of(), 0);
   private static final int[] LANES = IntStream.rangeClosed(0, 1 << 12).toArray();
   private static final Timelines.Extent[] EXTENTS = Timelines.Extent.values();
-  private static final int OTHER = 0, MARK = 1, READ = 2, KEYS = 3, ASKED = 4, BYTES = 5;
+  private static final int OTHER = 0, MARK = 1, READ = 2, KEYS = 3, ASKED = 4, READS = 5, BYTES = 6;
   private static final com.sun.management.ThreadMXBean THREADS = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   private final List<EventStore> stores;
+  private final List<SitePatients> patients;
   private final LongArrayList keys = new LongArrayList();
   private boolean checking;
   private long checksum;
 
   private Replay(List<EventStore> stores) {
     this.stores = stores;
+    patients = stores.stream().map(store -> {
+      var ranks = new SitePatients();
+      ranks.catchUp(store.patients().size(), store.patients()::utf8Of);
+      return ranks;
+    }).toList();
+  }
+
+  private static Slice bytesOf(int[] numbers) {
+    byte[] bytes = new byte[numbers.length];
+    IntStream.range(0, bytes.length).forEach(at -> bytes[at] = (byte) numbers[at]);
+    return Slice.of(bytes);
   }
 
   public static void main(String[] args) throws IOException {
@@ -65,11 +86,19 @@ public final class Replay {
         least[i] = pass < 2 || total(cost) < total(least[i]) ? cost : least[i];
       }
     }
+    Workload mix = new Workload(1, Workload.SHAPES);
+    for (int left = Integer.getInteger("mix", 0); left > 0; left--) {
+      String shape = "_" + mix.next().shape().name() + "_";
+      List<Path> ofShape = traces.stream().filter(file -> file.getFileName().toString().contains(shape)).toList();
+      if (!ofShape.isEmpty()) {
+        replay.inMix(Files.readAllBytes(ofShape.get(left % ofShape.size())));
+      }
+    }
     Map<String, double[]> sums = new TreeMap<>();
     for (int i = 0; i < traces.size(); i++) {
       String[] name = traces.get(i).getFileName().toString().split("_");
       double weight = Math.max(1e-9, Double.parseDouble(name[2]));
-      for (String label : Boolean.getBoolean("shapes") ? List.of("* " + name[0], name[0].charAt(0) + " " + name[1]) : List.of("* " + name[0])) {
+      for (String label : SHAPES ? List.of("* " + name[0], name[0].charAt(0) + " " + name[1]) : List.of("* " + name[0])) {
         double[] sum = sums.computeIfAbsent(label, _ -> new double[BYTES + 2]);
         for (int at = 0; at <= BYTES; at++) {
           sum[at] += weight * least[i][at] * 9e9 / rows / 1e6;
@@ -78,15 +107,20 @@ public final class Replay {
       }
     }
     begin.run();
-    System.out.println(title + "\n                          core-ms    other     mark     read   M keys  M asked  MB heap");
+    System.out.println(title + "\n                          core-ms    other     mark     read   M keys  M asked  k reads  MB heap");
     sums.forEach((label, sum) -> {
       double[] mean = Arrays.stream(sum).map(value -> value / sum[BYTES + 1]).toArray();
-      System.out.printf("%-24s %8.0f %8.0f %8.0f %8.0f %8.1f %8.1f %8.0f%n", label, total(mean), mean[OTHER], mean[MARK], mean[READ], mean[KEYS], mean[ASKED], mean[BYTES]);
+      System.out.printf("%-24s %8.0f %8.0f %8.0f %8.0f %8.1f %8.1f %8.0f %8.0f%n", label, total(mean), mean[OTHER], mean[MARK], mean[READ], mean[KEYS], mean[ASKED], mean[READS], mean[BYTES]);
     });
     System.out.printf("%d segments, %.2f bytes a row in memory and %.2f on disk; checksum %x%n", replay.stores.stream().mapToInt(store -> store.stats().segments()).sum() / Trace.REPLICAS,
         replay.stores.stream().mapToDouble(store -> store.stats().queryBytes()).sum() / rows / Trace.REPLICAS, replay.stores.stream().mapToDouble(store -> store.stats().diskBytes()).sum() / rows / Trace.REPLICAS, replay.checksum);
     end.run();
     replay.stores.forEach(EventStore::close);
+  }
+
+  /** A frame by which a profile can tell these runs from the others. */
+  private void inMix(byte[] trace) {
+    run(ByteBuffer.wrap(trace).asIntBuffer());
   }
 
   private static double total(double[] cost) {
@@ -100,15 +134,18 @@ public final class Replay {
     List<Trace.Call> calls = new ArrayList<>();
     List<int[]> arguments = new ArrayList<>();
     List<Timelines.Batch> batches = new ArrayList<>();
+    List<Slice> requests = new ArrayList<>();
     while (trace.hasRemaining()) {
       Trace.Call call = Trace.Call.values()[trace.get()];
       int[] numbers = new int[trace.get()];
       trace.get(numbers);
+      if (call != Trace.Call.VIEW && ENGINE != (call == Trace.Call.REQUEST)) {
+        continue;
+      }
       if (call == Trace.Call.SELECTOR) {
-        byte[] bytes = new byte[numbers.length];
-        IntStream.range(0, bytes.length).forEach(at -> bytes[at] = (byte) numbers[at]);
-        selectors.add(RecordCodec.decode(Slice.of(bytes), Trace.Boxed.class).selector());
+        selectors.add(RecordCodec.decode(bytesOf(numbers), Trace.Boxed.class).selector());
       } else {
+        requests.add(call == Trace.Call.REQUEST ? bytesOf(numbers) : null);
         calls.add(call);
         boolean reads = call == Trace.Call.READ;
         arguments.add(reads ? Arrays.copyOfRange(numbers, numbers.length - 3, numbers.length) : numbers);
@@ -119,7 +156,9 @@ public final class Replay {
     double[] cost = new double[BYTES + 1];
     long[] marks = new long[1 << 14];
     long position = Long.getLong("position", Long.MAX_VALUE - 1);
+    List<SiteMatcher> matchers = stores.stream().map(_ -> new SiteMatcher()).toList();
     StoreView view = null;
+    int store = 0;
     int phase = OTHER;
     cost[BYTES] = -THREADS.getCurrentThreadAllocatedBytes();
     long since = THREADS.getCurrentThreadCpuTime();
@@ -137,7 +176,12 @@ public final class Replay {
           if (view != null) {
             view.close();
           }
-          view = stores.get(n[0]).view(position, List.of());
+          store = n[0];
+          view = stores.get(store).view(position, List.of());
+        }
+        case REQUEST -> {
+          Slice reply = RecordCodec.encode(matchers.get(store).answer(RecordCodec.decode(requests.get(i), Request.class), VERSION, view, patients.get(store), Workers.THIS_THREAD));
+          checksum = checking ? 31 * checksum + ByteBuffer.wrap(reply.array(), reply.from(), reply.size()).hashCode() : checksum;
         }
         case SELECT -> selections.add(n[1] == 0 ? view.select(selectors.get(n[0])) : view.selectDates(selectors.get(n[0])));
         case ESTIMATE -> selections.get(n[0]).estimatedEvents();
@@ -154,6 +198,7 @@ public final class Replay {
         case READ -> {
           keys.elementsCount = 0;
           selections.get(n[0]).read(batches.get(i), EXTENTS[n[1]], n[2], keys);
+          cost[READS] += 1000;
           cost[KEYS] += keys.size();
           cost[ASKED] += batches.get(i).patients().length;
           if (checking && keys.size() <= n[2]) {

@@ -20,7 +20,7 @@ public final class Trace {
 
   static final int REPLICAS = 3;
 
-  enum Call { VIEW, SELECTOR, SELECT, ESTIMATE, MARK, READ, HAS, UNITS, LATEST }
+  enum Call { VIEW, SELECTOR, SELECT, ESTIMATE, MARK, READ, HAS, UNITS, LATEST, REQUEST }
 
   public record Boxed(Selector selector) {}
 
@@ -49,20 +49,24 @@ public final class Trace {
     }
   }
 
+  private void write(Call call, Slice encoded) {
+    write(call, java.util.stream.IntStream.range(encoded.from(), encoded.to()).map(at -> encoded.array()[at]).toArray());
+  }
+
   private int numberOf(Selector selector) {
     if (!selectors.containsKey(selector)) {
       selectors.put(selector, selectors.size());
-      Slice encoded = RecordCodec.encode(new Boxed(selector));
-      write(Call.SELECTOR, java.util.stream.IntStream.range(encoded.from(), encoded.to()).map(at -> encoded.array()[at]).toArray());
+      write(Call.SELECTOR, RecordCodec.encode(new Boxed(selector)));
     }
     return selectors.get(selector);
   }
 
-  Timelines around(String site, int replica, Timelines view) {
+  Timelines around(String site, int replica, Slice request, Timelines view) {
     if (!SITES.contains(site)) {
       return view;
     }
     write(Call.VIEW, SITES.indexOf(site) * REPLICAS + replica);
+    write(Call.REQUEST, request);
     return new Timelines() {
       public Selection select(Selector selector) {
         write(Call.SELECT, numberOf(selector), 0);

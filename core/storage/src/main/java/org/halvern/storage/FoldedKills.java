@@ -36,6 +36,10 @@ public final class FoldedKills {
     return killedRows.getLong(block);
   }
 
+  public boolean isKilled(int row) {
+    return (killedLanes(row >>> 6) >>> row & 1) != 0;
+  }
+
   /** The memory that it takes besides its sections. */
   int derivedBytes() {
     return killedRows.size();

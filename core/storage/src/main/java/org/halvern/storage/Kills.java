@@ -13,6 +13,7 @@ import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import org.halvern.storage.codec.Bitsets;
 import org.halvern.storage.codec.PackedColumn;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.PeekableIntIterator;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -64,7 +65,7 @@ public final class Kills {
   }
 
   /** How many kills are held one by one, at 12 bytes of heap each. */
-  int singles() {
+  public int singles() {
     return rows.length;
   }
 
@@ -151,6 +152,29 @@ public final class Kills {
         }
       }
     }
+  }
+
+  /** Whether some row of the blocks in [first, end) has a kill, seen or not. */
+  public boolean touches(int firstBlock, int endBlock) {
+    int stop = Math.min(endBlock, touchedBlocks.length * Long.SIZE);
+    return Bitsets.nextSet(touchedBlocks, firstBlock, stop) < stop;
+  }
+
+  /** The rows of [from, to) that have a kill that the version sees, unless some are of a mass. */
+  public int @Nullable [] listDead(int from, int to, Visibility visibility) {
+    if (!masses.isEmpty()) {
+      return null;
+    }
+    int first = firstAtOrAfter(from);
+    int end = firstAtOrAfter(to);
+    var dead = new IntArrayList(end - first);
+    for (int kill = first, last = -1; kill < end; kill++) {
+      if (rows[kill] != last && visibility.sees(stamps[kill])) {
+        last = rows[kill];
+        dead.add(last);
+      }
+    }
+    return dead.toArray();
   }
 
   void forEachOf(int row, LongConsumer action) {

@@ -70,6 +70,13 @@ public final class Moments {
     return dense ? origin + slot : patientOfSlot.getInt(slot);
   }
 
+  /** A new array of each slot's patient. It is empty if the segment is dense. */
+  public int[] listedPatients() {
+    int[] patients = new int[dense ? 0 : slots];
+    patientOfSlot.copyTo(0, patients, patients.length);
+    return patients;
+  }
+
   /** The first slot whose patient is at least this one, or {@link #slots}. */
   public int slotAtOrAfter(int patient) {
     return dense

@@ -16,7 +16,7 @@ import org.halvern.storage.read.CodeListing;
 import org.halvern.storage.read.CodeRange;
 import org.halvern.storage.read.EventFilter;
 import org.halvern.storage.read.EventHash;
-import org.halvern.storage.read.KeyReader;
+import org.halvern.storage.read.Layers;
 import org.halvern.storage.read.ReadCache;
 import org.halvern.storage.read.SegmentView;
 import org.halvern.storage.read.StoreSelection;
@@ -35,6 +35,7 @@ public final class StoreView implements Timelines, AutoCloseable {
   private final ReadCache cache;
   private final List<SegmentView> segments;
   private final List<TailView> tails;
+  private final Layers layers;
 
   StoreView(StoreHead.Pin pin, Visibility visibility, PatientTable patients, ReadCache cache) {
     this.pin = pin;
@@ -52,16 +53,17 @@ public final class StoreView implements Timelines, AutoCloseable {
             .filter(layer -> layer.rows() > 0)
             .map(layer -> new TailView(layer, visibility))
             .toList();
+    layers = new Layers(segments, tails);
   }
 
   @Override
   public Selection select(Selector selector) {
-    return new StoreSelection(segments, tails, cache.flatten(selector), false, cache);
+    return new StoreSelection(layers, visibility, cache.flatten(selector), false, cache);
   }
 
   @Override
   public Selection selectDates(Selector selector) {
-    return new StoreSelection(segments, tails, cache.flatten(selector), true, cache);
+    return new StoreSelection(layers, visibility, cache.flatten(selector), true, cache);
   }
 
   @Override
@@ -71,9 +73,7 @@ public final class StoreView implements Timelines, AutoCloseable {
       return catalog().hasEvents(filter);
     }
     // To say no, it may have to test every row.
-    var key =
-        new ReadCache.Key(ReadCache.WHOLE_STORE, filter.serial, KeyReader.BY_TIME, visibility);
-    return cache.get(key, () -> catalog().hasEvents(filter), _ -> 0);
+    return cache.hasEvents(filter, visibility, () -> catalog().hasEvents(filter));
   }
 
   @Override

@@ -1,6 +1,9 @@
 package org.halvern.storage.codec;
 
-/** The step that every counting sort shares. */
+import java.util.Arrays;
+import java.util.function.LongToIntFunction;
+
+/** The steps that counting sorts share. */
 public final class CountingSort {
   private CountingSort() {}
 
@@ -10,6 +13,16 @@ public final class CountingSort {
       int count = counts[i];
       counts[i] = start;
       start += count;
+    }
+  }
+
+  /** Finishes the sort of so many entries that have been dealt into bins with these ends. */
+  public static void sortBins(long[] entries, int count, int[] ends, LongToIntFunction binOf) {
+    for (int i = 1; i < count; i++) {
+      if (entries[i - 1] > entries[i]) {
+        int bin = binOf.applyAsInt(entries[i]);
+        Arrays.sort(entries, bin == 0 ? 0 : ends[bin - 1], ends[bin]);
+      }
     }
   }
 }

@@ -64,12 +64,7 @@ final class KeySort {
       long entry = piles.getLong(i);
       sorted[binEnds[binOf(entry)]++] = entry;
     }
-    for (int i = 1; i < end - start; i++) {
-      if (sorted[i - 1] > sorted[i]) {
-        int bin = binOf(sorted[i]);
-        Arrays.sort(sorted, bin == 0 ? 0 : binEnds[bin - 1], binEnds[bin]);
-      }
-    }
+    CountingSort.sortBins(sorted, end - start, binEnds, this::binOf);
     return sorted;
   }
 

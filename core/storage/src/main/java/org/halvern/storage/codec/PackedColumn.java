@@ -55,9 +55,12 @@ public final class PackedColumn {
     return Bitsets.lowMask(width(layout(entry(block))));
   }
 
-  /** Brings it all into the cache. */
-  public void prefetch() {
-    memory.prefetch();
+  /** Brings the blocks in [first, end) into the cache. */
+  public void prefetch(int first, int end) {
+    memory.prefetch(entry(first), entry(end - 1) + ENTRY_BYTES);
+    memory.prefetch(
+        (int) (bitOf(layout(entry(first)), 0) >>> 3),
+        (int) (bitOf(layout(entry(end - 1)), BLOCK) >>> 3));
   }
 
   /** Brings the given lanes of the first {@code count} blocks into the cache. */
@@ -157,7 +160,23 @@ public final class PackedColumn {
     int width = width(layout);
     long mask = Bitsets.lowMask(width);
     long firstBit = bitOf(layout, 0);
-    for (long rest = lanes; rest != 0; rest &= rest - 1) {
+    long rest = lanes;
+    if (2 * width <= Bitsets.WIDEST_UNALIGNED_FIELD) {
+      // Most lanes come in long runs, and one load holds two of their fields.
+      int first = Long.numberOfTrailingZeros(lanes);
+      int count = Long.numberOfTrailingZeros(~(lanes >>> first)) & -4;
+      long bit = firstBit + (long) first * width;
+      for (long left = count; left > 0; left -= 4, bit += 4L * width) {
+        long two = memory.field(bit, -1L);
+        long more = memory.field(bit + 2L * width, -1L);
+        Bitsets.set(bits, base + (int) (two & mask));
+        Bitsets.set(bits, base + (int) (two >>> width & mask));
+        Bitsets.set(bits, base + (int) (more & mask));
+        Bitsets.set(bits, base + (int) (more >>> width & mask));
+      }
+      rest &= ~(Bitsets.lowMask(count) << first);
+    }
+    for (; rest != 0; rest &= rest - 1) {
       long bit = firstBit + (long) Long.numberOfTrailingZeros(rest) * width;
       Bitsets.set(bits, base + (int) memory.field(bit, mask));
     }

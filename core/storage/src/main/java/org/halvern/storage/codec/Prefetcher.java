@@ -6,7 +6,7 @@ import java.util.Arrays;
  * Brings many places of a region into the processor's cache. Java has no prefetch instruction, so
  * the places are listed and then loaded, by a loop so short that dozens of misses overlap.
  */
-final class Prefetcher {
+public final class Prefetcher {
   private static final ThreadLocal<Prefetcher> OF_THREAD = ThreadLocal.withInitial(Prefetcher::new);
 
   private int[] offsets = new int[0];
@@ -17,6 +17,13 @@ final class Prefetcher {
   /** It holds nothing from one use to the next. */
   static Prefetcher ofThisThread() {
     return OF_THREAD.get();
+  }
+
+  /** Keeps the compiler from dropping the loads that make a sum, and hardly ever writes. */
+  public static void keep(int sum) {
+    if (sum == Integer.MIN_VALUE) {
+      ofThisThread().sink(1)[0] = sum;
+    }
   }
 
   /** The list to fill with byte offsets, at least this long. Growing keeps what it holds. */

@@ -4,6 +4,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SegmentAllocator;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 
 /**
  * Little-endian access to up to 2 GB outside the heap, checked for bounds and for use after it is
@@ -76,22 +77,34 @@ public final class Region implements BitFields {
     }
   }
 
-  /** Brings it all into the processor's cache, which in order is ten times cheaper a line. */
-  public void prefetch() {
-    long sum = 0;
-    for (int offset = 0; offset < size(); offset += CACHE_LINE_BYTES) {
+  /**
+   * Brings the bytes in [from, to) into the processor's cache. With one load a line, far more
+   * misses overlap than in a loop that uses them.
+   */
+  public void prefetch(int from, int to) {
+    int sum = 0;
+    for (int offset = from; offset < to; offset += CACHE_LINE_BYTES) {
       sum += buffer.get(offset);
     }
-    Prefetcher.ofThisThread().sink(1)[0] = sum;
+    Prefetcher.keep(sum);
   }
 
   public void copyTo(int offset, byte[] target, int targetOffset, int length) {
     buffer.get(offset, target, targetOffset, length);
   }
 
-  /** Fills an array from the region as an array of longs. */
-  public void copyTo(int index, long[] target, int count) {
-    buffer.asLongBuffer().get(index, target, 0, count);
+  /** Fills the start of an array from a byte offset, which is a multiple of its elements' size. */
+  public void copyTo(int offset, int[] target, int count) {
+    buffer.asIntBuffer().get(offset / Integer.BYTES, target, 0, count);
+  }
+
+  void copyTo(int offset, short[] target, int count) {
+    buffer.asShortBuffer().get(offset / Short.BYTES, target, 0, count);
+  }
+
+  /** The region as an array of longs. */
+  public LongBuffer longs() {
+    return buffer.asLongBuffer();
   }
 
   void copyFrom(byte[] source, int offset) {

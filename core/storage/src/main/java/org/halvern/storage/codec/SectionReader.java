@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SectionReader {
   private final CheckedFile file;
-  private final Arena arena;
+  private final SegmentAllocator memory;
   private final long bodyBytes;
   private final long[] ends;
   private final boolean allInMemory;
@@ -31,8 +31,8 @@ public final class SectionReader {
   public SectionReader(CheckedFile file, Arena arena, boolean allInMemory) {
     this.allInMemory = allInMemory;
     this.file = file;
-    this.arena = arena;
     bodyBytes = file.size() - SealedFile.HEADER_BYTES - SealedFile.TRAILER_BYTES;
+    memory = new Slab(arena, bodyBytes);
     long countAt = bodyBytes - Long.BYTES;
     long tableBytes = copy(countAt, Long.BYTES).get(Bitsets.LONG, 0) * Long.BYTES;
     ends = copy(countAt - tableBytes, tableBytes).toArray(Bitsets.LONG);
@@ -59,7 +59,7 @@ public final class SectionReader {
 
   /** For what is derived from the sections, and lasts as long. */
   public SegmentAllocator allocator() {
-    return (bytes, _) -> HugePages.allocate(arena, bytes);
+    return memory;
   }
 
   public Region next() {
@@ -71,7 +71,10 @@ public final class SectionReader {
     try (Arena brief = Arena.ofConfined()) {
       long bytes = nextBytes();
       return FlatColumn.of(
-          new PackedColumn(new Region(copy(advance(), bytes, brief))), origin, step, allocator());
+          new PackedColumn(new Region(copy(advance(), HugePages.allocate(brief, bytes)))),
+          origin,
+          step,
+          allocator());
     }
   }
 
@@ -105,11 +108,10 @@ public final class SectionReader {
   }
 
   private MemorySegment copy(long start, long bytes) {
-    return copy(start, bytes, arena);
+    return copy(start, memory.allocate(bytes, Long.BYTES));
   }
 
-  private MemorySegment copy(long start, long bytes, Arena into) {
-    MemorySegment copy = HugePages.allocate(into, bytes);
+  private MemorySegment copy(long start, MemorySegment copy) {
     file.copyTo(SealedFile.HEADER_BYTES + start, copy);
     return copy;
   }

@@ -45,15 +45,19 @@ public final class TextColumn {
   }
 
   void prefetch() {
-    starts.prefetch();
-    bytes.prefetch();
+    starts.prefetch(0, starts.size());
+    bytes.prefetch(0, bytes.size());
   }
 
   public String get(int index) {
+    return new String(utf8(index), UTF_8);
+  }
+
+  public byte[] utf8(int index) {
     int start = start(index);
     byte[] text = new byte[start(index + 1) - start];
     bytes.copyTo(start, text, 0, text.length);
-    return new String(text, UTF_8);
+    return text;
   }
 
   /**

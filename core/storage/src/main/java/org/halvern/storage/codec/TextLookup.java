@@ -55,7 +55,7 @@ public final class TextLookup {
   /** Prepares for so many lookups. */
   public void expect(int lookups) {
     if (lookups > slotCount / SLOTS_PER_LOOKUP_IF_MANY) {
-      slots.prefetch();
+      slots.prefetch(0, slots.size());
       texts.prefetch();
     }
   }

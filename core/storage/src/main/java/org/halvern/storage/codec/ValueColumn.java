@@ -54,6 +54,11 @@ public final class ValueColumn {
     codes.prefetch(blocks, lanes, count);
   }
 
+  /** The same for all of the blocks in [first, end). */
+  public void prefetch(int first, int end) {
+    codes.prefetch(first, end);
+  }
+
   private int tag(int block) {
     return tags.byteAt(block);
   }

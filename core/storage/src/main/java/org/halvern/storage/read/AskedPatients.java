@@ -1,18 +1,21 @@
 package org.halvern.storage.read;
 
-import java.util.function.IntUnaryOperator;
 import org.halvern.model.Timelines;
-import org.halvern.storage.Segment;
 import org.halvern.storage.Sorted;
 import org.halvern.storage.codec.RankedSet;
 
 /** The patients of a batch, to be matched with those of each layer. Reused by one thread. */
 final class AskedPatients {
-  /** A search for one patient costs about as much as testing so many holders. */
-  private static final int TESTS_PER_SEARCH = 16;
+  /** A search for one patient costs about as much as testing so many. */
+  private static final int TESTS_PER_SEARCH = 8;
 
   int[] patients = new int[0];
   int[] lanes = patients;
+
+  /** Those whom the layer at hand spans are at [first, end). */
+  int first;
+
+  int end;
 
   private final RankedSet set = new RankedSet();
   private boolean setIsFilled;
@@ -20,6 +23,8 @@ final class AskedPatients {
   void become(Timelines.Batch batch) {
     patients = batch.patients();
     lanes = batch.lanes();
+    first = 0;
+    end = patients.length;
     setIsFilled = false;
   }
 
@@ -27,15 +32,14 @@ final class AskedPatients {
     return patients[patients.length - 1];
   }
 
-  /** How many are below a patient. */
-  int countBelow(int patient) {
-    return Sorted.lowerBound(patients, patients.length, patient);
-  }
-
-  boolean anyIn(Segment segment) {
-    return segment.lastPatient >= patients[0]
-        && segment.firstPatient <= last()
-        && patients[countBelow(segment.firstPatient)] <= segment.lastPatient;
+  /** Turns to a layer that spans [lowest, highest], and returns whether any lies there. */
+  boolean narrowTo(int lowest, int highest) {
+    first = lowest <= patients[0] ? 0 : Sorted.lowerBound(patients, patients.length, lowest);
+    end =
+        highest >= last()
+            ? patients.length
+            : Sorted.lowerBound(patients, first, patients.length, highest + 1);
+    return first < end;
   }
 
   RankedSet asSet() {
@@ -47,47 +51,54 @@ final class AskedPatients {
   }
 
   /**
-   * Lists the asked among some increasing holders, of which there is at least one, with each one's
-   * index among those as its {@code from}.
+   * Lists the asked among some increasing holders, with each one's index among those as its {@code
+   * from}. It goes through the shorter list, if the other is far longer.
    */
-  void findAmong(IntUnaryOperator holders, int count, Stretches found) {
-    int first = Sorted.lowerBound(holders, 0, count, patients[0]);
-    int end = Sorted.gallop(holders, first, count, last() + 1);
-    found.clear(patients.length);
-    if (first == end) {
-      return;
-    }
-    int firstAsked = countBelow(holders.applyAsInt(first));
-    int endAsked = countBelow(holders.applyAsInt(end - 1) + 1);
-    if (end - first > TESTS_PER_SEARCH * (endAsked - firstAsked)) {
-      search(holders, first, end, firstAsked, endAsked, found);
+  void findAmong(int[] holders, Stretches found) {
+    int from = Sorted.interpolate(holders, patients[first]);
+    int to = Sorted.gallop(holders, from, holders.length, patients[end - 1] + 1);
+    found.clear(end - first);
+    if (to - from > TESTS_PER_SEARCH * (end - first)) {
+      searchHolders(holders, from, to, found);
+    } else if (end - first > TESTS_PER_SEARCH * (to - from) && !setIsFilled) {
+      searchAsked(holders, from, to, found);
     } else {
-      test(holders, first, end, found);
+      test(holders, from, to, found);
     }
   }
 
-  private void search(
-      IntUnaryOperator holders, int first, int end, int firstAsked, int endAsked, Stretches found) {
+  private void searchHolders(int[] holders, int from, int to, Stretches found) {
     int size = 0;
-    for (int i = firstAsked, holder = first; i < endAsked; i++) {
-      holder = Sorted.gallop(holders, holder, end, patients[i]);
+    for (int i = first, holder = from; i < end; i++) {
+      holder = Math.min(to - 1, Sorted.gallop(holders, holder, to, patients[i]));
       found.from[size] = holder;
       found.lanes[size] = lanes[i];
-      size += holders.applyAsInt(holder) == patients[i] ? 1 : 0;
+      size += holders[holder] == patients[i] ? 1 : 0;
     }
     found.size = size;
   }
 
-  private void test(IntUnaryOperator holders, int first, int end, Stretches found) {
+  private void searchAsked(int[] holders, int from, int to, Stretches found) {
+    int size = 0;
+    for (int holder = from; holder < to; holder++) {
+      int at = Sorted.lowerBound(patients, first, end, holders[holder]);
+      found.from[size] = holder;
+      found.lanes[size] = lanes[at];
+      size += holders[holder] == patients[at] ? 1 : 0;
+    }
+    found.size = size;
+  }
+
+  private void test(int[] holders, int from, int to, Stretches found) {
     RankedSet asked = asSet();
     int[] indexes = found.from;
     int size = 0;
-    for (int holder = first; holder < end; holder++) {
+    for (int holder = from; holder < to; holder++) {
       indexes[size] = holder;
-      size += (int) asked.bitOf(holders.applyAsInt(holder));
+      size += (int) asked.bitOf(holders[holder]);
     }
     for (int i = 0; i < size; i++) {
-      found.lanes[i] = lanes[asked.rank(holders.applyAsInt(indexes[i]))];
+      found.lanes[i] = lanes[asked.rank(holders[indexes[i]])];
     }
     found.size = size;
   }

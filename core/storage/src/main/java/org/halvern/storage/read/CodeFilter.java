@@ -12,6 +12,8 @@ import java.util.function.BinaryOperator;
 import org.halvern.model.query.Measure;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Trait;
+import org.halvern.storage.SeriesTable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A selector, flattened to sorted, disjoint ranges of codes that each have one filter. Segments
@@ -32,18 +34,43 @@ public final class CodeFilter {
   /** Whether it asks more of some event than its code. */
   public final boolean isFiltered;
 
+  /** Set if it names many codes. */
+  final @Nullable CodeList list;
+
   /** Before the first step and from the last on, nothing passes. */
-  private CodeFilter(List<Step> steps) {
+  private CodeFilter(List<Step> steps, @Nullable CodeNumbers codes) {
     for (int i = 0; i + 1 < steps.size(); i++) {
       if (steps.get(i).filter != EventFilter.Constant.NONE) {
         ranges.add(new CodeRange(steps.get(i).from, steps.get(i + 1).from, steps.get(i).filter));
       }
     }
     isFiltered = ranges.stream().anyMatch(range -> range.filter != EventFilter.Constant.ALL);
+    list = codes != null && CodeList.isWorthIt(ranges) ? new CodeList(ranges, codes) : null;
   }
 
   public static CodeFilter of(Selector selector) {
-    return new CodeFilter(flatten(selector));
+    return new CodeFilter(flatten(selector), null);
+  }
+
+  /** One for the store that has these numbers. */
+  static CodeFilter of(Selector selector, CodeNumbers codes) {
+    return new CodeFilter(flatten(selector), codes);
+  }
+
+  /** Receives some neighbouring series, at least one, and what their events must pass. */
+  interface SeriesSink {
+    void accept(int first, int end, EventFilter filter);
+  }
+
+  /** Passes on the series that it names, in order. */
+  void forEachIn(SeriesTable table, SeriesSink sink) {
+    if (list == null || !list.forEachIn(table, sink)) {
+      table.expect(ranges.size());
+      int passed = 0;
+      for (CodeRange range : ranges) {
+        passed = range.findIn(table, passed, sink);
+      }
+    }
   }
 
   /** What an event with this code must pass. */
@@ -91,7 +118,7 @@ public final class CodeFilter {
             rejected,
             (kept, dropped) -> EventFilter.both(kept, EventFilter.not(dropped)));
     return restrict(
-        byOwnCode, EventFilter.not(new EventFilter.UnderRowCodes(new CodeFilter(rejected))));
+        byOwnCode, EventFilter.not(new EventFilter.UnderRowCodes(new CodeFilter(rejected, null))));
   }
 
   private static EventFilter filterOf(Selector.Valued valued) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 import org.halvern.model.query.Selector;
+import org.halvern.storage.SeriesTable;
 import org.halvern.storage.codec.TextLookup;
 
 /** The codes in [from, to), in the order of their UTF-8 bytes, and a filter on their events. */
@@ -31,6 +32,17 @@ public final class CodeRange {
             && to[from.length] == 0
             && Arrays.equals(from, 0, from.length, to, 0, from.length);
     hashOfFrom = TextLookup.hash(from);
+  }
+
+  /** Passes on its series, which are known to be no lower than one, and returns such a bound. */
+  int findIn(SeriesTable table, int lowest, CodeFilter.SeriesSink sink) {
+    int first = table.firstIn(this, lowest);
+    int end = table.endOf(this, first);
+    if (first == end) {
+      return lowest;
+    }
+    sink.accept(first, end, filter);
+    return end;
   }
 
   /** It never holds the empty code, which retractions have. */

@@ -54,6 +54,9 @@ final class FilterResolver {
 
   /** The one resolved filter that serves all of a segment's series, if that is quick to see. */
   static @Nullable EventFilter forSegment(EventFilter filter, Segment segment) {
+    if (filter == Constant.ALL) {
+      return filter;
+    }
     DetailColumns details = segment.details;
     List<Content> shapes = details == null ? List.of(PLAIN) : details.shapes;
     if (shapes == null) {

@@ -12,24 +12,25 @@ import org.jspecify.annotations.Nullable;
  * the start of its first block.
  */
 final class FrequentRows implements KeySource {
+  private final SegmentView view;
   private final Segment segment;
   private final HolderIndex.Series holders;
-  private final int firstRow;
-  private final int endRow;
   private final int origin;
   private final boolean isFiltered;
-  private final long @Nullable [] accepted;
+  private final @Nullable AcceptedRows accepted;
   private final @Nullable FlatColumn times;
 
   FrequentRows(SegmentView view, int series, EventFilter filter) {
+    this.view = view;
     segment = view.segment;
     holders = segment.holders.of(series);
-    firstRow = segment.series.firstRow(series);
-    endRow = segment.series.firstRow(series + 1);
+    int firstRow = segment.series.firstRow(series);
+    int endRow = segment.series.firstRow(series + 1);
     origin = firstRow & -PackedColumn.BLOCK;
     times = segment.rowTimes.of(series, firstRow - origin);
     isFiltered = filter != EventFilter.Constant.ALL;
-    accepted = view.allLive && !isFiltered ? null : view.acceptedLanes(filter, firstRow, endRow);
+    accepted =
+        acceptsAll(firstRow, endRow) ? null : new AcceptedRows(view, filter, firstRow, endRow);
   }
 
   @Override
@@ -39,15 +40,23 @@ final class FrequentRows implements KeySource {
     int toSlot = moments.slotAtOrAfter(to);
     int first = holders.firstRowFrom(fromSlot);
     int end = holders.firstRowFrom(toSlot);
-    if (accepted != null && isFiltered) {
-      markAccepted(accepted, first, end, marks);
+    long[] lanes =
+        accepted == null || first == end || acceptsAll(first, end)
+            ? null
+            : accepted.within(first - origin, end - origin);
+    if (lanes != null && isFiltered) {
+      markAccepted(lanes, first, end, marks);
       return;
     }
-    long[] lost = accepted == null ? null : slotsWithNoLiveRow(accepted, first, end);
+    long[] lost = lanes == null ? null : slotsWithNoLiveRow(lanes, first, end);
     for (int word = fromSlot >>> 6; word < Bitsets.wordsFor(toSlot); word++) {
       long held = holders.word(word) & (lost == null ? -1L : ~lost[word]);
       marks[(moments.origin >>> 6) + word] |= held & Bitsets.within(word, fromSlot, toSlot);
     }
+  }
+
+  private boolean acceptsAll(int fromRow, int toRow) {
+    return !isFiltered && view.allLiveIn(fromRow, toRow);
   }
 
   private void markAccepted(long[] lanes, int first, int end, long[] marks) {
@@ -94,8 +103,16 @@ final class FrequentRows implements KeySource {
   }
 
   @Override
-  public long @Nullable [] counted() {
-    return accepted;
+  public long @Nullable [] counted(Stretches stretches) {
+    return accepted == null
+            || acceptsAll(origin + stretches.from[0], origin + stretches.to[stretches.size - 1])
+        ? null
+        : accepted.within(stretches);
+  }
+
+  @Override
+  public @Nullable FlatColumn times() {
+    return times;
   }
 
   @Override

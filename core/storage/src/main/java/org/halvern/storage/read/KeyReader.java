@@ -7,6 +7,8 @@ import org.halvern.model.Timelines.Extent;
 import org.halvern.model.Times;
 import org.halvern.storage.Sorted;
 import org.halvern.storage.codec.Bitsets;
+import org.halvern.storage.codec.FlatColumn;
+import org.halvern.storage.codec.Prefetcher;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,7 @@ public final class KeyReader {
   final AskedPatients asked = new AskedPatients();
 
   private final Stretches stretches = new Stretches();
+  private final CloseReader closeReader = new CloseReader();
   private final KeyRuns runs = new KeyRuns();
   private final long[] step = new long[2 * PLACES_PER_STEP + Long.SIZE];
   private Extent extent = Extent.ALL;
@@ -40,9 +43,6 @@ public final class KeyReader {
 
   /** The first stretch that has not been listed to its end. */
   private int next;
-
-  @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
-  private long loaded;
 
   private KeyReader() {}
 
@@ -58,37 +58,47 @@ public final class KeyReader {
     return reader;
   }
 
-  /** Adds a source's keys: their times, or their UTC dates moved by so many days. */
-  void add(KeySource source, int dayShift) {
-    if (runs.leastSize(keys) > limit) {
-      return;
+  /** Adds the keys of a layer's sources: their times, or their UTC dates moved by so many days. */
+  void add(KeySource[] sources, int dayShift) {
+    for (int i = 0; i < sources.length && runs.leastSize(keys) <= limit; i++) {
+      sources[i].find(asked, stretches);
+      if (stretches.size > 0) {
+        addStretches(sources[i], dayShift);
+      }
     }
-    source.find(asked, stretches);
-    long[] counted = source.counted();
+  }
+
+  private void addStretches(KeySource source, int dayShift) {
+    long[] counted = source.counted(stretches);
     if (extent == Extent.SOME) {
       stretches.shorten(counted == null ? SOME_ROWS : SOME_MOMENTS);
     }
-    if (counted != null) {
+    boolean wantsAll = extent == Extent.ALL || extent == Extent.SOME;
+    FlatColumn times = wantsAll ? source.times() : null;
+    boolean close = times != null && CloseReader.suits(times, stretches, source.countedShare());
+    if (counted != null && !close) {
       prefetch(counted);
     }
     int start = keys.size();
     for (next = 0; next < stretches.size && firstKey + keys.size() - start <= limit; ) {
-      int count =
-          extent != Extent.ALL && extent != Extent.SOME
-              ? listEnds(counted)
-              : counted == null ? listAll() : listCounted(counted);
-      if (extent != Extent.EXISTENCE) {
-        source.toTimes(step, count);
+      int from = keys.size();
+      if (times != null && close) {
+        next = closeReader.read(times, stretches, next, counted, keys);
+      } else {
+        int count =
+            !wantsAll ? listEnds(counted) : counted == null ? listAll() : listCounted(counted);
+        if (extent != Extent.EXISTENCE) {
+          source.toTimes(step, count);
+        }
+        keys.add(step, 0, count);
       }
       if (dayShift != BY_TIME) {
-        toDates(count, dayShift);
+        toDates(from, dayShift);
       }
       if (dayShift != BY_TIME || source.mayRepeat()) {
-        count = Sorted.dropRepeats(step, count);
+        keys.elementsCount =
+            Sorted.dropRepeats(keys.buffer, Math.max(start, from - 1), keys.size());
       }
-      int skipped =
-          count > 0 && keys.size() > start && keys.get(keys.size() - 1) == step[0] ? 1 : 0;
-      keys.add(step, skipped, count - skipped);
     }
     runs.add(keys, start);
   }
@@ -104,7 +114,7 @@ public final class KeyReader {
     for (int i = 0; i < stretches.size; i++) {
       sum += counted[stretches.from[i] >>> 6] + counted[(stretches.to[i] - 1) >>> 6];
     }
-    loaded = sum;
+    Prefetcher.keep((int) sum);
   }
 
   private int listAll() {
@@ -201,9 +211,10 @@ public final class KeyReader {
     return at;
   }
 
-  private void toDates(int count, int dayShift) {
-    for (int i = 0; i < count; i++) {
-      step[i] = Keys.origin(step[i]) + Times.localDate(Keys.time(step[i]), dayShift);
+  private void toDates(int from, int dayShift) {
+    long[] out = keys.buffer;
+    for (int i = from, end = keys.size(); i < end; i++) {
+      out[i] = Keys.origin(out[i]) + Times.localDate(Keys.time(out[i]), dayShift);
     }
   }
 }

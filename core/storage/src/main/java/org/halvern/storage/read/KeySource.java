@@ -1,5 +1,6 @@
 package org.halvern.storage.read;
 
+import org.halvern.storage.codec.FlatColumn;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,15 +8,30 @@ import org.jspecify.annotations.Nullable;
  * time, so each patient's are one stretch. Immutable.
  */
 interface KeySource {
+  KeySource[] NONE = {};
+
   /** Sets the bits of exactly those patients of [from, to) who have an instant here. */
   void markPatients(int from, int to, long[] marks);
 
   /** Replaces the stretches by those of the asked patients, in order. None is empty. */
   void find(AskedPatients asked, Stretches stretches);
 
-  /** A bit for each place that counts, or null if all do. */
-  default long @Nullable [] counted() {
+  /**
+   * A bit for each place that counts, or null if all do. It holds only within the stretches, of
+   * which there is at least one, and until this thread asks any source again.
+   */
+  default long @Nullable [] counted(Stretches stretches) {
     return null;
+  }
+
+  /** The time of each place, if they lie in one column. */
+  default @Nullable FlatColumn times() {
+    return null;
+  }
+
+  /** Roughly what part of its places count. */
+  default double countedShare() {
+    return 1;
   }
 
   /** Whether two of a patient's places may have one time. */

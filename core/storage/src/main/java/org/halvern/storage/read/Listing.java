@@ -3,6 +3,7 @@ package org.halvern.storage.read;
 import com.carrotsearch.hppc.LongArrayList;
 import org.halvern.storage.Sorted;
 import org.halvern.storage.codec.Bitsets;
+import org.halvern.storage.codec.CountingSort;
 
 /** A few instants of one layer, as a sorted list. Their times are fetched only when read. */
 final class Listing implements KeySource {
@@ -49,6 +50,26 @@ final class Listing implements KeySource {
     return (long) patient << Integer.SIZE | number;
   }
 
+  /**
+   * A new array of entries whose numbers rise with their patients too, and lie below a bound. They
+   * are dealt into about as many bins, few of which then need sorting.
+   */
+  static long[] sorted(LongArrayList entries, int bound) {
+    long[] unsorted = entries.buffer;
+    long[] sorted = new long[entries.size()];
+    int shift = Math.max(0, Bitsets.widthOf(bound) - Bitsets.widthOf(sorted.length));
+    int[] ends = new int[(bound >>> shift) + 1];
+    for (int i = 0; i < sorted.length; i++) {
+      ends[(int) unsorted[i] >>> shift]++;
+    }
+    CountingSort.countsToStarts(ends);
+    for (int i = 0; i < sorted.length; i++) {
+      sorted[ends[(int) unsorted[i] >>> shift]++] = unsorted[i];
+    }
+    CountingSort.sortBins(sorted, sorted.length, ends, entry -> (int) entry >>> shift);
+    return sorted;
+  }
+
   private static int patientOf(long entry) {
     return (int) (entry >>> Integer.SIZE);
   }
@@ -59,16 +80,14 @@ final class Listing implements KeySource {
 
   @Override
   public void markPatients(int from, int to, long[] marks) {
-    int end = Sorted.lowerBound(holders, holders.length, to);
-    for (int i = Sorted.lowerBound(holders, end, from); i < end; i++) {
+    for (int i = Sorted.interpolate(holders, from); i < holders.length && holders[i] < to; i++) {
       Bitsets.set(marks, holders[i]);
     }
   }
 
   @Override
   public void find(AskedPatients asked, Stretches stretches) {
-    int[] patients = holders;
-    asked.findAmong(i -> patients[i], patients.length, stretches);
+    asked.findAmong(holders, stretches);
     for (int i = 0; i < stretches.size; i++) {
       stretches.to[i] = firstPlaces[stretches.from[i] + 1];
       stretches.from[i] = firstPlaces[stretches.from[i]];

@@ -3,47 +3,49 @@ package org.halvern.storage.read;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Weigher;
+import com.google.common.primitives.Ints;
 import java.time.Duration;
-import java.util.function.Supplier;
-import java.util.function.ToIntFunction;
+import java.util.function.BooleanSupplier;
 import org.halvern.model.query.Selector;
 import org.halvern.storage.Visibility;
 
 /** What one call of a query worked out, kept briefly for its other calls and rounds. */
 public final class ReadCache {
-  public static final long WHOLE_STORE = -1;
+  /** What a selection is taken to weigh until it says more. */
+  static final int BYTES_PER_SELECTION = 16 << 10;
 
   private static final Duration KEPT = Duration.ofSeconds(5);
   private static final int BYTES_PER_ENTRY = 200;
   private static final int BYTES_PER_RANGE = 200;
 
   /**
-   * Names a result.
-   *
-   * @param source the {@link org.halvern.storage.RowSource#serial} that it is about, or {@link
-   *     #WHOLE_STORE}
    * @param selector the {@link CodeFilter#serial} that it is for
-   * @param dayShift of the dates that it gives, or {@link KeyReader#BY_TIME}
    */
-  public record Key(long source, long selector, int dayShift, Visibility version) {}
+  private record Key(long selector, Visibility version) {}
 
-  private record Weighed(Object value, int bytes) {}
+  private record Weighed(SharedSelection selection, long bytes) {}
 
+  private final CodeNumbers codes = new CodeNumbers();
   private final Cache<Selector, CodeFilter> selectors;
 
   /** The same filters by identity, since hashing a long list in every call is slow. */
   private final Cache<Selector, CodeFilter> instances;
 
-  private final Cache<Key, Weighed> results;
+  private final Cache<Key, Weighed> selections;
+  private final Cache<Key, Boolean> probes;
 
   public ReadCache(long bytes) {
     Weigher<Selector, CodeFilter> weigher =
-        (_, filter) -> BYTES_PER_ENTRY + BYTES_PER_RANGE * filter.ranges.size();
+        (_, filter) ->
+            BYTES_PER_ENTRY
+                + BYTES_PER_RANGE * filter.ranges.size()
+                + (filter.list == null ? 0 : filter.list.bytes());
     selectors = bounded(bytes / 4).weigher(weigher).build();
     instances = bounded(bytes / 4).weakKeys().weigher(weigher).build();
-    results =
+    probes = bounded(bytes / 64).<Key, Boolean>weigher((_, _) -> BYTES_PER_ENTRY).build();
+    selections =
         bounded(bytes - bytes / 4)
-            .<Key, Weighed>weigher((key, result) -> BYTES_PER_ENTRY + result.bytes)
+            .<Key, Weighed>weigher((_, entry) -> Ints.saturatedCast(entry.bytes))
             .build();
   }
 
@@ -55,20 +57,30 @@ public final class ReadCache {
   }
 
   public CodeFilter flatten(Selector selector) {
-    return instances.get(selector, _ -> selectors.get(selector, CodeFilter::of));
+    return instances.get(
+        selector, _ -> selectors.get(selector, _ -> CodeFilter.of(selector, codes)));
   }
 
-  /** {@code compute} must not use the cache. */
-  @SuppressWarnings("unchecked")
-  public // A key's source fixes the type of its value.
-  <T> T get(Key key, Supplier<T> compute, ToIntFunction<T> bytes) {
-    Weighed result =
-        results.get(
+  SharedSelection selection(CodeFilter selector, Visibility version) {
+    return selections.get(
+            new Key(selector.serial, version),
+            key ->
+                new Weighed(
+                    new SharedSelection(selector, (grown, bytes) -> reweigh(key, grown, bytes)),
+                    BYTES_PER_SELECTION))
+        .selection;
+  }
+
+  private void reweigh(Key key, SharedSelection selection, long bytes) {
+    selections
+        .asMap()
+        .computeIfPresent(
             key,
-            _ -> {
-              T value = compute.get();
-              return new Weighed(value, bytes.applyAsInt(value));
-            });
-    return (T) result.value;
+            (_, entry) -> entry.selection == selection ? new Weighed(selection, bytes) : entry);
+  }
+
+  /** Whether the selector accepts some event, by a test that runs at most once. */
+  public boolean hasEvents(CodeFilter selector, Visibility version, BooleanSupplier test) {
+    return probes.get(new Key(selector.serial, version), _ -> test.getAsBoolean());
   }
 }

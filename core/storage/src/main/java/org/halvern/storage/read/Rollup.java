@@ -1,18 +1,22 @@
 package org.halvern.storage.read;
 
 import com.carrotsearch.hppc.IntArrayList;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
-import org.halvern.storage.Segment;
+import java.util.stream.LongStream;
 import org.halvern.storage.SeriesTable;
+import org.halvern.storage.Sorted;
 import org.halvern.storage.codec.Bitsets;
 import org.halvern.storage.codec.PackedColumn;
 import org.halvern.storage.codec.PackedColumnWriter;
-import org.halvern.storage.codec.Region;
+import org.halvern.storage.codec.Prefetcher;
 import org.halvern.storage.codec.SealedFileWriter;
 import org.halvern.storage.codec.SectionReader;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The moments of a whole code system, such as {@code "LOINC:*"}, as a ready bitset. It also counts
@@ -28,26 +32,30 @@ public final class Rollup {
   /** Stands for the moment of a row that is left out. */
   public static final int OMITTED = -1;
 
-  /** A system has a rollup when its bitset costs at most a byte for each of its rows. */
-  private static final int MOMENTS_PER_ROW = 8;
+  /** A system with fewer rows is read from a list. */
+  private static final int MOMENTS_PER_ROW = 64;
+
+  /** Only the largest systems have one, since each costs over a bit for every moment. */
+  private static final int MOST_SYSTEMS = 12;
 
   /** With more dead rows than one in this many, it is faster to read the live ones. */
   private static final int ROWS_PER_DEAD_ROW = 16;
 
-  private static final int WORDS_PER_DEAD_ROW_IF_MANY = 32;
-
   final int firstSeries;
   final int endSeries;
   private final boolean omitsKilled;
-  private final Region words;
+  private final LongBuffer words;
   private final PackedColumn setBitsBefore;
   private final PackedColumn rowsOfSetBit;
+
+  /** Each version has nearly the same dead rows as the one before. */
+  private volatile Losses latest = Losses.NONE;
 
   private Rollup(int firstSeries, int endSeries, boolean omitsKilled, SectionReader sections) {
     this.omitsKilled = omitsKilled;
     this.firstSeries = firstSeries;
     this.endSeries = endSeries;
-    words = sections.next();
+    words = sections.next().longs();
     setBitsBefore = new PackedColumn(sections.next());
     rowsOfSetBit = new PackedColumn(sections.next());
   }
@@ -62,58 +70,61 @@ public final class Rollup {
     return rollups;
   }
 
-  /** A new bitset of the moments that have a live row of the system. */
-  long[] liveMoments(SegmentView view) {
-    long[] moments = new long[words.size() / Long.BYTES];
-    words.copyTo(0, moments, moments.length);
+  /** The rollup at a version, or null if its rows had better be read. */
+  @Nullable Live at(SegmentView view) {
     if (view.allLive) {
-      return moments;
+      return new Live(Losses.NONE.lostMoments);
     }
-    Segment segment = view.segment;
-    int from = segment.series.firstRow(firstSeries);
-    int to = segment.series.firstRow(endSeries);
-    BlockLanes deadRows = view.listDead(from, to, omitsKilled);
-    if ((omitsKilled && !view.seesAllFoldedKills)
-        || deadRows.rowCount() > (to - from) / ROWS_PER_DEAD_ROW + Long.SIZE) {
-      Arrays.fill(moments, 0);
-      BlockScan scan = view.scanInto(moments);
-      scan.addRows(EventFilter.Constant.ALL, from, to);
-      scan.flush();
-      return moments;
+    int from = view.segment.series.firstRow(firstSeries);
+    int to = view.segment.series.firstRow(endSeries);
+    int[] dead =
+        omitsKilled && !view.seesAllFoldedKills
+            ? null
+            : view.listDead(from, to, omitsKilled, (to - from) / ROWS_PER_DEAD_ROW + Long.SIZE);
+    if (dead == null) {
+      return null;
     }
-    int[] dead = momentsOf(deadRows, segment);
-    Arrays.sort(dead);
-    if (dead.length > moments.length / WORDS_PER_DEAD_ROW_IF_MANY) {
-      setBitsBefore.prefetch();
-      rowsOfSetBit.prefetch();
+    Losses losses = latest.after(dead, view.segment.postings, this::rowsAt);
+    if (dead.length > latest.deadRows() && dead.length <= view.killsOnHeap()) {
+      latest = losses;
     }
-    // Looked up in a loop of their own, the counts' cache misses overlap.
-    int[] rows = new int[dead.length];
-    Arrays.setAll(rows, i -> (int) rowsAt(dead[i]));
-    for (int first = 0, end = 1; first < dead.length; first = end++) {
-      int moment = dead[first];
-      while (end < dead.length && dead[end] == moment) {
-        end++;
-      }
-      if (end - first == rows[first]) {
-        moments[moment >>> 6] &= ~(1L << moment);
-      }
-    }
-    return moments;
+    return new Live(losses.lostMoments);
   }
 
-  private static int[] momentsOf(BlockLanes dead, Segment segment) {
-    segment.postings.prefetch(dead.blocks, dead.lanes, dead.size);
-    int[] moments = new int[dead.rowCount()];
-    for (int i = 0, count = 0; i < dead.size; i++) {
-      count = segment.postings.read(dead.blocks[i], dead.lanes[i], moments, count);
+  /** The moments that have a live row of the system. */
+  final class Live {
+    private final int[] lost;
+
+    private Live(int[] lost) {
+      this.lost = lost;
     }
-    return moments;
+
+    int bytes() {
+      return lost.length * Integer.BYTES;
+    }
+
+    /** Copies some spans of their words, which are increasing pairs of a start and an end. */
+    void copyTo(long[] bits, IntArrayList spans) {
+      long sum = 0;
+      for (int i = 0; i < spans.size(); i += 2) {
+        sum += words.get(spans.buffer[i]) + words.get(spans.buffer[i + 1] - 1);
+      }
+      Prefetcher.keep((int) sum);
+      for (int i = 0, next = 0; i < spans.size(); i += 2) {
+        int first = spans.buffer[i];
+        int end = spans.buffer[i + 1];
+        words.get(first, bits, first, end - first);
+        next = Sorted.gallop(lost, next, lost.length, first * Long.SIZE);
+        for (; next < lost.length && lost[next] >>> 6 < end; next++) {
+          bits[lost[next] >>> 6] &= ~(1L << lost[next]);
+        }
+      }
+    }
   }
 
-  private long rowsAt(int moment) {
-    int earlierInWord = Long.bitCount(words.getLong(moment >>> 6) & Bitsets.lowMask(moment & 63));
-    return rowsOfSetBit.get((int) setBitsBefore.get(moment >>> 6) + earlierInWord);
+  private int rowsAt(int moment) {
+    int earlierInWord = Long.bitCount(words.get(moment >>> 6) & Bitsets.lowMask(moment & 63));
+    return (int) rowsOfSetBit.get((int) setBitsBefore.get(moment >>> 6) + earlierInWord);
   }
 
   public static void writeAll(
@@ -121,8 +132,8 @@ public final class Rollup {
       int moments,
       IntUnaryOperator momentOfRow,
       SealedFileWriter out) {
-    var seriesBounds = new IntArrayList();
-    var rowBounds = new IntArrayList();
+    record Span(int firstSeries, int endSeries, int firstRow, int endRow) {}
+    List<Span> systems = new ArrayList<>();
     for (int first = 0, end = 0, endRow = 0; first < sorted.size(); first = end) {
       String system = systemOf(sorted.get(first));
       int firstRow = endRow;
@@ -130,14 +141,22 @@ public final class Rollup {
         endRow += sorted.get(end++).rows;
       }
       if (!system.isEmpty() && end - first > 1 && endRow - firstRow >= moments / MOMENTS_PER_ROW) {
-        seriesBounds.add(first, end);
-        rowBounds.add(firstRow, endRow);
+        systems.add(new Span(first, end, firstRow, endRow));
       }
     }
-    out.putSection(Arrays.stream(seriesBounds.toArray()).asLongStream().toArray());
-    int[] rowsOfMoment = new int[rowBounds.isEmpty() ? 0 : moments];
-    for (int i = 0; i < rowBounds.size(); i += 2) {
-      countRows(rowBounds.get(i), rowBounds.get(i + 1), momentOfRow, rowsOfMoment);
+    List<Span> largest =
+        systems.stream()
+            .sorted(Comparator.comparingInt(system -> system.firstRow - system.endRow))
+            .limit(MOST_SYSTEMS)
+            .sorted(Comparator.comparingInt(Span::firstRow))
+            .toList();
+    out.putSection(
+        largest.stream()
+            .flatMapToLong(system -> LongStream.of(system.firstSeries, system.endSeries))
+            .toArray());
+    int[] rowsOfMoment = new int[largest.isEmpty() ? 0 : moments];
+    for (Span system : largest) {
+      countRows(system.firstRow, system.endRow, momentOfRow, rowsOfMoment);
       write(rowsOfMoment, out);
     }
   }

@@ -1,14 +1,12 @@
 package org.halvern.storage.read;
 
 import com.carrotsearch.hppc.LongArrayList;
-import com.google.common.base.Suppliers;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
 import org.halvern.storage.Moments;
 import org.halvern.storage.Sorted;
 import org.halvern.storage.codec.PackedColumn;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of one segment that a selector accepts at one version. Every call and round of a query
@@ -32,23 +30,54 @@ final class SegmentSelection {
   final int bytes;
 
   private final SegmentView view;
+  private final List<Rollup.Live> rollups = new ArrayList<>();
   private final List<SeriesRuns.One> inPlace;
-  private final Supplier<List<KeySource>> sources = Suppliers.memoize(this::prepare);
+
+  /** The series that are neither in a rollup nor read in place. */
+  private final SeriesRuns others;
+
+  private volatile KeySource @Nullable [] sources;
 
   SegmentSelection(SegmentView view, SeriesRuns runs) {
     this.view = view;
     this.runs = runs;
-    List<SeriesRuns.One> frequent = runs.find(view.segment.holders::covers, MOST_READ_IN_PLACE + 1);
-    boolean fits =
-        frequent.size() <= MOST_READ_IN_PLACE && isListed(runs.rows() - rowsOf(frequent));
-    inPlace = fits ? frequent : List.of();
-    int others = runs.rows() - rowsOf(inPlace);
+    SeriesRuns rest = isListed(runs.rows()) ? runs : takeRollups();
+    inPlace = rollups.isEmpty() ? readInPlace() : List.of();
+    for (SeriesRuns.One one : inPlace) {
+      rest = rest.without(one.series(), one.series() + 1);
+    }
+    others = rest;
     bytes =
-        BYTES_PER_RUN * runs.size()
+        BYTES_PER_RUN * (runs.size() + others.size())
             + rowsOf(inPlace) / Byte.SIZE
-            + (isListed(others)
-                ? others * Listing.BYTES_PER_ROW
-                : view.segment.moments.count / Byte.SIZE);
+            + (needsBitset()
+                ? SelectedMoments.bytes(view.segment.moments, rollups, others)
+                : others.rows() * Listing.BYTES_PER_ROW);
+  }
+
+  /** Returns the series that are left. */
+  private SeriesRuns takeRollups() {
+    SeriesRuns rest = runs;
+    for (Rollup rollup : view.segment.rollups) {
+      Rollup.Live live =
+          runs.takesAllOf(rollup.firstSeries, rollup.endSeries) ? rollup.at(view) : null;
+      if (live != null) {
+        rollups.add(live);
+        rest = rest.without(rollup.firstSeries, rollup.endSeries);
+      }
+    }
+    return rest;
+  }
+
+  private List<SeriesRuns.One> readInPlace() {
+    List<SeriesRuns.One> frequent = runs.find(view.segment.holders::covers, MOST_READ_IN_PLACE + 1);
+    return frequent.size() <= MOST_READ_IN_PLACE && isListed(runs.rows() - rowsOf(frequent))
+        ? frequent
+        : List.of();
+  }
+
+  private boolean needsBitset() {
+    return !rollups.isEmpty() || !isListed(others.rows());
   }
 
   private int rowsOf(List<SeriesRuns.One> some) {
@@ -61,15 +90,19 @@ final class SegmentSelection {
     return rows <= Math.max(moments.count / MOMENTS_PER_LISTED_ROW, moments.slots);
   }
 
-  List<KeySource> sources() {
-    return sources.get();
+  KeySource[] sources() {
+    KeySource[] known = sources;
+    return known != null ? known : prepare();
   }
 
-  private List<KeySource> prepare() {
+  private synchronized KeySource[] prepare() {
+    KeySource[] known = sources;
+    if (known != null) {
+      return known;
+    }
     List<KeySource> prepared = new ArrayList<>();
-    SeriesRuns others = runs.without(inPlace);
-    if (!isListed(others.rows())) {
-      prepared.add(new SelectedMoments(view.segment.moments, view.moments(others)));
+    if (needsBitset()) {
+      prepared.add(new SelectedMoments(view, rollups, others, runs.rows()));
     } else if (others.rows() > 0) {
       LongArrayList entries = list(others);
       if (!entries.isEmpty()) {
@@ -77,7 +110,9 @@ final class SegmentSelection {
       }
     }
     inPlace.forEach(one -> prepared.add(new FrequentRows(view, one.series(), one.filter())));
-    return prepared;
+    known = prepared.toArray(KeySource.NONE);
+    sources = known;
+    return known;
   }
 
   private LongArrayList list(SeriesRuns listed) {
@@ -103,9 +138,9 @@ final class SegmentSelection {
     scan.addRuns(listed);
     scan.flush();
     if (listed.seriesCount() > 1) {
-      Arrays.sort(entries.buffer, 0, entries.size());
+      entries.buffer = Listing.sorted(entries, view.segment.moments.count);
     }
-    entries.elementsCount = Sorted.dropRepeats(entries.buffer, entries.size());
+    entries.elementsCount = Sorted.dropRepeats(entries.buffer, 0, entries.size());
     return entries;
   }
 }

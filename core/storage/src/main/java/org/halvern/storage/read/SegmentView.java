@@ -1,13 +1,16 @@
 package org.halvern.storage.read;
 
+import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.halvern.storage.Kills;
 import org.halvern.storage.Layer;
 import org.halvern.storage.Segment;
 import org.halvern.storage.Visibility;
 import org.halvern.storage.codec.Bitsets;
 import org.halvern.storage.codec.PackedColumn;
+import org.jspecify.annotations.Nullable;
 
 /** A segment at one version. It answers for a block of 64 rows at a time, one bit a row. */
 public final class SegmentView {
@@ -49,6 +52,15 @@ public final class SegmentView {
     }
   }
 
+  int killsOnHeap() {
+    return kills.singles();
+  }
+
+  /** Whether every row of [from, to), which is not empty, is plainly live. */
+  boolean allLiveIn(int from, int to) {
+    return seesAllBirths && !hasFoldedKills && !kills.touches(firstBlock(from), endBlock(from, to));
+  }
+
   /**
    * The live rows of [from, to) that pass the filter, as the lanes of each block that it touches.
    */
@@ -59,22 +71,43 @@ public final class SegmentView {
     lanes[0] = Bitsets.within(first, from, to);
     lanes[lanes.length - 1] = Bitsets.within(first + lanes.length - 1, from, to);
     keepLive(first, first + lanes.length, lanes, 0);
-    for (int i = 0; filter != EventFilter.Constant.ALL && i < lanes.length; i++) {
-      lanes[i] = passing(filter, first + i, lanes[i]);
+    if (filter != EventFilter.Constant.ALL) {
+      segment.values.prefetch(first, first + lanes.length);
+      for (int i = 0; i < lanes.length; i++) {
+        lanes[i] = passing(filter, first + i, lanes[i]);
+      }
     }
     return lanes;
   }
 
-  /** The rows of [from, to) that are not live, less those with a folded kill if so asked. */
-  BlockLanes listDead(int from, int to, boolean omitsFolded) {
-    long[] live = acceptedLanes(EventFilter.Constant.ALL, from, to);
-    var dead = new BlockLanes();
-    dead.reserve(live.length);
-    for (int i = 0, block = firstBlock(from); i < live.length; i++, block++) {
-      long omitted = omitsFolded ? segment.foldedKills.killedLanes(block) : 0;
-      dead.addIfAny(block, ~live[i] & ~omitted & Bitsets.within(block, from, to));
+  /**
+   * The rows of [from, to) that are not live, less those with a folded kill if so asked. Null if
+   * there are more than so many.
+   */
+  int @Nullable [] listDead(int from, int to, boolean omitsFolded, int most) {
+    int[] killed =
+        seesAllBirths && (omitsFolded || !hasFoldedKills)
+            ? kills.listDead(from, to, visibility)
+            : null;
+    if (killed != null) {
+      int[] dead =
+          hasFoldedKills && omitsFolded
+              ? IntStream.of(killed).filter(row -> !segment.foldedKills.isKilled(row)).toArray()
+              : killed;
+      return dead.length > most ? null : dead;
     }
-    return dead;
+    long[] live = acceptedLanes(EventFilter.Constant.ALL, from, to);
+    var dead = new IntArrayList();
+    for (int i = 0, block = firstBlock(from);
+        i < live.length && dead.size() <= most;
+        i++, block++) {
+      long omitted = omitsFolded ? segment.foldedKills.killedLanes(block) : 0;
+      long lanes = ~live[i] & ~omitted & Bitsets.within(block, from, to);
+      for (; lanes != 0; lanes &= lanes - 1) {
+        dead.add(block * PackedColumn.BLOCK + Long.numberOfTrailingZeros(lanes));
+      }
+    }
+    return dead.size() > most ? null : dead.toArray();
   }
 
   /** The live rows of a block, of those in [fromRow, toRow), that pass the filter. */
@@ -114,51 +147,6 @@ public final class SegmentView {
       passing |= (period.since() <= time && time < period.until() ? 1L : 0L) << lane;
     }
     return passing;
-  }
-
-  /** A new bitset of the moments that have an accepted row of the runs. */
-  long[] moments(SeriesRuns runs) {
-    for (Rollup rollup : segment.rollups) {
-      if (runs.seriesCount() == rollup.endSeries - rollup.firstSeries
-          && runs.takesAllOf(rollup.firstSeries, rollup.endSeries)) {
-        return rollup.liveMoments(this);
-      }
-    }
-    long[] selected = new long[Bitsets.wordsFor(segment.moments.count)];
-    BlockScan scan = scanInto(selected);
-    for (int run = 0; run < runs.size(); run++) {
-      EventFilter filter = runs.filter(run);
-      int first = runs.firstSeries(run);
-      int end = runs.endSeries(run);
-      for (int i = 0; filter == EventFilter.Constant.ALL && i < segment.rollups.size(); i++) {
-        Rollup rollup = segment.rollups.get(i);
-        if (first <= rollup.firstSeries && rollup.endSeries <= end) {
-          scan.addSeries(filter, first, rollup.firstSeries);
-          long[] ofSystem = rollup.liveMoments(this);
-          for (int word = 0; word < selected.length; word++) {
-            selected[word] |= ofSystem[word];
-          }
-          first = rollup.endSeries;
-        }
-      }
-      scan.addSeries(filter, first, end);
-    }
-    scan.flush();
-    return selected;
-  }
-
-  /** A scan of this segment that sets the bits of its rows' moments. */
-  BlockScan scanInto(long[] selected) {
-    var scan = new BlockScan((_, rows) -> setMoments(rows, selected));
-    scan.start(this, null);
-    return scan;
-  }
-
-  private void setMoments(BlockLanes rows, long[] selected) {
-    segment.postings.prefetch(rows.blocks, rows.lanes, rows.size);
-    for (int i = 0; i < rows.size; i++) {
-      segment.postings.setBits(rows.blocks[i], rows.lanes[i], selected);
-    }
   }
 
   /** Whether the series in [first, end) have a live row that passes the filter. */

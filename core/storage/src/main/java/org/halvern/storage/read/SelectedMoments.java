@@ -1,23 +1,85 @@
 package org.halvern.storage.read;
 
+import com.carrotsearch.hppc.IntArrayList;
+import java.util.List;
 import org.halvern.storage.Moments;
+import org.halvern.storage.Segment;
 import org.halvern.storage.codec.Bitsets;
+import org.halvern.storage.codec.FlatColumn;
+import org.jspecify.annotations.Nullable;
 
-/** Many instants of one segment, as a bit for each of its moments, which are its places. */
+/**
+ * Many instants of one segment, as a bit for each of its moments, which are its places. Rollups are
+ * read where they lie, and united only for the patients who are asked.
+ */
 final class SelectedMoments implements KeySource {
+  /** Words this near to one another are read as one span. */
+  private static final int WORDS_BRIDGED = 32;
+
+  private static final ThreadLocal<Union> OF_THREAD = ThreadLocal.withInitial(Union::new);
 
   private final Moments moments;
-  private final long[] selected;
+  private final double share;
+  private final int[] listedPatients;
+  private final List<Rollup.Live> rollups;
 
-  SelectedMoments(Moments moments, long[] selected) {
-    this.moments = moments;
-    this.selected = selected;
+  /** Of the series that no rollup has, if there are any. */
+  private final long @Nullable [] others;
+
+  private static final class Union {
+    final IntArrayList spans = new IntArrayList();
+    long[] bits = new long[0];
+    long[] more = bits;
+
+    void add(long[] other) {
+      for (int i = 0; i < spans.size(); i += 2) {
+        for (int word = spans.buffer[i], end = spans.buffer[i + 1]; word < end; word++) {
+          bits[word] |= other[word];
+        }
+      }
+    }
+  }
+
+  SelectedMoments(SegmentView view, List<Rollup.Live> rollups, SeriesRuns rest, int rows) {
+    share = Math.min(1, (double) rows / view.segment.rows);
+    moments = view.segment.moments;
+    listedPatients = moments.listedPatients();
+    this.rollups = rollups;
+    others = rest.rows() == 0 ? null : momentsOf(rest, view);
+  }
+
+  /** The most heap that one takes. */
+  static int bytes(Moments moments, List<Rollup.Live> rollups, SeriesRuns rest) {
+    return (moments.dense ? 0 : moments.slots * Integer.BYTES)
+        + rollups.stream().mapToInt(Rollup.Live::bytes).sum()
+        + (rest.rows() == 0 ? 0 : moments.count / Byte.SIZE);
+  }
+
+  private static long[] momentsOf(SeriesRuns runs, SegmentView view) {
+    long[] selected = new long[Bitsets.wordsFor(view.segment.moments.count)];
+    var scan = new BlockScan((segment, rows) -> setMoments(segment, rows, selected));
+    scan.start(view, null);
+    scan.addRuns(runs);
+    scan.flush();
+    return selected;
+  }
+
+  private static void setMoments(Segment segment, BlockLanes rows, long[] selected) {
+    segment.postings.prefetch(rows.blocks, rows.lanes, rows.size);
+    for (int i = 0; i < rows.size; i++) {
+      segment.postings.setBits(rows.blocks[i], rows.lanes[i], selected);
+    }
   }
 
   @Override
   public void markPatients(int from, int to, long[] marks) {
     int toSlot = moments.slotAtOrAfter(to);
     int slot = moments.slotAtOrAfter(from);
+    if (slot == toSlot) {
+      return;
+    }
+    long[] selected =
+        selected(new int[] {moments.firstOf(slot)}, new int[] {moments.firstOf(toSlot)}, 1);
     for (int first = moments.firstOf(slot); slot < toSlot; slot++) {
       int end = moments.firstOf(slot + 1);
       int patient = moments.patientOf(slot);
@@ -30,16 +92,15 @@ final class SelectedMoments implements KeySource {
   @Override
   public void find(AskedPatients asked, Stretches stretches) {
     if (moments.dense) {
-      int first = asked.countBelow(moments.firstPatient);
-      int count = asked.countBelow(moments.lastPatient + 1) - first;
+      int count = asked.end - asked.first;
       stretches.clear(count);
-      System.arraycopy(asked.lanes, first, stretches.lanes, 0, count);
+      System.arraycopy(asked.lanes, asked.first, stretches.lanes, 0, count);
       for (int i = 0; i < count; i++) {
-        stretches.from[i] = asked.patients[first + i] - moments.origin;
+        stretches.from[i] = asked.patients[asked.first + i] - moments.origin;
       }
       stretches.size = count;
     } else {
-      asked.findAmong(moments::patientOf, moments.slots, stretches);
+      asked.findAmong(listedPatients, stretches);
     }
     for (int i = 0; i < stretches.size; i++) {
       stretches.to[i] = moments.firstOf(stretches.from[i] + 1);
@@ -48,8 +109,48 @@ final class SelectedMoments implements KeySource {
   }
 
   @Override
-  public long[] counted() {
-    return selected;
+  public long[] counted(Stretches stretches) {
+    return selected(stretches.from, stretches.to, stretches.size);
+  }
+
+  /** A bitset that is right within so many increasing ranges of moments. */
+  private long[] selected(int[] from, int[] to, int count) {
+    if (others != null && rollups.isEmpty()) {
+      return others;
+    }
+    Union union = OF_THREAD.get();
+    if (union.bits.length < Bitsets.wordsFor(moments.count)) {
+      union.bits = new long[Bitsets.wordsFor(moments.count)];
+      union.more = new long[union.bits.length];
+    }
+    union.spans.elementsCount = 0;
+    for (int i = 0; i < count; ) {
+      int first = from[i] >>> 6;
+      do {
+        i++;
+      } while (i < count && from[i] - to[i - 1] < WORDS_BRIDGED * Long.SIZE);
+      int end = Bitsets.wordsFor(to[i - 1]);
+      union.spans.add(first, end);
+    }
+    rollups.getFirst().copyTo(union.bits, union.spans);
+    for (int i = 1; i < rollups.size(); i++) {
+      rollups.get(i).copyTo(union.more, union.spans);
+      union.add(union.more);
+    }
+    if (others != null) {
+      union.add(others);
+    }
+    return union.bits;
+  }
+
+  @Override
+  public FlatColumn times() {
+    return moments.times;
+  }
+
+  @Override
+  public double countedShare() {
+    return share;
   }
 
   @Override

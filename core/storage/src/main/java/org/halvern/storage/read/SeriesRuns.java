@@ -7,6 +7,7 @@ import java.util.function.IntPredicate;
 import org.halvern.storage.Segment;
 import org.halvern.storage.SeriesTable;
 import org.halvern.storage.Sorted;
+import org.jspecify.annotations.Nullable;
 
 /** The series of one segment that a selector reads, as runs of neighbours with the same filter. */
 final class SeriesRuns {
@@ -32,33 +33,28 @@ final class SeriesRuns {
   /** Rows must pass the further filter too, which is resolved. */
   SeriesRuns(Segment segment, CodeFilter selector, EventFilter further) {
     table = segment.series;
-    table.expect(selector.ranges.size());
-    EventFilter lastFilter = EventFilter.Constant.ALL;
-    EventFilter forAll = lastFilter;
-    int passed = 0;
-    for (CodeRange range : selector.ranges) {
-      int first = table.firstIn(range, passed);
-      int end = table.endOf(range, first);
-      if (first == end) {
-        continue;
-      }
-      passed = end;
-      if (!range.filter.equals(lastFilter)) {
-        lastFilter = range.filter;
-        forAll =
-            lastFilter == EventFilter.Constant.ALL
-                ? lastFilter
-                : FilterResolver.forSegment(lastFilter, segment);
-      }
-      if (forAll == null) {
-        for (int series = first; series < end; series++) {
-          EventFilter own = FilterResolver.forSeries(range.filter, segment, series);
-          add(series, series + 1, EventFilter.both(further, own));
-        }
-      } else {
-        add(first, end, EventFilter.both(further, forAll));
-      }
-    }
+    selector.forEachIn(
+        table,
+        new CodeFilter.SeriesSink() {
+          private EventFilter last = EventFilter.Constant.ALL;
+          private @Nullable EventFilter forAll = further;
+
+          @Override
+          public void accept(int first, int end, EventFilter filter) {
+            if (!filter.equals(last)) {
+              last = filter;
+              EventFilter resolved = FilterResolver.forSegment(filter, segment);
+              forAll = resolved == null ? null : EventFilter.both(further, resolved);
+            }
+            if (forAll != null) {
+              add(first, end, forAll);
+            }
+            for (int series = first; forAll == null && series < end; series++) {
+              EventFilter own = FilterResolver.forSeries(filter, segment, series);
+              add(series, series + 1, EventFilter.both(further, own));
+            }
+          }
+        });
   }
 
   /** The first so many series that pass a test. */
@@ -76,25 +72,18 @@ final class SeriesRuns {
     return found;
   }
 
-  /** These runs less some of their series, which increase. */
-  SeriesRuns without(List<One> dropped) {
-    if (dropped.isEmpty()) {
-      return this;
-    }
+  /** These runs less the series in [first, end). */
+  SeriesRuns without(int first, int end) {
     var kept = new SeriesRuns(table);
-    for (int run = 0, next = 0; run < size(); run++) {
-      int first = firstSeries(run);
-      for (; next < dropped.size() && dropped.get(next).series < endSeries(run); next++) {
-        kept.add(first, dropped.get(next).series, filter(run));
-        first = dropped.get(next).series + 1;
-      }
-      kept.add(first, endSeries(run), filter(run));
+    for (int run = 0; run < size(); run++) {
+      kept.add(firstSeries(run), Math.min(first, endSeries(run)), filter(run));
+      kept.add(Math.max(end, firstSeries(run)), endSeries(run), filter(run));
     }
     return kept;
   }
 
   private void add(int first, int end, EventFilter filter) {
-    if (first == end || filter == EventFilter.Constant.NONE) {
+    if (first >= end || filter == EventFilter.Constant.NONE) {
       return;
     }
     seriesCount += end - first;

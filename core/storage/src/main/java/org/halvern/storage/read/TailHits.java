@@ -16,7 +16,7 @@ final class TailHits {
   final List<Content> rows = new ArrayList<>();
 
   /** Their instants, unless there are none. */
-  final List<KeySource> sources;
+  final KeySource[] sources;
 
   /**
    * @param byDate whether a row's local date stands for its time
@@ -40,6 +40,6 @@ final class TailHits {
             keys[i] += times[(int) keys[i]] - (int) keys[i];
           }
         };
-    sources = entries.isEmpty() ? List.of() : List.of(new Listing(entries, toTimes));
+    sources = entries.isEmpty() ? KeySource.NONE : new KeySource[] {new Listing(entries, toTimes)};
   }
 }

@@ -95,13 +95,13 @@ final class LocalSites {
   }
 
   Slice answer(String name, Slice request) {
-    return answer(name, request, view -> view);
+    return answer(name, request, sites.get(name).matcher, view -> view);
   }
 
-  Slice answer(String name, Slice request, UnaryOperator<Timelines> around) {
+  Slice answer(String name, Slice request, SiteMatcher matcher, UnaryOperator<Timelines> around) {
     Site site = sites.get(name);
     try (StoreView view = site.store.view(1, List.of())) {
-      return RecordCodec.encode(site.matcher.answer(RecordCodec.decode(request, Request.class), site.version, around.apply(view), site.patients, Workers.THIS_THREAD));
+      return RecordCodec.encode(matcher.answer(RecordCodec.decode(request, Request.class), site.version, around.apply(view), site.patients, Workers.THIS_THREAD));
     }
   }
 }

@@ -20,10 +20,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.halvern.model.Refusal;
 import org.halvern.node.auth.Permission;
 import org.halvern.node.auth.Principal;
 import org.halvern.node.auth.TokenRole;
+import org.halvern.node.config.ClusterConfig;
 import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.http.HttpServer;
 import org.halvern.node.http.Json;
@@ -46,6 +48,25 @@ class HttpTest {
     ClusterDirectory directory = LoopbackLayout.create(folder, List.of("a"), 1, 1, 1);
     token = directory.readAdminToken();
     node = Node.start(directory, "a-1", HttpTest::addRoutes);
+  }
+
+  @Test
+  void theFirstRequestsMayAllComeAtOnce(@TempDir Path folder) throws IOException {
+    ClusterDirectory directory = LoopbackLayout.create(folder, List.of("a"), 1, 1, 1);
+    ClusterConfig config = directory.readConfig();
+    HttpRequest health =
+        HttpRequest.newBuilder(config.url(config.node("a-1").orElseThrow()).resolve("/health"))
+            .build();
+    for (int start = 0; start < 5; start++) {
+      try (Node _ = Node.start(directory, "a-1", _ -> () -> {});
+          HttpClient client = HttpClient.newHttpClient()) {
+        var replies =
+            Stream.generate(() -> client.sendAsync(health, HttpResponse.BodyHandlers.discarding()))
+                .limit(32)
+                .toList();
+        assertThat(replies).allMatch(reply -> reply.join().statusCode() == 200);
+      }
+    }
   }
 
   private static AutoCloseable addRoutes(NodeContext context) {

@@ -7,7 +7,6 @@ import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import io.javalin.http.HandlerType;
 import io.javalin.http.HttpResponseException;
-import io.javalin.util.JavalinException;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
@@ -22,6 +21,7 @@ import org.eclipse.jetty.server.ConnectionFactory;
 import org.eclipse.jetty.server.Connector;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.LocalConnector;
 import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
@@ -166,9 +166,24 @@ public final class HttpServer implements AutoCloseable {
 
   /** Opens the port. */
   public synchronized void start() throws IOException {
+    Javalin started = Javalin.create(this::configure).start();
+    server = started;
+    Server jetty = started.jettyServer().server();
     try {
-      server = Javalin.create(this::configure).start();
-    } catch (JavalinException e) {
+      // Javalin sets itself up on its first request, and fails if two come at once.
+      LocalConnector local = (LocalConnector) jetty.getConnectors()[0];
+      local.getResponse("GET /health HTTP/1.0\r\n\r\n");
+      Connector port =
+          connector(
+              jetty,
+              local.getConnectionFactory(HttpConnectionFactory.class).getHttpConfiguration());
+      jetty.removeConnector(local);
+      local.stop();
+      jetty.addConnector(port);
+      port.start();
+      jetty.manage(port);
+    } catch (Exception e) {
+      close();
       throw new IOException("cannot listen on " + self.host().authority(self.httpPort()), e);
     }
   }
@@ -188,7 +203,8 @@ public final class HttpServer implements AutoCloseable {
     config.http.prefer405over404 = true;
     config.http.compressionStrategy = CompressionStrategy.NONE;
     config.jetty.threadPool = threadPool();
-    config.jetty.addConnector(this::connector);
+    config.jetty.addConnector(
+        (jetty, settings) -> new LocalConnector(jetty, new HttpConnectionFactory(settings)));
     config.jetty.modifyServer(jetty -> jetty.setErrorHandler(HttpErrors::sendForJetty));
     config.routes.before(request -> request.header("X-Content-Type-Options", "nosniff"));
     config.routes.exception(Exception.class, HttpErrors::send);
@@ -245,7 +261,7 @@ public final class HttpServer implements AutoCloseable {
     connector.setPort(self.httpPort());
     connector.setAcceptQueueSize(ACCEPT_QUEUE_LENGTH);
     connector.setIdleTimeout(IDLE_TIMEOUT_MILLIS);
-    jetty.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS, connector));
+    jetty.addManaged(new NetworkConnectionLimit(MAX_CONNECTIONS, connector));
     return connector;
   }
 }

@@ -25,12 +25,6 @@ public final class Replicas {
    * The replica of a site or ledger node. Its group is the nodes of the same site, or all ledger
    * nodes. Call {@link Replica#start} once the state is ready to be restored.
    */
-  public static Replica create(NodeContext node, ReplicatedState state, Witness witness)
-      throws IOException {
-    return create(node, state, witness, DiskSpace.of(node.dataDir()));
-  }
-
-  /** The same, on a disk whose room is measured in the given way. */
   public static Replica create(
       NodeContext node, ReplicatedState state, Witness witness, DiskSpace space)
       throws IOException {

@@ -122,7 +122,8 @@ class ReplicasTest {
                 Replicas.bootstrap(context.dataDir());
               }
               Notebook notebook = new Notebook(context.dataDir().resolve("scratch"));
-              Replica replica = Replicas.create(context, notebook, Witness.NONE);
+              Replica replica =
+                  Replicas.create(context, notebook, Witness.NONE, DiskSpace.of(context.dataDir()));
               notebooks.put(name, notebook);
               replicas.put(name, replica);
               replica.start();

@@ -25,6 +25,9 @@ import org.halvern.formats.EventStream;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 import org.halvern.model.SiteVersion;
+import org.halvern.node.Deadline;
+import org.halvern.node.config.NodeConfig;
+import org.halvern.node.config.Role;
 import org.halvern.replication.Mark;
 import org.halvern.site.NodeClient.Reply;
 import org.halvern.site.proto.Command;
@@ -54,6 +57,30 @@ class FailureTest {
   @AfterEach
   void stop() {
     cluster.close();
+  }
+
+  @Test
+  void theLeadersOfASiteAndOfTheLedgerHandOverTogetherWhenTheirDisksFill() throws Exception {
+    cluster = new TestCluster(root, List.of("a"), 3, 3, TestCluster.SMALL);
+    NodeClient follower = cluster.at(cluster.followersOf("a").getFirst());
+    follower.write(event("e1", 1, "p1")).expect(200);
+    List<String> leaders = leaders();
+    assertThat(leaders).hasSize(2);
+
+    cluster.fullDisks.addAll(leaders);
+    Deadline promised = Deadline.after(Duration.ofSeconds(5));
+    follower.write(event("e2", 1, "p1")).expect(200);
+
+    assertThat(promised.passed()).isFalse();
+    assertThat(leaders()).hasSize(2).doesNotContainAnyElementsOf(leaders);
+  }
+
+  private List<String> leaders() {
+    return cluster.config.nodes().stream()
+        .filter(node -> node.role() != Role.GATEWAY)
+        .map(NodeConfig::name)
+        .filter(name -> cluster.at(name).status().path("leader").asBoolean())
+        .toList();
   }
 
   @Test

@@ -10,9 +10,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.halvern.ledger.server.LedgerNode;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
@@ -51,7 +53,9 @@ final class TestCluster implements AutoCloseable {
   /** The room that the sites' replicas see on their disk. */
   final AtomicLong freeBytes = new AtomicLong(DISK_BYTES);
 
-  private final DiskSpace disk = new DiskSpace(DISK_BYTES, freeBytes::get);
+  /** The nodes, of any role, that see no room at all. */
+  final Set<String> fullDisks = ConcurrentHashMap.newKeySet();
+
   private final SiteSettings settings;
   private final Map<String, Node> running = new ConcurrentHashMap<>();
   private final Map<String, SiteNode> sites = new ConcurrentHashMap<>();
@@ -60,7 +64,12 @@ final class TestCluster implements AutoCloseable {
 
   TestCluster(Path root, List<String> siteNames, int replicas, SiteSettings settings)
       throws Exception {
-    this.directory = LoopbackLayout.create(root, siteNames, replicas, 1, 1);
+    this(root, siteNames, replicas, 1, settings);
+  }
+
+  TestCluster(Path root, List<String> siteNames, int replicas, int ledgers, SiteSettings settings)
+      throws Exception {
+    this.directory = LoopbackLayout.create(root, siteNames, replicas, ledgers, 1);
     this.config = directory.readConfig();
     this.settings = settings;
     for (NodeConfig node : config.nodes()) {
@@ -77,9 +86,12 @@ final class TestCluster implements AutoCloseable {
 
   void start(String... names) throws IOException {
     for (String name : names) {
+      LongSupplier room = node(name).role() == Role.LEDGER ? () -> DISK_BYTES : freeBytes::get;
+      DiskSpace disk =
+          new DiskSpace(DISK_BYTES, () -> fullDisks.contains(name) ? 0 : room.getAsLong());
       NodeRole role =
           node(name).role() == Role.LEDGER
-              ? LedgerNode::start
+              ? context -> LedgerNode.start(context, disk)
               : context ->
                   sites.merge(name, new SiteNode(context, settings, disk), (_, next) -> next);
       running.put(name, Node.start(directory, name, role));

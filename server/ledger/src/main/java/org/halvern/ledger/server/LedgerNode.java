@@ -10,6 +10,7 @@ import org.halvern.ledger.wire.LedgerMethods;
 import org.halvern.ledger.wire.Testimony;
 import org.halvern.node.NodeContext;
 import org.halvern.node.Probe;
+import org.halvern.replication.DiskSpace;
 import org.halvern.replication.Replica;
 import org.halvern.replication.Replicas;
 
@@ -29,11 +30,21 @@ public final class LedgerNode {
 
   /** For tests that cannot wait a week. */
   public static AutoCloseable start(NodeContext node, Timing timing) throws IOException {
+    return start(node, timing, DiskSpace.of(node.dataDir()));
+  }
+
+  /** For tests that fill a disk. */
+  public static AutoCloseable start(NodeContext node, DiskSpace space) throws IOException {
+    return start(node, Timing.PROMISED, space);
+  }
+
+  private static AutoCloseable start(NodeContext node, Timing timing, DiskSpace space)
+      throws IOException {
     Path scratch = node.dataDir().resolve("ledger");
     LedgerMachine machine = new LedgerMachine(scratch);
     Continuity continuity = new Continuity(node);
     SiteWitness witness = new SiteWitness(node, machine, continuity);
-    Replica replica = Replicas.create(node, machine, witness);
+    Replica replica = Replicas.create(node, machine, witness, space);
     CommandQueue commands = new CommandQueue(replica::propose);
     LedgerClient client = new LedgerClient(node);
     client.testify(() -> Testimony.newBuilder().setCounts(continuity.isUnbroken()));

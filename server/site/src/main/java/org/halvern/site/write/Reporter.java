@@ -94,7 +94,7 @@ public final class Reporter {
       return deadline.await(reportInFlight(position), LATE);
     } catch (LineageRefusal refusal) {
       try {
-        replica.await(markOf(refusal.floor()), LAG_ALLOWANCE);
+        replica.await(markOf(refusal.floor()), deadline.leftAtMost(LAG_ALLOWANCE));
       } catch (Refusal stillMissing) {
         replica.recheckFloor();
         throw refusal;

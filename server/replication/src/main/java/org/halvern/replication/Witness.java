@@ -35,6 +35,14 @@ public interface Witness {
   }
 
   /**
+   * Whether an admin has since had the group go on from another history than this replica's. It is
+   * asked only when most of the group holds an unrelated one.
+   */
+  default boolean knowsLaterHistory() {
+    return false;
+  }
+
+  /**
    * For a witness whose {@link #floor} is only a best effort: one that throws rather than answer
    * from too little. It is asked in place of this one when the replicas at hand cannot rule out
    * that one of them was rolled back while it was down.

@@ -107,6 +107,14 @@ final class SiteWitness implements Witness {
     return true;
   }
 
+  /** Only a rebuild starts an epoch, and it starts above every one that the sites know. */
+  @Override
+  public boolean knowsLaterHistory() {
+    return machine.isFounded()
+        && poll(node.cluster()).values().stream()
+            .anyMatch(seen -> seen.getEpoch() > machine.epoch());
+  }
+
   /** The sites of which no majority answered. */
   static List<String> unheardSites(ClusterConfig cluster, Set<String> answered) {
     return cluster.sites().stream()

@@ -6,6 +6,7 @@ import static org.halvern.ledger.server.LedgerCluster.await;
 import static org.halvern.ledger.server.LedgerCluster.others;
 import static org.halvern.model.Refusal.Kind.UNAVAILABLE;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -135,6 +136,31 @@ class RollbackTest {
       b.fork(cluster.site("b").ledger).report();
       assertThat(gone(cluster)).isEmpty();
       assertThat(cluster.newest().sites().get("b").position()).isEqualTo(acknowledged.position());
+    }
+  }
+
+  @Test
+  void aNodeWithTheOldLedgersDiskJoinsTheNewOneOnlyOnceThatIsRebuilt() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a"))) {
+      cluster.site("a").write();
+      String old = cluster.leader();
+      LedgerCluster.LEDGERS.forEach(cluster::stop);
+      for (String node : others(old)) {
+        Disks.overwrite(cluster.dataDir(node), Map.of());
+        cluster.restart(node);
+        cluster.http(node, "POST", "/v1/admin/rebuild/allow", "");
+      }
+      String leader = cluster.leader();
+      await(() -> cluster.status(leader).toString().contains("halvern rebuild-ledger"));
+      cluster.restart(old);
+      await(() -> cluster.status(old).toString().contains("rejoining, since most of its group"));
+      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+      assertThat(cluster.dataDir(old).resolve("set-aside")).doesNotExist();
+
+      cluster.http(leader, "POST", "/v1/admin/rebuild", "{\"voidTokens\": true}");
+
+      await(() -> cluster.serves(old));
+      assertThat(cluster.dataDir(old).resolve("set-aside")).isNotEmptyDirectory();
     }
   }
 

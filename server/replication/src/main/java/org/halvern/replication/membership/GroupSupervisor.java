@@ -217,6 +217,10 @@ final class GroupSupervisor {
       obstacle.set(survey.whyNoLeader());
       if (trusted && survey.holdsOtherHistory()) {
         context.signals().distrust("most of its group holds another history");
+      } else if (survey.holdsOtherHistory() && context.witness().knowsLaterHistory()) {
+        enter(new Phase.Unchecked());
+        starter.setHistoryAside();
+        return;
       }
       // Checked by all, since the choice passes over replicas that are below the floor.
       boolean holdsFloor = member.isPresent() && member.get().floorGate().passes();

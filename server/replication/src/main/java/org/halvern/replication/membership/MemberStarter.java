@@ -153,6 +153,15 @@ final class MemberStarter {
     start();
   }
 
+  /** Moves a history that the group has given up out of the way, and goes on as an empty folder. */
+  void setHistoryAside() throws IOException {
+    distrust("its group was rebuilt from another history");
+    stop();
+    LOG.warn("{} keeps its history in {}", node, context.provenance().setAside());
+    discard();
+    context.provenance().forgetOrigin();
+  }
+
   /** Skips ahead to the leader's checkpoint. The member goes on voting and serving meanwhile. */
   void skipAheadTo(String leader, Consumer<String> progress) throws IOException {
     Optional<Loan> loan = context.catchUp().borrow(leader);

@@ -101,6 +101,11 @@ public final class Provenance {
     return ReplicaContext.folderIn(kept);
   }
 
+  /** For a folder that no longer holds any history. */
+  public void forgetOrigin() {
+    origin = NO_ORIGIN;
+  }
+
   public Optional<Problem> asideProblem() {
     String[] kept = asideFolder().toFile().list();
     return kept == null || kept.length == 0

@@ -82,7 +82,7 @@ record DataSetLoad(
       sinks.add(ids.noting(SiteShare.sinksOf(shares, sinks.isEmpty())));
     }
     try (var progress = ProgressDisplay.of(err, "Reading rows", ProgressDisplay.UNKNOWN)) {
-      Terms terms = options.terms(seed, shares.stream().anyMatch(SiteShare::siteHasEvents));
+      Terms terms = options.terms(seed, shares.stream().anyMatch(SiteShare::siteHasCorrections));
       var intake = new Intake(sinks, terms, () -> progress.add(1));
       intake.visitMap().fallBackOn(() -> NetworkVocabulary.newest(client, intake::warn));
       if (visitFile != null) {

@@ -36,8 +36,8 @@ final class SiteShare implements Closeable {
     spool = new Spool();
   }
 
-  boolean siteHasEvents() {
-    return before.siteHasEvents();
+  boolean siteHasCorrections() {
+    return before.siteHasCorrections();
   }
 
   /** The choice that the source remembers. */

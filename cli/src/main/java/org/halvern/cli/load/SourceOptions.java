@@ -83,8 +83,8 @@ final class SourceOptions {
     return replace || insteadOf != null;
   }
 
-  Terms terms(int seed, boolean sitesHaveEvents) {
-    return new Terms(seed, add, yes, server, sitesHaveEvents);
+  Terms terms(int seed, boolean sitesHaveCorrections) {
+    return new Terms(seed, add, yes, server, sitesHaveCorrections);
   }
 
   /** Null if the user named none. */

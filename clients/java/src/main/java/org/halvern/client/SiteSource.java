@@ -23,9 +23,9 @@ public record SiteSource(HalvernClient client, String site, String name) {
    *
    * @param generation 0 if no load has named it
    * @param ids the choice that it remembers
-   * @param siteHasEvents from any source or none, retracted ones too
+   * @param siteHasCorrections whether any of its events may be past revision 1
    */
-  public record State(long generation, LoadOrder.PatientIds ids, boolean siteHasEvents) {}
+  public record State(long generation, LoadOrder.PatientIds ids, boolean siteHasCorrections) {}
 
   /** The version without the source, and how many live events it had. */
   public record Unloaded(long version, long removed) {}

@@ -24,6 +24,8 @@ public final class EventStreamWriter implements EventSink {
   /** Small, because most streams are a log entry of a few events. */
   private static final int ENCODER_BUFFER_BYTES = 1024;
 
+  private static final int MOST_HELD_BLOCKS = 64;
+
   /** What the writers of one stream share. */
   private static final class Frames {
     final OutputStream output;
@@ -33,11 +35,13 @@ public final class EventStreamWriter implements EventSink {
       this.output = output;
     }
 
-    synchronized void write(int writer, byte[] block) throws IOException {
-      ByteBuffer frame = ByteBuffer.allocate(block.length + 2 * Integer.BYTES);
-      frame.putInt(writer << EventStream.WRITER_SHIFT | block.length).put(block);
-      checksum.update(frame.array(), 0, frame.position());
-      output.write(frame.putInt((int) checksum.getValue()).array());
+    synchronized void write(int writer, List<byte[]> blocks) throws IOException {
+      for (byte[] block : blocks) {
+        ByteBuffer frame = ByteBuffer.allocate(block.length + 2 * Integer.BYTES);
+        frame.putInt(writer << EventStream.WRITER_SHIFT | block.length).put(block);
+        checksum.update(frame.array(), 0, frame.position());
+        output.write(frame.putInt((int) checksum.getValue()).array());
+      }
     }
   }
 
@@ -51,6 +55,10 @@ public final class EventStreamWriter implements EventSink {
 
   private VariantNumbers variants = new VariantNumbers();
   private String visit = "";
+
+  /** Blocks that end in the middle of a patient, whom another writer's blocks would cut in two. */
+  private final List<byte[]> held = new ArrayList<>(1);
+
   private int blockStart;
   private String patient = "";
   private long time;
@@ -69,7 +77,9 @@ public final class EventStreamWriter implements EventSink {
     wordIndexes = new WordIndexes(EventStream.maxWords(number));
   }
 
-  /** A sink for another thread, whose events join this stream in no set order with the others'. */
+  /**
+   * A sink for another thread, whose patients join this stream in no set order with the others'.
+   */
   public EventSink addWriter() {
     Preconditions.checkState(others.size() < EventStream.MAX_MORE_WRITERS);
     others.add(new EventStreamWriter(frames, others.size() + 1));
@@ -80,6 +90,11 @@ public final class EventStreamWriter implements EventSink {
   public void write(Event event) throws IOException {
     Preconditions.checkState(!finished, "the stream has ended");
     int flags = flags(event);
+    if ((flags & EventStream.HAS_PATIENT) != 0
+        && isOneOfSeveral()
+        && (!held.isEmpty() || blockBytes() >= EventStream.FULL_BLOCK_BYTES / 2)) {
+      writeBlocks();
+    }
     encoder.writeRawByte((byte) flags);
     encoder.writeStringNoTag(event.id());
     if ((flags & EventStream.HAS_REVISION) != 0) {
@@ -92,7 +107,10 @@ public final class EventStreamWriter implements EventSink {
     }
     count++;
     if (blockBytes() >= EventStream.FULL_BLOCK_BYTES) {
-      writeBlock();
+      endBlock();
+      if (!isOneOfSeveral() || held.size() == MOST_HELD_BLOCKS) {
+        writeBlocks();
+      }
     }
   }
 
@@ -102,7 +120,7 @@ public final class EventStreamWriter implements EventSink {
     for (EventStreamWriter other : others) {
       total += other.end();
     }
-    writeBlock();
+    frames.write(0, List.of(new byte[0]));
     frames.output.flush();
     return total;
   }
@@ -110,10 +128,12 @@ public final class EventStreamWriter implements EventSink {
   private long end() throws IOException {
     Preconditions.checkState(!finished, "the stream has ended");
     finished = true;
-    if (blockBytes() > 0) {
-      writeBlock();
-    }
+    writeBlocks();
     return count;
+  }
+
+  private boolean isOneOfSeveral() {
+    return number > 0 || !others.isEmpty();
   }
 
   private int flags(Event event) {
@@ -222,9 +242,17 @@ public final class EventStreamWriter implements EventSink {
     return encoder.getTotalBytesWritten() - blockStart;
   }
 
-  private void writeBlock() throws IOException {
+  private void writeBlocks() throws IOException {
+    if (blockBytes() > 0) {
+      endBlock();
+    }
+    frames.write(number, held);
+    held.clear();
+  }
+
+  private void endBlock() throws IOException {
     encoder.flush();
-    frames.write(number, block.toByteArray());
+    held.add(block.toByteArray());
     block.reset();
     blockStart = encoder.getTotalBytesWritten();
   }

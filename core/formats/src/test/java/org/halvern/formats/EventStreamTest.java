@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
@@ -91,6 +92,24 @@ class EventStreamTest {
   void writersKeepTheirOwnTablesAndDefaultsAcrossEachOthersBlocks() throws IOException {
     assertThat(HashMultiset.create(EventStream.decode(ofTwoWriters(5000))))
         .isEqualTo(HashMultiset.create(Iterables.concat(Collections.nCopies(10_000, EXAMPLE))));
+  }
+
+  @Test
+  void anotherWriterDoesNotCutAPatientInTwo() throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    var first = new EventStreamWriter(bytes);
+    EventSink second = first.addWriter();
+    for (int i = 0; i < 100_000; i++) {
+      first.write(new Event("a" + i, 1, false, "long" + i / 20_000, "K", i, Double.NaN, ""));
+      second.write(new Event("b" + i, 1, false, "short" + i / 100, "K", i, Double.NaN, ""));
+    }
+    first.finish();
+
+    List<Event> events = EventStream.decode(bytes.toByteArray());
+    assertThat(
+            IntStream.range(1, events.size())
+                .filter(i -> !events.get(i).patient().equals(events.get(i - 1).patient())))
+        .hasSize(5 + 1000 - 1);
   }
 
   @Test

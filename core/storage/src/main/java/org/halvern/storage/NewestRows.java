@@ -49,6 +49,12 @@ public final class NewestRows implements AutoCloseable {
     pin.state.layers().forEach(layer -> sizes.put(layer.source(), layer.rows()));
   }
 
+  /** False only if no row is past revision 1. */
+  public boolean hasCorrections() {
+    return sizes.entrySet().stream()
+        .anyMatch(layer -> layer.getKey().hasCorrections(layer.getValue()));
+  }
+
   /** The sources that rows name, until compaction has dropped the last of each. */
   public SortedSet<String> sources() {
     SortedSet<String> names = new TreeSet<>();

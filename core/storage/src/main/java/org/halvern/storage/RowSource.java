@@ -4,6 +4,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.storage.ids.EventId;
@@ -22,6 +23,11 @@ public abstract sealed class RowSource permits Segment, Tail {
   abstract String id(int row);
 
   abstract long revision(int row);
+
+  /** False only if none of the first so many rows is past revision 1. */
+  boolean hasCorrections(int rows) {
+    return IntStream.range(0, rows).anyMatch(row -> revision(row) > 1);
+  }
 
   abstract long born(int row);
 

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.halvern.model.Details;
 import org.halvern.storage.codec.IdColumn;
 import org.halvern.storage.codec.KeyIndex;
@@ -226,6 +227,12 @@ public final class Segment extends RowSource {
   @Override
   long revision(int row) {
     return revisions.get(row);
+  }
+
+  @Override
+  boolean hasCorrections(int firstRows) {
+    return IntStream.range(0, Math.ceilDiv(firstRows, PackedColumn.BLOCK))
+        .anyMatch(block -> revisions.lanesWhere(block, revision -> revision > 1) != 0);
   }
 
   @Override

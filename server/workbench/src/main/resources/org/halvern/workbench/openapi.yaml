@@ -337,8 +337,8 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [generation, ids, siteHasEvents]
-                properties: {generation: {type: integer}, ids: {enum: [UNSAID, NETWORK, LOCAL]}, siteHasEvents: {type: boolean}}
+                required: [generation, ids, siteHasCorrections]
+                properties: {generation: {type: integer}, ids: {enum: [UNSAID, NETWORK, LOCAL]}, siteHasCorrections: {type: boolean}}
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: unloadSource

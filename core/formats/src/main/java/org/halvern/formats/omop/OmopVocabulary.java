@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.text.Normalizer;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import org.halvern.formats.Notation;
@@ -22,7 +23,20 @@ public final class OmopVocabulary {
   private final VocabularyBuilder builder = new VocabularyBuilder();
   private final LongIntHashMap numbersByConceptId = new LongIntHashMap();
   private final Set<String> sharedCodes;
-  private long unlistedConcepts;
+
+  /**
+   * Concepts that only the links name. Apart, since many threads read the listed ones meanwhile.
+   */
+  private final LongIntHashMap unlistedNumbers = new LongIntHashMap();
+
+  /**
+   * @param listed its number, or -1 if {@code concept} lacks it
+   */
+  private record Concept(long id, int listed) {}
+
+  private record Pair(Concept from, Concept to) {}
+
+  private record Link(Relation relation, Pair pair) {}
 
   private OmopVocabulary(Set<String> sharedCodes) {
     this.sharedCodes = sharedCodes;
@@ -61,10 +75,9 @@ public final class OmopVocabulary {
     if (ancestors != null) {
       ancestors.read(
           List.of("ancestor_concept_id", "descendant_concept_id"),
-          row -> {
-            reader.builder.link(
-                reader.number(id(row, "ancestor_concept_id")),
-                reader.number(id(row, "descendant_concept_id")));
+          row -> reader.pairOf(row, "ancestor_concept_id", "descendant_concept_id"),
+          (pair, _) -> {
+            reader.builder.link(reader.number(pair.from), reader.number(pair.to));
             rowsRead.accept(1);
           });
     }
@@ -72,31 +85,39 @@ public final class OmopVocabulary {
     if (relationships != null) {
       relationships.read(
           List.of("concept_id_1", "concept_id_2", "relationship_id"),
-          row -> {
-            reader.addRelationship(row);
+          reader::linkOf,
+          (link, _) -> {
+            link.ifPresent(reader::add);
             rowsRead.accept(1);
           });
     }
     return new Contents(
-        reader.builder, ancestors != null || relationships != null, reader.unlistedConcepts);
+        reader.builder, ancestors != null || relationships != null, reader.unlistedNumbers.size());
   }
 
   /** OMOP lists each relationship both ways, but an extract may keep only one. */
-  private void addRelationship(Row row) {
-    if (!isValid(row)) {
-      return;
-    }
-    switch (row.text("relationship_id")) {
-      case "Maps to" -> link(Relation.MAPPED_FROM, row, "concept_id_2", "concept_id_1");
-      case "Mapped from" -> link(Relation.MAPPED_FROM, row, "concept_id_1", "concept_id_2");
-      case "Is a" -> link(Relation.CHILD, row, "concept_id_2", "concept_id_1");
-      case "Subsumes" -> link(Relation.CHILD, row, "concept_id_1", "concept_id_2");
-      default -> {}
-    }
+  private Optional<Link> linkOf(Row row) {
+    String first = "concept_id_1";
+    String second = "concept_id_2";
+    return switch (isValid(row) ? row.text("relationship_id") : "") {
+      case "Maps to" -> Optional.of(new Link(Relation.MAPPED_FROM, pairOf(row, second, first)));
+      case "Mapped from" -> Optional.of(new Link(Relation.MAPPED_FROM, pairOf(row, first, second)));
+      case "Is a" -> Optional.of(new Link(Relation.CHILD, pairOf(row, second, first)));
+      case "Subsumes" -> Optional.of(new Link(Relation.CHILD, pairOf(row, first, second)));
+      default -> Optional.empty();
+    };
   }
 
-  private void link(Relation relation, Row row, String from, String to) {
-    builder.link(relation, number(id(row, from)), number(id(row, to)));
+  private Pair pairOf(Row row, String from, String to) {
+    return new Pair(concept(id(row, from)), concept(id(row, to)));
+  }
+
+  private Concept concept(long id) {
+    return new Concept(id, numbersByConceptId.getOrDefault(id, -1));
+  }
+
+  private void add(Link link) {
+    builder.link(link.relation, number(link.pair.from), number(link.pair.to));
   }
 
   private static boolean isValid(Row row) {
@@ -130,12 +151,12 @@ public final class OmopVocabulary {
     return Normalizer.normalize(name, Normalizer.Form.NFC).replace('\u00A0', ' ');
   }
 
-  private int number(long conceptId) {
-    int number = numbersByConceptId.getOrDefault(conceptId, -1);
+  private int number(Concept concept) {
+    int number =
+        concept.listed >= 0 ? concept.listed : unlistedNumbers.getOrDefault(concept.id, -1);
     if (number < 0) {
-      number = builder.add(OmopCodes.unlisted(conceptId), "", conceptId, true);
-      numbersByConceptId.put(conceptId, number);
-      unlistedConcepts++;
+      number = builder.add(OmopCodes.unlisted(concept.id), "", concept.id, true);
+      unlistedNumbers.put(concept.id, number);
     }
     return number;
   }

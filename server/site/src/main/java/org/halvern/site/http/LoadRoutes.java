@@ -78,8 +78,8 @@ final class LoadRoutes {
             source.getGeneration(),
             "ids",
             LoadRequest.idsOf(source),
-            "siteHasEvents",
-            loader.hasEvents()));
+            "siteHasCorrections",
+            loader.hasCorrections()));
   }
 
   private void loadInto(Context request) throws IOException {

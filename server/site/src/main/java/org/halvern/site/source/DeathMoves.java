@@ -44,7 +44,11 @@ record DeathMoves(BatchComparison.Shared shared, UndatedDeaths deaths, Differenc
             shared,
             _ -> true,
             receding::contains,
-            row -> deaths.noteStanding(patientOf(row), row.event()));
+            row -> {
+              if (!UndatedDeaths.isDeath(row.event())) {
+                deaths.noteStanding(patientOf(row), row.event());
+              }
+            });
       }
       if (!shared.request().order().confirmed() && dealt.stream().anyMatch(deaths::losesLast)) {
         throw Omissions.refusal(

@@ -158,7 +158,7 @@ public final class Difference implements Closeable {
 
   private void compare(Events load, BatchComparison.Shared shared, Progress progress)
       throws IOException {
-    if (shared.isFresh() && !request.mayMeetLegacy()) {
+    if (shared.isFresh() && !(request.isDataSet() && shared.stored().hasCorrections())) {
       // With no look-ups, handing events to another core would cost more than comparing them.
       forEachBatch(
           load, CACHED_EVENTS, events -> collect(BatchComparison.of(events, shared), progress));

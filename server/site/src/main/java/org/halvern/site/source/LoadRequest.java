@@ -71,11 +71,6 @@ public record LoadRequest(String site, String name, Source source, LoadOrder ord
         || (isDataSet() && source.getGeneration() == 0 && !storedSources.contains(name));
   }
 
-  /** Whether it is a data set that is allowed where the first release stored the same rows. */
-  boolean mayMeetLegacy() {
-    return isDataSet() && (order.mode() == Mode.ADD || !order.insteadOf().isEmpty());
-  }
-
   boolean replaces() {
     return order.mode() == Mode.REPLACE;
   }

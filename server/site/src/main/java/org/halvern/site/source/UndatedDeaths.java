@@ -32,7 +32,7 @@ final class UndatedDeaths {
     }
 
     void note(int patient, Event event) {
-      if (patient != PatientTable.ABSENT && !event.deleted() && !isDeath(event)) {
+      if (patient != PatientTable.ABSENT && !event.deleted() && !event.code().equals(Codes.DEATH)) {
         note(patient, DatesAlone.lastDateOf(event), event.time());
       }
     }
@@ -62,7 +62,7 @@ final class UndatedDeaths {
     return row.code().equals(Codes.DEATH) || Differences.tableOf(row).equals("death");
   }
 
-  /** An event that the source has after the load. */
+  /** An event that the source has after the load. That is no cause of a stored death. */
   void noteStanding(int patient, Event event) {
     standing.note(patient, event);
   }

@@ -40,7 +40,6 @@ import org.halvern.storage.MemoryLimit;
 import org.halvern.storage.NewestRows;
 import org.halvern.storage.PatientNumbers;
 import org.halvern.storage.StoreOptions;
-import org.halvern.storage.StoreStats;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -115,9 +114,10 @@ public final class BulkLoader {
     return source;
   }
 
-  public boolean hasEvents() {
-    StoreStats stats = state.contents().store().stats();
-    return stats.rows() + stats.tailRows() > 0;
+  public boolean hasCorrections() {
+    try (NewestRows rows = state.contents().store().newestRows()) {
+      return rows.hasCorrections();
+    }
   }
 
   public void requireRoom() {

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.halvern.replication.TestNetwork.Packet;
@@ -30,20 +31,23 @@ class NewLeaderTest {
   void aHandOverWaitsForTheWitnessOnlyOnce() throws IOException {
     try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
       String full = group.leader();
-      List<Boolean> askedAsLeader = new CopyOnWriteArrayList<>();
+      AtomicInteger answers = new AtomicInteger();
+      List<Integer> answersBeforeWinning = new CopyOnWriteArrayList<>();
       group.beforeWitnessAnswers =
           node -> {
-            if (!node.equals(full)) {
-              askedAsLeader.add(group.network.standingOf(node).getLeader());
+            if (!node.equals(full) && group.network.standingOf(node).getLeader()) {
+              answersBeforeWinning.add(answers.get());
             }
             Waits.sleep(Duration.ofMillis(1500));
+            answers.incrementAndGet();
           };
 
       group.freeBytes.put(full, 0L);
 
       group.writeAt(full, TestGroup.PATIENCE);
 
-      assertThat(askedAsLeader).first().isEqualTo(true);
+      // A follower may ask ahead after a late heartbeat, but the election must not wait for that.
+      assertThat(answersBeforeWinning).first().isEqualTo(0);
     }
   }
 

@@ -8,9 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.halvern.model.Refusal;
+import org.halvern.node.Deadline;
 import org.halvern.node.NodeContext;
 import org.halvern.node.auth.Permission;
 import org.halvern.node.http.Addressee;
+import org.halvern.node.http.ClientWatch;
 import org.halvern.node.http.Json;
 import org.halvern.node.http.RequestBody;
 import org.halvern.node.rpc.Failures;
@@ -68,10 +70,11 @@ public final class WriteRoutes {
       WriteRequest body = read(request, account);
       body.correction().ifPresent(this::checkSites);
       replica.requireRoom();
+      Deadline deadline = EventWriter.deadlineFrom(ClientWatch.arrivalNanos(request));
       Receipt receipt =
           body.correction().isPresent()
-              ? writer.writePart(body.correction().get(), body.events())
-              : writer.write(body.events());
+              ? writer.writePart(body.correction().get(), body.events(), deadline)
+              : writer.write(body.events(), deadline);
       if (replica.isLeader()) {
         request.header(Addressee.LEADER_HEADER, "true");
       }

@@ -133,7 +133,7 @@ public final class BulkLoader {
       Event event = events.next();
       if (event == null) {
         // Too small for a segment of its own.
-        Receipt.Saved saved = writer.write(List.copyOf(head));
+        Receipt.Saved saved = writer.write(List.copyOf(head), Deadline.after(EventWriter.TIMEOUT));
         return new LoadReport(saved.version(), head.size(), saved.stored(), 0, 0, 0, List.of());
       }
       head.add(event);

@@ -1,5 +1,6 @@
 package org.halvern.site.write;
 
+import com.google.common.collect.Comparators;
 import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
 import java.util.List;
@@ -84,10 +85,18 @@ public final class EventWriter {
     log.siblings().answer(FORWARD, this::logForSibling);
   }
 
+  /**
+   * The deadline of a request that has been read. On a starved node it may have waited seconds for
+   * a thread, which counts; but a slow upload still leaves it half of the time.
+   */
+  public static Deadline deadlineFrom(long arrivalNanos) {
+    Duration left = new Deadline(arrivalNanos + TIMEOUT.toNanos()).left();
+    return Deadline.after(Comparators.max(left, TIMEOUT.dividedBy(2)));
+  }
+
   /** Saves all of the events or none. After {@code UNAVAILABLE} it is unknown which. */
-  public Receipt.Saved write(List<Event> events) {
+  public Receipt.Saved write(List<Event> events, Deadline deadline) {
     memory.requireRoomFor(events);
-    Deadline deadline = Deadline.after(TIMEOUT);
     Write.Builder write = encode(events);
     Logged logged = log.accepted(() -> logWrite(withNewNonce(write), deadline), () -> deadline);
     return log.acknowledge(logged, deadline);
@@ -97,9 +106,8 @@ public final class EventWriter {
    * Saves this site's part of a correction. It is acknowledged once all parts are durable. A final
    * outcome is logged here before it is told, so that no loss of the ledger can undo it.
    */
-  public Receipt writePart(CorrectionScope correction, List<Event> events) {
+  public Receipt writePart(CorrectionScope correction, List<Event> events, Deadline deadline) {
     memory.requireRoomFor(events);
-    Deadline deadline = Deadline.after(TIMEOUT);
     Write.Builder write = encode(events);
     PartWrite.Builder part =
         PartWrite.newBuilder()

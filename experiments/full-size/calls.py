@@ -6,16 +6,18 @@ With --query N it prints that query's parts and rounds.
 import argparse
 import collections
 import json
+import re
 import statistics
 import subprocess
 from dataclasses import dataclass
 from datetime import datetime
 
 COLUMNS = ["call", "wire", "opening", "work", "cores", "offer", "offered%", "kB out", "kB in"]
+MILLIS_IN = {"H": 3_600_000, "M": 60_000, "S": 1000}
 
 
 def millis(duration: str) -> float:
-    return 1000 * float(duration.removeprefix("PT").removesuffix("S"))
+    return sum(float(number) * MILLIS_IN[unit] for number, unit in re.findall(r"(-?[\d.]+)([HMS])", duration))
 
 
 @dataclass
@@ -82,13 +84,19 @@ def summarize(calls: list[Span], merges: list[Span]) -> None:
             print_means(f"  {replica}", some)
         queries = {call.fields["query"] for call in own}
         parts = [merge for merge in merges if merge.fields["query"] in queries]
-        sending = [max(c.start for c in some) - min(c.start for c in some) for some in rounds.values()]
+        sending = [statistics.median(c.start for c in some) - min(c.start for c in some) for some in rounds.values()]
         print(
             f"  {len(queries)} queries, {sum(c.ms('coreTime') for c in own) / len(queries):.0f} core-ms each at sites;"
-            f" sending a round takes {statistics.mean(sending):.1f} ms. A part takes"
+            f" sending half a round takes {statistics.mean(sending):.1f} ms. A part takes"
             f" {statistics.mean(p.took for p in parts):.0f} ms:",
-            *(f"{n} {statistics.mean(p.ms(n) for p in parts):.0f}" for n in ("age", "coreTime", "waitedForCores")),
+            *(f"{n} {statistics.mean(p.ms(n) for p in parts):.0f}" for n in ("guessedCost", "coreTime", "waitedForCores")),
         )
+    spent = {query: sum(c.ms("coreTime") for c in own) for query, own in grouped(calls, "query").items()}
+    guessed = {query: own[0].ms("guessedCost") for query, own in grouped(merges, "query").items() if query in spent}
+    pairs = sorted((guess, spent[query]) for query, guess in guessed.items())
+    step = max(1, len(pairs) // 12)
+    bands = (map(statistics.mean, zip(*pairs[at : at + step], strict=True)) for at in range(0, len(pairs), step))
+    print("core-ms guessed, and spent at sites:", *("{:.0f}/{:.0f}".format(*band) for band in bands))
     times = {query: last(own).end - min(m.start for m in own) for query, own in grouped(merges, "query").items()}
     print("slowest queries:", *(f"{q[0]} ({times[q]:.0f})" for q in sorted(times, key=times.__getitem__)[-8:]))
 

@@ -18,13 +18,15 @@ from machine import NETWORK, Machine, hosts_of
 from settings import SETTINGS, SITE, Clock
 
 QUICK_CHECKS = {"--checks-per-shape": "1", "--check-answers": "20", "--check-patients": "5000", "--check-chronic": "8"}
-PROFILED = ("gateway-", "ledger-1", "site-01-1", "site-15-1")
+PROFILED = ("gateway-", "ledger-1", *(f"{site}-1" for site in list(NETWORK["shares"])[::14][:2]))
 # From its launch until the client asks its first query.
 CLIENT_START_SECONDS = 3
 SHAPE_ROW = re.compile(r"  [a-z][\w-]* +\d")
 SERVING_SECONDS = 300
 LOADS_AT_ONCE = 120
 MOST_LOADS_AT_A_SITE = 14
+# What a gateway's machine has memory for.
+GENERATORS_AT_ONCE = 12
 
 
 def load(machine: Machine) -> None:
@@ -43,16 +45,17 @@ def load(machine: Machine) -> None:
 
     os.environ["HALVERN_OPTS"] = "-Xmx1g"
     sites = list(NETWORK["shares"])[senders.index(machine.name) :: len(senders)]
-    with ThreadPoolExecutor(max(1, len(sites))) as pool:
+    with ThreadPoolExecutor(GENERATORS_AT_ONCE) as pool:
         print(*pool.map(send, sites), "loaded", sep="\n")
 
 
 def bench(machine: Machine, options: argparse.Namespace, words: list[str]) -> None:
     defaults = QUICK_CHECKS | {"--query-seed": str(int(time.time())), "--patients": str(NETWORK["patients"])}
+    own = SETTINGS[options.step].options.split()
+    defaults.update(zip(own[::2], own[1::2], strict=True))
     words = words + [word for pair in defaults.items() if pair[0] not in words for word in pair]
     # Asking each shape takes no fixed time, and the faults and profiles must fall in the timed part.
-    words += [] if options.step == "warm-up" else ["--already-warm"]
-    words += ["--seconds", options.seconds, "--warm-up", options.warm_up, "--csv", f"{options.stem}.csv"]
+    words += ["--already-warm", "--seconds", options.seconds, "--warm-up", options.warm_up, "--csv", f"{options.stem}.csv"]
     with open(f"{options.stem}.txt", "w") as report, open(f"{options.stem}.log", "w") as log:
         print(*words, file=report, flush=True)
         code = subprocess.run(machine.command("bench", "net", *words), stdout=report, stderr=log).returncode
@@ -78,7 +81,7 @@ def time_setting(machine: Machine, options: argparse.Namespace, words: list[str]
     options.out.mkdir(parents=True, exist_ok=True)
     options.stem = options.out.resolve() / (options.label or options.step)
     if machine.is_client:
-        return bench(machine, options, setting.options.split() + words)
+        return bench(machine, options, words)
     clock = Clock(time.monotonic() + CLIENT_START_SECONDS + options.warm_up, options.seconds)
     with ThreadPoolExecutor() as pool:
         fault = pool.submit(setting.fault, machine, clock)

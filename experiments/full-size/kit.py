@@ -4,6 +4,7 @@ With no hosts given, it only renews the programs of a kit that exists.
 """
 
 import argparse
+import collections
 import json
 import math
 import shutil
@@ -19,6 +20,7 @@ SITE_SIZE_OFFSET = 2.3
 # What a replica costs its host however small it is, as a part of the network's events.
 REPLICA_OVERHEAD = 0.001
 EVENTS_PER_PATIENT = 500
+DISK_BYTES_PER_PATIENT = 10_000
 
 
 def site_shares(count: int) -> dict[str, float]:
@@ -52,7 +54,7 @@ def lay_out(options: argparse.Namespace) -> list[dict[str, object]]:
         add(f"gateway-{number}", "gateway", host, heap=options.gateway_heap)
     shares = site_shares(options.sites)
     for site, hosts in place(shares, options.site_hosts, options.replicas).items():
-        heap_mib = 700 + int(4 * EVENTS_PER_PATIENT * options.patients * shares[site]) // 2**20
+        heap_mib = 768 + int(3 * EVENTS_PER_PATIENT * options.patients * shares[site]) // 2**20
         for number, host in enumerate(hosts, 1):
             add(f"{site}-{number}", "site", host, site=site, heap=f"{heap_mib}m")
     return nodes
@@ -60,6 +62,10 @@ def lay_out(options: argparse.Namespace) -> list[dict[str, object]]:
 
 def write_network(kit: Path, launcher: Path, options: argparse.Namespace) -> None:
     nodes = lay_out(options)
+    held = collections.Counter[object]()
+    for node in nodes:
+        held[node["host"]] += site_shares(options.sites).get(str(node.get("site")), 0) * options.patients
+    print(f"The fullest machine needs about {max(held.values()) * DISK_BYTES_PER_PATIENT / 2**30:.0f} GiB of disk.")
     hosts = dict.fromkeys(node["host"] for node in nodes)
     lines = ["version: 1", f"cluster: {uuid.uuid4()}", "tls: true", "hosts:"]
     lines += ["- " + json.dumps({"name": h, "address": h, "bind": options.bind or h}) for h in hosts]
@@ -92,7 +98,7 @@ def main() -> None:
     parser.add_argument("--sites", type=int, default=60)
     parser.add_argument("--replicas", type=int, default=3)
     parser.add_argument("--patients", type=int, default=18_000_000)
-    parser.add_argument("--gateway-heap", default="20g")
+    parser.add_argument("--gateway-heap", default="16g")
     parser.add_argument("--package", type=Path, help="another commit's `halvern package`, for the nodes")
     options = parser.parse_args()
     if options.site_hosts and not (options.gateway_hosts and options.ledger_hosts and options.client_host):

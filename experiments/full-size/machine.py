@@ -71,10 +71,9 @@ class Machine:
                 print(number.name, name, flush=True)
                 os.kill(pid, number)
 
-    def leads_ledger(self) -> bool:
+    def ledger_nodes(self) -> list[dict[str, object]]:
         status = subprocess.run(self.command("status", "net", "--json"), capture_output=True)
-        nodes = json.loads(status.stdout)["nodes"]
-        return any(n["role"] == "ledger" and n["leader"] and n["name"] in self.pids() for n in nodes)
+        return [node for node in json.loads(status.stdout)["nodes"] if node["role"] == "ledger"]
 
     def room(self) -> str:
         memory = dict(line.split()[:2] for line in Path("/proc/meminfo").read_text().splitlines())

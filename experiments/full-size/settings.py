@@ -24,30 +24,44 @@ class Clock:
         time.sleep(max(0, self.start + second - time.monotonic()))
 
 
-def kill_then_pause(machine: Machine, clock: Clock, killed: Callable[[], bool], paused: Callable[[], bool]) -> None:
+def kill(machine: Machine, clock: Clock) -> None:
     clock.wait_for(5)
-    if killed():
-        machine.signal(signal.SIGKILL)
-        time.sleep(DEAD_SECONDS)
-        machine.up()
+    machine.signal(signal.SIGKILL)
+    time.sleep(DEAD_SECONDS)
+    machine.up()
+
+
+def pause(machine: Machine, clock: Clock) -> None:
     clock.wait_for(clock.seconds - PAUSE_SECONDS - 10)
-    if paused():
-        machine.signal(signal.SIGSTOP)
-        try:
-            time.sleep(PAUSE_SECONDS)
-        finally:
-            machine.signal(signal.SIGCONT)
+    machine.signal(signal.SIGSTOP)
+    try:
+        time.sleep(PAUSE_SECONDS)
+    finally:
+        machine.signal(signal.SIGCONT)
 
 
 def hosts_fail(killed: str, paused: str) -> Callable[[Machine, Clock], None]:
-    return lambda machine, clock: kill_then_pause(
-        machine, clock, lambda: machine.name == killed, lambda: machine.name == paused
-    )
+    def fail(machine: Machine, clock: Clock) -> None:
+        if machine.name == killed:
+            kill(machine, clock)
+        if machine.name == paused:
+            pause(machine, clock)
+
+    return fail
 
 
 def leaders_fail(machine: Machine, clock: Clock) -> None:
-    if machine.name in hosts_of(role="ledger"):
-        kill_then_pause(machine, clock, machine.leads_ledger, machine.leads_ledger)
+    """Each machine learns who leads well before the fault, so that no successor is hit too."""
+    if machine.name not in hosts_of(role="ledger"):
+        return
+    if any(node["leader"] and node["host"] == machine.name for node in machine.ledger_nodes()):
+        kill(machine, clock)
+    clock.wait_for(clock.seconds - PAUSE_SECONDS - 20)
+    nodes = machine.ledger_nodes()
+    if any(node["state"] != "serving" for node in nodes):
+        print("NOT PAUSING: the killed ledger node has not caught up; give more --seconds", flush=True)
+    elif any(node["leader"] and node["host"] == machine.name for node in nodes):
+        pause(machine, clock)
 
 
 def site_is_down(machine: Machine, clock: Clock) -> None:
@@ -67,7 +81,7 @@ class Setting:
 
 
 SETTINGS = {
-    "warm-up": Setting(60, "--queries-per-hour 30000 --checks-per-shape 0"),
+    "warm-up": Setting(240, "--checks-per-shape 0"),
     "mix": Setting(120),
     "writes": Setting(30, "--mode writes"),
     "attrition": Setting(60, "--with attrition"),
@@ -77,7 +91,7 @@ SETTINGS = {
     "burst": Setting(10, "--mode burst"),
     "replicas-fail": Setting(90, "", hosts_fail(hosts_of(site=SITE)[0], hosts_of(role="site")[0])),
     "gateways-fail": Setting(75, "", hosts_fail(hosts_of(role="gateway")[0], hosts_of(role="gateway")[-1])),
-    "ledger-fails": Setting(75, "", leaders_fail),
+    "ledger-fails": Setting(110, "", leaders_fail),
     "site-down": Setting(45, "--writes-per-second 0", site_is_down),
     "site-far": Setting(45, "--writes-per-second 0"),
 }

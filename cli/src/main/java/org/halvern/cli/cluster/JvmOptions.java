@@ -16,8 +16,8 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
   private static final int FEWEST_CORES = 4;
 
   /**
-   * Every node compiles the same code for itself. Less inlining more than halves that work, which
-   * matters more than the last few percent of speed where no core is spare.
+   * Every replica compiles the same code for itself. Less inlining more than halves that work,
+   * which matters more than the last few percent of speed.
    */
   private static final List<String> CHEAPER_COMPILATION =
       List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000", "-XX:MaxInlineLevel=9");
@@ -42,8 +42,6 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
           "java.util.stream.",
           "sun.nio.ch.");
 
-  private static final int MOST_NODES_A_CORE_TO_COMPILE_EARLY = 3;
-
   /** Other systems' JVMs refuse the option. It saves even a small node 5 to 8% of its CPU. */
   private static final boolean HAS_HUGE_PAGES =
       Files.isDirectory(Path.of("/sys/kernel/mm/transparent_hugepage"));
@@ -52,7 +50,7 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
   private static final List<String> LINUX_PRIORITIES =
       List.of(
           "-XX:ThreadPriorityPolicy=1",
-          "-XX:JavaPriority1_To_OSPriority=10",
+          "-XX:JavaPriority1_To_OSPriority=19",
           "-XX:JavaPriority9_To_OSPriority=0",
           "-XX:JavaPriority10_To_OSPriority=0");
 
@@ -66,7 +64,7 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
     long heapMiB = heapMiB(node);
     int cores = cores(node);
     List<String> options = new ArrayList<>();
-    options.addAll(HeapProfile.of(node).options(node.role(), heapMiB));
+    options.addAll(HeapProfile.of(heapMiB).options(heapMiB, /* setAside= */ node.heapMiB() != 0));
     options.add("-XX:ActiveProcessorCount=" + cores);
     if (HAS_HUGE_PAGES) {
       options.add("-XX:+UseTransparentHugePages");
@@ -74,7 +72,7 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
     if (System.getProperty("os.name").equals("Linux")) {
       options.addAll(LINUX_PRIORITIES);
     }
-    if (2 * nodesOnMachine.size() > machineCores) {
+    if (node.role() != Role.GATEWAY) {
       options.addAll(CHEAPER_COMPILATION);
     }
     options.addAll(
@@ -91,9 +89,7 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
             "-XX:ArchiveRelocationMode=0",
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow"));
-    if (nodesOnMachine.size() <= MOST_NODES_A_CORE_TO_COMPILE_EARLY * machineCores) {
-      options.addAll(earlyCompilation());
-    }
+    options.addAll(earlyCompilation());
     // The launcher has picked the ahead-of-time cache that suits this Java, if there is one.
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(option -> option.startsWith("-XX:AOTCache="))

@@ -24,7 +24,7 @@ class JvmOptionsTest {
 
     assertThat(options.of(nodes.getLast()))
         .contains("-Xmx512m", "-XX:+UseSerialGC", "-XX:ActiveProcessorCount=4")
-        .doesNotContain("-XX:+AlwaysPreTouch", "-XX:CompileCommand=quiet");
+        .doesNotContain("-XX:+AlwaysPreTouch");
     assertThat(nodes.stream().mapToLong(options::heapMiB).sum()).isLessThan(110_000);
   }
 
@@ -46,7 +46,7 @@ class JvmOptionsTest {
   void aReplicaThatWasGivenAHeapStartsWithAllOfIt() {
     NodeConfig node = replica(944, 4);
     assertThat(new JvmOptions(16_384, 4, List.of(node)).of(node))
-        .contains("-Xms944m", "-XX:+AlwaysPreTouch", "-XX:+UseParallelGC");
+        .contains("-Xms944m", "-XX:+AlwaysPreTouch", "-XX:+UseG1GC");
   }
 
   private static NodeConfig replica(int heapMiB, int cores) {

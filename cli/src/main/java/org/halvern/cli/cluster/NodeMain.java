@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.halvern.gateway.GatewayNode;
 import org.halvern.ledger.server.LedgerNode;
+import org.halvern.model.NativeCalls;
 import org.halvern.model.Refusal;
 import org.halvern.node.Node;
 import org.halvern.node.NodeRole;
@@ -36,6 +37,7 @@ public final class NodeMain {
       if (claim == null) {
         System.exit(ALREADY_RUNNING);
       }
+      startOwnProcessGroup();
       StartRefusal.of(directory, args[1]).clear();
       Node node = start(directory, args[1]);
       Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
@@ -60,6 +62,16 @@ public final class NodeMain {
   /** Starts a node inside this process. */
   public static Node start(ClusterDirectory directory, String name) throws IOException {
     return Node.start(directory, name, context -> role(context.self().role()).start(context));
+  }
+
+  /**
+   * Puts the node out of the reach of its terminal's Ctrl-C, but keeps it in its starter's session.
+   * Linux divides the cores evenly between sessions, whatever their threads' priorities, so in
+   * sessions of their own one node's heavy queries would hold up the others' light ones.
+   */
+  private static void startOwnProcessGroup() {
+    // It fails only for the leader of a session, which has its own group already.
+    var _ = NativeCalls.call("setpgid", 0, 0);
   }
 
   private static NodeRole role(Role role) {

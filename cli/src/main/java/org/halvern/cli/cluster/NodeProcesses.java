@@ -135,12 +135,9 @@ public final class NodeProcesses {
   }
 
   private List<String> commandLine(NodeConfig node) {
-    // Java cannot set the mode of the files that libraries make.
+    // A node outlives the terminal, and Java cannot set the mode of the files that libraries make.
     List<String> command =
-        new ArrayList<>(List.of("/bin/sh", "-c", "umask 077 && exec \"$@\"", "sh"));
-    // In a session of its own, a node outlives the terminal and its Ctrl-C. Both tools keep the
-    // pid.
-    command.add(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "/usr/bin/setsid" : "nohup");
+        new ArrayList<>(List.of("/bin/sh", "-c", "trap '' HUP && umask 077 && exec \"$@\"", "sh"));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(JvmOptions.onThisMachine(sharingMachineWith(node.host())).of(node));
     Stream.of(System.getProperty(EXTRA_OPTIONS), System.getenv("HALVERN_NODE_OPTS"))

@@ -1,5 +1,6 @@
 package org.halvern.node.summaries;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import org.halvern.model.SiteVersion;
 import org.halvern.node.Deadline;
@@ -10,16 +11,22 @@ import org.halvern.node.Deadline;
  */
 public record TotalsReuse(SiteVersion listed, long events, Deadline end) {
   private static final Duration PER_CODE = Duration.ofMillis(1);
-  private static final Duration PER_EVENT = Duration.ofNanos(400);
+  private static final Duration PER_EVENT = Duration.ofNanos(8000);
+
+  /** Each row that is written after the list loosens the bound for a missing site. */
+  private static final Duration LONGEST = Duration.ofMinutes(10);
+
   private static final int EVENTS_PER_CHANGE = 10;
 
-  /** The time grows with the cost: 50 s for 50,000 codes, or for 125 million events. */
+  /** The time grows with the cost, which is some seconds of a core for 50 million events. */
   public static TotalsReuse ofNew(Totals totals) {
     return of(
         totals,
-        PER_CODE
-            .multipliedBy(totals.getCodeCount())
-            .plus(PER_EVENT.multipliedBy(totals.getEvents())));
+        Comparators.min(
+            LONGEST,
+            PER_CODE
+                .multipliedBy(totals.getCodeCount())
+                .plus(PER_EVENT.multipliedBy(totals.getEvents()))));
   }
 
   public static TotalsReuse of(Totals totals, Duration left) {

@@ -13,7 +13,8 @@ final class SliceMeter {
   private long totalNanos;
   private long longestNanos;
 
-  void run(BooleanSupplier cancelled, Runnable slice) {
+  /** Returns the time that it had. */
+  long run(BooleanSupplier cancelled, Runnable slice) {
     long start = clock();
     Cancellation.run(cancelled, slice);
     long nanos = clock() - start;
@@ -21,6 +22,7 @@ final class SliceMeter {
       totalNanos += nanos;
       longestNanos = Math.max(longestNanos, nanos);
     }
+    return nanos;
   }
 
   /** The least time in which that many idle cores could have run them. */

@@ -14,7 +14,7 @@ import org.halvern.model.Ranges;
  */
 public record Part(
     int fromRange, int toRange, Set<String> missingSites, boolean listsMembers, long salt) {
-  /** All the ranges, in so many parts. Sites serve a power of two most cheaply. */
+  /** All the ranges, in so many parts. */
   public static List<Part> split(
       int count, Set<String> missingSites, boolean listsMembers, long salt) {
     return IntStream.range(0, count)

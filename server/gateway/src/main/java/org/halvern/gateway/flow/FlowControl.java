@@ -71,7 +71,11 @@ public final class FlowControl {
           // Down sites get their chance while the query queues.
           health.recheckDown();
           int gateways = (int) health.gateways().stream().filter(Peer::isResponsive).count();
-          int count = settings.partsFor(demand, gateways);
+          int replicas =
+              demand.patients().keySet().stream()
+                  .mapToInt(site -> health.replicas(site).size())
+                  .reduce(1, Math::max);
+          int count = settings.partsFor(demand, gateways, replicas);
           admission.enter(
               demand,
               settings.placesFor(demand, count),

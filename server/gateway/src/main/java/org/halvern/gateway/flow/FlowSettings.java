@@ -106,7 +106,11 @@ public record FlowSettings(
 
   // Costs, as core time over all nodes.
 
-  static final long COST_OF_AN_EVENT = 15;
+  /**
+   * Of a patient at a site with one event to read. It grows with the root of their number, since
+   * rare events cost a cache miss each and common ones are read in runs.
+   */
+  static final long COST_OF_A_PATIENT = 75;
 
   /** What a byte of a request leads to. */
   static final long COST_OF_A_REQUEST_BYTE = 300;
@@ -114,8 +118,8 @@ public record FlowSettings(
   /** What one more part costs at each site, in calls. */
   static final long COST_OF_CALLS = 750_000;
 
-  /** A site with more work than this has a query's parts spread over its replicas. */
-  static final long COST_WORTH_SPREADING = 100 * MS;
+  /** Roughly, to turn core time into time. */
+  static final int CORES_OF_A_NODE = 4;
 
   /** A part holds a byte of the gateway's heap for so much of its cost. */
   static final long COST_OF_A_HEAP_BYTE = 20;
@@ -137,24 +141,31 @@ public record FlowSettings(
     return Math.min(windowBytes, RpcMethod.MAX_MESSAGE_BYTES / 2);
   }
 
-  public static long costOf(double events, long requestBytes) {
-    return (long) (COST_OF_AN_EVENT * events) + COST_OF_A_REQUEST_BYTE * requestBytes;
+  public static long costOf(long patients, double eventsPerPatient, long requestBytes) {
+    return (long) (COST_OF_A_PATIENT * patients * Math.sqrt(eventsPerPatient))
+        + COST_OF_A_REQUEST_BYTE * requestBytes;
   }
 
   /**
-   * A power of two. More parts divide the time and multiply the calls, and the square root balances
-   * the two. There are more than run at once only if the memory demands it.
+   * More parts divide the time and multiply the calls, and the square root balances the two. There
+   * are more than run at once only if the memory demands it.
+   *
+   * <p>It is one, or a power of two for each replica of a site, so that they get even shares.
    */
-  int partsFor(Demand demand, int gateways) {
+  int partsFor(Demand demand, int gateways, int replicas) {
     // Planning and gathering a part cost about as much as calling a few more sites.
     double calls = (double) COST_OF_CALLS * (demand.patients().size() + PARTS_AT_ONCE);
-    double forTime =
-        Math.min(
-            Math.sqrt(demand.costNanos() / calls), Integer.highestOneBit(PARTS_AT_ONCE * gateways));
+    int atOnce = replicas * Integer.highestOneBit(PARTS_AT_ONCE * gateways / replicas);
+    double forTime = Math.min(Math.sqrt(demand.costNanos() / calls), atOnce);
     double forMemory = 2.0 * PARTS_AT_ONCE * demand.costNanos() / COST_OF_A_HEAP_BYTE / memoryBytes;
     double forTests = Math.min(demand.allPatients() / (double) sharePatients, 2.0 * gateways);
-    double parts = Math.clamp(Math.max(forTime, Math.max(forMemory, forTests)), 1, Ranges.COUNT);
-    return 1 << DoubleMath.log2(parts, RoundingMode.HALF_UP);
+    double parts = Math.max(forTime, Math.max(forMemory, forTests));
+    if (parts * parts < Math.max(2, replicas)) {
+      return 1;
+    }
+    int each =
+        1 << DoubleMath.log2(Math.clamp(parts / replicas, 1, Ranges.COUNT), RoundingMode.HALF_UP);
+    return Math.min(Ranges.COUNT, each * replicas);
   }
 
   /**

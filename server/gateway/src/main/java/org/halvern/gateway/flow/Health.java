@@ -109,7 +109,7 @@ public final class Health {
             peer ->
                 new ReplicaReport(
                     peer.node.name(),
-                    peer.standing(group).name().toLowerCase(Locale.ROOT),
+                    peer.standing(group, 0).name().toLowerCase(Locale.ROOT),
                     Math.round(peer.roundTrip / 1e3) / 1e3))
         .toList();
   }

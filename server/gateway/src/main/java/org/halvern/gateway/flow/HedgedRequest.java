@@ -54,6 +54,7 @@ final class HedgedRequest<R> {
   private final Batch<R> batch;
   private final Loop loop;
   private final Health health;
+  private final long workNanos;
   private final Start<R> start;
   private final List<Attempt> going = new ArrayList<>(1);
 
@@ -67,11 +68,13 @@ final class HedgedRequest<R> {
   private @Nullable R reply;
 
   /** It joins the batch. */
-  HedgedRequest(Batch<R> batch, List<Peer> group, int turn, double weight, Start<R> start) {
+  HedgedRequest(
+      Batch<R> batch, List<Peer> group, int turn, double weight, long workNanos, Start<R> start) {
     this.batch = batch;
     this.group = group;
     this.turn = turn;
     this.weight = weight;
+    this.workNanos = workNanos;
     this.start = start;
     loop = batch.hedger.loop;
     health = batch.hedger.health;
@@ -160,6 +163,7 @@ final class HedgedRequest<R> {
     return Peer.choose(
         group,
         turn,
+        workNanos,
         peer ->
             !failed.contains(peer)
                 && !lacking.contains(peer)

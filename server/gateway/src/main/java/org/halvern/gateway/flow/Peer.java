@@ -89,14 +89,20 @@ final class Peer {
     return !isDown() && silence <= SILENT + roundTrip;
   }
 
-  /** Beside the others that could take its requests. */
-  Standing standing(List<Peer> group) {
+  /**
+   * Beside the others that could take its requests.
+   *
+   * @param workNanos about how long the request keeps a node busy. Passing this one over adds that
+   *     to another's time, so a smaller delay is borne.
+   */
+  Standing standing(List<Peer> group, long workNanos) {
     if (!isResponsive()) {
       return isDown() ? Standing.DOWN : Standing.SILENT;
     }
+    long margin = MARGIN + workNanos;
     for (Peer other : group) {
-      boolean nearer = other.measured && roundTrip > 2 * other.roundTrip + MARGIN;
-      if (other.isResponsive() && (nearer || lag > other.lag + MARGIN)) {
+      boolean nearer = other.measured && roundTrip > 2 * other.roundTrip + margin;
+      if (other.isResponsive() && (nearer || lag > other.lag + margin)) {
         return Standing.AVOIDED;
       }
     }
@@ -104,12 +110,13 @@ final class Peer {
   }
 
   /** Of the allowed ones that stand best, the one whose turn it is; null if none is allowed. */
-  static @Nullable Peer choose(List<Peer> group, int turn, Predicate<Peer> allowed) {
+  static @Nullable Peer choose(
+      List<Peer> group, int turn, long workNanos, Predicate<Peer> allowed) {
     List<Peer> best = new ArrayList<>(group.size());
     Standing bestStanding = Standing.DOWN;
     for (Peer peer : group) {
       if (allowed.test(peer)) {
-        Standing standing = peer.standing(group);
+        Standing standing = peer.standing(group, workNanos);
         if (standing.compareTo(bestStanding) < 0) {
           best.clear();
           bestStanding = standing;

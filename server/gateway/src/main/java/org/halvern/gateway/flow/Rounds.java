@@ -2,8 +2,8 @@ package org.halvern.gateway.flow;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static org.halvern.gateway.flow.FlowSettings.CORES_OF_A_NODE;
 import static org.halvern.gateway.flow.FlowSettings.COST_OF_A_REQUEST_BYTE;
-import static org.halvern.gateway.flow.FlowSettings.COST_WORTH_SPREADING;
 import static org.halvern.gateway.flow.FlowSettings.FAR;
 import static org.halvern.gateway.flow.FlowSettings.STUCK;
 import static org.halvern.gateway.flow.FlowSettings.TICK;
@@ -102,25 +102,21 @@ public final class Rounds {
                   priority.rank(),
                   open -> report(stalls(asked, open)),
                   (ended, failure) -> end(asked, ended, failure, replies));
-          asked.forEach(site -> add(batch, site, sender));
+          Placement placement =
+              new Placement(patients, flow.health::replicas, assignment.part(), assignment.parts());
+          asked.forEach(site -> add(batch, site, placement.replicasOf(site), sender));
           batch.start(asked.size());
           loop.whenDone(replies, _ -> batch.cancel());
         });
     return replies;
   }
 
-  /**
-   * A replica shares its reads between the parts of a query, and one that is used is warm. So all
-   * parts go to the first replica, unless the site's work is worth spreading. The parts of a far
-   * site are spread too, which gives them more connections.
-   */
-  private <R> void add(Batch<R> batch, String site, Sender<Call, R> sender) {
-    List<Peer> replicas = flow.health.replicas(site);
+  /** The parts of a far site are spread over its replicas, which gives them more connections. */
+  private <R> void add(Batch<R> batch, String site, List<Peer> replicas, Sender<Call, R> sender) {
     double share = (1 + patients.getOrDefault(site, 0)) / allPatients;
     boolean far =
         Iterables.all(
             replicas, peer -> peer.isDown() || peer.roundTrip > FAR + flow.load.recentWait());
-    boolean spread = far || share * assignment.priority().costNanos() > COST_WORTH_SPREADING;
     Priority now = priority;
     double windows = far ? 1 : share * (now.isHeavy() ? flow.calls.window.heavyShare() : 1);
     int unasked = (int) (windows * flow.settings.windowBytes());
@@ -128,8 +124,9 @@ public final class Rounds {
         new HedgedRequest<>(
             batch,
             replicas,
-            spread ? assignment.part() : 0,
+            far ? assignment.part() : 0,
             share,
+            (long) (share * now.costNanos() / replicas.size() / CORES_OF_A_NODE),
             (node, first, news) ->
                 sender.send(
                     node, new Call(site, now, first && replicas.size() > 1, unasked), news));

@@ -1,6 +1,7 @@
 package org.halvern.gateway.flow;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static org.halvern.gateway.flow.FlowSettings.CORES_OF_A_NODE;
 import static org.halvern.gateway.flow.FlowSettings.MOST_RUNS;
 import static org.halvern.gateway.flow.FlowSettings.PARTS_AT_ONCE;
 import static org.halvern.gateway.flow.FlowSettings.QUIET;
@@ -56,10 +57,16 @@ final class Supervisor<R> {
       // A later run follows a failure, and has less time to find the next.
       long stallNanos = Math.max(STUCK, runs.isEmpty() ? demand.nanosOf(STALL_SHARE) : 0);
       for (int part = 0; part < partCount; part++) {
-        Assignment assignment = new Assignment(part, partCount, missing, priority, stallNanos);
+        Assignment assignment =
+            new Assignment(part, partCount, missing, priority.ofPart(part), stallNanos);
         var _ =
             new HedgedRequest<>(
-                parts, gateways, part, 1, (node, _, news) -> sender.send(node, assignment, news));
+                parts,
+                gateways,
+                part,
+                1,
+                demand.costNanos() / partCount / CORES_OF_A_NODE,
+                (node, _, news) -> sender.send(node, assignment, news));
       }
       parts.start(PARTS_AT_ONCE * gateways.size());
     }

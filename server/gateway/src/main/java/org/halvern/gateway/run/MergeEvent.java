@@ -13,7 +13,7 @@ import jdk.jfr.Timespan;
 final class MergeEvent extends Event {
   int query;
   int part;
-  @Timespan long age;
+  @Timespan long guessedCost;
   @Timespan long coreTime;
   @Timespan long waitedForCores;
 }

@@ -88,7 +88,7 @@ public final class Merger {
   CompletableFuture<Findings> start(
       Setting setting, Assignment assignment, Consumer<Progress> progress) {
     Merging merging = new Merging(setting, flow.rounds(assignment, setting.patients(), progress));
-    merging.event.age = assignment.priority().ageNanos();
+    merging.event.guessedCost = assignment.priority().costNanos();
     merging.event.part = assignment.part();
     THREADS.execute(() -> merging.run(setting.part(assignment)));
     return merging.findings;

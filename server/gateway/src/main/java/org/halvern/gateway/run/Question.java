@@ -73,6 +73,6 @@ public record Question(
   public long costNanos(Snapshot snapshot) {
     long patients = snapshot.sites().values().stream().mapToLong(SiteVersion::patientCount).sum();
     return FlowSettings.costOf(
-        eventsPerPatient * patients, (long) plan.bytes.size() * snapshot.sites().size());
+        patients, eventsPerPatient, (long) plan.bytes.size() * snapshot.sites().size());
   }
 }

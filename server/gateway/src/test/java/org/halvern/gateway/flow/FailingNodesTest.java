@@ -50,14 +50,14 @@ class FailingNodesTest extends SmallNetwork {
   void workThatIsLongAtEverySiteIsNotRepeated() {
     List.of(A, B, C).forEach(site -> each(site, node -> node.slowness = 5000));
     assertThat(ask().missing()).isEmpty();
-    assertThat(requestsAt(A)).isEqualTo(2 * PLAIN.rounds());
+    assertThat(requestsAt(A)).isEqualTo(PARTS * PLAIN.rounds());
   }
 
   @Test
   void aRefusalOfTheQueryItselfIsNotRetried() {
     each(A, node -> node.refusal = new Refusal(ErrorCode.EXPIRED, "expired"));
     assertThat(ask().refusal()).isEqualTo(ErrorCode.EXPIRED);
-    assertThat(requestsAt(A)).as("one for each part").isEqualTo(2);
+    assertThat(requestsAt(A)).as("one for each part").isEqualTo(PARTS);
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -66,6 +67,7 @@ final class SimulatedNetwork {
 
   private final FlowSettings settings;
   private final Map<String, SimulatedNode> nodes = new LinkedHashMap<>();
+  private final Map<SimulatedMachine, HostConfig> hosts = new HashMap<>();
   private final Map<String, Integer> patients = new TreeMap<>();
 
   /** At full size. */
@@ -103,7 +105,7 @@ final class SimulatedNetwork {
   }
 
   private SimulatedNode add(String name, String site, SimulatedMachine machine) {
-    HostConfig host = new HostConfig("h", "localhost", "localhost");
+    HostConfig host = hosts.computeIfAbsent(machine, _ -> new HostConfig(name, name, name));
     Role role = site == null ? Role.GATEWAY : Role.SITE;
     NodeConfig config = new NodeConfig(name, role, site, host, 1, 2, Path.of(name), 0, 0);
     nodes.put(name, new SimulatedNode(time, config, machine));

@@ -16,10 +16,11 @@ abstract class SmallNetwork {
   static final String A = "s0";
   static final String B = "s1";
   static final String C = "s2";
-  static final int PLACES = 4;
+  static final int PARTS = 3;
+  static final int PLACES = 2 * PARTS;
   static final int QUEUE_LENGTH = 40;
 
-  /** It has two parts, so two such queries fill the places. */
+  /** It has {@link #PARTS} parts, so two such queries fill the places. */
   static final SimulatedNetwork.Query PLAIN =
       new SimulatedNetwork.Query(false, 20 * MS, 20 * MS, 10_000, 2);
 

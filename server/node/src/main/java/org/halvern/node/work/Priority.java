@@ -16,6 +16,9 @@ public record Priority(long startNanos, long costNanos) {
    */
   private static final double LONGEST_DELAY_NANOS = 60e9;
 
+  /** More than the jitter of links, for a heavy query, and little beside its handicap. */
+  private static final int COST_PER_NANO_BETWEEN_PARTS = 1000;
+
   /** For work that starts now, and is not known to be costly. */
   public static Priority fresh() {
     return aged(0, 0);
@@ -24,6 +27,14 @@ public record Priority(long startNanos, long costNanos) {
   /** As another node has stated it, by {@link System#nanoTime}. */
   public static Priority aged(long ageNanos, long costNanos) {
     return new Priority(System.nanoTime() - ageNanos, costNanos);
+  }
+
+  /**
+   * Every node takes a query's parts in the same order, so that the first are sent and merged while
+   * the sites still work on the last.
+   */
+  public Priority ofPart(int part) {
+    return new Priority(startNanos + part * (costNanos / COST_PER_NANO_BETWEEN_PARTS), costNanos);
   }
 
   public long ageNanos() {

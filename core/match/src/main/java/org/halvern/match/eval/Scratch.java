@@ -1,5 +1,6 @@
 package org.halvern.match.eval;
 
+import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -50,6 +51,7 @@ public final class Scratch implements AutoCloseable {
   private final List<List<long[]>> arrays = new ArrayList<>();
 
   private final int[] used = new int[Integer.SIZE];
+  private final LongArrayList list = new LongArrayList();
   private long heldLongs;
   private long chargedLongs;
   private long limit = SHARE_LONGS;
@@ -144,6 +146,12 @@ public final class Scratch implements AutoCloseable {
     return ofSize.get(used[shift]++);
   }
 
+  /** An empty list, for numbers that are counted as they come. It lasts until the next call. */
+  public LongArrayList list() {
+    list.elementsCount = 0;
+    return list;
+  }
+
   /** Takes back an array that was the last of its size to be given out. Any other stays out. */
   @SuppressWarnings("ReferenceEquality") // It must be that very array.
   void release(long[] array) {
@@ -168,6 +176,9 @@ public final class Scratch implements AutoCloseable {
     if (heldLongs > KEPT_LONGS) {
       arrays.forEach(List::clear);
       heldLongs = 0;
+    }
+    if (list.buffer.length > KEPT_LONGS / 4) {
+      list.release();
     }
     chargedLongs = 0;
     if (isBeyondShare) {

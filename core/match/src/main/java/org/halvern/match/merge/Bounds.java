@@ -12,10 +12,6 @@ record Bounds(long[] in, long[] out) {
     Bounds of(Formula.Met goal);
   }
 
-  static Bounds unknown(int patients) {
-    return new Bounds(Bits.none(patients), Bits.none(patients));
-  }
-
   static Bounds of(Formula formula, OfGoals goals) {
     return switch (formula) {
       case Formula.Met goal -> goals.of(goal);

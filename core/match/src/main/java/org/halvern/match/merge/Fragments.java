@@ -2,9 +2,11 @@ package org.halvern.match.merge;
 
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.halvern.match.plan.Unit;
 import org.halvern.match.wire.Bits;
 import org.jspecify.annotations.Nullable;
@@ -14,15 +16,24 @@ import org.jspecify.annotations.Nullable;
  * that it requires. Fragments are numbered site by site, and by rank.
  */
 final class Fragments {
+  /**
+   * What one site said of the tracked selectors.
+   *
+   * @param columns their holders, or null where all may be
+   * @param any the ranks of those who may hold some selector of the unit
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Holdings are never compared.
+  private record Holdings(List<long @Nullable []> columns, int heldByAll, long[] any) {}
+
   /** Each candidate's patient. */
   final int[] patients;
 
   final int[] sourceEnds;
-  final IntArrayList ranks = new IntArrayList();
-  final IntArrayList candidates = new IntArrayList();
+  final IntArrayList ranks;
+  final int[] candidates;
 
   /** The {@link #bits} of the selectors that the site may hold. */
-  final IntArrayList held = new IntArrayList();
+  final int[] held;
 
   private final Unit unit;
   private final long[] members;
@@ -37,9 +48,19 @@ final class Fragments {
     openCandidates = patients.length;
     sourceEnds = new int[presence.sources.size()];
     int all = bits(unit.helping()) | bits(unit.undoing());
-    for (int source = 0; source < sourceEnds.length && patients.length > 0; source++) {
-      addSource(presence, source, all);
+    List<Holdings> holdings =
+        IntStream.range(0, patients.length == 0 ? 0 : sourceEnds.length)
+            .mapToObj(source -> holdings(presence, source, all))
+            .toList();
+    ranks = new IntArrayList(1 + holdings.stream().mapToInt(each -> Bits.count(each.any())).sum());
+    for (int source = 0; source < holdings.size(); source++) {
+      addCandidates(holdings.get(source).any(), presence.patientsAt(source));
       sourceEnds[source] = ranks.size();
+    }
+    candidates = new int[ranks.size()];
+    held = new int[ranks.size()];
+    for (int source = 0; source < holdings.size(); source++) {
+      describe(source, holdings.get(source), presence.patientsAt(source));
     }
   }
 
@@ -82,18 +103,18 @@ final class Fragments {
     int kept = 0;
     for (int source = 0, at = 0; source < sourceEnds.length; source++) {
       for (int end = count == 0 ? 0 : sourceEnds[source]; at < end; at++) {
-        int candidate = candidates.buffer[at];
+        int candidate = candidates[at];
         ranks.buffer[kept] = ranks.buffer[at];
-        held.buffer[kept] = held.buffer[at];
-        candidates.buffer[kept] = candidate;
+        held[kept] = held[at];
+        candidates[kept] = candidate;
         kept += Bits.get(isOpen, candidate);
       }
       sourceEnds[source] = kept;
     }
-    ranks.elementsCount = held.elementsCount = candidates.elementsCount = kept;
+    ranks.elementsCount = kept;
   }
 
-  private void addSource(Presence presence, int source, int all) {
+  private Holdings holdings(Presence presence, int source, int all) {
     int count = presence.countAt(source);
     List<long @Nullable []> columns =
         unit.tracked().stream()
@@ -108,27 +129,26 @@ final class Fragments {
         Bits.or(holders, column);
       }
     }
-    int first = ranks.size();
-    addCandidates(heldByAll == 0 ? holders : Bits.all(count), presence.patientsAt(source));
-    int size = ranks.size();
-    candidates.resize(size);
-    held.resize(size);
-    int[] patientOf = presence.patientsAt(source);
-    for (int at = first; at < size; at++) {
-      candidates.buffer[at] = Bits.rank(members, membersBefore, patientOf[ranks.buffer[at]]);
-      held.buffer[at] = heldByAll;
+    return new Holdings(columns, heldByAll, heldByAll == 0 ? holders : Bits.all(count));
+  }
+
+  private void describe(int source, Holdings holdings, int[] patientOf) {
+    int[] ofSite = ranks.buffer;
+    int end = sourceEnds[source];
+    for (int at = start(source); at < end; at++) {
+      candidates[at] = Bits.rank(members, membersBefore, patientOf[ofSite[at]]);
     }
-    for (int tracked = 0; tracked < columns.size(); tracked++) {
-      long[] column = columns.get(tracked);
-      for (int at = first; column != null && at < size; at++) {
-        held.buffer[at] |=
-            ((int) (column[ranks.buffer[at] >>> 6] >>> ranks.buffer[at]) & 1) << tracked;
+    Arrays.fill(held, start(source), end, holdings.heldByAll());
+    for (int tracked = 0; tracked < holdings.columns().size(); tracked++) {
+      long[] column = holdings.columns().get(tracked);
+      for (int at = start(source); column != null && at < end; at++) {
+        held[at] |= Bits.get(column, ofSite[at]) << tracked;
       }
     }
   }
 
   private void addCandidates(long[] holders, int[] patientOf) {
-    ranks.ensureCapacity(ranks.size() + Bits.count(holders) + 1);
+
     int[] added = ranks.buffer;
     int size = ranks.size();
     for (int word = 0; word < holders.length; word++) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.halvern.match.wire.Ask;
 import org.halvern.match.wire.ByteSink;
 import org.halvern.match.wire.ByteSource;
@@ -25,7 +26,7 @@ final class Inquiry {
   final int[] candidates;
 
   /** For each fragment asked about, site by site, its place in {@link #candidates}. */
-  private final IntArrayList asked = new IntArrayList();
+  private final IntArrayList asked;
 
   private final int[] askedEnds;
   private final ByteSink questions = new ByteSink();
@@ -55,6 +56,7 @@ final class Inquiry {
             form.ask.kind() == Ask.Kind.ALONE
                 ? verdicts.unit.helping()
                 : form.selectors.stream().boxed().toList());
+    asked = new IntArrayList(1 + IntStream.of(candidates).map(verdicts::sitesOf).sum());
     askedEnds = new int[fragments.sourceEnds.length];
     questionEnds = new int[askedEnds.length];
     IntArrayList ranks = new IntArrayList();
@@ -66,17 +68,17 @@ final class Inquiry {
       int from = fragments.start(source);
       int to = fragments.sourceEnds[source];
       ranks.ensureCapacity(to - from + 1);
-      asked.ensureCapacity(first + to - from + 1);
+
       int count = 0;
       for (int at = from; at < to; at++) {
-        int candidate = fragments.candidates.buffer[at];
+        int candidate = fragments.candidates[at];
         int place = places[candidate];
         if (isCheck && verdicts.witnessSource(candidate) == source) {
           continue;
         }
         ranks.buffer[count] = fragments.ranks.buffer[at];
         asked.buffer[first + count] = place - 1;
-        count += (-place & -(fragments.held.buffer[at] & wanted)) >>> 31;
+        count += (-place & -(fragments.held[at] & wanted)) >>> 31;
       }
       ranks.elementsCount = count;
       asked.elementsCount = first + count;

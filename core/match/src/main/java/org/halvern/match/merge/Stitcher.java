@@ -18,7 +18,6 @@ import org.halvern.match.wire.Entries;
 import org.halvern.match.wire.Form;
 import org.halvern.match.wire.OutputWriter;
 import org.halvern.match.wire.PreparedPlan;
-import org.halvern.match.wire.Slice;
 import org.halvern.match.wire.SummaryReader;
 import org.halvern.match.wire.Weeks;
 import org.halvern.model.Keys;
@@ -27,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Draws the verdicts that one {@link Inquiry}'s records allow. */
 final class Stitcher implements AutoCloseable {
-  private static final int BATCH_BYTES = 1 << 14;
+  private static final int BATCH_BYTES = 1 << 13;
 
   /** A focus of more runs than this costs more to send than it saves. */
   private static final int MOST_FOCUS_RUNS = 24;
@@ -49,12 +48,12 @@ final class Stitcher implements AutoCloseable {
   private final ByteSource record = new ByteSource();
   private final IntArrayList focus = new IntArrayList();
 
-  private final ByteSink pieces = new ByteSink();
   private final @Nullable Interleaving interleaving;
 
   /** By lane: whether the summary may lack something that matters. */
   private final BitSet inDoubt = new BitSet();
 
+  private final boolean isSecondPart;
   private final int presenceGoals;
   private int firstPlace;
   private int lanes;
@@ -65,6 +64,7 @@ final class Stitcher implements AutoCloseable {
     this.unit = verdicts.unit;
     presenceGoals = verdicts.unit.presenceGoals();
     form = inquiry.form;
+    isSecondPart = form.ask.kind() == Ask.Kind.INTERLEAVED;
     blur = form.cellShift > 0 ? form.blur() : null;
     evaluator = new Evaluator(blur == null ? plan.program() : blur.program(), scratch);
     reader = new SummaryReader(form, scratch);
@@ -91,7 +91,8 @@ final class Stitcher implements AutoCloseable {
     if (first < inquiry.firstRecord(place + 1)) {
       depth += inquiry.open(first, record).readInt();
       if (record.remaining() > 0) {
-        verdicts.outputs.put(inquiry.candidates[place], record.rest());
+        verdicts.outputs.start(inquiry.candidates[place]).write(record.rest());
+        verdicts.outputs.end(inquiry.candidates[place]);
       }
     }
     verdicts.bound(inquiry.candidates[place], depth, depth);
@@ -118,12 +119,12 @@ final class Stitcher implements AutoCloseable {
     }
     int rivals = inquiry.firstRecord(place + 1) - inquiry.firstRecord(place);
     if (!stands && verdicts.isWorthASample(PLACES_PER_RIVAL * rivals)) {
-      int week = verdicts.witnessWeek(candidate, 1);
+      int week = verdicts.firstWitnessWeek(candidate);
       takeSample(
           candidate,
           Proof.WITNESS,
           week - SAMPLE_SHARE / 2,
-          verdicts.witnessWeek(candidate, 2) + SAMPLE_SHARE / 2);
+          verdicts.lastWitnessWeek(candidate) + SAMPLE_SHARE / 2);
     } else {
       verdicts.moveOn(candidate, Proof.WITNESS, Verdicts.Turn.SUMMARY);
     }
@@ -153,7 +154,9 @@ final class Stitcher implements AutoCloseable {
     }
     lanes = 0;
     for (int bytes = 0; lanes < most && bytes < BATCH_BYTES; lanes++) {
-      bytes += inquiry.bytesOf(firstPlace + lanes) + earlierPieces(lanes).size();
+      bytes +=
+          inquiry.bytesOf(firstPlace + lanes)
+              + (isSecondPart ? verdicts.pieces.get(candidate(lanes)).size() : 0);
     }
     inquiry.prefetch(firstPlace, firstPlace + lanes);
     for (int lane = 0; lane < lanes; lane++) {
@@ -165,15 +168,12 @@ final class Stitcher implements AutoCloseable {
     judge.run();
   }
 
-  private Slice earlierPieces(int lane) {
-    return form.ask.kind() == Ask.Kind.INTERLEAVED
-        ? verdicts.pieces.get(candidate(lane))
-        : Slice.EMPTY;
-  }
-
   private void readPatient(int lane) {
-    for (ByteSource earlier = earlierPieces(lane).reader(); earlier.remaining() > 0; ) {
-      reader.add(lane, earlier.readInt(), earlier.readSized().reader());
+    if (isSecondPart) {
+      for (ByteSource earlier = verdicts.pieces.get(candidate(lane)).reader();
+          earlier.remaining() > 0; ) {
+        reader.add(lane, earlier.readInt(), earlier.readSized().reader());
+      }
     }
     int end = inquiry.firstRecord(firstPlace + lane + 1);
     for (int number = inquiry.firstRecord(firstPlace + lane); number < end; number++) {
@@ -189,7 +189,7 @@ final class Stitcher implements AutoCloseable {
   private void keepForNextRound(int lane, IntArrayList weeks) {
     inDoubt.set(lane);
     verdicts.setOwnWeeks(candidate(lane), weeks);
-    pieces.clear();
+    ByteSink pieces = verdicts.pieces.start(candidate(lane));
     int end = inquiry.firstRecord(firstPlace + lane + 1);
     for (int number = inquiry.firstRecord(firstPlace + lane); number < end; number++) {
       requireNonNull(interleaving).skip(inquiry.open(number, record));
@@ -197,7 +197,7 @@ final class Stitcher implements AutoCloseable {
         pieces.writeUnsigned(inquiry.source(number)).writeSized(record.rest());
       }
     }
-    verdicts.pieces.put(candidate(lane), pieces.slice());
+    verdicts.pieces.end(candidate(lane));
   }
 
   private int candidate(int lane) {
@@ -322,11 +322,10 @@ final class Stitcher implements AutoCloseable {
 
   private void takeOutputs() {
     OutputWriter outputs = new OutputWriter(unit, evaluator);
-    ByteSink out = new ByteSink();
     for (int lane = 0; lane < lanes; lane++) {
       if (!inDoubt.get(lane)) {
-        outputs.write(lane, out.clear());
-        verdicts.outputs.put(candidate(lane), out.slice());
+        outputs.write(lane, verdicts.outputs.start(candidate(lane)));
+        verdicts.outputs.end(candidate(lane));
       }
     }
   }

@@ -65,8 +65,6 @@ final class Verdicts {
   /** Those where stretches met, or those of a sample. */
   private final Notes ownWeeks;
 
-  private final ByteSink weeks = new ByteSink();
-
   /** Each source and its record, of those whose stretches met. */
   final Notes pieces;
 
@@ -116,8 +114,8 @@ final class Verdicts {
     int undoing = fragments.bits(unit.undoing());
     int[] helpers = new int[count];
     int[] undoers = new int[count];
-    int[] held = fragments.held.buffer;
-    int[] candidates = fragments.candidates.buffer;
+    int[] held = fragments.held;
+    int[] candidates = fragments.candidates;
     int[] ranks = fragments.ranks.buffer;
     for (int at = 0; at < fragments.size(); at++) {
       sites[candidates[at]]++;
@@ -260,8 +258,8 @@ final class Verdicts {
     for (int at = 0; at < first.size(); at++) {
       int candidate = first.buffer[at];
       if (strategy.checks() && witnessSource(candidate) >= 0) {
-        focus.buffer[0] = witnessWeek(candidate, 1);
-        focus.buffer[1] = witnessWeek(candidate, 2);
+        focus.buffer[0] = firstWitnessWeek(candidate);
+        focus.buffer[1] = lastWitnessWeek(candidate);
         setFocus(candidate, focus);
         checked.add(candidate);
       } else {
@@ -276,13 +274,20 @@ final class Verdicts {
     return turns;
   }
 
+  int sitesOf(int candidate) {
+    return sites[candidate];
+  }
+
   boolean isWorthASample(int places) {
     return places >= sampleFrom && !hasOutputs;
   }
 
-  /** Of its first cell for an edge of 1, and of its last for 2. */
-  int witnessWeek(int candidate, int edge) {
-    return Math.floorDiv(witnesses[3 * candidate + edge], Weeks.CELLS_PER_WEEK);
+  int firstWitnessWeek(int candidate) {
+    return Math.floorDiv(witnesses[3 * candidate + 1], Weeks.CELLS_PER_WEEK);
+  }
+
+  int lastWitnessWeek(int candidate) {
+    return Math.floorDiv(witnesses[3 * candidate + 2], Weeks.CELLS_PER_WEEK);
   }
 
   /** Or -1. */
@@ -295,21 +300,23 @@ final class Verdicts {
   }
 
   void setFocus(int candidate, IntArrayList runs) {
-    Weeks.writeWeeks(runs, weeks.clear());
-    focuses.put(candidate, weeks.slice());
+    Weeks.writeWeeks(runs, focuses.start(candidate));
+    focuses.end(candidate);
   }
 
   void setOwnWeeks(int candidate, IntArrayList runs) {
-    Weeks.writeWeeks(runs, weeks.clear());
-    ownWeeks.put(candidate, weeks.slice());
+    Weeks.writeWeeks(runs, ownWeeks.start(candidate));
+    ownWeeks.end(candidate);
   }
 
   void writeWeeks(int candidate, Ask ask, ByteSink out) {
-    if (ask.hasFocus()) {
-      out.write(focuses.has(candidate) ? focuses.get(candidate) : Weeks.NO_RUNS);
+    if (ask.hasFocus() && focuses.has(candidate)) {
+      focuses.copy(candidate, out);
+    } else if (ask.hasFocus()) {
+      out.write(Weeks.NO_RUNS);
     }
     if (ask.hasOwnWeeks()) {
-      out.write(ownWeeks.get(candidate));
+      ownWeeks.copy(candidate, out);
     }
   }
 

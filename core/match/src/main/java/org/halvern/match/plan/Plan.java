@@ -1,6 +1,5 @@
 package org.halvern.match.plan;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.halvern.model.query.Probes;
 import org.jspecify.annotations.Nullable;
@@ -34,17 +33,5 @@ public record Plan(
     return units.stream()
         .flatMap(unit -> unit.goals().stream())
         .anyMatch(goal -> goal.presence() == selector);
-  }
-
-  /** The operators one on a line, and then what is asked of them. */
-  public String describe() {
-    List<String> lines = new ArrayList<>();
-    List<Integer> roots = units.stream().flatMap(unit -> unit.roots().stream()).toList();
-    program.reachableFrom(roots).stream().forEach(op -> lines.add(op + " = " + program.op(op)));
-    for (int unit = 0; unit < units.size(); unit++) {
-      lines.add("unit " + unit + ": " + units.get(unit).goals());
-    }
-    lines.add("cohort: " + stages.getLast());
-    return String.join("\n", lines);
   }
 }

@@ -5,6 +5,7 @@ import com.carrotsearch.hppc.LongArrayList;
 import java.util.Arrays;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.halvern.match.eval.Evaluator;
 import org.halvern.match.eval.Rows;
 import org.halvern.match.eval.Scratch;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads a site's patients in batches that fit the processor's cache, for an evaluator. */
 final class BatchReader implements Evaluator.Inputs, AutoCloseable {
   private static final int USUAL_KEYS = 1 << 14;
+  private static final int[] EVERY_LANE = IntStream.range(0, Entries.MOST_LANES).toArray();
 
   /** Does a batch's work. It may be started again, so it writes nothing until it has read all. */
   interface Work {
@@ -39,7 +41,7 @@ final class BatchReader implements Evaluator.Inputs, AutoCloseable {
 
   private final Selections selections;
   private final IntObjectHashMap<Rows> leaves = new IntObjectHashMap<>();
-  private final LongArrayList keys = new LongArrayList();
+  private final int[] lanes = new int[Entries.MOST_LANES + 1];
   private int[] patients = new int[0];
   private long keysRead;
 
@@ -56,9 +58,7 @@ final class BatchReader implements Evaluator.Inputs, AutoCloseable {
       patients = Arrays.copyOfRange(ordinals, from, to);
       keysRead = 0;
       leaves.clear();
-      if (keys.buffer.length > Scratch.BATCH_LONGS) {
-        keys.release();
-      }
+
       evaluator.start(this);
       int start = from;
       if (scratch.tryBatch(patients.length, () -> work.run(start, to))) {
@@ -86,13 +86,15 @@ final class BatchReader implements Evaluator.Inputs, AutoCloseable {
   }
 
   private Timelines.Batch batch(@Nullable Rows among, @Nullable Rows spans) {
-    int[] lanes = new int[patients.length + 1];
-    int count = 0;
+    Timelines.Windows windows =
+        spans == null
+            ? null
+            : new Timelines.Windows(spans.starts, spans.endsOrStarts(), spans.size);
     if (among == null) {
-      Arrays.setAll(lanes, lane -> lane);
-      count = patients.length;
+      return new Timelines.Batch(patients, EVERY_LANE, windows);
     }
-    for (int row = 0, last = -1; among != null && row < among.size; row++) {
+    int count = 0;
+    for (int row = 0, last = -1; row < among.size; row++) {
       int lane = Keys.lane(among.starts[row]);
       lanes[count] = lane;
       count += (last - lane) >>> 31;
@@ -102,12 +104,7 @@ final class BatchReader implements Evaluator.Inputs, AutoCloseable {
     for (int i = 0; i < count; i++) {
       ordinals[i] = patients[lanes[i]];
     }
-    return new Timelines.Batch(
-        ordinals,
-        lanes,
-        spans == null
-            ? null
-            : new Timelines.Windows(spans.starts, spans.endsOrStarts(), spans.size));
+    return new Timelines.Batch(ordinals, lanes, windows);
   }
 
   private Rows read(Leaf leaf, Timelines.Batch batch) {
@@ -144,11 +141,12 @@ final class BatchReader implements Evaluator.Inputs, AutoCloseable {
   private Rows instants(
       Timelines.Selection selection, Timelines.Batch batch, Timelines.Extent extent) {
     long[] starts;
+    LongArrayList keys;
     int limit;
     // A read that passes the limit is cut short, and is done again once there is room.
     do {
       limit = scratch.room();
-      keys.elementsCount = 0;
+      keys = scratch.list();
       selection.read(batch, extent, limit, keys);
       starts = scratch.longs(keys.size());
     } while (keys.size() > limit);

@@ -1,12 +1,15 @@
 package org.halvern.match.site;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.google.common.math.IntMath;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.halvern.match.eval.Rows;
 import org.halvern.match.eval.Scratch;
@@ -61,6 +64,10 @@ final class Summarizer {
   private final int[] rangeEnds;
   private final ByteSink[] records;
   private final int[] recordEnds;
+
+  /** A little more than the last tasks wrote, so that a sink seldom has to grow. */
+  private final AtomicInteger taskBytes = new AtomicInteger();
+
   private final LongAdder times = new LongAdder();
   private final LongAdder stretches = new LongAdder();
 
@@ -71,8 +78,12 @@ final class Summarizer {
     unit = prepared.unit(question.unit());
     questions = new Sections(question.patients(), scope.ranges);
     rangeEnds = new int[scope.ranges];
-    IntArrayList asked = new IntArrayList();
-    IntArrayList positions = new IntArrayList();
+    int count =
+        IntStream.range(0, scope.ranges).map(range -> Sets.size(questions.open(range))).sum();
+    checkArgument(count >= 0 && count <= scope.sitePatients, "a set is too large");
+    IntArrayList asked = new IntArrayList(count);
+    IntArrayList positions =
+        new IntArrayList(form.ask.hasFocus() || form.ask.hasOwnWeeks() ? count : 0);
     readQuestions(asked, positions);
     long[] bits = Bits.none(scope.sitePatients);
     for (int i = 0; i < asked.size(); i++) {
@@ -106,8 +117,10 @@ final class Summarizer {
       ByteSource in = questions.open(range);
       Sets.read(in, scope.count(range), ranks);
       int[] ofRange = scope.ordinals(range);
+      int first = asked.size();
+      asked.resize(first + ranks.size());
       for (int i = 0; i < ranks.size(); i++) {
-        asked.add(ofRange[ranks.buffer[i]]);
+        asked.buffer[first + i] = ofRange[ranks.buffer[i]];
       }
       for (int i = 0; lists > 0 && i < ranks.size(); i++) {
         positions.add(in.position());
@@ -125,8 +138,10 @@ final class Summarizer {
   }
 
   void run(int task) {
-    ByteSink out = new ByteSink();
+    ByteSink out = new ByteSink(taskBytes.get());
     records[task] = out;
+    WeekSpans focus = new WeekSpans();
+    WeekSpans interleaved = new WeekSpans();
     int first = task * taskPatients;
     int end = Math.min(ordinals.length, first + taskPatients);
     try (BatchReader reader = new BatchReader(selections)) {
@@ -139,10 +154,11 @@ final class Summarizer {
             if (form.ask.kind() == Ask.Kind.ALONE) {
               decide(from, to, reader, out);
             } else {
-              summarize(from, to, reader, out);
+              summarize(from, to, reader, focus, interleaved, out);
             }
           });
     }
+    taskBytes.updateAndGet(usual -> usual + (out.size() + out.size() / 4 - usual) / 4);
   }
 
   private void decide(int from, int to, BatchReader reader, ByteSink out) {
@@ -161,10 +177,11 @@ final class Summarizer {
     }
   }
 
-  private void summarize(int from, int to, BatchReader reader, ByteSink out) {
+  private void summarize(
+      int from, int to, BatchReader reader, WeekSpans focus, WeekSpans interleaved, ByteSink out) {
     boolean isFocused = form.ask.hasFocus() || form.ask.kind() == Ask.Kind.SAMPLE;
-    WeekSpans focus = new WeekSpans();
-    WeekSpans interleaved = new WeekSpans();
+    focus.clear();
+    interleaved.clear();
     ByteSource in = new ByteSource();
     for (int at = from; at < to && weeksAt.length > 0; at++) {
       in.open(questions.array(), weeksAt[at], questions.array().length);

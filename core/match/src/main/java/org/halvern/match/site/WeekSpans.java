@@ -2,7 +2,6 @@ package org.halvern.match.site;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
-import java.util.Arrays;
 import org.halvern.match.eval.Rows;
 import org.halvern.match.wire.ByteSource;
 import org.halvern.match.wire.Weeks;
@@ -13,6 +12,11 @@ final class WeekSpans {
   private final LongArrayList starts = new LongArrayList();
   private final LongArrayList ends = new LongArrayList();
   private final IntArrayList runs = new IntArrayList();
+
+  void clear() {
+    starts.elementsCount = 0;
+    ends.elementsCount = 0;
+  }
 
   /** Returns whether the lane has any. */
   boolean read(int lane, ByteSource in) {
@@ -31,7 +35,7 @@ final class WeekSpans {
   }
 
   Rows rows() {
-    return new Rows(
-        Arrays.copyOf(starts.buffer, starts.size() + 1), starts.size(), ends.buffer, null, null);
+    starts.ensureCapacity(starts.size() + 1);
+    return new Rows(starts.buffer, starts.size(), ends.buffer, null, null);
   }
 }

@@ -35,7 +35,7 @@ final class BlurredCells {
   Rows possible(Rows merged) {
     Arrays.fill(unsure, (byte) 0);
     placed.elementsCount = 0;
-    if (placed.buffer.length > 2 * Scratch.LARGE) {
+    if (placed.buffer.length > Scratch.BATCH_LONGS / 2) {
       placed.release();
     }
     long[] entries = merged.starts;

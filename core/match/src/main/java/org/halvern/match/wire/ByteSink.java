@@ -12,6 +12,9 @@ public final class ByteSink {
   private static final long CONTINUATION_BITS = 0x8080808080808080L;
   private static final int MAX_VARINT_BYTES = 10;
 
+  /** So that a few numbers after a long slice do not double the array. */
+  private static final int SPARE_BYTES = 64;
+
   private byte[] bytes;
   private int size;
 
@@ -115,7 +118,8 @@ public final class ByteSink {
 
   private void reserve(int more) {
     if (size + more > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, more), 2 * bytes.length));
+      bytes =
+          Arrays.copyOf(bytes, Math.max(Math.addExact(size, more + SPARE_BYTES), 2 * bytes.length));
     }
   }
 }

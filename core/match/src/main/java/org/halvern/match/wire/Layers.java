@@ -24,7 +24,7 @@ public final class Layers {
   }
 
   public void clear() {
-    if (numbers > Scratch.LARGE) {
+    if (numbers > Scratch.BATCH_LONGS / 2) {
       layers.clear();
     }
     layers.forEach(list -> list.elementsCount = 0);

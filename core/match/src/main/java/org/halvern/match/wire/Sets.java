@@ -37,9 +37,14 @@ public final class Sets {
     out.writeBytesOf(word, (used + 7) >>> 3);
   }
 
+  /** Reads no further than that. */
+  public static int size(ByteSource in) {
+    return in.remaining() == 0 ? 0 : in.readInt();
+  }
+
   /** Replaces the list's contents with the members, in order. */
   public static void read(ByteSource in, int limit, IntArrayList members) {
-    int count = in.remaining() == 0 ? 0 : in.readInt();
+    int count = size(in);
     checkArgument(count <= limit, "a set is too large");
     members.elementsCount = 0;
     members.ensureCapacity(count);

@@ -123,7 +123,7 @@ public final class Sweeps {
   }
 
   /** The distinct starts of two sets of plain rows. */
-  static Rows union(Rows one, Rows other, Scratch scratch) {
+  public static Rows union(Rows one, Rows other, Scratch scratch) {
     if (one.size == 0 || other.size == 0) {
       return one.size == 0 ? other : one;
     }

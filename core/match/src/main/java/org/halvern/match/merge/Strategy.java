@@ -36,6 +36,9 @@ public record Strategy(boolean checks, int lead, Ask.Kind summary, int sampleFro
   private static final double BLURRED = 50;
   private static final double STRETCH = 55;
 
+  /** An exact instant, and its share of the weeks that ask for it. */
+  private static final double INTERLEAVED = 120;
+
   /**
    * A round's price grows with the network, so that a small one reveals as little as a large one.
    */
@@ -89,7 +92,10 @@ public record Strategy(boolean checks, int lead, Ask.Kind summary, int sampleFro
       double rereading = reading * Math.sqrt(trial.interleaved() / (1.0 + trial.sent()));
       summaries.put(
           Ask.Kind.STRETCHES,
-          STRETCH * trial.stretches() + EXACT * (trial.local() + trial.interleaved()) + rereading);
+          STRETCH * trial.stretches()
+              + EXACT * trial.local()
+              + INTERLEAVED * trial.interleaved()
+              + rereading);
     }
     if (plan.unit(unit).horizon() != Unit.NONE) {
       summaries.put(

@@ -194,8 +194,15 @@ final class Reductions implements Lowering.Reads {
   private Use use(int filtered, int local, int step, Range window, Thinning thinning) {
     int early = early(filtered, step, window);
     return earliestStands
-        ? new Use(early, early, early(local, step, window), window, thinning, windows(step, window))
-        : new Use(filtered, early, local, window, thinning, windows(step, window));
+        ? new Use(
+            early,
+            early,
+            early(local, step, window),
+            window,
+            thinning,
+            windows(step, window),
+            false)
+        : new Use(filtered, early, local, window, thinning, windows(step, window), false);
   }
 
   /**
@@ -211,7 +218,7 @@ final class Reductions implements Lowering.Reads {
         ? Unit.NONE
         : ops.select(
             home.leaf(chain.step(0).selector(), Timelines.Extent.ALL),
-            Use.of(
+            Use.ofFindings(
                 starts,
                 new Thinning(1, 0, true, false),
                 Collections.nCopies(anchors.size(), Range.ALWAYS)));

@@ -143,7 +143,7 @@ final class Shortcuts {
   private int sent(Chain.Step like, int rows, Thinning thinning) {
     return ops.select(
         home.leaf(like.selector(), Timelines.Extent.ALL),
-        Use.of(rows, thinning, Collections.nCopies(anchorSteps.size(), Range.ALWAYS)));
+        Use.ofFindings(rows, thinning, Collections.nCopies(anchorSteps.size(), Range.ALWAYS)));
   }
 
   /** Follows a match back from its end, each time by the latest step that fits. */

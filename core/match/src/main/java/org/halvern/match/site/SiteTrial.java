@@ -66,15 +66,13 @@ final class SiteTrial {
     Rows places = reader.evaluator.rows(unit.anchors().get(anchor).places());
     Rows focus = SpanSweeps.joined(places, Weeks.SECONDS, reader.scratch);
     long focused = 0;
-    for (Form.Channel channel : form(Ask.Kind.EXACT, anchor).channels) {
+    for (Form.Feed feed : form(Ask.Kind.EXACT, anchor).feeds) {
       Range window =
           new Range(
-              channel.window().min() - Weeks.SECONDS / 2,
-              channel.window().max() + Weeks.SECONDS / 2);
+              feed.window().min() - Weeks.SECONDS / 2, feed.window().max() + Weeks.SECONDS / 2);
       focused +=
           size(
-              Sweeps.near(reader.evaluator.rows(channel.rows()), focus, window, reader.scratch),
-              channel);
+              Sweeps.near(reader.evaluator.rows(feed.rows()), focus, window, reader.scratch), feed);
     }
     return new Trial.Lead(read(leading), sent(leading), focus.size, focused);
   }
@@ -105,12 +103,12 @@ final class SiteTrial {
   }
 
   private long sent(Form form) {
-    return form.channels.stream()
-        .mapToLong(channel -> size(reader.evaluator.rows(channel.rows()), channel))
+    return form.feeds.stream()
+        .mapToLong(feed -> size(reader.evaluator.rows(feed.rows()), feed))
         .sum();
   }
 
-  private int size(Rows rows, Form.Channel channel) {
-    return Sweeps.thinned(rows, channel.thinning(), reader.scratch).size;
+  private int size(Rows rows, Form.Feed feed) {
+    return Sweeps.thinned(rows, feed.thinning(), reader.scratch).size;
   }
 }

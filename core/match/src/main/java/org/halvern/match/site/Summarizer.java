@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.carrotsearch.hppc.IntArrayList;
 import com.google.common.math.IntMath;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
@@ -208,18 +209,19 @@ final class Summarizer {
               ? reached
               : reached == null ? focused : SpanSweeps.shared(reached, focused, scratch);
         };
-    List<Rows> channels = new ArrayList<>();
+    List<Rows> channels = new ArrayList<>(Collections.nCopies(form.channels.size(), Rows.NONE));
     long longs = 0;
-    for (Form.Channel channel : form.channels) {
-      Rows rows = channel.rows() == Unit.NONE ? Rows.NONE : reader.evaluator.rows(channel.rows());
-      if (!channel.window().equals(form.windowOf(channel.leafNumber()))) {
-        rows = near(rows, weeks, channel.window(), scratch);
+    for (Form.Feed feed : form.feeds) {
+      Rows rows = reader.evaluator.rows(feed.rows());
+      if (!feed.window().equals(form.windowOf(feed.leaf()))) {
+        rows = near(rows, weeks, feed.window(), scratch);
       }
-      rows =
-          Sweeps.thinned(near(rows, met, channel.margin(), scratch), channel.thinning(), scratch);
-      channels.add(rows);
-      scratch.charge(rows.size);
-      longs += (long) rows.size * (rows.isPlain() ? 1 : Rows.COLUMNS);
+      rows = Sweeps.thinned(near(rows, met, feed.margin(), scratch), feed.thinning(), scratch);
+      Rows before = channels.get(feed.channel());
+      rows = Sweeps.union(before, rows, scratch);
+      channels.set(feed.channel(), rows);
+      scratch.charge(rows.size - before.size);
+      longs += (long) (rows.size - before.size) * (rows.isPlain() ? 1 : Rows.COLUMNS);
       Scratch.checkFits(longs);
     }
     Rows active = form.stretches == null ? Rows.NONE : reader.evaluator.rows(form.stretches.rows());

@@ -6,7 +6,9 @@ import com.carrotsearch.hppc.IntIntHashMap;
 import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -27,36 +29,38 @@ import org.jspecify.annotations.Nullable;
 public final class Form {
 
   /**
-   * One list of a summary, which serves one or more uses.
+   * Some rows that a site sends, which serve one or more uses.
    *
-   * @param rows the operator that gives it at a site, or {@link Unit#NONE} if all has been sent
+   * @param rows the operator that gives them, or {@link Unit#NONE} if all has been sent
    * @param margin see {@link Use}
    * @param window the offsets from the focus that are sent
+   * @param channel the list of the summary that holds them, perhaps among others
    */
-  public record Channel(
-      int rows, int leafNumber, Leaf leaf, Range window, Range margin, Thinning thinning) {
-    private Channel and(Channel other) {
-      return new Channel(
+  public record Feed(
+      int rows, int leaf, Range window, Range margin, Thinning thinning, int channel) {
+    private Feed and(Feed other) {
+      return new Feed(
           rows,
-          leafNumber,
           leaf,
           window.hull(other.window),
           margin.hull(other.margin),
-          thinning.and(other.thinning));
+          thinning.and(other.thinning),
+          channel);
     }
   }
 
   /**
-   * The anchor's own instants must not be widened by another use: outside the focus, the rest is
-   * lacking.
+   * What the uses of one feed, or of one channel, have in common. The anchor's own instants must
+   * not be widened by another use: outside the focus, the rest is lacking.
    */
-  private record Source(int filtered, int sent, boolean isAnchor) {}
+  private record Source(int leaf, int filtered, int sent, boolean isAnchor) {}
 
   /** The instants that a record's stretches cover, each with {@code reach} seconds after it. */
   public record Stretches(int rows, long reach) {}
 
   public final Ask ask;
-  public final List<Channel> channels = new ArrayList<>();
+  public final List<Leaf> channels = new ArrayList<>();
+  public final List<Feed> feeds;
   public final @Nullable Stretches stretches;
 
   /** The size of a blurred time's cell as a power of 2, or 0 if times are exact. */
@@ -103,50 +107,74 @@ public final class Form {
     blur = Suppliers.memoize(() -> new Blur(program, roots, cellShift));
     boolean local = ask.kind() == Ask.Kind.STRETCHES || ask.kind() == Ask.Kind.INTERLEAVED;
     Map<Source, Integer> numbers = new HashMap<>();
+    Map<Source, Feed> bySource = new LinkedHashMap<>();
     for (Op.Select select : program.selectsUnder(roots)) {
       Use use = program.uses().get(select.use());
-      Channel wanted =
-          new Channel(
-              switch (ask.kind()) {
-                case EARLY -> use.early();
-                case STRETCHES -> use.local();
-                case INTERLEAVED -> use.local() == use.filtered() ? Unit.NONE : use.filtered();
-                default -> use.filtered();
-              },
-              select.leaf(),
-              program.leafOf(select),
-              ask.kind() == Ask.Kind.SAMPLE
-                  ? use.margin()
-                  : window == Unit.NONE ? Range.ALWAYS : use.windows().get(window),
-              use.margin(),
-              use.thinning());
-      int number =
+      Leaf leaf = program.leafOf(select);
+      int rows =
+          switch (ask.kind()) {
+            case EARLY -> use.early();
+            case STRETCHES -> use.local();
+            case INTERLEAVED -> use.local() == use.filtered() ? Unit.NONE : use.filtered();
+            default -> use.filtered();
+          };
+      Range offsets =
+          ask.kind() == Ask.Kind.SAMPLE
+              ? use.margin()
+              : window == Unit.NONE ? Range.ALWAYS : use.windows().get(window);
+      boolean isAnchor = offsets.equals(Range.AT);
+      Source source =
+          new Source(select.leaf(), use.filtered(), local ? use.local() : rows, isAnchor);
+      // A piece's negated instants are sent only near its own matches, so it can take no others.
+      // A lead leaves out the guards, and relies on what sites refuted.
+      boolean standsAlone =
+          local || ask.kind() == Ask.Kind.LEAD || use.isFinding() || !leaf.isPlain();
+      int channel =
           numbers.computeIfAbsent(
-              new Source(
-                  use.filtered(),
-                  local ? use.local() : wanted.rows(),
-                  wanted.window().equals(Range.AT)),
+              standsAlone ? source : new Source(select.leaf(), Unit.NONE, Unit.NONE, isAnchor),
               _ -> channels.size());
-      if (number == channels.size()) {
-        channels.add(wanted);
+      if (channel == channels.size()) {
+        channels.add(leaf);
       }
-      channels.set(number, channels.get(number).and(wanted));
-      channelsByUse.put(select.use(), number);
-      windowsByLeaf.merge(select.leaf(), wanted.window(), Range::hull);
-      if (!wanted.leaf().isPlain()) {
+      bySource.merge(
+          standsAlone ? source : new Source(select.leaf(), Unit.NONE, rows, isAnchor),
+          new Feed(rows, select.leaf(), offsets, use.margin(), use.thinning(), channel),
+          Feed::and);
+      channelsByUse.put(select.use(), channel);
+      windowsByLeaf.merge(select.leaf(), offsets, Range::hull);
+      if (!leaf.isPlain()) {
         // A site chooses such rows by their plain instants, so it needs those as widely.
         program.selectsUnder(List.of(use.filtered())).stream()
-            .filter(plain -> program.leafOf(plain).selector() == wanted.leaf().selector())
-            .forEach(plain -> windowsByLeaf.merge(plain.leaf(), wanted.window(), Range::hull));
+            .filter(plain -> program.leafOf(plain).selector() == leaf.selector())
+            .forEach(plain -> windowsByLeaf.merge(plain.leaf(), offsets, Range::hull));
       }
     }
+    feeds = needed(program, bySource.values());
     List<Integer> read = new ArrayList<>(ask.kind() == Ask.Kind.ALONE ? unit.roots() : List.of());
-    channels.stream().map(Channel::rows).filter(rows -> rows != Unit.NONE).forEach(read::add);
+    feeds.forEach(feed -> read.add(feed.rows()));
     if (stretches != null) {
       read.add(stretches.rows());
     }
     reads = program.selectsUnder(read);
     reads.forEach(select -> selectors.set(program.leafOf(select).selector()));
+  }
+
+  /** Beside a feed of all of a leaf's rows, its channel needs no other. */
+  private List<Feed> needed(Program program, Collection<Feed> all) {
+    Map<Integer, Feed> whole = new HashMap<>();
+    for (Feed feed : all) {
+      if (feed.rows() != Unit.NONE
+          && program.op(feed.rows()) instanceof Op.Select
+          && feed.thinning().count() == 0
+          && feed.window().equals(windowOf(feed.leaf()))) {
+        whole.put(feed.channel(), feed);
+      }
+    }
+    return all.stream()
+        .filter(
+            feed ->
+                feed.rows() != Unit.NONE && whole.getOrDefault(feed.channel(), feed).equals(feed))
+        .toList();
   }
 
   private static List<Integer> leading(Unit.Anchor anchor) {

@@ -40,7 +40,7 @@ public final class SummaryReader {
     channelBits = form.channelBits();
     wide =
         IntStream.range(0, form.channels.size())
-            .filter(c -> !form.channels.get(c).leaf().isPlain())
+            .filter(c -> !form.channels.get(c).isPlain())
             .toArray();
     wideRows = new RowsBuilder[wide.length];
     entries = new Layers(scratch);
@@ -57,7 +57,7 @@ public final class SummaryReader {
   /** Lanes come in order. The record's stretches, if it has any, have been read. */
   public void add(int lane, int site, ByteSource record) {
     for (int i = 0; i < wide.length; i++) {
-      readRows(lane, site, form.channels.get(wide[i]).leaf(), record, wideRows[i]);
+      readRows(lane, site, form.channels.get(wide[i]), record, wideRows[i]);
     }
     if (record.remaining() > 0 && cells == null) {
       readExact(lane, record);

@@ -63,13 +63,11 @@ public final class SummaryWriter {
     channelBits = form.channelBits();
     checkArgument(channelBits <= Entries.CHANNEL_BITS, "a summary has too many channels");
     wide =
-        IntStream.range(0, channels.size())
-            .filter(c -> !form.channels.get(c).leaf().isPlain())
-            .toArray();
+        IntStream.range(0, channels.size()).filter(c -> !form.channels.get(c).isPlain()).toArray();
     nextRows = new int[wide.length];
     List<Rows> plain = new ArrayList<>();
     for (int channel = 0; channel < channels.size(); channel++) {
-      if (channels.get(channel).size > 0 && form.channels.get(channel).leaf().isPlain()) {
+      if (channels.get(channel).size > 0 && form.channels.get(channel).isPlain()) {
         plain.add(entriesOf(channels.get(channel), channel, scratch));
       }
     }
@@ -109,8 +107,7 @@ public final class SummaryWriter {
     }
     for (int i = 0; i < wide.length; i++) {
       nextRows[i] =
-          writeRows(
-              channels.get(wide[i]), nextRows[i], lane, form.channels.get(wide[i]).leaf(), out);
+          writeRows(channels.get(wide[i]), nextRows[i], lane, form.channels.get(wide[i]), out);
     }
     if (!visitNumbers.isEmpty()) {
       visitNumbers.clear();

@@ -83,7 +83,11 @@ record Coordinator(
     Act act = Act.query(token, request.text(), request.options());
     Snapshots.Found found = snapshots.take(request.snapshot(), act, deadline.left()).join();
     Snapshot snapshot = found.snapshot();
-    Directory directory = directories.covering(snapshot, deadline.left()).join();
+    CompletableFuture<Directory> directory = directories.covering(snapshot, deadline.left());
+    // A gateway that is far behind refuses at once, so that the client tries another.
+    if (directory.isCompletedExceptionally()) {
+      directory.join();
+    }
     long ready = System.nanoTime();
 
     ParsedQuery query =

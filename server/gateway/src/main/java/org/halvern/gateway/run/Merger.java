@@ -111,16 +111,16 @@ public final class Merger {
     }
 
     void run(Part part) {
-      Merge merge =
-          new Merge(
-              setting.plan(),
-              setting.snapshot(),
-              setting.directory(),
-              this,
-              this,
-              CHOOSER,
-              System::nanoTime);
       try (memory) {
+        Merge merge =
+            new Merge(
+                setting.plan(),
+                setting.snapshot(),
+                setting.directory().join(),
+                this,
+                this,
+                CHOOSER,
+                System::nanoTime);
         findings.complete(merge.run(part));
         event.commit();
       } catch (Throwable failure) {

@@ -130,7 +130,7 @@ public record PartService(Merger merger, Directories directories, int pieceBytes
         asked.getListsMembers(),
         asked.getSalt(),
         snapshot,
-        directories.covering(snapshot, MOST_WAIT_FOR_DIRECTORY).join(),
+        directories.covering(snapshot, MOST_WAIT_FOR_DIRECTORY),
         Deadline.after(call.timeLeft()));
   }
 

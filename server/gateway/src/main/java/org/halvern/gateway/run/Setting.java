@@ -2,6 +2,7 @@ package org.halvern.gateway.run;
 
 import com.google.common.collect.Maps;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.halvern.gateway.flow.Assignment;
 import org.halvern.match.merge.Part;
 import org.halvern.match.wire.PreparedPlan;
@@ -14,6 +15,7 @@ import org.halvern.node.Deadline;
  * What all parts of a query share.
  *
  * @param salt random, and new for each query
+ * @param directory only a merge waits for it, so all gateways fetch its newest names side by side
  * @param end when any work that has not been cancelled stops by itself
  */
 public record Setting(
@@ -21,7 +23,7 @@ public record Setting(
     boolean listsMembers,
     long salt,
     Snapshot snapshot,
-    Directory directory,
+    CompletableFuture<Directory> directory,
     Deadline end) {
   /** How many each site has. */
   public Map<String, Integer> patients() {

@@ -36,7 +36,7 @@ final class DemoCommand extends HalvernCommand {
 
   @Override
   public Integer call() throws IOException {
-    System.setProperty(NodeProcesses.TETHERED, "true");
+    System.setProperty(NodeProcesses.END_WITH_PARENT, "true");
     // These nodes live for seconds, too short for the optimizing compiler to earn its cost.
     System.setProperty(NodeProcesses.EXTRA_OPTIONS, "-XX:TieredStopAtLevel=1");
     var directory = new ClusterDirectory(Files.createTempDirectory("halvern-demo"));

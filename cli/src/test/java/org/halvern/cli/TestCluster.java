@@ -43,7 +43,7 @@ public final class TestCluster implements BeforeAllCallback, AfterAllCallback {
 
   /** An empty folder for a test's clusters, whose nodes will not outlive the test run. */
   public static Path freshFolder(Class<?> test) throws IOException {
-    System.setProperty(NodeProcesses.TETHERED, "true");
+    System.setProperty(NodeProcesses.END_WITH_PARENT, "true");
     System.setProperty(NodeProcesses.EXTRA_OPTIONS, "-XX:TieredStopAtLevel=1");
     Path folder = Path.of("target", "clusters", test.getSimpleName()).toAbsolutePath();
     delete(folder);

@@ -31,7 +31,7 @@ import org.halvern.node.config.NodeConfig;
 /** Starts and stops the processes of a cluster's nodes on this machine. */
 public final class NodeProcesses {
   /** A system property. If true, nodes end with the process that started them. */
-  public static final String TETHERED = "halvern.tethered";
+  public static final String END_WITH_PARENT = "halvern.tethered";
 
   /** A system property with more JVM options for nodes, like {@code HALVERN_NODE_OPTS}. */
   public static final String EXTRA_OPTIONS = "halvern.nodeOptions";
@@ -146,7 +146,7 @@ public final class NodeProcesses {
         .forEach(command::add);
     command.addAll(List.of("-cp", absoluteClassPath(), NodeMain.class.getName()));
     command.addAll(List.of(directory.root().toString(), node.name()));
-    if (Boolean.getBoolean(TETHERED)) {
+    if (Boolean.getBoolean(END_WITH_PARENT)) {
       command.add(String.valueOf(ProcessHandle.current().pid()));
     }
     return command;

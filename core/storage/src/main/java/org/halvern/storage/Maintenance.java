@@ -105,7 +105,7 @@ final class Maintenance implements Compactor.Disk, AutoCloseable {
     }
   }
 
-  /** Whether background compaction has work left, now or after a lull. */
+  /** Whether background compaction has work left, now or once loads have stopped. */
   boolean hasWork() {
     return policy.next(head.state().segments(), Duration.ofDays(1)).isPresent();
   }
@@ -144,7 +144,8 @@ final class Maintenance implements Compactor.Disk, AutoCloseable {
   }
 
   /**
-   * Does the rewrite that the policy asks for after such a lull, and says whether there was one.
+   * Does the rewrite that the policy asks for after so long without a load, and says whether there
+   * was one.
    */
   boolean compactOnce(Duration idleTime) {
     return rewriteAll(segments -> policy.next(segments, idleTime).stream().toList());

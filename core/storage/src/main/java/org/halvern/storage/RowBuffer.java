@@ -54,7 +54,8 @@ final class RowBuffer implements AutoCloseable {
   }
 
   /**
-   * Whether unusually long ids, or varied codes or details, have filled the buffer before its time.
+   * Whether unusually long ids, or varied codes or details, have filled the buffer before it has
+   * its number of rows.
    */
   boolean isOutOfRoom() {
     return size == MAX_ROWS
@@ -102,7 +103,10 @@ final class RowBuffer implements AutoCloseable {
         Dating.endDistance(content.time(), details.end()));
   }
 
-  /** Moves retractions to an event's time, lest their own spoil the step that times share. */
+  /**
+   * Moves retractions to an event's time, so that their own times do not shrink the step that all
+   * times share.
+   */
   void retimeRetractions() {
     for (int row = 0; timedRows < size && row < size; row++) {
       if (series.all().get(seriesOf(row)).holdsRetractions) {

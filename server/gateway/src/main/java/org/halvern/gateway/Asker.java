@@ -13,6 +13,7 @@ import org.halvern.gateway.codes.KnownTotals;
 import org.halvern.gateway.codes.NetworkCodes;
 import org.halvern.gateway.privacy.Disclosure;
 import org.halvern.gateway.run.Question;
+import org.halvern.language.ParsedQuery;
 import org.halvern.ledger.BlurKeys;
 import org.halvern.match.plan.Plan;
 import org.halvern.match.plan.Planner;
@@ -39,37 +40,42 @@ final class Asker {
           Thread.ofPlatform().name("plan-", 1).daemon().factory());
 
   private final Principal principal;
+  private final Planner.Output output;
   private final KnownTotals totals;
   private final BlurKeys keys;
   private @Nullable Blurring blurring;
 
   private record Blurring(Disclosure disclosure, CommonCodes common) {}
 
-  Asker(Principal principal, KnownTotals totals, BlurKeys keys) {
+  Asker(Principal principal, Planner.Output output, KnownTotals totals, BlurKeys keys) {
+    this.output = output;
     this.principal = principal;
     this.totals = totals;
     this.keys = keys;
   }
 
-  Questions questions(QueryBody request, Planner.Output output) {
-    return (query, snapshot, deadline) -> {
-      UnaryOperator<Plan> adapt = adapter(snapshot, deadline);
-      Future<Question> planned =
-          PLANNERS.submit(
-              () ->
-                  Question.of(
-                      query,
-                      request.members(),
-                      request.attrition(),
-                      output,
-                      totals.latest()::eventsPerPatient,
-                      adapt));
-      try {
-        return deadline.await(planned, "this gateway could not plan the query in time; try again");
-      } finally {
-        planned.cancel(false);
-      }
-    };
+  /**
+   * It may block, and may refuse.
+   *
+   * @param query as the snapshot reads it, and expanded
+   */
+  Question plan(ParsedQuery query, QueryBody request, Snapshot snapshot, Deadline deadline) {
+    UnaryOperator<Plan> adapt = adapter(snapshot, deadline);
+    Future<Question> planned =
+        PLANNERS.submit(
+            () ->
+                Question.of(
+                    query,
+                    request.members(),
+                    request.attrition(),
+                    output,
+                    totals.latest()::eventsPerPatient,
+                    adapt));
+    try {
+      return deadline.await(planned, "this gateway could not plan the query in time; try again");
+    } finally {
+      planned.cancel(false);
+    }
   }
 
   private UnaryOperator<Plan> adapter(Snapshot snapshot, Deadline deadline) {

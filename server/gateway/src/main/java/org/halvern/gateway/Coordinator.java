@@ -63,14 +63,13 @@ record Coordinator(
   /**
    * Blocks until there is an answer.
    *
-   * @param token whose share of the gateway the query uses, and who the audit trail names
+   * @param asker whose share of the gateway the query uses, and who the audit trail names
    * @param startNanos when the request arrived
    * @param abandoned whether the client has left; asked now and then, on this thread
    */
   QueryResult answer(
       QueryBody request,
-      Questions questions,
-      String token,
+      Asker asker,
       MemoryBudget.Account memory,
       long startNanos,
       BooleanSupplier abandoned)
@@ -80,7 +79,7 @@ record Coordinator(
         new Deadline(startNanos + timeoutNanos - Math.min(DELIVERY_NANOS, timeoutNanos / 10));
     ParsedQuery written = request.atlas().isPresent() ? null : parse(request.text());
     long parsed = System.nanoTime();
-    Act act = Act.query(token, request.text(), request.options());
+    Act act = Act.query(asker.name(), request.text(), request.options());
     Snapshots.Found found = snapshots.take(request.snapshot(), act, deadline.left()).join();
     Snapshot snapshot = found.snapshot();
     CompletableFuture<Directory> directory = directories.covering(snapshot, deadline.left());
@@ -102,7 +101,7 @@ record Coordinator(
       // A read that finds the copy of the vocabulary damaged has it fetched again.
       query = expand(query, snapshot, memory, deadline);
     }
-    Question question = questions.of(query, snapshot, deadline);
+    Question question = asker.plan(query, request, snapshot, deadline);
     Setting setting =
         new Setting(
             question.plan(),
@@ -114,7 +113,7 @@ record Coordinator(
     long queued = System.nanoTime();
     Demand demand =
         new Demand(
-            token,
+            asker.name(),
             question.costNanos(snapshot),
             queued,
             deadline.endNanos(),
@@ -122,15 +121,16 @@ record Coordinator(
             found.goneSites());
     FlowControl.Outcome<Findings> outcome =
         await(flow.answer(demand, parts.of(setting)), abandoned);
-    return new QueryResult(
-        question,
-        snapshot,
-        ImmutableSortedSet.copyOf(outcome.missingSites()),
-        Findings.sum(outcome.parts()),
-        new QueryResult.Timing(
-            NANOSECONDS.toMillis(outcome.startNanos() - queued),
-            NANOSECONDS.toMillis(ready - parsed),
-            NANOSECONDS.toMillis(System.nanoTime() - startNanos)));
+    return asker.checked(
+        new QueryResult(
+            question,
+            snapshot,
+            ImmutableSortedSet.copyOf(outcome.missingSites()),
+            Findings.sum(outcome.parts()),
+            new QueryResult.Timing(
+                NANOSECONDS.toMillis(outcome.startNanos() - queued),
+                NANOSECONDS.toMillis(ready - parsed),
+                NANOSECONDS.toMillis(System.nanoTime() - startNanos))));
   }
 
   /** Nothing tells a handler that its client has hung up, so it looks. */

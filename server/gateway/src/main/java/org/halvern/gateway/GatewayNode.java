@@ -105,7 +105,7 @@ public final class GatewayNode implements AutoCloseable {
             scheduler,
             flow,
             new PartSender(node, merger, memory));
-    Waiting waiting = new Waiting(sites -> !health.downAmong(sites).isEmpty());
+    Waiting waiting = new Waiting(coordinator, memory, sites -> !health.downAmong(sites).isEmpty());
     new QueryRoute(coordinator, totals, blurKeys, waiting, memory, metrics).addTo(node.http());
     node.http()
         .get(

@@ -85,30 +85,11 @@ record QueryRoute(
               : exporting
                   ? Planner.Output.DATED_INDEX
                   : request.index() ? Planner.Output.INDEX : Planner.Output.NONE;
-      Asker asker = new Asker(principal, totals, keys);
-      Questions questions = asker.questions(request, output);
+      Asker asker = new Asker(principal, output, totals, keys);
       BooleanSupplier abandoned = () -> ClientWatch.hasLeft(http);
-      QueryResult first =
-          coordinator.answer(request, questions, principal.name(), account, start, abandoned);
-      QueryResult answer =
-          waiting.finish(
-              asker.checked(first),
-              new Deadline(start + request.siteWait().toNanos()),
-              abandoned,
-              snapshot -> {
-                try (MemoryBudget.Account again = memory.openFor(principal.name())) {
-                  QueryResult later =
-                      coordinator.answer(
-                          request.at(snapshot),
-                          questions,
-                          principal.name(),
-                          again,
-                          System.nanoTime(),
-                          abandoned);
-                  return asker.checked(later);
-                }
-              });
-      // A slow reader keeps the cohort in memory, though it no longer has a place in a lane.
+      QueryResult first = coordinator.answer(request, asker, account, start, abandoned);
+      QueryResult answer = waiting.finish(first, request, asker, start, abandoned);
+      // A slow reader keeps the cohort in memory, after its query has left the flow control.
       account.charge(answer.findings().members().stream().mapToLong(Slice::size).sum());
       if (export != null && answer.isComplete()) {
         export.send(http, answer, asker);

@@ -40,7 +40,7 @@ public final class FlatColumn {
     long[] block = new long[PackedColumn.BLOCK];
     long largest = smallest;
     for (int i = 0; i < blocks; i++) {
-      // A block's spread is only a bound, and a byte more for every number is dear.
+      // A block's spread is only a bound, and a byte more for every number is costly.
       if (Bitsets.widthOf(packed.base(i) + packed.spread(i) - smallest)
           > widthOf(largest - smallest) * Byte.SIZE) {
         packed.unpack(i, block);

@@ -111,8 +111,10 @@ public final class BareRatis implements AutoCloseable {
     return ratis;
   }
 
-  static void broken() throws IOException {
-    throw new IOException("the link is broken");
+  static Link broken() {
+    return () -> {
+      throw new IOException("the link is broken");
+    };
   }
 
   /** The header of a request from "b". */

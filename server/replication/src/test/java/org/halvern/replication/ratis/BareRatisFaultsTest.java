@@ -39,7 +39,7 @@ class BareRatisFaultsTest {
   @Test
   void aBusyLeaderThatHearsNobodyGoesOnLeading() throws IOException {
     try (BareRatis ratis = BareRatis.leader(root)) {
-      ratis.link = BareRatis::broken;
+      ratis.link = BareRatis.broken();
 
       Deadline overdue = Deadline.after(Duration.ofMillis(3 * BareRatis.ELECTION_TIMEOUT_MILLIS));
       while (!overdue.passed()) {
@@ -90,7 +90,7 @@ class BareRatisFaultsTest {
   /** {@link CacheEviction} */
   @Test
   void closingTheLogWaitsForAThreadThatWaitsForIt() throws Exception {
-    try (BareRatis ratis = new BareRatis(root, BareRatis::broken)) {
+    try (BareRatis ratis = new BareRatis(root, BareRatis.broken())) {
       for (int index = 0; index < 5; index++) {
         append(ratis, note(index, BareRatis.SEGMENT_BYTES * 2 / 3));
       }
@@ -163,7 +163,7 @@ class BareRatisFaultsTest {
   /** {@code RaftInbox.appendWithFiles} */
   @Test
   void aRepeatedBatchUndoesALaterChangeOfMembers() throws IOException {
-    try (BareRatis ratis = new BareRatis(root, BareRatis::broken)) {
+    try (BareRatis ratis = new BareRatis(root, BareRatis.broken())) {
       var members = RaftConfigurationProto.newBuilder();
       List.of("a", "b", "d").forEach(id -> members.addPeers(RaftPeers.of(id).getRaftPeerProto()));
       append(ratis, note(0, 1));

@@ -42,7 +42,7 @@ public final class VariantNumbers {
   /** The number of these details' variant, or {@link #ABSENT}. */
   public int numberOf(Details details) {
     int hash = System.identityHashCode(details.tags()) + details.rowCodes().hashCode();
-    int first = hash * 0x9E3779B9 >>> 8;
+    int first = (hash * 0x9E3779B9) >>> 8;
     int free = first & (recent.length - 1);
     for (int probe = 0; probe < PROBES; probe++) {
       int slot = (first + probe) & (recent.length - 1);

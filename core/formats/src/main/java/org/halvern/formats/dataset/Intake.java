@@ -223,7 +223,7 @@ public final class Intake {
     var history = new History(maker, siteChooser, terms.adds());
     var accounts = new Accounts(tallies.size());
 
-    piles.drain(
+    PatientPiles.PatientSink sink =
         patient -> {
           List<Outcome> outcomes = history.settle(patient);
           outlet.write(outcomes);
@@ -234,7 +234,8 @@ public final class Intake {
                 .count(outcome.entry(), outcome.events().size());
             accounts.rowsDealtByHash += outcome.byHash() && !outcome.events().isEmpty() ? 1 : 0;
           }
-        });
+        };
+    piles.drain(pile -> piles.forEachPatient(pile, sink));
     return accounts;
   }
 

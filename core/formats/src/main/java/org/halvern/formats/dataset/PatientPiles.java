@@ -28,8 +28,13 @@ final class PatientPiles implements Closeable {
     void accept(List<Entry> rows) throws IOException;
   }
 
+  /** Takes all rows of some patients, as bytes. */
+  interface PileSink {
+    void accept(byte[] pile) throws IOException;
+  }
+
   /** The most of a pile that a thread holds as bytes, unless it is one patient's. */
-  private static final int PILE_BYTES = 1 << 22;
+  static final int PILE_BYTES = 1 << 22;
 
   private static final int MAX_PILES = 512;
   private static final int BLOCK_BYTES = 1 << 14;
@@ -72,8 +77,8 @@ final class PatientPiles implements Closeable {
     writer.add(patient, fileNumber, line, bytes);
   }
 
-  /** Passes on patients until none is left. Several threads may do so at once. */
-  void drain(PatientSink sink) throws IOException {
+  /** Passes on piles until none is left. Several threads may do so at once. */
+  void drain(PileSink sink) throws IOException {
     for (int number = drained.getAndIncrement();
         number < writers.length;
         number = drained.getAndIncrement()) {
@@ -102,7 +107,7 @@ final class PatientPiles implements Closeable {
   /**
    * Decodes one patient at a time, so that their rows are garbage before the collector meets them.
    */
-  private void passOn(byte[] pile, PatientSink sink) throws IOException {
+  void forEachPatient(byte[] pile, PatientSink sink) throws IOException {
     Map<String, IntArrayList> starts = new LinkedHashMap<>();
     for (var in = CodedInputStream.newInstance(pile); !in.isAtEnd(); ) {
       int start = in.getTotalBytesRead();
@@ -154,7 +159,7 @@ final class PatientPiles implements Closeable {
       }
     }
 
-    void drain(PatientSink sink) throws IOException {
+    void drain(PileSink sink) throws IOException {
       byte[] tail = takeLast();
       int count = offsetsAndSizes.size() / 2;
       if (bytes <= PILE_BYTES || !severalPatients) {
@@ -162,7 +167,7 @@ final class PatientPiles implements Closeable {
         for (int block = 0; block < count; block++) {
           all.put(read(block));
         }
-        passOn(all.put(tail).array(), sink);
+        sink.accept(all.put(tail).array());
         return;
       }
       int parts = (int) Math.min(MAX_PILES, 2 * bytes / PILE_BYTES + 1);

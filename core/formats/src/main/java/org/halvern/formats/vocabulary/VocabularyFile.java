@@ -68,6 +68,7 @@ public final class VocabularyFile implements Vocabulary {
   public record Concept(String code, String name, int descendants) {}
 
   private final Synonyms synonyms = new Synonyms(this);
+  private final RecentPlaces recent = new RecentPlaces();
   private final CheckedBytes bytes;
   private final int version;
   private final int size;
@@ -275,11 +276,13 @@ public final class VocabularyFile implements Vocabulary {
   }
 
   CodeRecord recordAt(int place) {
-    return unchecked(() -> read(record(place)));
+    CodeRecord record = unchecked(() -> read(record(place)));
+    recent.note(record.code, place);
+    return record;
   }
 
   private List<String> codes(int[] places) {
-    return Lists.transform(Ints.asList(places), this::code);
+    return Lists.transform(Ints.asList(places), place -> recent.note(code(place), place));
   }
 
   private BitSet below(String code, int limit) {
@@ -294,6 +297,11 @@ public final class VocabularyFile implements Vocabulary {
   }
 
   private int placeOf(String code) {
+    int known = recent.placeOf(code);
+    return known == RecentPlaces.UNKNOWN ? search(code) : known;
+  }
+
+  private int search(String code) {
     int low = 0;
     int high = size - 1;
     while (low <= high) {

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class PatientPilesTest {
   @Test
-  void aPatientsRowsComeTogetherAndInOrderThoughALongHistoryOverfillsAPile() throws IOException {
+  void aPatientsRowsComeTogetherInOrderAndOnlyOneLongHistoryOverfillsAPile() throws IOException {
     String padding = "x".repeat(500);
     Map<String, Integer> rows = new HashMap<>();
     try (var piles = new PatientPiles()) {
@@ -18,9 +18,16 @@ class PatientPilesTest {
         piles.add(entry.patient, 0, row, piles.encode(entry));
       }
       piles.drain(
-          patient -> {
-            assertThat(patient.stream().map(entry -> entry.line)).isSorted();
-            assertThat(rows.put(patient.getFirst().patient, patient.size())).isNull();
+          pile -> {
+            int before = rows.size();
+            piles.forEachPatient(
+                pile,
+                patient -> {
+                  assertThat(patient.stream().map(entry -> entry.line)).isSorted();
+                  assertThat(rows.put(patient.getFirst().patient, patient.size())).isNull();
+                });
+            assertThat(pile.length <= PatientPiles.PILE_BYTES || rows.size() == before + 1)
+                .isTrue();
           });
     }
     assertThat(rows.remove("long")).isEqualTo(10_000);

@@ -114,7 +114,7 @@ public final class RecordCodec {
     }
 
     private void record(Object value, Class<?> type) throws ReflectiveOperationException {
-      if (type.isSealed()) {
+      if (type.isInterface()) {
         Integer earlier = written.get(value);
         out.writeUnsigned(
             earlier == null
@@ -133,7 +133,7 @@ public final class RecordCodec {
           write(part, field.type());
         }
       }
-      if (type.isSealed()) {
+      if (type.isInterface()) {
         written.put(value, written.size());
       }
     }

@@ -40,7 +40,9 @@ public final class ReadCache {
             BYTES_PER_ENTRY
                 + BYTES_PER_RANGE * filter.ranges.size()
                 + (filter.list == null ? 0 : filter.list.bytes());
-    selectors = bounded(bytes / 4).weigher(weigher).build();
+    // A filter that is not kept is made again for every slice of its query, and by many threads at
+    // once, which takes more memory than keeping it. So these may fill the heap while it has room.
+    selectors = bounded(bytes * 4).softValues().weigher(weigher).build();
     instances = bounded(bytes / 4).weakKeys().weigher(weigher).build();
     probes = bounded(bytes / 64).<Key, Boolean>weigher((_, _) -> BYTES_PER_ENTRY).build();
     selections =

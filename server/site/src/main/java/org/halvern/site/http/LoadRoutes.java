@@ -89,7 +89,8 @@ final class LoadRoutes {
     Upload upload =
         body -> {
           Source source = loader.source(name, generation);
-          var load = new LoadRequest(site, name, source, LoadOrder.read(body));
+          var load =
+              new LoadRequest(site, name, source, LoadOrder.read(body), /* seemsRepeated= */ false);
           return loader.load(load, new EventStreamReader(body)::next, checkOnly);
         };
     Json.send(request, 200, upload(request, LoadOrder.MEDIA_TYPE, upload));

@@ -15,8 +15,10 @@ import org.halvern.site.proto.SourceChange;
  * An order for a source, as that source stood.
  *
  * @param name empty for events that only add, and keep whatever source they name
+ * @param seemsRepeated whether such events begin with one that is stored
  */
-public record LoadRequest(String site, String name, Source source, LoadOrder order) {
+public record LoadRequest(
+    String site, String name, Source source, LoadOrder order, boolean seemsRepeated) {
   private static final String LOCAL_PREFIX = "local:";
 
   public LoadRequest {
@@ -32,8 +34,8 @@ public record LoadRequest(String site, String name, Source source, LoadOrder ord
     }
   }
 
-  public static LoadRequest plain(String site) {
-    return new LoadRequest(site, "", Source.getDefaultInstance(), LoadOrder.PLAIN);
+  public static LoadRequest plain(String site, boolean seemsRepeated) {
+    return new LoadRequest(site, "", Source.getDefaultInstance(), LoadOrder.PLAIN, seemsRepeated);
   }
 
   /** The source's remembered choice, as an order spells it. */
@@ -65,10 +67,11 @@ public record LoadRequest(String site, String name, Source source, LoadOrder ord
     return isDataSet() && !replaces() && source.getGeneration() > source.getEmptiedAt();
   }
 
-  /** Whether it only adds events, or is the first load of a data set's source. */
+  /** Whether it adds new events, or is the first load of a data set's source. */
   boolean isFreshAmong(Set<String> storedSources) {
     return name.isEmpty()
-        || (isDataSet() && source.getGeneration() == 0 && !storedSources.contains(name));
+        ? !seemsRepeated
+        : isDataSet() && source.getGeneration() == 0 && !storedSources.contains(name);
   }
 
   boolean replaces() {

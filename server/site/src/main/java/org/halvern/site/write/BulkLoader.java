@@ -139,7 +139,19 @@ public final class BulkLoader {
       head.add(event);
     }
     return load(
-        LoadRequest.plain(site), () -> head.isEmpty() ? events.next() : head.remove(), false);
+        LoadRequest.plain(site, isStored(head.getFirst())),
+        () -> head.isEmpty() ? events.next() : head.remove(),
+        false);
+  }
+
+  private boolean isStored(Event event) {
+    try (NewestRows rows = state.contents().store().newestRows();
+        NewestRows.Finder finder = rows.new Finder()) {
+      return finder
+          .find(event.id())
+          .filter(row -> row.event().revision() == event.revision())
+          .isPresent();
+    }
   }
 
   /** Likewise, for any order. With {@code checkOnly} it refuses the same, and saves nothing. */

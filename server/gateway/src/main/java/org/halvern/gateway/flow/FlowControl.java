@@ -32,6 +32,9 @@ public final class FlowControl {
   final Hedger parts;
   final Admission admission;
 
+  /** The parts of queries that have an answer in hand, and run only for a fuller one. */
+  int partsTryingForMore;
+
   /**
    * @param self this gateway's name, which the nodes must include
    */
@@ -47,8 +50,8 @@ public final class FlowControl {
     loop = new Loop(clock);
     load = new Load(loop);
     health = new Health(loop, random, pinger, self);
-    admission = new Admission(loop, settings, load);
-    ReplyWindow window = new ReplyWindow(loop, load, settings.windowBytes());
+    admission = new Admission(loop, settings);
+    ReplyWindow window = new ReplyWindow(loop, settings.windowBytes());
     calls = new Hedger(loop, health, window, true, counter(metrics, "halvern.gateway.site.calls"));
     parts = new Hedger(loop, health, window, false, counter(metrics, "halvern.gateway.parts"));
     reportTo(metrics);

@@ -40,11 +40,6 @@ public record FlowSettings(
   /** Longer than the RPC client's pause between dials, so that a fresh dial has been refused. */
   static final long REDIAL = 60 * MS;
 
-  /**
-   * How long a down site gets to show that it is back. One that has long been silent gets a tick.
-   */
-  static final long GRACE = 700 * MS;
-
   /** A round trip or a lag moves by one part in so many at each sample or tick. */
   static final int SMOOTHING = 4;
 
@@ -62,7 +57,10 @@ public record FlowSettings(
   /** Unused hedges are saved up from so many batches. */
   static final int HEDGE_BATCHES = 40;
 
-  /** A call that has shown no sign of work for this long is repeated, whatever the share. */
+  /**
+   * A call that has shown no sign of work for this long is repeated, whatever the share. A down
+   * site gets as long to show that it is back.
+   */
   static final long STUCK = 750 * MS;
 
   /** A site that shows none for this share of a query's time limit has stalled the run. */
@@ -72,11 +70,13 @@ public record FlowSettings(
 
   // Admission.
 
-  /** The network is busy while work waits longer than this for cores and links. */
-  static final long TARGET_WAIT = 100 * MS;
+  /** The usual places are too many once a round waits this long for cores and links. */
+  static final long TARGET_WAIT = 250 * MS;
 
-  /** The limit is multiplied or divided by this, once in each target wait. */
-  static final double LIMIT_STEP = 1.25;
+  /** What a round that waited too long multiplies the limit by, and what any other adds. */
+  static final double LIMIT_FALL = 0.9;
+
+  static final double LIMIT_RISE = 0.5;
 
   /** A query that has waited this share of its time limit could not finish, and is refused. */
   static final double LONGEST_WAIT_SHARE = 0.85;

@@ -1,11 +1,11 @@
 package org.halvern.gateway.flow;
 
 import static org.halvern.gateway.flow.FlowSettings.DOWN;
-import static org.halvern.gateway.flow.FlowSettings.GRACE;
 import static org.halvern.gateway.flow.FlowSettings.PING_GAP;
 import static org.halvern.gateway.flow.FlowSettings.QUIET;
 import static org.halvern.gateway.flow.FlowSettings.REDIAL;
 import static org.halvern.gateway.flow.FlowSettings.SILENT;
+import static org.halvern.gateway.flow.FlowSettings.STUCK;
 import static org.halvern.gateway.flow.FlowSettings.TICK;
 
 import com.google.common.collect.Iterables;
@@ -136,7 +136,7 @@ public final class Health {
         .allMatch(
             peer ->
                 (peer.unreachable && peer.failedCallSent - since >= REDIAL)
-                    || waited > (peer.silence > DOWN ? TICK : GRACE));
+                    || waited > (peer.silence > DOWN ? TICK : STUCK));
   }
 
   /** The site was down or stalled just now. */
@@ -146,7 +146,7 @@ public final class Health {
 
   /**
    * A site that returns is cold, and meets all the queries that waited for it. Until it has been
-   * back for a while, its slowness is part of its failure, and says nothing of the network's load.
+   * back for a while, its slowness is part of its failure.
    */
   boolean hasJustFailed(String site) {
     return hasFailedAround(site, loop.now());

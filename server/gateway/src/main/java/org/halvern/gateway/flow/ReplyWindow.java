@@ -16,7 +16,6 @@ final class ReplyWindow {
   final class Turn {
     private final Progress.Offer offer;
     private final long rank;
-    private final long offered = loop.now();
     private boolean accepted;
     private boolean ended;
 
@@ -40,14 +39,12 @@ final class ReplyWindow {
   }
 
   private final Loop loop;
-  private final Load load;
   private final long limitBytes;
   private final Queue<Turn> waiting = new PriorityQueue<>((a, b) -> Long.signum(a.rank - b.rank));
   private long bytesOnTheWay;
 
-  ReplyWindow(Loop loop, Load load, long limitBytes) {
+  ReplyWindow(Loop loop, long limitBytes) {
     this.loop = loop;
-    this.load = load;
     this.limitBytes = limitBytes;
   }
 
@@ -69,7 +66,6 @@ final class ReplyWindow {
       if (!turn.ended) {
         turn.accepted = true;
         bytesOnTheWay += turn.offer.bytes();
-        load.waited(loop.now() - turn.offered);
         loop.outside(turn.offer.accept());
         loop.after(WINDOW_LEASE, turn::end);
       }

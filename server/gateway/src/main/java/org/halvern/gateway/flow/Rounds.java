@@ -19,7 +19,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.halvern.node.work.Priority;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,6 +52,10 @@ public final class Rounds {
   private final Consumer<Progress> progress;
   private volatile Priority priority;
   private long provenCost;
+
+  /** In this round, whose waits then say nothing of the load. */
+  private boolean metFailure;
+
   private Progress.Stalls reported = Progress.Stalls.NONE;
 
   Rounds(
@@ -76,12 +79,16 @@ public final class Rounds {
 
   /** The merge has waited so long for this gateway's cores. */
   public void waited(long nanos) {
-    loop.run(() -> flow.load.waited(nanos));
+    loop.run(
+        () -> {
+          flow.load.waited(nanos);
+          var _ = flow.admission.limit.waited(nanos);
+        });
   }
 
-  /** The merge has been refused memory, so more queries must not start. */
+  /** The merge has been refused memory, so fewer queries must run. */
   public void ranShortOfMemory() {
-    waited(FlowSettings.QUIET);
+    loop.run(flow.admission.limit::lower);
   }
 
   /**
@@ -152,6 +159,7 @@ public final class Rounds {
             || Iterables.all(request.group, Peer::isQuiet);
     if (silent && !flow.load.explains(assignment.stallNanos())) {
       flow.health.failed(site);
+      metFailure = true;
     }
     return silent || (flow.health.hasJustFailed(site) && batch.ageNanos() > STUCK);
   }
@@ -178,15 +186,14 @@ public final class Rounds {
       return;
     }
     report(Progress.Stalls.NONE);
-    long[] waits =
-        IntStream.range(0, sites.size())
-            .mapToLong(
-                i -> flow.health.hasJustFailed(sites.get(i)) ? 0 : waited(batch.requests.get(i)))
-            .sorted()
-            .toArray();
-    // Not the longest, which is one machine's trouble and no reason to start fewer queries.
-    long wait = waits[(waits.length - 1) * 9 / 10];
-    flow.load.waited(wait);
+    long[] waits = batch.requests.stream().mapToLong(Rounds::waited).sorted().toArray();
+    if (!metFailure) {
+      // Not the longest, which is one machine's trouble and no reason to start fewer queries.
+      long wait = waits[(waits.length - 1) * 9 / 10];
+      flow.load.waited(wait);
+      flow.admission.roundEnded(wait);
+    }
+    metFailure = false;
     Map<String, R> replies = new HashMap<>();
     for (int i = 0; i < sites.size(); i++) {
       HedgedRequest<R> request = batch.requests.get(i);

@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
  *   <li>If sites have stalled any run, one that omits those too.
  * </ul>
  *
- * <p>No run is stopped because a site's health has changed, since it may change back. At the
+ * <p>No run is stopped merely because a site's health has changed, since it may change back. At the
  * deadline the fullest answer of any run is given. Every run is right for its own set of missing
  * sites, so timing picks among true answers. A site that has been working all along has not
  * stalled, so a query that is only too costly has no answer to give, and is refused.
@@ -110,7 +110,7 @@ final class Supervisor<R> {
   private final Loop loop;
   private final Demand demand;
   private final int partCount;
-  private final Admission.Place place;
+  private final Runnable givePlaceUp;
   private final Sender<Assignment, R> sender;
   private final CompletableFuture<FlowControl.Outcome<R>> outcome;
   private final Priority priority;
@@ -125,19 +125,20 @@ final class Supervisor<R> {
   /** Oldest first, and at most one for each set of missing sites. */
   private final List<Run> runs = new ArrayList<>();
 
+  private boolean triesForMore;
   private boolean ended;
 
   Supervisor(
       FlowControl flow,
       Demand demand,
       int partCount,
-      Admission.Place place,
+      Runnable givePlaceUp,
       Sender<Assignment, R> sender,
       CompletableFuture<FlowControl.Outcome<R>> outcome) {
     this.flow = flow;
     this.demand = demand;
     this.partCount = partCount;
-    this.place = place;
+    this.givePlaceUp = givePlaceUp;
     this.sender = sender;
     this.outcome = outcome;
     loop = flow.loop;
@@ -154,6 +155,8 @@ final class Supervisor<R> {
 
   private void stop() {
     ended = true;
+    flow.partsTryingForMore -= triesForMore ? partCount : 0;
+    triesForMore = false;
     flow.health.watchers.remove(step);
     runs.forEach(run -> run.parts.cancel());
     runs.clear();
@@ -200,14 +203,29 @@ final class Supervisor<R> {
           new Refusal(
               ErrorCode.OUT_OF_TIME,
               "the query did not finish within its time limit; narrow it, or raise \"timeoutMs\""));
-    } else {
+    } else if (mayGoOn(down)) {
       startUnlessCovered(down);
       startFallback(down);
       trim(down);
-      place.lend(
-          runs.stream().anyMatch(run -> run.answered)
-              && runs.stream().allMatch(run -> run.answered || !run.stalled.isEmpty()));
+    } else {
+      runs.forEach(run -> run.parts.cancel());
+      runs.removeIf(run -> !run.answered);
     }
+  }
+
+  /**
+   * A query with an answer in hand leaves its place to those that have none. Only some at a time go
+   * on for a fuller one, or all that waited for a site would fall upon it as it returns.
+   */
+  private boolean mayGoOn(Set<String> down) {
+    if (triesForMore
+        || runs.stream().noneMatch(run -> run.answered && failed.containsAll(run.missing))) {
+      return true;
+    }
+    givePlaceUp.run();
+    triesForMore = !isAnswered(down) && flow.partsTryingForMore < flow.settings.surePlaces();
+    flow.partsTryingForMore += triesForMore ? partCount : 0;
+    return triesForMore;
   }
 
   private boolean mayNameMissing(Run run) {

@@ -22,22 +22,21 @@ class AdmissionTest {
 
   private final SimulatedTime time = new SimulatedTime();
   private final Loop loop = new Loop(time);
-  private final Load load = new Load(loop);
   private final Admission admission =
-      new Admission(loop, new FlowSettings(PLACES, QUEUE_LENGTH, 1, 1, 1), load);
+      new Admission(loop, new FlowSettings(PLACES, QUEUE_LENGTH, 1, 1, 1));
 
   private final class Query {
     final CompletableFuture<Boolean> outcome = new CompletableFuture<>();
-    Admission.Place place;
+    Runnable givePlaceUp;
 
     Query(String token, long cost, long limit) {
       Demand demand =
           new Demand(token, cost, time.nanos(), time.nanos() + limit, Map.of(), Set.of());
-      loop.run(() -> admission.enter(demand, 1, outcome, given -> place = given));
+      loop.run(() -> admission.enter(demand, 1, outcome, given -> givePlaceUp = given));
     }
 
     boolean hasStarted() {
-      return place != null;
+      return givePlaceUp != null;
     }
 
     boolean isRefused() {
@@ -61,8 +60,7 @@ class AdmissionTest {
 
   private void endRounds(int count, long waitNanos) {
     for (int i = 0; i < count; i++) {
-      loop.run(() -> load.waited(waitNanos));
-      time.pass(FlowSettings.TARGET_WAIT);
+      loop.run(() -> admission.roundEnded(waitNanos));
     }
   }
 
@@ -121,17 +119,23 @@ class AdmissionTest {
     List<Query> waiting = enter(2, "t", LIGHT);
     time.pass(3 * SECOND);
     assertThat(waiting).noneMatch(Query::hasStarted);
-    endRounds(4, 200 * MS);
+    endRounds(2, 400 * MS);
     assertThat(waiting).noneMatch(Query::hasStarted);
     endRounds(6, MS);
     assertThat(waiting).allMatch(Query::hasStarted);
   }
 
   @Test
-  void aQueryThatOnlyWaitsForAStalledSiteLendsItsPlace() {
+  void longWaitsLowerTheLimitButNeverToNothing() {
+    endRounds(100, 8 * SECOND);
+    assertThat(enter(2, "t", LIGHT)).filteredOn(Query::hasStarted).hasSize(1);
+  }
+
+  @Test
+  void aPlaceThatIsGivenUpEarlyIsFree() {
     Query stalled = enter(PLACES, "t", LIGHT).getFirst();
     Query next = enter("t", LIGHT);
-    loop.run(() -> stalled.place.lend(true));
+    loop.run(stalled.givePlaceUp);
     assertThat(next.hasStarted()).isTrue();
   }
 
@@ -146,8 +150,19 @@ class AdmissionTest {
   }
 
   @Test
-  void onceTheQueueHasStayedLongNewcomersAreRefusedSoon() {
+  void aBacklogThatDoesNotGrowIsNoOverload() {
+    List<Query> running = enter(PLACES, "t", LIGHT);
     enter(PLACES + 1, "t", LIGHT);
+    running.forEach(Query::end);
+    time.pass(5 * SECOND);
+    Query newcomer = enter("t", LIGHT);
+    time.pass(5 * SECOND);
+    assertThat(newcomer.isRefused()).isFalse();
+  }
+
+  @Test
+  void onceTheQueueHasStayedLongAndGrownNewcomersAreRefusedSoon() {
+    enter(PLACES + 2, "t", LIGHT);
     time.pass(5 * SECOND);
     Query newcomer = enter("t", LIGHT);
     time.pass(SECOND - MS);

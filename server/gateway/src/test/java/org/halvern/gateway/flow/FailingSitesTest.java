@@ -164,6 +164,19 @@ class FailingSitesTest extends SmallNetwork {
   }
 
   @Test
+  void onlyAFewQueriesAtATimeWaitAtAStalledSiteAndAllFinishOnceItReturns() {
+    each(B, node -> node.pause(4500 * MS));
+    for (int i = 0; i < 8; i++) {
+      submit();
+      network.time.pass(100 * MS);
+    }
+    network.time.pass(3600 * MS);
+    assertThat(network.going.size()).isLessThanOrEqualTo(2 * PLACES);
+    network.time.pass(2 * SECOND);
+    assertThat(network.results).hasSize(8).allMatch(result -> result.missing().isEmpty());
+  }
+
+  @Test
   void requestsThatWaitForADownSiteShareItsPings() {
     each(A, SmallNetwork::slowDown);
     each(B, SmallNetwork::hang);

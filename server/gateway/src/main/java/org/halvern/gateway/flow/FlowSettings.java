@@ -110,7 +110,7 @@ public record FlowSettings(
    * Of a patient at a site with one event to read. It grows with the root of their number, since
    * rare events cost a cache miss each and common ones are read in runs.
    */
-  static final long COST_OF_A_PATIENT = 75;
+  static final long COST_OF_A_PATIENT = 50;
 
   /** What a byte of a request leads to. */
   static final long COST_OF_A_REQUEST_BYTE = 300;

@@ -1,5 +1,6 @@
 package org.halvern.client;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -12,7 +13,10 @@ import org.halvern.model.Event;
 
 /** The JSON of requests and replies. */
 final class ClientJson {
-  static final ObjectMapper MAPPER = new ObjectMapper();
+  /** An index has a field for each of millions of patients, and interning those takes minutes. */
+  static final ObjectMapper MAPPER =
+      new ObjectMapper(
+          JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build());
 
   private ClientJson() {}
 

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 /** Single replicas, gateways and connections fail, or run short of memory. */
 @SuppressWarnings("FutureReturnValueIgnored") // A lost outcome shows in the results.
 class FailingNodesTest extends SmallNetwork {
-  private static final Refusal NO_MEMORY = new Refusal(ErrorCode.SHORT_OF_MEMORY, "no memory");
+  private final Refusal noMemory = new Refusal(ErrorCode.SHORT_OF_MEMORY, "no memory");
 
   @Test
   void aSiteBehindDeadConnectionsIsReachedOverNewOnesAndIsNeverDown() {
@@ -62,7 +62,7 @@ class FailingNodesTest extends SmallNetwork {
 
   @Test
   void aSiteThatIsShortOfMemoryIsAskedAgainAndNeverNamed() {
-    each(A, node -> node.refusal = NO_MEMORY);
+    each(A, node -> node.refusal = noMemory);
     assertThat(ask().refusal()).isEqualTo(ErrorCode.OUT_OF_TIME);
     after(4 * SECOND, A, node -> node.refusal = null);
     assertThat(ask().missing()).isEmpty();
@@ -71,7 +71,7 @@ class FailingNodesTest extends SmallNetwork {
 
   @Test
   void aPartThatIsRefusedMemoryGoesToAnotherGateway() {
-    gateway.refusal = NO_MEMORY;
+    gateway.refusal = noMemory;
     SimulatedNetwork.Result result = ask();
     assertThat(result.missing()).isEmpty();
     assertThat(result.took()).isLessThan(200 * MS);
@@ -79,7 +79,7 @@ class FailingNodesTest extends SmallNetwork {
 
   @Test
   void whileEveryGatewayIsShortOfMemoryPartsAreTriedAgainAndNoMoreQueriesStart() {
-    network.gateways.forEach(each -> each.refusal = NO_MEMORY);
+    network.gateways.forEach(each -> each.refusal = noMemory);
     for (int i = 0; i < 3; i++) {
       submit();
     }

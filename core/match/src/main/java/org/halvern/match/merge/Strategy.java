@@ -49,6 +49,9 @@ public record Strategy(boolean checks, int lead, Ask.Kind summary, int sampleFro
   /** The share of sites' own earliest matches that other sites are guessed to undo. */
   private static final double UNDONE = 0.2;
 
+  /** The share of a doubtful patient's instants that is guessed to lie near a possible match. */
+  private static final double IN_FOCUS = 0.5;
+
   /** The share of those with a place whom their prefix and suffix are guessed not to settle. */
   private static final double UNSTITCHED = 0.5;
 
@@ -86,7 +89,7 @@ public record Strategy(boolean checks, int lead, Ask.Kind summary, int sampleFro
     Map<Ask.Kind, Double> summaries = new EnumMap<>(Ask.Kind.class);
     summaries.put(Ask.Kind.EXACT, EXACT * trial.sent());
     if (canBlur(plan, unit)) {
-      summaries.put(Ask.Kind.COARSE, BLURRED * trial.sent());
+      summaries.put(Ask.Kind.COARSE, BLURRED * trial.sent() + EXACT * IN_FOCUS * trial.doubtful());
     }
     if (plan.unit(unit).locality() != null) {
       double rereading = reading * Math.sqrt(trial.interleaved() / (1.0 + trial.sent()));

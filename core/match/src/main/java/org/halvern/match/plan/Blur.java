@@ -2,10 +2,14 @@ package org.halvern.match.plan;
 
 import static org.halvern.model.Times.FOREVER;
 
+import com.google.common.math.LongMath;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.halvern.model.Times;
 import org.halvern.model.query.Guard;
 import org.halvern.model.query.Range;
 
@@ -18,16 +22,33 @@ public final class Blur {
   /** With windows of fewer cells than this, too many verdicts would hang on an edge. */
   private static final int CELLS_PER_WINDOW_SHIFT = 5;
 
+  /**
+   * Events of one visit must stay clear of an edge, which may lie nearer than its window is wide.
+   */
+  private static final int EDGES_PER_WINDOW = 8;
+
+  /** No match could be sure that needs a narrower window. */
+  private static final long NARROWEST_SECONDS = 3 * Times.SECONDS_PER_DAY;
+
   private static final int SMALLEST_CELL_SHIFT = 14;
   private static final int LARGEST_CELL_SHIFT = 18;
   private static final int SURE_SHARE_SHIFT = 4;
+
+  /** The limit that a time puts on others. From a second after, or to one before, is just order. */
+  private enum Role {
+    LOW,
+    HIGH,
+    OTHER
+  }
+
+  private record Wanted(int op, boolean upper, Role role) {}
 
   private final List<Op> ops;
 
   /** More than blurring can change a distance by. */
   private final long slack;
 
-  private final Map<Integer, Integer> bounds = new HashMap<>();
+  private final Map<Wanted, Integer> bounds = new HashMap<>();
   private final Program program;
   private final List<Integer> sure;
   private final List<Integer> possible;
@@ -42,34 +63,45 @@ public final class Blur {
 
   /**
    * The size of the cells that a chain's times can be blurred to, as a power of 2, or 0. A window
-   * may end next to its step, since blurring keeps order. Every other edge must be far.
+   * may end next to its step, since blurring keeps order.
    */
   static int cellShift(Chain chain) {
-    List<Range> windows = new ArrayList<>(List.of(new Range(0, chain.maxSeconds())));
+    List<Range> required = new ArrayList<>(List.of(new Range(0, chain.maxSeconds())));
+    List<Range> negated = new ArrayList<>();
     for (Chain.Step step : chain.steps()) {
-      windows.add(step.gap());
+      required.add(step.gap());
       for (Guard guard : step.guards()) {
         if (guard instanceof Guard.Around around) {
-          windows.add(around.offsets());
+          (Chain.forbids(guard) ? negated : required).add(around.offsets());
         } else if (!(guard instanceof Guard.Between)) {
           return 0;
         }
       }
     }
-    long nearest = FOREVER;
-    for (Range window : windows) {
-      boolean openedByOrder = window.min() == 0 || window.min() == 1;
-      boolean closedByOrder = window.max() == 0 || window.max() == -1;
-      nearest = Math.min(nearest, openedByOrder ? FOREVER : Math.abs(window.min()));
-      nearest = Math.min(nearest, closedByOrder ? FOREVER : Math.abs(window.max()));
-      nearest =
-          Math.min(nearest, openedByOrder && closedByOrder ? FOREVER : window.max() - window.min());
+    if (!chain.isSimple()
+        || required.stream().anyMatch(window -> width(window) < NARROWEST_SECONDS)) {
+      return 0;
     }
-    int shift =
-        Long.SIZE - 1 - Long.numberOfLeadingZeros(Math.max(1, nearest)) - CELLS_PER_WINDOW_SHIFT;
-    return chain.isSimple() && shift >= SMALLEST_CELL_SHIFT
-        ? Math.min(shift, LARGEST_CELL_SHIFT)
-        : 0;
+    long scale =
+        Stream.concat(required.stream(), negated.stream())
+            .mapToLong(window -> Math.min(width(window), EDGES_PER_WINDOW * nearestEdge(window)))
+            .min()
+            .orElseThrow();
+    return Math.clamp(
+        LongMath.log2(Math.max(1, scale), RoundingMode.FLOOR) - CELLS_PER_WINDOW_SHIFT,
+        SMALLEST_CELL_SHIFT,
+        LARGEST_CELL_SHIFT);
+  }
+
+  /** One that order alone decides is as good as any. */
+  private static long width(Range window) {
+    return nearestEdge(window) == FOREVER ? FOREVER : window.max() - window.min();
+  }
+
+  private static long nearestEdge(Range window) {
+    return Math.min(
+        window.min() == 0 || window.min() == 1 ? FOREVER : Math.abs(window.min()),
+        window.max() == 0 || window.max() == -1 ? FOREVER : Math.abs(window.max()));
   }
 
   /** A blurred time is in its cell, and at most this long after the true one. */
@@ -90,21 +122,25 @@ public final class Blur {
     return possible;
   }
 
+  private int bound(int op, boolean upper) {
+    return bound(op, upper, Role.OTHER);
+  }
+
   /**
    * With {@code upper}: no fewer rows, no earlier a time, and a pass wherever the truth has one.
    */
-  private int bound(int op, boolean upper) {
-    int key = 2 * op + (upper ? 1 : 0);
-    Integer known = bounds.get(key);
+  private int bound(int op, boolean upper, Role role) {
+    Wanted wanted = new Wanted(op, upper, role);
+    Integer known = bounds.get(wanted);
     if (known == null) {
-      ops.add(bound(ops.get(op), upper));
+      ops.add(bound(ops.get(op), upper, role));
       known = ops.size() - 1;
-      bounds.put(key, known);
+      bounds.put(wanted, known);
     }
     return known;
   }
 
-  private Op bound(Op op, boolean upper) {
+  private Op bound(Op op, boolean upper, Role role) {
     return switch (op) {
       case Op.Select select -> new Op.Select(select.leaf(), select.use(), upper);
       case Op.Own _, Op.Fixed _ -> op;
@@ -113,21 +149,33 @@ public final class Blur {
       case Op.Span span ->
           new Op.Span(bound(span.of(), upper), span.start(), bound(span.end(), upper));
       case Op.Instants instants -> new Op.Instants(bound(instants.of(), upper));
-      case Op.Plus(int time, long seconds) ->
-          new Op.Plus(
-              bound(time, upper),
-              Math.abs(seconds) == 1 ? seconds : seconds + (upper ? slack : -slack));
+      case Op.Plus(int time, long seconds) -> {
+        boolean saysOrder = seconds == 1 ? role == Role.LOW : seconds == -1 && role == Role.HIGH;
+        yield new Op.Plus(
+            bound(time, upper), saysOrder ? seconds : seconds + (upper ? slack : -slack));
+      }
       case Op.Extreme extreme ->
           new Op.Extreme(
-              extreme.greatest(), extreme.of().stream().map(time -> bound(time, upper)).toList());
+              extreme.greatest(),
+              extreme.of().stream().map(time -> bound(time, upper, role)).toList());
       case Op.Find(int among, int from, int n) ->
-          new Op.Find(bound(among, upper == (n < 0)), bound(from, upper), n);
+          new Op.Find(
+              bound(among, upper == (n < 0)), bound(from, upper, n < 0 ? Role.HIGH : Role.LOW), n);
       case Op.FindEnd(int among, int low, int high, boolean greatest) when greatest ->
-          new Op.FindEnd(bound(among, upper), bound(low, !upper), bound(high, upper), true);
+          new Op.FindEnd(
+              bound(among, upper),
+              bound(low, !upper, Role.LOW),
+              bound(high, upper, Role.HIGH),
+              true);
       case Op.InOrder order ->
-          new Op.InOrder(bound(order.earlier(), !upper), bound(order.later(), upper));
+          new Op.InOrder(
+              bound(order.earlier(), !upper, Role.LOW), bound(order.later(), upper, Role.HIGH));
       case Op.Count(int among, int low, int high, int atLeast) ->
-          new Op.Count(bound(among, upper), bound(low, !upper), bound(high, upper), atLeast);
+          new Op.Count(
+              bound(among, upper),
+              bound(low, !upper, Role.LOW),
+              bound(high, upper, Role.HIGH),
+              atLeast);
       case Op.Not not -> new Op.Not(bound(not.test(), !upper));
       case Op.Union _,
           Op.Join _,

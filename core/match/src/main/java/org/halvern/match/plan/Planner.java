@@ -92,7 +92,8 @@ public final class Planner {
         output == Output.NONE
             ? Counting.forMembers(whole)
             : listsPeriods ? whole : Counting.forStarts(whole);
-    if (pattern instanceof Pattern.Alternatives(List<Pattern> branches)) {
+    List<Pattern> branches = Branches.of(pattern);
+    if (branches.size() > 1 || pattern instanceof Pattern.Alternatives) {
       return new Formula.Any(branches.stream().map(branch -> formula(branch, output)).toList());
     }
     if (output != Output.NONE) {

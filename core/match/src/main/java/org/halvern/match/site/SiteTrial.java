@@ -1,17 +1,21 @@
 package org.halvern.match.site;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.halvern.match.eval.Evaluator;
 import org.halvern.match.eval.Rows;
 import org.halvern.match.eval.SpanSweeps;
 import org.halvern.match.eval.Sweeps;
+import org.halvern.match.plan.Blur;
 import org.halvern.match.plan.Unit;
 import org.halvern.match.wire.Ask;
 import org.halvern.match.wire.Form;
 import org.halvern.match.wire.PreparedPlan;
 import org.halvern.match.wire.Trial;
 import org.halvern.match.wire.Weeks;
+import org.halvern.model.Keys;
 import org.halvern.model.Times;
 import org.halvern.model.query.Range;
 
@@ -45,9 +49,10 @@ final class SiteTrial {
     long early = unit.horizon() == Unit.NONE ? 0 : sent(form(Ask.Kind.EARLY, Unit.NONE));
     List<Trial.Lead> leads =
         IntStream.range(0, unit.anchors().size()).mapToObj(this::lead).toList();
+    long doubtful = unit.cellShift() == 0 ? 0 : doubtful(exact);
     Unit.Locality locality = unit.locality();
     if (locality == null) {
-      return new Trial(patients, read(exact), sent, early, 0, 0, 0, leads);
+      return new Trial(patients, read(exact), sent, early, doubtful, 0, 0, 0, leads);
     }
     Rows active = reader.evaluator.rows(locality.active());
     return new Trial(
@@ -55,10 +60,43 @@ final class SiteTrial {
         read(exact),
         sent,
         early,
+        doubtful,
         sent(form(Ask.Kind.STRETCHES, Unit.NONE)),
         SpanSweeps.joined(active, locality.reach() + (1L << Weeks.CELL_SHIFT), reader.scratch).size,
         Math.round(sent * coveredShare(active, Weeks.SECONDS + 2 * locality.reach())),
         leads);
+  }
+
+  /** Exact times will do for blurred ones: it is the change in the windows that leaves a doubt. */
+  private long doubtful(Form exact) {
+    Blur blur = form(Ask.Kind.COARSE, Unit.NONE).blur();
+    Evaluator blurred = new Evaluator(blur.program(), reader.scratch);
+    blurred.start(
+        (select, _) ->
+            reader.evaluator.rows(prepared.program().uses().get(select.use()).filtered()));
+    BitSet inDoubt = new BitSet();
+    for (int root = 0; root < blur.sure().size(); root++) {
+      BitSet lanes = lanes(blurred.rows(blur.possible().get(root)));
+      lanes.andNot(lanes(blurred.rows(blur.sure().get(root))));
+      inDoubt.or(lanes);
+    }
+    long doubtful = 0;
+    for (Form.Feed feed : exact.feeds) {
+      Rows rows =
+          Sweeps.thinned(reader.evaluator.rows(feed.rows()), feed.thinning(), reader.scratch);
+      for (int row = 0; row < rows.size; row++) {
+        doubtful += inDoubt.get(Keys.lane(rows.starts[row])) ? 1 : 0;
+      }
+    }
+    return doubtful;
+  }
+
+  private static BitSet lanes(Rows rows) {
+    BitSet lanes = new BitSet();
+    for (int row = 0; row < rows.size; row = rows.endOfLane(row)) {
+      lanes.set(Keys.lane(rows.starts[row]));
+    }
+    return lanes;
   }
 
   private Trial.Lead lead(int anchor) {

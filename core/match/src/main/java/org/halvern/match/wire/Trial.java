@@ -8,6 +8,7 @@ import java.util.List;
  *
  * @param read the instants that a summary reads; {@code sent}, those that an exact one holds
  * @param early those that one of {@link Ask.Kind#EARLY} holds
+ * @param doubtful how many of those sent are of patients whom blurring would leave in doubt
  * @param local the instants that pieces hold, beside so many {@code stretches}
  * @param interleaved how many of those sent would lie where sites interleave, if the others were as
  *     busy as this one
@@ -18,11 +19,12 @@ public record Trial(
     long read,
     long sent,
     long early,
+    long doubtful,
     long local,
     long stretches,
     long interleaved,
     List<Lead> leads) {
-  public static final Trial NONE = new Trial(0, 0, 0, 0, 0, 0, 0, List.of());
+  public static final Trial NONE = new Trial(0, 0, 0, 0, 0, 0, 0, 0, List.of());
 
   /**
    * @param read the instants that leading reads; {@code sent}, those that it sends
@@ -45,6 +47,7 @@ public record Trial(
         read + other.read,
         sent + other.sent,
         early + other.early,
+        doubtful + other.doubtful,
         local + other.local,
         stretches + other.stretches,
         interleaved + other.interleaved,

@@ -138,6 +138,32 @@ class SummariesTest {
         .isLessThanOrEqualTo(2 * bytesOfDensePatient(query, 20_000));
   }
 
+  @Test
+  void aDensePatientWhoMatchesEarlySendsLittleMoreThanTheLead() {
+    Random random = new Random(1);
+    for (int i = 0; i < 30_000; i++) {
+      add("s" + i % 3, "ABC".substring(i % 3, i % 3 + 1), random.nextLong(3000 * DAY));
+    }
+    String query = "\"A\" THEN WITHIN 1 HOUR \"B\" THEN WITHIN 1 HOUR \"C\"";
+    Findings sampled = run(query, new Strategy(false, 0, Ask.Kind.EXACT));
+    Findings whole = run(query, new Strategy(false, 0, Ask.Kind.EXACT, Integer.MAX_VALUE));
+    assertThat(List.of(sampled.count(), whole.count())).containsOnly(1L);
+    assertThat(sampled.total(Findings.Round::instants))
+        .isLessThan(whole.total(Findings.Round::instants) / 10);
+  }
+
+  @Test
+  void aDensePatientWhoMatchesOnlyAtTheEndIsFound() {
+    for (int day = 0; day < 3000; day++) {
+      add("a", "A", day * DAY);
+      add("b", "B", day * DAY + (day == 2999 ? 5 : 500));
+    }
+    Findings findings =
+        run("\"A\" THEN WITHIN 9 SECONDS \"B\"", new Strategy(false, 0, Ask.Kind.EXACT));
+    assertThat(settledBy(Proof.FINER, findings)).isOne();
+    assertThat(findings.count()).isOne();
+  }
+
   /** Forty sites interleave over two years. Half have A and half B, and all have C. */
   private long bytesOfDensePatient(String query, int count) {
     events.clear();

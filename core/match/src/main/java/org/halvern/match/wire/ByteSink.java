@@ -61,11 +61,18 @@ public final class ByteSink {
     return (value << 1) ^ (value >> 63);
   }
 
-  /** Writes the lowest so many bytes of the word. */
-  void writeBytesOf(long word, int count) {
-    reserve(Long.BYTES);
-    WORDS.set(bytes, size, word);
-    size += count;
+  /** For loops that keep their own position, and {@link #endAt} it. */
+  byte[] room(int more) {
+    reserve(more);
+    return bytes;
+  }
+
+  static void setWord(byte[] bytes, int at, long word) {
+    WORDS.set(bytes, at, word);
+  }
+
+  void endAt(int position) {
+    size = position;
   }
 
   public ByteSink write(byte[] source, int from, int to) {

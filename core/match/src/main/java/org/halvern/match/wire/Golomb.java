@@ -36,11 +36,16 @@ final class Golomb {
 
   static final class Writer {
     private final ByteSink out;
+    private final byte[] bytes;
+    private int at;
     private long word;
     private int used;
 
-    Writer(ByteSink out) {
+    /** For at most so many words of 64 bits, and so for as many writes. */
+    Writer(ByteSink out, int most) {
       this.out = out;
+      bytes = out.room(Long.BYTES * (most + 1));
+      at = out.size();
     }
 
     void write(long number, int order) {
@@ -51,14 +56,16 @@ final class Golomb {
     void append(long bits, int length) {
       word |= bits << used;
       used += length;
-      out.writeBytesOf(word, used >>> 3);
+      ByteSink.setWord(bytes, at, word);
+      at += used >>> 3;
       word >>>= used & ~7;
       used &= 7;
     }
 
     /** Pads to a whole byte. */
     void finish() {
-      out.writeBytesOf(word, (used + 7) >>> 3);
+      ByteSink.setWord(bytes, at, word);
+      out.endAt(at + ((used + 7) >>> 3));
     }
   }
 

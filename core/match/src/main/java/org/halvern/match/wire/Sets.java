@@ -21,20 +21,18 @@ public final class Sets {
       return;
     }
     int lowBits = lowBits(to - from, limit);
-    long word = 0;
-    int used = 0;
+    // The gaps' high parts add up to under three bits a member.
+    Golomb.Writer bits =
+        new Golomb.Writer(out, 1 + (int) ((to - from) * (lowBits + 4L) / Long.SIZE));
     for (int i = from, next = 0; i < to; next = members[i++] + 1) {
       int gap = members[i] - next;
-      for (used += gap >>> lowBits; used + lowBits >= WHOLE_BITS; ) {
-        int bytes = Math.min(used, WHOLE_BITS) >>> 3;
-        out.writeBytesOf(word, bytes);
-        word >>>= Byte.SIZE * bytes;
-        used -= Byte.SIZE * bytes;
+      int zeros = gap >>> lowBits;
+      for (; zeros + lowBits >= WHOLE_BITS; zeros -= Byte.SIZE) {
+        bits.append(0, Byte.SIZE);
       }
-      word |= (1 | ((gap & ((1L << lowBits) - 1)) << 1)) << used;
-      used += 1 + lowBits;
+      bits.append((1 | ((gap & ((1L << lowBits) - 1)) << 1)) << zeros, zeros + 1 + lowBits);
     }
-    out.writeBytesOf(word, (used + 7) >>> 3);
+    bits.finish();
   }
 
   /** Reads no further than that. */

@@ -194,7 +194,7 @@ public final class SummaryWriter {
     }
     int shift = form.cellShift;
     long last = Entries.time(entries[first]);
-    Golomb.Writer bits = new Golomb.Writer(out);
+    Golomb.Writer bits = new Golomb.Writer(out, past - first + 2);
     bits.write(nextEntry - first - 1, USUAL_COUNT_BITS);
     bits.write(
         ByteSink.zigzag((last >> shift) - (Weeks.ORIGIN >> shift)), USUAL_HISTORY_SHIFT - shift);

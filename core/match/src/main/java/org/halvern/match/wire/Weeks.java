@@ -72,7 +72,7 @@ public final class Weeks {
 
   private static void writeRuns(
       int[] runs, int from, int to, int origin, int gapBits, int shortest, ByteSink out) {
-    Golomb.Writer bits = new Golomb.Writer(out);
+    Golomb.Writer bits = new Golomb.Writer(out, to - from + 1);
     bits.write((to - from) / 2, 1);
     for (int at = from; at < to; at += 2) {
       if (at == from) {

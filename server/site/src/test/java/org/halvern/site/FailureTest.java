@@ -75,6 +75,20 @@ class FailureTest {
     assertThat(leaders()).hasSize(2).doesNotContainAnyElementsOf(leaders);
   }
 
+  @Test
+  void nobodyIsReadyWhileTheLedgersDiskIsFull() throws Exception {
+    cluster = new TestCluster(root, List.of("a"), 1, TestCluster.SMALL);
+
+    cluster.fullDisks.add(TestCluster.LEDGER);
+
+    for (String node : List.of(TestCluster.LEDGER, "a-1")) {
+      eventually(
+          node + " is not ready", () -> cluster.at(node).send("GET", "/ready", "").status() == 503);
+    }
+    cluster.fullDisks.clear();
+    cluster.awaitServing("a-1");
+  }
+
   private List<String> leaders() {
     return cluster.config.nodes().stream()
         .filter(node -> node.role() != Role.GATEWAY)

@@ -34,7 +34,7 @@ final class CompactionPolicy {
   /** At 12 bytes each, kills may take a twelfth of the heap. */
   private static final long MAX_KILLS_ON_HEAP = Runtime.getRuntime().maxMemory() / 144;
 
-  private static final Duration SHORT_IDLE_TIME = Duration.ofSeconds(5);
+  static final Duration SHORT_IDLE_TIME = Duration.ofSeconds(5);
   private static final long ROWS_MERGED_PER_SECOND = 2_000_000;
 
   private final int segmentRows;

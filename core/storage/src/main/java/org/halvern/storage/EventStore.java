@@ -34,6 +34,7 @@ public final class EventStore implements AutoCloseable {
   private final Maintenance maintenance;
 
   private final PatientFiles patientFiles;
+  private long lastFullTailNanos = System.nanoTime();
 
   private EventStore(Path folder, StoreOptions options, StoreHead head) {
     this.folder = folder;
@@ -121,8 +122,20 @@ public final class EventStore implements AutoCloseable {
       }
       boolean tailIsFull = state.tails().getLast().rows() >= options.tailRows();
       head.publish(tailIsFull ? state.withFreshTail() : state);
+      if (tailIsFull) {
+        noteFullTail();
+      }
       return batch.outcome();
     }
+  }
+
+  /** Live writes that come as fast as a load put off the same merges, which would slow them. */
+  private void noteFullTail() {
+    long now = System.nanoTime();
+    if (now - lastFullTailNanos < CompactionPolicy.SHORT_IDLE_TIME.toNanos()) {
+      maintenance.noteBulkLoad();
+    }
+    lastFullTailNanos = now;
   }
 
   /** Ends a part's wait. Settling a part that is not waiting does nothing. */

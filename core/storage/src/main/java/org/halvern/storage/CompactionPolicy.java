@@ -50,14 +50,11 @@ final class CompactionPolicy {
   /** The most useful rewrite, if any, given how long ago a bulk load was last seen. */
   Optional<List<Layer>> next(List<Layer> segments, Duration idleTime) {
     List<Layer> base = Overlap.base(segments);
+    boolean idle = idleTime.compareTo(SHORT_IDLE_TIME) >= 0;
     return fullTier(Overlap.without(segments, base))
         .or(() -> smallNeighbours(base))
-        .or(
-            () ->
-                idleTime.compareTo(SHORT_IDLE_TIME) < 0
-                    ? Optional.empty()
-                    : overlapping(segments, idleTime))
-        .or(() -> mostKilled(segments).map(List::of));
+        .or(() -> idle ? overlapping(segments, idleTime) : Optional.empty())
+        .or(() -> mostKilled(segments, idle).map(List::of));
   }
 
   /** Segments that would shrink enough, now that old versions have expired. */
@@ -152,7 +149,7 @@ final class CompactionPolicy {
     return Optional.empty();
   }
 
-  private static Optional<Layer> mostKilled(List<Layer> segments) {
+  private static Optional<Layer> mostKilled(List<Layer> segments, boolean idle) {
     boolean heapIsFull =
         segments.stream().mapToLong(layer -> layer.kills().singles()).sum() > MAX_KILLS_ON_HEAP;
     return segments.stream()
@@ -160,7 +157,7 @@ final class CompactionPolicy {
             layer ->
                 heapIsFull
                     || layer.kills().masses().size() > MAX_MASS_KILLS
-                    || layer.kills().count() * ROWS_PER_KILL_ON_HEAP > layer.rows())
+                    || (idle && layer.kills().count() * ROWS_PER_KILL_ON_HEAP > layer.rows()))
         .max(Comparator.comparingInt(layer -> layer.kills().singles()));
   }
 

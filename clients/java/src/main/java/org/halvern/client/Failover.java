@@ -54,6 +54,7 @@ final class Failover {
   }
 
   private final Map<URI, HealthCheck> healthChecks = new ConcurrentHashMap<>();
+  private final SlowNodes slowNodes = new SlowNodes();
   private final String description;
   private final List<URI> nodes;
   private final @Nullable String site;
@@ -201,6 +202,7 @@ final class Failover {
         CompletableFuture<?> heard = CompletableFuture.anyOf(reply, check.uptime());
         boolean mayLeave =
             !finishes(heard, silence)
+                && !slowNodes.explainSilence(node, heardNanos)
                 && (anotherAnswers(node, silence)
                     || System.nanoTime() - heardNanos > retryTime.toNanos());
         if (!reply.isDone() && check.showsRestartSince(sentNanos)) {
@@ -243,9 +245,12 @@ final class Failover {
 
   private HealthCheck startHealthCheck(URI uri) {
     var check = HttpRequest.newBuilder(uri).timeout(HEALTH_CHECK_TIMEOUT);
+    long startNanos = System.nanoTime();
+    var answer = http.sendAsync(check.build(), HttpResponse.BodyHandlers.discarding());
+    var _ = answer.thenRun(() -> slowNodes.noteAnswer(uri, startNanos));
     return new HealthCheck(
-        System.nanoTime(),
-        http.sendAsync(check.build(), HttpResponse.BodyHandlers.discarding())
+        startNanos,
+        answer
             .thenApply(
                 reply ->
                     Duration.ofMillis(

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * The shapes of request that the API has, each retried over a group of nodes. It knows no route.
  */
 final class HttpCalls implements AutoCloseable {
-  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+  /** It includes the TLS handshake, which a busy node should finish and not begin again. */
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(20);
 
   /**
    * How long a node may ignore health checks before a request moves on. A load waits longer, since

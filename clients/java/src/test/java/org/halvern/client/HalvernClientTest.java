@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
@@ -213,6 +214,36 @@ class HalvernClientTest {
       }
     }
     assertThat(writesToFrozen).hasValue(1);
+  }
+
+  @Test
+  void aNodeThatWasLeftButProvedOnlySlowIsNotLeftAgain() throws IOException {
+    var writesToSlow = new AtomicInteger();
+    var checksAnswered = new CountDownLatch(1);
+    URI slow =
+        node(
+            exchange -> {
+              writesToSlow.incrementAndGet();
+              Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
+              reply(exchange, 200, "{\"version\":1}");
+            },
+            health -> {
+              Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
+              reply(health, 200, "{}");
+              checksAnswered.countDown();
+            });
+    var refusing = new AtomicBoolean();
+    URI quick = node(exchange -> reply(exchange, refusing.get() ? 503 : 200, "{\"version\":2}"));
+    try (var client = client(slow, quick)) {
+      while (writesToSlow.get() == 0) {
+        assertThat(client.write("a", EVENTS)).isEqualTo(2);
+      }
+      Uninterruptibles.awaitUninterruptibly(checksAnswered);
+      refusing.set(true);
+
+      assertThat(client.write("a", EVENTS)).isEqualTo(1);
+    }
+    assertThat(writesToSlow).hasValue(2);
   }
 
   @Test

@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -49,14 +48,9 @@ final class Appender extends LogAppenderBase {
   private static final long STOP_WAIT_MILLIS = 100;
   private static final int MAX_BATCH_ENTRIES = 2048;
 
-  /** Ratis does not say when it has synced. A disk that takes longer is not waited for. */
-  private static final Duration OWN_SYNC_POLL = Duration.ofMillis(1);
-
-  private static final int OWN_SYNC_POLLS = 3;
-
   private final RatisMember member;
   private final String node;
-  private final long term;
+  private final EarlyCommit earlyCommit;
   private final Semaphore wakeUps = new Semaphore(0);
   private final Deadline firstAnswerDue = Deadline.after(Timing.ELECTION_TIMEOUT);
   private volatile Deadline silentAt = Deadline.now();
@@ -75,7 +69,7 @@ final class Appender extends LogAppenderBase {
       RaftServer.Division server, LeaderState leader, FollowerInfo follower, RatisMember member) {
     super(server, leader, follower);
     this.member = member;
-    this.term = server.getInfo().getCurrentTerm();
+    this.earlyCommit = new EarlyCommit(member, follower, server.getInfo().getCurrentTerm());
     this.node = MemberIds.node(follower.getId().toString());
     follower.setAttemptedToInstallSnapshot(); // A newcomer copies the checkpoint before it asks in.
 
@@ -218,7 +212,7 @@ final class Appender extends LogAppenderBase {
       return false;
     }
     List<LogEntryProto> entries = entriesFrom(next);
-    long commitOnSync = commitOnSync(previous, entries);
+    long commitOnSync = earlyCommit.through(previous, entries);
     PeerReply reply = await(send(entries, previous, commitOnSync, Append.Verdict.FOLLOWING));
     Optional<AppendEntriesReplyProto> accepted = accept(reply);
     if (accepted.isEmpty() || forgot) {
@@ -240,27 +234,6 @@ final class Appender extends LogAppenderBase {
       getLeaderState().onFollowerSuccessAppendEntries(follower);
     }
     return entries.isEmpty() ? !reply.getAppend().getStalled() : match >= next;
-  }
-
-  /**
-   * The last of the entries that are committed as soon as this follower has synced them, which
-   * spares an exchange to say so. That holds for entries of this term that the leader has synced,
-   * where the two are a majority. The follower may take only some, so the entry before must be of
-   * this term and on its disk too.
-   */
-  private long commitOnSync(@Nullable TermIndex previous, List<LogEntryProto> entries) {
-    if (entries.isEmpty()
-        || previous == null
-        || previous.getTerm() != term
-        || previous.getIndex() > getFollower().getMatchIndex()
-        || !member.isMajorityWith(getFollowerId())) {
-      return RaftLog.INVALID_LOG_INDEX;
-    }
-    long last = entries.getLast().getIndex();
-    for (int i = 0; i < OWN_SYNC_POLLS && getRaftLog().getFlushIndex() < last; i++) {
-      LockSupport.parkNanos(OWN_SYNC_POLL.toNanos());
-    }
-    return Math.min(last, getRaftLog().getFlushIndex());
   }
 
   private List<LogEntryProto> entriesFrom(long first) throws IOException {

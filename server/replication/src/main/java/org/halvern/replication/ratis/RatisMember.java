@@ -150,16 +150,6 @@ public final class RatisMember implements FloorGate.Candidate, AutoCloseable {
     return division.getRaftConf();
   }
 
-  /** Whether this member and that one are a majority, while no change of members is under way. */
-  boolean isMajorityWith(RaftPeerId other) {
-    RaftConfiguration members = configuration();
-    return members.getPreviousPeers().isEmpty()
-        && members.getLogEntryIndex() <= log().getLastCommittedIndex()
-        && Math.max(members.getCurrentPeers().size(), context.peers().group().size()) <= 3
-        && members.getPeer(other) != null
-        && members.getPeer(server.getId()) != null;
-  }
-
   public long term() {
     return info().getCurrentTerm();
   }

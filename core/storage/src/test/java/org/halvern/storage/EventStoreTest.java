@@ -190,6 +190,15 @@ final class EventStoreTest {
   }
 
   @Test
+  void killsStayOnTheHeapWhileWritesComeFast() {
+    load(1, IntStream.range(0, 960).mapToObj(p -> event("e" + p, 1, p, "X:1", p)).toList());
+    apply(store, 2, IntStream.range(0, 40).mapToObj(p -> Event.retraction("e" + p, 2)).toList());
+
+    assertThat(store.maintenance().compactOnce(Duration.ZERO)).isFalse();
+    assertThat(store.maintenance().compactOnce(Duration.ofMinutes(1))).isTrue();
+  }
+
+  @Test
   void aFewLiveRowsDoNotWidenTheBirthsAndRevisionsOfTheRest() {
     load(1, IntStream.range(0, 960).mapToObj(p -> event("e" + p, 1, p, "X:1", p)).toList());
     long loaded = store.stats().diskBytes();

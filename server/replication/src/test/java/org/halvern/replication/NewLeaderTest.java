@@ -51,6 +51,33 @@ class NewLeaderTest {
     }
   }
 
+  /** A later leader could still replace it, though a majority has it. */
+  @Test
+  void anEntryOfAnEarlierTermIsNotCommittedByReachingAFollower() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      String leader = group.leader();
+      long term = group.member(leader).term();
+      long index = group.network.standingOf(leader).getLastIndex() + 1;
+      List<Long> commitsSentWithIt = new CopyOnWriteArrayList<>();
+      group.network.lost =
+          packet -> {
+            if (!packet.request().hasAppend()) {
+              return packet.request().hasRaftVote() && !packet.from().equals(leader);
+            }
+            AppendEntriesRequestProto append = appendIn(packet);
+            if (append.getLeaderTerm() > term
+                && append.getEntriesList().stream().anyMatch(entry -> entry.getIndex() == index)) {
+              commitsSentWithIt.add(append.getLeaderCommit());
+            }
+            return append.getLeaderTerm() == term;
+          };
+
+      group.writeAt(leader, TestGroup.PATIENCE);
+
+      assertThat(commitsSentWithIt.getFirst()).isLessThan(index);
+    }
+  }
+
   private final AtomicBoolean elected = new AtomicBoolean();
   private final AtomicBoolean sentEntries = new AtomicBoolean();
 
@@ -193,10 +220,13 @@ class NewLeaderTest {
   }
 
   private static int entriesIn(Packet append) {
+    return appendIn(append).getEntriesCount();
+  }
+
+  private static AppendEntriesRequestProto appendIn(Packet append) {
     try {
       return AppendEntriesRequestProto.parseFrom(
-              append.request().getAppend().getRaft().asReadOnlyByteBuffer())
-          .getEntriesCount();
+          append.request().getAppend().getRaft().asReadOnlyByteBuffer());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

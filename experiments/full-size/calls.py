@@ -49,7 +49,8 @@ def read(files: list[str], event: str) -> list[Span]:
             fields = each["values"] | {"file": files.index(file), "eventThread": ""}
             start = 1000 * datetime.fromisoformat(fields["startTime"]).timestamp()
             spans.append(Span(start, millis(fields["duration"]), fields))
-    return spans
+    # What began before the recording has no duration.
+    return [span for span in spans if span.took > 0]
 
 
 def grouped(spans: list[Span], *names: str) -> dict[tuple[int | str, ...], list[Span]]:

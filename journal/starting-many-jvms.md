@@ -41,8 +41,9 @@ So a checkout makes it with its first build, and `halvern prepare` makes it on r
 Dividing half of 125 GB among 185 nodes leaves a replica about 300 MB, but the largest site holds a tenth of the data. So each may grow to 512 MiB,
 which adds up to more than half, on the bet that few do. They start at a quarter of that with the serial collector, which grows a heap only after a full collection.
 
-## Sizes as built
+## Sizes as first built
 
 Half of a machine's memory is divided among the heaps, 1 : 4 : 8 for a replica, a ledger node and a gateway. A heap may grow to at least 512 MiB (a gateway's to 1 GiB), and at most 8 GiB (16 GiB).
 By default a heap starts small, with the serial collector under 1.5 GiB and G1 from there. A replica that is given 640 MiB or more, or a gateway that is given 8 GiB or more, is taken to have that memory to itself.
 Such a replica takes all of it at the start and uses the parallel collector, which shortens its pauses; from 1.5 GiB it starts with half and uses G1. Such a gateway starts with three quarters.
+These five thresholds have since become [two sets of options](what-a-round-waits-for.md#each-change).

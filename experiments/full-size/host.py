@@ -55,7 +55,15 @@ def bench(machine: Machine, options: argparse.Namespace, words: list[str]) -> No
     defaults.update(zip(own[::2], own[1::2], strict=True))
     words = words + [word for pair in defaults.items() if pair[0] not in words for word in pair]
     # Asking each shape takes no fixed time, and the faults and profiles must fall in the timed part.
-    words += ["--already-warm", "--seconds", options.seconds, "--warm-up", options.warm_up, "--csv", f"{options.stem}.csv"]
+    words += [
+        "--already-warm",
+        "--seconds",
+        options.seconds,
+        "--warm-up",
+        options.warm_up,
+        "--csv",
+        f"{options.stem}.csv",
+    ]
     with open(f"{options.stem}.txt", "w") as report, open(f"{options.stem}.log", "w") as log:
         print(*words, file=report, flush=True)
         code = subprocess.run(machine.command("bench", "net", *words), stdout=report, stderr=log).returncode

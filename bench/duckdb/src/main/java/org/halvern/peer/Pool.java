@@ -26,7 +26,7 @@ final class Pool implements AutoCloseable {
 
   private final Path spillFolder = Files.createTempDirectory("halvern-peer");
   private final DuckDBConnection connection;
-  private CodeNumbers codes = new CodeNumbers(List.of());
+  private CodeRanks codes = new CodeRanks(List.of());
 
   /** The caps keep a runaway query from taking the machine's memory or disk. */
   Pool(int memoryGiB, int spillGiB) throws IOException, SQLException {
@@ -64,7 +64,7 @@ final class Pool implements AutoCloseable {
                 throw new IllegalStateException("DuckDB could not take the events", e);
               }
             });
-    codes = new CodeNumbers(arrivalNumbers.keySet());
+    codes = new CodeRanks(arrivalNumbers.keySet());
     execute("CREATE TABLE renumbering (code INTEGER, sorted INTEGER)");
     try (DuckDBAppender rows = connection.createAppender("renumbering")) {
       for (var code : arrivalNumbers.entrySet()) {

@@ -26,19 +26,19 @@ final class Sql {
   /** Where the step before ended, and how far from it the next may start. */
   private record Link(String ends, Range gap) {}
 
-  private final CodeNumbers codes;
+  private final CodeRanks codes;
   private final SqlForm strategy;
   private final boolean byDay;
   private final List<String> definitions = new ArrayList<>();
 
-  private Sql(CodeNumbers codes, SqlForm strategy, boolean byDay) {
+  private Sql(CodeRanks codes, SqlForm strategy, boolean byDay) {
     this.byDay = byDay;
     this.codes = codes;
     this.strategy = strategy;
   }
 
   /** SQL for the size of the cohort. */
-  static String count(Query query, CodeNumbers codes, SqlForm strategy) {
+  static String count(Query query, CodeRanks codes, SqlForm strategy) {
     Sql sql = new Sql(codes, strategy, query.byDay());
     String members = sql.members(query.cohort());
     return "WITH " + String.join(",\n", sql.definitions) + "\nSELECT count(*) FROM " + members;
@@ -149,7 +149,7 @@ final class Sql {
             .formatted(
                 rows,
                 extreme(scan(Guard.Age.BIRTH), true),
-                CodeNumbers.compare(
+                CodeRanks.compare(
                     years.formatted("epoch_ms(a.t * 1000::BIGINT)", "epoch_ms(b.t * 1000::BIGINT)"),
                     age.comparison(),
                     age.years())));

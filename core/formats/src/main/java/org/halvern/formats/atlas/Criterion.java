@@ -162,7 +162,7 @@ final class Criterion {
     if (name.endsWith("StartDate") || name.endsWith("EndDate")) {
       guards.add(Groups.dated(fields, name));
     } else if (name.endsWith("Length")) {
-      guards.add(Limit.asGuard(fields.part(name, Limit::ofWholes), Limit::asLength));
+      guards.add(RangeSide.asGuard(fields.part(name, RangeSide::ofWholes), RangeSide::asLength));
     } else if (name.matches("VisitType(CS)?") && !kind.equals("VisitOccurrence")) {
       guards.add(
           sets.among(fields, name)
@@ -187,13 +187,15 @@ final class Criterion {
     }
     switch (name) {
       case "ValueAsNumber", "DoseValue" ->
-          filter(each(fields.part(name, Limit::ofDecimals), limit -> " " + limit.compared()));
-      case "RangeLow" -> filterByTag(Tags.RANGE_LOW, fields.part(name, Limit::ofDecimals));
-      case "RangeHigh" -> filterByTag(Tags.RANGE_HIGH, fields.part(name, Limit::ofDecimals));
-      case "DaysSupply" -> filterByTag(Tags.DAYS_SUPPLY, fields.part(name, Limit::ofWholes));
-      case "OccurrenceCount" -> filterByTag(Tags.ERA_COUNT, fields.part(name, Limit::ofWholes));
-      case "RangeLowRatio" -> filterByRatio(Tags.RANGE_LOW, fields.part(name, Limit::ofDecimals));
-      case "RangeHighRatio" -> filterByRatio(Tags.RANGE_HIGH, fields.part(name, Limit::ofDecimals));
+          filter(each(fields.part(name, RangeSide::ofDecimals), limit -> " " + limit.compared()));
+      case "RangeLow" -> filterByTag(Tags.RANGE_LOW, fields.part(name, RangeSide::ofDecimals));
+      case "RangeHigh" -> filterByTag(Tags.RANGE_HIGH, fields.part(name, RangeSide::ofDecimals));
+      case "DaysSupply" -> filterByTag(Tags.DAYS_SUPPLY, fields.part(name, RangeSide::ofWholes));
+      case "OccurrenceCount" -> filterByTag(Tags.ERA_COUNT, fields.part(name, RangeSide::ofWholes));
+      case "RangeLowRatio" ->
+          filterByRatio(Tags.RANGE_LOW, fields.part(name, RangeSide::ofDecimals));
+      case "RangeHighRatio" ->
+          filterByRatio(Tags.RANGE_HIGH, fields.part(name, RangeSide::ofDecimals));
       case "Abnormal" -> {
         fields.ignore(name);
         filter(
@@ -206,12 +208,12 @@ final class Criterion {
     }
   }
 
-  private void filterByTag(String tag, List<List<Limit>> range) {
+  private void filterByTag(String tag, List<List<RangeSide>> range) {
     filter(each(range, limit -> " WHERE \"%s\" %s".formatted(tag, limit.compared())));
   }
 
   /** Circe divides the value by the tag, and drops the row if that is 0. */
-  private void filterByRatio(String tag, List<List<Limit>> range) {
+  private void filterByRatio(String tag, List<List<RangeSide>> range) {
     List<String> filters =
         new ArrayList<>(
             each(
@@ -224,7 +226,8 @@ final class Criterion {
     filter(filters);
   }
 
-  private static List<String> each(List<List<Limit>> range, Function<Limit, String> filter) {
+  private static List<String> each(
+      List<List<RangeSide>> range, Function<RangeSide, String> filter) {
     return range.stream().map(way -> way.stream().map(filter).collect(joining())).toList();
   }
 

@@ -55,8 +55,9 @@ record Groups(ConceptSets sets) {
     for (String name : fields.names()) {
       if (name.equals("Age") || name.equals("AgeAtStart")) {
         guards.add(
-            Limit.asGuard(
-                fields.part(name, Limit::ofWholes), limit -> "AGE BY YEAR " + limit.compared()));
+            RangeSide.asGuard(
+                fields.part(name, RangeSide::ofWholes),
+                limit -> "AGE BY YEAR " + limit.compared()));
       } else if (OF_PERSON.containsKey(name)) {
         guards.add(
             "\"PERSON:sex:*\" WHERE \"%s\" IN %s AT ANY TIME"
@@ -69,7 +70,8 @@ record Groups(ConceptSets sets) {
   /** A filter would test the stored date, and this tests the written one. */
   static String dated(Fields fields, String name) {
     String edge = name.endsWith("StartDate") ? "IT " : "ITS END ";
-    return Limit.asGuard(fields.part(name, Limit::ofDates), limit -> edge + limit.sinceOrUntil());
+    return RangeSide.asGuard(
+        fields.part(name, RangeSide::ofDates), limit -> edge + limit.sinceOrUntil());
   }
 
   private String correlated(Fields fields) {

@@ -8,12 +8,12 @@ import org.halvern.model.query.Comparison;
 import org.halvern.model.query.Selector;
 
 /** Numbers codes in the order of their text, so that a prefix is one range of the sorted table. */
-final class CodeNumbers {
+final class CodeRanks {
   private static final int MOST_SEPARATE_SCANS = 8;
 
   private final List<String> sorted;
 
-  CodeNumbers(Collection<String> codes) {
+  CodeRanks(Collection<String> codes) {
     sorted = codes.stream().sorted().toList();
   }
 

@@ -8,49 +8,49 @@ import java.util.function.Function;
 import org.halvern.model.query.Comparison;
 
 /** One side of a range of ATLAS: a comparison with a number of something, or with a date. */
-record Limit(Comparison comparison, BigDecimal number) {
+record RangeSide(Comparison comparison, BigDecimal number) {
   /** Circe writes every number that may have a fraction with so many decimals. */
   private static final int DECIMALS = 4;
 
   /** The ways to lie in the range, each with limits that must all hold. */
-  static List<List<Limit>> ofWholes(Fields range) {
+  static List<List<RangeSide>> ofWholes(Fields range) {
     return of(range, name -> range.number(name).setScale(0, RoundingMode.DOWN));
   }
 
-  static List<List<Limit>> ofDecimals(Fields range) {
+  static List<List<RangeSide>> ofDecimals(Fields range) {
     return of(range, name -> range.number(name).setScale(DECIMALS, RoundingMode.HALF_UP));
   }
 
   /** The numbers are days since 1970. */
-  static List<List<Limit>> ofDates(Fields range) {
+  static List<List<RangeSide>> ofDates(Fields range) {
     return of(range, name -> BigDecimal.valueOf(range.date(name).toEpochDay()));
   }
 
-  private static List<List<Limit>> of(Fields range, Function<String, BigDecimal> read) {
+  private static List<List<RangeSide>> of(Fields range, Function<String, BigDecimal> read) {
     String op = range.text("Op", "");
     BigDecimal value = read.apply("Value");
     range.ignore("Extent");
     BigDecimal extent = op.endsWith("bt") ? read.apply("Extent") : value;
     return switch (op) {
-      case "lt" -> List.of(List.of(new Limit(Comparison.LESS, value)));
-      case "lte" -> List.of(List.of(new Limit(Comparison.LESS_OR_EQUAL, value)));
-      case "gt" -> List.of(List.of(new Limit(Comparison.GREATER, value)));
-      case "gte" -> List.of(List.of(new Limit(Comparison.GREATER_OR_EQUAL, value)));
+      case "lt" -> List.of(List.of(new RangeSide(Comparison.LESS, value)));
+      case "lte" -> List.of(List.of(new RangeSide(Comparison.LESS_OR_EQUAL, value)));
+      case "gt" -> List.of(List.of(new RangeSide(Comparison.GREATER, value)));
+      case "gte" -> List.of(List.of(new RangeSide(Comparison.GREATER_OR_EQUAL, value)));
       case "eq", "bt" ->
           List.of(
               List.of(
-                  new Limit(Comparison.GREATER_OR_EQUAL, value),
-                  new Limit(Comparison.LESS_OR_EQUAL, extent)));
+                  new RangeSide(Comparison.GREATER_OR_EQUAL, value),
+                  new RangeSide(Comparison.LESS_OR_EQUAL, extent)));
       case "!eq", "!bt" ->
           List.of(
-              List.of(new Limit(Comparison.LESS, value)),
-              List.of(new Limit(Comparison.GREATER, extent)));
+              List.of(new RangeSide(Comparison.LESS, value)),
+              List.of(new RangeSide(Comparison.GREATER, extent)));
       default -> throw range.unsupported("Op \"" + op + "\"");
     };
   }
 
   /** The range as one guard. */
-  static String asGuard(List<List<Limit>> ways, Function<Limit, String> guard) {
+  static String asGuard(List<List<RangeSide>> ways, Function<RangeSide, String> guard) {
     return QueryPhrases.group(
         "ANY",
         ways.stream()

@@ -36,12 +36,12 @@ public final class EventStore implements AutoCloseable {
   private final PatientFiles patientFiles;
   private long lastFullTailNanos = System.nanoTime();
 
-  private EventStore(Path folder, StoreOptions options, StoreHead head) {
+  private EventStore(Path folder, StoreOptions options, StoreHead head, IdGroups idGroups) {
     this.folder = folder;
     this.options = options;
     this.head = head;
     patientFiles = new PatientFiles(patients, folder);
-    idGroups = new IdGroups(options);
+    this.idGroups = idGroups;
     cache = new ReadCache(options.cacheBytes());
     maintenance = new Maintenance(head, folder, options, idGroups);
   }
@@ -49,7 +49,8 @@ public final class EventStore implements AutoCloseable {
   /** An empty store. Whatever is in the working folder is deleted. */
   public static EventStore create(Path workFolder, StoreOptions options) {
     StoreFiles.emptyFolder(workFolder);
-    return new EventStore(workFolder, options, new StoreHead(StoreState.empty(), List.of()));
+    return new EventStore(
+        workFolder, options, new StoreHead(StoreState.empty(), List.of()), new IdGroups(options));
   }
 
   /**
@@ -59,12 +60,19 @@ public final class EventStore implements AutoCloseable {
   public static EventStore open(Path workFolder, Path checkpoint, StoreOptions options) {
     StoreFiles.emptyFolder(workFolder);
     Checkpoint saved = Checkpoint.open(checkpoint, workFolder);
-    var store = new EventStore(workFolder, options, new StoreHead(saved.state(), saved.releases()));
+    var head = new StoreHead(saved.state(), saved.releases());
+    var idGroups = new IdGroups(options);
+    try {
+      // Before maintenance starts, which would take the work on with one thread.
+      idGroups.coverAtStart(saved.state().segmentFiles());
+    } catch (RuntimeException | OutOfMemoryError e) {
+      idGroups.close();
+      head.close();
+      throw e;
+    }
+    var store = new EventStore(workFolder, options, head, idGroups);
     try {
       store.patientFiles.restore(checkpoint, saved.patients());
-      try (StoreHead.Pin pin = store.head.pin()) {
-        store.idGroups.coverAtStart(pin.state.segmentFiles());
-      }
       return store;
     } catch (RuntimeException e) {
       store.close();

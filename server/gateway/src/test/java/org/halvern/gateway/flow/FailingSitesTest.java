@@ -16,7 +16,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Which answer a query gets, and when, while whole sites fail. */
 @SuppressWarnings("FutureReturnValueIgnored") // A lost outcome shows in the results.
 class FailingSitesTest extends SmallNetwork {
-  private static final Refusal EXPIRED = new Refusal(ErrorCode.EXPIRED, "expired");
 
   private void reportALongWait() {
     network.gateways.forEach(each -> each.flow.load.waited(2 * SECOND));
@@ -122,7 +121,7 @@ class FailingSitesTest extends SmallNetwork {
   @Test
   void aSnapshotThatExpiresWhileASiteStallsIsRefusedAsExpired() {
     each(C, SmallNetwork::hang);
-    after(SECOND, A, node -> node.refusal = EXPIRED);
+    after(SECOND, A, node -> node.refusal = new Refusal(ErrorCode.EXPIRED, "expired"));
     assertThat(ask().refusal()).isEqualTo(ErrorCode.EXPIRED);
   }
 

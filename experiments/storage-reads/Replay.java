@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.halvern.match.wire.RecordCodec;
@@ -75,11 +76,11 @@ public final class Replay {
   }
 
   public static void main(String[] args) throws IOException {
-    run(args[0], args, () -> {}, () -> {});
+    run(args[0], args, Runnable::run);
   }
 
-  /** Each query is run between a call of {@code begin} and one of {@code end}. */
-  public static void run(String title, String[] args, Runnable begin, Runnable end) throws IOException {
+  /** Each query is given to {@code turn}, which returns once it has run. */
+  public static void run(String title, String[] args, Executor turn) throws IOException {
     Path work = Files.createTempDirectory(Path.of(args[0]), "work");
     var replay = new Replay(IntStream.range(0, Trace.SITES.size() * Trace.REPLICAS).parallel()
         .mapToObj(at -> EventStore.open(work.resolve("store" + at), Path.of(args[0], Trace.SITES.get(at / Trace.REPLICAS), "saved"), OPTIONS)).toList());
@@ -89,14 +90,19 @@ public final class Replay {
       traces = new ArrayList<>(files.filter(file -> file.getFileName().toString().matches("(.*_)?(" + args[2] + ")_.*")).sorted().toList());
     }
     Collections.shuffle(traces, new Random(1));
-    double[][] least = new double[traces.size()][];
-    for (int pass = 0; pass < Integer.getInteger("passes", 3); pass++) {
+    double[][] means = new double[traces.size()][BYTES + 1];
+    int passes = Integer.getInteger("passes", 4);
+    int counted = Math.max(1, passes - 2);
+    for (int pass = 0; pass < passes; pass++) {
       replay.checking = pass == 0;
       for (int i = 0; i < traces.size(); i++) {
-        begin.run();
-        double[] cost = replay.run(ByteBuffer.wrap(Files.readAllBytes(traces.get(i))).asIntBuffer());
-        end.run();
-        least[i] = pass < 2 || total(cost) < total(least[i]) ? cost : least[i];
+        IntBuffer trace = ByteBuffer.wrap(Files.readAllBytes(traces.get(i))).asIntBuffer();
+        double[] mean = means[i];
+        double share = pass < passes - counted ? 0 : 1.0 / counted;
+        turn.execute(() -> {
+          double[] cost = replay.run(trace);
+          Arrays.setAll(mean, at -> mean[at] + share * cost[at]);
+        });
       }
     }
     Workload mix = new Workload(1, Workload.SHAPES);
@@ -114,20 +120,19 @@ public final class Replay {
       for (String label : SHAPES ? List.of("* " + name[0], name[0].charAt(0) + " " + name[1]) : List.of("* " + name[0])) {
         double[] sum = sums.computeIfAbsent(label, _ -> new double[BYTES + 2]);
         for (int at = 0; at <= BYTES; at++) {
-          sum[at] += weight * least[i][at] * 9e9 / rows / 1e6;
+          sum[at] += weight * means[i][at] * 9e9 / rows / 1e6;
         }
         sum[BYTES + 1] += weight;
       }
     }
-    begin.run();
-    System.out.println(title + "\n                          core-ms    other     mark     read   M keys  M asked  k reads  MB heap");
+    var report = new java.util.Formatter().format("%s%n                          core-ms    other     mark     read   M keys  M asked  k reads  MB heap%n", title);
     sums.forEach((label, sum) -> {
       double[] mean = Arrays.stream(sum).map(value -> value / sum[BYTES + 1]).toArray();
-      System.out.printf("%-24s %8.0f %8.0f %8.0f %8.0f %8.1f %8.1f %8.0f %8.0f%n", label, total(mean), mean[OTHER], mean[MARK], mean[READ], mean[KEYS], mean[ASKED], mean[READS], mean[BYTES]);
+      report.format("%-24s %8.0f %8.0f %8.0f %8.0f %8.1f %8.1f %8.0f %8.0f%n", label, total(mean), mean[OTHER], mean[MARK], mean[READ], mean[KEYS], mean[ASKED], mean[READS], mean[BYTES]);
     });
-    System.out.printf("%d segments, %.2f bytes a row in memory and %.2f on disk; checksum %x%n", replay.stores.stream().mapToInt(store -> store.stats().segments()).sum() / Trace.REPLICAS,
+    report.format("%d segments, %.2f bytes a row in memory and %.2f on disk; checksum %x%n", replay.stores.stream().mapToInt(store -> store.stats().segments()).sum() / Trace.REPLICAS,
         replay.stores.stream().mapToDouble(store -> store.stats().queryBytes()).sum() / rows / Trace.REPLICAS, replay.stores.stream().mapToDouble(store -> store.stats().diskBytes()).sum() / rows / Trace.REPLICAS, replay.checksum);
-    end.run();
+    System.out.print(report);
     replay.stores.forEach(EventStore::close);
   }
 
@@ -171,6 +176,7 @@ public final class Replay {
     }
     stores.forEach(org.halvern.storage.Backstage::forgetReads);
     double[] cost = new double[BYTES + 1];
+    int spread = Integer.getInteger("spread", Trace.REPLICAS);
     long[] marks = new long[1 << 14];
     long position = Long.getLong("position", Long.MAX_VALUE - 1);
     List<SiteMatcher> matchers = stores.stream().map(_ -> new SiteMatcher()).toList();
@@ -193,7 +199,7 @@ public final class Replay {
           if (view != null) {
             view.close();
           }
-          store = n[0];
+          store = n[0] - n[0] % Trace.REPLICAS + n[0] % Trace.REPLICAS % spread;
           view = stores.get(store).view(position, List.of());
         }
         case REQUEST -> {

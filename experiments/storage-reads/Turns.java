@@ -3,7 +3,9 @@ import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 
 /**
  * Runs several {@link Replay}s in one process, taking turns on each query, so that a busy machine slows them alike.
@@ -11,7 +13,8 @@ import java.util.concurrent.locks.ReentrantLock;
  */
 public final class Turns {
   public static void main(String[] args) throws Exception {
-    var turn = new ReentrantLock(true);
+    // One thread for all, since the cores of a virtual machine differ in speed from minute to minute.
+    var runner = Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
     List<Thread> threads = new ArrayList<>();
     for (String variant : List.of(args).subList(2, args.length)) {
       String[] words = variant.split(" ");
@@ -21,17 +24,14 @@ public final class Turns {
       }
       Class<?> replay = new URLClassLoader(path.toArray(URL[]::new), ClassLoader.getPlatformClassLoader()).loadClass("Replay");
       List<String[]> settings = List.of(words).subList(3, words.length).stream().map(word -> word.split("=")).toList();
-      Runnable begin = () -> {
-        turn.lock();
+      Executor turn = query -> CompletableFuture.runAsync(() -> {
         settings.forEach(setting -> System.setProperty(setting[0], setting[1]));
-      };
-      Runnable end = () -> {
+        query.run();
         settings.forEach(setting -> System.clearProperty(setting[0]));
-        turn.unlock();
-      };
+      }, runner).join();
       threads.add(Thread.ofPlatform().start(() -> {
         try {
-          replay.getMethod("run", String.class, String[].class, Runnable.class, Runnable.class).invoke(null, variant, new String[] {words[1], words[2], args[1]}, begin, end);
+          replay.getMethod("run", String.class, String[].class, Executor.class).invoke(null, variant, new String[] {words[1], words[2], args[1]}, turn);
         } catch (ReflectiveOperationException e) {
           e.printStackTrace();
           System.exit(1);

@@ -1,9 +1,11 @@
 package org.halvern.storage;
 
+import com.google.common.base.Suppliers;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.halvern.model.Event;
 import org.halvern.model.Timelines;
@@ -33,27 +35,27 @@ public final class StoreView implements Timelines, AutoCloseable {
   private final Visibility visibility;
   private final PatientTable patients;
   private final ReadCache cache;
-  private final List<SegmentView> segments;
-  private final List<TailView> tails;
   private final Layers layers;
+  private final Supplier<CodeCatalog> catalog;
 
   StoreView(StoreHead.Pin pin, Visibility visibility, PatientTable patients, ReadCache cache) {
     this.pin = pin;
     this.visibility = visibility;
     this.patients = patients;
     this.cache = cache;
-    segments =
+    List<SegmentView> segments =
         pin.state.segments().stream()
             .filter(layer -> layer.segment().oldestStamp() <= visibility.position())
             .map(layer -> new SegmentView(layer, visibility))
             .sorted(Comparator.comparingInt(view -> view.segment.firstPatient))
             .toList();
-    tails =
+    List<TailView> tails =
         pin.state.tails().stream()
             .filter(layer -> layer.rows() > 0)
             .map(layer -> new TailView(layer, visibility))
             .toList();
     layers = new Layers(segments, tails);
+    catalog = Suppliers.memoize(() -> new CodeCatalog(layers));
   }
 
   @Override
@@ -70,17 +72,17 @@ public final class StoreView implements Timelines, AutoCloseable {
   public boolean hasEvents(Selector selector) {
     CodeFilter filter = filterOf(selector);
     if (!filter.isFiltered) {
-      return catalog().hasEvents(filter);
+      return catalog.get().hasEvents(filter);
     }
     // To say no, it may have to test every row.
-    return cache.hasEvents(filter, visibility, () -> catalog().hasEvents(filter));
+    return cache.hasEvents(filter, visibility, () -> catalog.get().hasEvents(filter));
   }
 
   @Override
   public long latestTime() {
     return LongStream.concat(
-            segments.stream().mapToLong(view -> view.segment.moments.latestTime),
-            tails.stream().mapToLong(tail -> tail.layer().tail().latestTime()))
+            layers.segments.stream().mapToLong(view -> view.segment.moments.latestTime),
+            layers.tails.stream().mapToLong(tail -> tail.layer().tail().latestTime()))
         .max()
         .orElse(-Times.FOREVER);
   }
@@ -92,7 +94,7 @@ public final class StoreView implements Timelines, AutoCloseable {
 
   @Override
   public Map<String, String> units(Selector selector) {
-    return catalog().units(filterOf(selector));
+    return catalog.get().units(filterOf(selector));
   }
 
   /** Passes on each code that has a live event, once. Returns false if rare ones were skipped. */
@@ -101,7 +103,7 @@ public final class StoreView implements Timelines, AutoCloseable {
   }
 
   boolean forEachCode(Consumer<CodeUsage> action, int alwaysListed) {
-    return new CodeListing(segments, tails, alwaysListed).forEach(action);
+    return new CodeListing(layers.segments, layers.tails, alwaysListed).forEach(action);
   }
 
   /** The same instance for every view of one store. */
@@ -109,16 +111,12 @@ public final class StoreView implements Timelines, AutoCloseable {
     return patients;
   }
 
-  private CodeCatalog catalog() {
-    return new CodeCatalog(segments, tails);
-  }
-
   /** Streams every live event, in no set order. */
   public void export(Consumer<Event> sink) {
-    for (SegmentView view : segments) {
+    for (SegmentView view : layers.segments) {
       exportSegment(view, sink);
     }
-    for (TailView tail : tails) {
+    for (TailView tail : layers.tails) {
       tail.forEachLive(
           CodeRange.EVERY_CODE, row -> sink.accept(eventOf(row.id, row.revision, row.content)));
     }

@@ -1,5 +1,6 @@
 package org.halvern.storage.read;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,9 +11,21 @@ import org.halvern.storage.Content;
 import org.halvern.storage.SeriesTable;
 
 /** Which codes and units a view has live events of. */
-public record CodeCatalog(List<SegmentView> segments, List<TailView> tails) {
+public final class CodeCatalog {
   private static final EventFilter ANY_VALUE =
       EventFilter.comparing(Comparison.GREATER_OR_EQUAL, -Double.MAX_VALUE);
+
+  private final List<SegmentView> segments;
+  private final List<TailView> tails;
+
+  /** It looks first in the largest segments, which are the likeliest to have any code. */
+  public CodeCatalog(Layers layers) {
+    segments =
+        layers.segments.stream()
+            .sorted(Comparator.comparingInt(view -> -view.segment.rows))
+            .toList();
+    tails = layers.tails;
+  }
 
   public boolean hasEvents(CodeFilter selector) {
     for (SegmentView view : segments) {

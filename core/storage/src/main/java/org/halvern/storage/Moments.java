@@ -73,7 +73,7 @@ public final class Moments {
   /** A new array of each slot's patient. It is empty if the segment is dense. */
   public int[] listedPatients() {
     int[] patients = new int[dense ? 0 : slots];
-    patientOfSlot.copyTo(0, patients, patients.length);
+    patientOfSlot.copyTo(patients);
     return patients;
   }
 

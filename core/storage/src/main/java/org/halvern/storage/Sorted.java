@@ -69,22 +69,15 @@ public final class Sorted {
     return lowerBound(sorted, low, Math.min(low + step - 1, to), target);
   }
 
-  /**
-   * Closes up the distinct values of [from, to), which are less than 2^63 apart, and returns their
-   * end.
-   */
-  public static int dropRepeats(long[] sorted, int from, int to) {
-    // Most have none, and this loop is compiled to vectors.
-    long falls = -1;
-    for (int i = from + 1; i < to; i++) {
-      falls &= sorted[i - 1] - sorted[i];
+  /** Closes up the distinct ones among the first so many values, and returns their number. */
+  public static int dropRepeats(long[] sorted, int size) {
+    int first = 1;
+    while (first < size && sorted[first] != sorted[first - 1]) {
+      first++;
     }
-    if (falls < 0) {
-      return to;
-    }
-    int end = from + 1;
-    long last = sorted[from];
-    for (int i = from + 1; i < to; i++) {
+    int end = Math.min(first, size);
+    long last = size == 0 ? 0 : sorted[first - 1];
+    for (int i = first + 1; i < size; i++) {
       long value = sorted[i];
       sorted[end] = value;
       end += (int) ((last - value) >>> 63);

@@ -1,9 +1,6 @@
 package org.halvern.storage.codec;
 
-import java.util.Arrays;
-import java.util.function.LongToIntFunction;
-
-/** The steps that counting sorts share. */
+/** The step that every counting sort shares. */
 public final class CountingSort {
   private CountingSort() {}
 
@@ -13,16 +10,6 @@ public final class CountingSort {
       int count = counts[i];
       counts[i] = start;
       start += count;
-    }
-  }
-
-  /** Finishes the sort of so many entries that have been dealt into bins with these ends. */
-  public static void sortBins(long[] entries, int count, int[] ends, LongToIntFunction binOf) {
-    for (int i = 1; i < count; i++) {
-      if (entries[i - 1] > entries[i]) {
-        int bin = binOf.applyAsInt(entries[i]);
-        Arrays.sort(entries, bin == 0 ? 0 : ends[bin - 1], ends[bin]);
-      }
     }
   }
 }

@@ -9,12 +9,9 @@ import java.lang.foreign.SegmentAllocator;
 public final class FlatColumn {
   private static final long UPPER_HALF = -1L << Integer.SIZE;
 
-  /** A number is {@code base + step *} its field. */
-  public final long base;
-
-  public final long step;
-
   private final Region fields;
+  private final long base;
+  private final long step;
   private final int width;
   private final long mask;
 
@@ -90,22 +87,6 @@ public final class FlatColumn {
   /** The same numbers, with each one's index less {@code first}. */
   public FlatColumn from(int first) {
     return new FlatColumn(fields, base, step, width, start + first * width);
-  }
-
-  public boolean isCopyable() {
-    return width == Integer.BYTES || width == Short.BYTES;
-  }
-
-  /** Copies some unsigned fields, if it {@link #isCopyable}. The spare array is as long. */
-  public void copyFields(int first, int count, int[] out, short[] spare) {
-    if (width == Integer.BYTES) {
-      fields.copyTo(start + first * width, out, count);
-      return;
-    }
-    fields.copyTo(start + first * width, spare, count);
-    for (int i = 0; i < count; i++) {
-      out[i] = Short.toUnsignedInt(spare[i]);
-    }
   }
 
   public long get(int index) {

@@ -64,7 +64,12 @@ final class KeySort {
       long entry = piles.getLong(i);
       sorted[binEnds[binOf(entry)]++] = entry;
     }
-    CountingSort.sortBins(sorted, end - start, binEnds, this::binOf);
+    for (int i = 1; i < end - start; i++) {
+      if (sorted[i - 1] > sorted[i]) {
+        int bin = binOf(sorted[i]);
+        Arrays.sort(sorted, bin == 0 ? 0 : binEnds[bin - 1], binEnds[bin]);
+      }
+    }
     return sorted;
   }
 

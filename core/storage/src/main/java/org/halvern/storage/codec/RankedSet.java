@@ -14,13 +14,8 @@ public final class RankedSet {
   /** Becomes the increasing numbers at [from, to), of which there is at least one. */
   public void set(int[] increasing, int from, int to) {
     clear(increasing[from], increasing[to - 1] + 1);
-    // Reading each word back would make every member wait for the one before.
-    long word = 0;
-    for (int i = from, last = 0; i < to; i++) {
-      int at = increasing[i] - first;
-      word = (word & ((((at ^ last) >>> 6) - 1) >> 31)) | 1L << at;
-      words[at >>> 6] = word;
-      last = at;
+    for (int i = from; i < to; i++) {
+      Bitsets.set(words, increasing[i] - first);
     }
     count();
   }

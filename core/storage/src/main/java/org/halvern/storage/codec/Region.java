@@ -93,13 +93,9 @@ public final class Region implements BitFields {
     buffer.get(offset, target, targetOffset, length);
   }
 
-  /** Fills the start of an array from a byte offset, which is a multiple of its elements' size. */
-  public void copyTo(int offset, int[] target, int count) {
-    buffer.asIntBuffer().get(offset / Integer.BYTES, target, 0, count);
-  }
-
-  void copyTo(int offset, short[] target, int count) {
-    buffer.asShortBuffer().get(offset / Short.BYTES, target, 0, count);
+  /** Fills an array from the region's start. */
+  public void copyTo(int[] target) {
+    buffer.asIntBuffer().get(0, target);
   }
 
   /** The region as an array of longs. */

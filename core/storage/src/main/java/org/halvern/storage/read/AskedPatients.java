@@ -6,8 +6,8 @@ import org.halvern.storage.codec.RankedSet;
 
 /** The patients of a batch, to be matched with those of each layer. Reused by one thread. */
 final class AskedPatients {
-  /** A search for one patient costs about as much as testing so many. */
-  private static final int TESTS_PER_SEARCH = 8;
+  /** A search for one patient costs about as much as testing so many holders. */
+  private static final int TESTS_PER_SEARCH = 16;
 
   int[] patients = new int[0];
   int[] lanes = patients;
@@ -52,39 +52,26 @@ final class AskedPatients {
 
   /**
    * Lists the asked among some increasing holders, with each one's index among those as its {@code
-   * from}. It goes through the shorter list, if the other is far longer.
+   * from}.
    */
   void findAmong(int[] holders, Stretches found) {
     int from = Sorted.interpolate(holders, patients[first]);
     int to = Sorted.gallop(holders, from, holders.length, patients[end - 1] + 1);
     found.clear(end - first);
     if (to - from > TESTS_PER_SEARCH * (end - first)) {
-      searchHolders(holders, from, to, found);
-    } else if (end - first > TESTS_PER_SEARCH * (to - from) && !setIsFilled) {
-      searchAsked(holders, from, to, found);
+      search(holders, from, to, found);
     } else {
       test(holders, from, to, found);
     }
   }
 
-  private void searchHolders(int[] holders, int from, int to, Stretches found) {
+  private void search(int[] holders, int from, int to, Stretches found) {
     int size = 0;
     for (int i = first, holder = from; i < end; i++) {
       holder = Math.min(to - 1, Sorted.gallop(holders, holder, to, patients[i]));
       found.from[size] = holder;
       found.lanes[size] = lanes[i];
       size += holders[holder] == patients[i] ? 1 : 0;
-    }
-    found.size = size;
-  }
-
-  private void searchAsked(int[] holders, int from, int to, Stretches found) {
-    int size = 0;
-    for (int holder = from; holder < to; holder++) {
-      int at = Sorted.lowerBound(patients, first, end, holders[holder]);
-      found.from[size] = holder;
-      found.lanes[size] = lanes[at];
-      size += holders[holder] == patients[at] ? 1 : 0;
     }
     found.size = size;
   }

@@ -111,11 +111,6 @@ final class FrequentRows implements KeySource {
   }
 
   @Override
-  public @Nullable FlatColumn times() {
-    return times;
-  }
-
-  @Override
   public boolean mayRepeat() {
     return true;
   }

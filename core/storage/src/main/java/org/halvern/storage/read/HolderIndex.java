@@ -127,29 +127,25 @@ public final class HolderIndex {
 
     /** Lists the rows of the asked patients, counted from {@code origin}. */
     void find(AskedPatients asked, int origin, Stretches stretches) {
-      int[] patients = asked.patients;
-      int firstPatient = moments.origin;
-      stretches.clear(asked.end - asked.first);
+      int first = asked.first;
+      int end = asked.end;
+      stretches.clear(end - first);
       int[] from = stretches.from;
       int size = 0;
-      for (int i = asked.first, end = asked.end; i < end; i++) {
-        int slot = patients[i] - firstPatient;
-        from[size] = i;
-        size += (int) (word(slot >>> 6) >>> slot) & 1;
+      for (int i = first; i < end; i++) {
+        int slot = asked.patients[i] - moments.origin;
+        long word = word(slot >>> 6);
+        from[size] = rankOf(slot, word);
+        stretches.lanes[size] = asked.lanes[i];
+        size += (int) (word >>> slot) & 1;
       }
-      int[] to = stretches.to;
-      int[] lanes = stretches.lanes;
-      int[] askedLanes = asked.lanes;
       long mask = Bitsets.lowMask(width);
       for (int i = 0; i < size; i++) {
-        int slot = patients[from[i]] - firstPatient;
-        int rank = rankOf(slot, word(slot >>> 6));
         // A segment's rows are so few that one load holds two fields.
-        long repeats = memory.field(firstBit + (long) rank * width, -1L);
-        int row = firstRow - origin + rank;
-        lanes[i] = askedLanes[from[i]];
+        long repeats = memory.field(firstBit + (long) from[i] * width, -1L);
+        int row = firstRow - origin + from[i];
         from[i] = row + (int) (repeats & mask);
-        to[i] = row + 1 + (int) (repeats >>> width & mask);
+        stretches.to[i] = row + 1 + (int) (repeats >>> width & mask);
       }
       stretches.size = size;
     }

@@ -7,7 +7,6 @@ import org.halvern.model.Timelines.Extent;
 import org.halvern.model.Times;
 import org.halvern.storage.Sorted;
 import org.halvern.storage.codec.Bitsets;
-import org.halvern.storage.codec.FlatColumn;
 import org.halvern.storage.codec.Prefetcher;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +32,6 @@ public final class KeyReader {
   final AskedPatients asked = new AskedPatients();
 
   private final Stretches stretches = new Stretches();
-  private final CloseReader closeReader = new CloseReader();
   private final KeyRuns runs = new KeyRuns();
   private final long[] step = new long[2 * PLACES_PER_STEP + Long.SIZE];
   private Extent extent = Extent.ALL;
@@ -73,32 +71,27 @@ public final class KeyReader {
     if (extent == Extent.SOME) {
       stretches.shorten(counted == null ? SOME_ROWS : SOME_MOMENTS);
     }
-    boolean wantsAll = extent == Extent.ALL || extent == Extent.SOME;
-    FlatColumn times = wantsAll ? source.times() : null;
-    boolean close = times != null && CloseReader.suits(times, stretches, source.countedShare());
-    if (counted != null && !close) {
+    if (counted != null) {
       prefetch(counted);
     }
     int start = keys.size();
     for (next = 0; next < stretches.size && firstKey + keys.size() - start <= limit; ) {
-      int from = keys.size();
-      if (times != null && close) {
-        next = closeReader.read(times, stretches, next, counted, keys);
-      } else {
-        int count =
-            !wantsAll ? listEnds(counted) : counted == null ? listAll() : listCounted(counted);
-        if (extent != Extent.EXISTENCE) {
-          source.toTimes(step, count);
-        }
-        keys.add(step, 0, count);
+      int count =
+          extent != Extent.ALL && extent != Extent.SOME
+              ? listEnds(counted)
+              : counted == null ? listAll() : listCounted(counted);
+      if (extent != Extent.EXISTENCE) {
+        source.toTimes(step, count);
       }
       if (dayShift != BY_TIME) {
-        toDates(from, dayShift);
+        toDates(count, dayShift);
       }
       if (dayShift != BY_TIME || source.mayRepeat()) {
-        keys.elementsCount =
-            Sorted.dropRepeats(keys.buffer, Math.max(start, from - 1), keys.size());
+        count = Sorted.dropRepeats(step, count);
       }
+      int skipped =
+          count > 0 && keys.size() > start && keys.get(keys.size() - 1) == step[0] ? 1 : 0;
+      keys.add(step, skipped, count - skipped);
     }
     runs.add(keys, start);
   }
@@ -211,10 +204,9 @@ public final class KeyReader {
     return at;
   }
 
-  private void toDates(int from, int dayShift) {
-    long[] out = keys.buffer;
-    for (int i = from, end = keys.size(); i < end; i++) {
-      out[i] = Keys.origin(out[i]) + Times.localDate(Keys.time(out[i]), dayShift);
+  private void toDates(int count, int dayShift) {
+    for (int i = 0; i < count; i++) {
+      step[i] = Keys.origin(step[i]) + Times.localDate(Keys.time(step[i]), dayShift);
     }
   }
 }

@@ -1,6 +1,5 @@
 package org.halvern.storage.read;
 
-import org.halvern.storage.codec.FlatColumn;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,16 +21,6 @@ interface KeySource {
    */
   default long @Nullable [] counted(Stretches stretches) {
     return null;
-  }
-
-  /** The time of each place, if they lie in one column. */
-  default @Nullable FlatColumn times() {
-    return null;
-  }
-
-  /** Roughly what part of its places count. */
-  default double countedShare() {
-    return 1;
   }
 
   /** Whether two of a patient's places may have one time. */

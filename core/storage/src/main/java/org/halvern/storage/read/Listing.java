@@ -3,7 +3,6 @@ package org.halvern.storage.read;
 import com.carrotsearch.hppc.LongArrayList;
 import org.halvern.storage.Sorted;
 import org.halvern.storage.codec.Bitsets;
-import org.halvern.storage.codec.CountingSort;
 
 /** A few instants of one layer, as a sorted list. Their times are fetched only when read. */
 final class Listing implements KeySource {
@@ -48,26 +47,6 @@ final class Listing implements KeySource {
 
   static long entry(int patient, int number) {
     return (long) patient << Integer.SIZE | number;
-  }
-
-  /**
-   * A new array of entries whose numbers rise with their patients too, and lie below a bound. They
-   * are dealt into about as many bins, few of which then need sorting.
-   */
-  static long[] sorted(LongArrayList entries, int bound) {
-    long[] unsorted = entries.buffer;
-    long[] sorted = new long[entries.size()];
-    int shift = Math.max(0, Bitsets.widthOf(bound) - Bitsets.widthOf(sorted.length));
-    int[] ends = new int[(bound >>> shift) + 1];
-    for (int i = 0; i < sorted.length; i++) {
-      ends[(int) unsorted[i] >>> shift]++;
-    }
-    CountingSort.countsToStarts(ends);
-    for (int i = 0; i < sorted.length; i++) {
-      sorted[ends[(int) unsorted[i] >>> shift]++] = unsorted[i];
-    }
-    CountingSort.sortBins(sorted, sorted.length, ends, entry -> (int) entry >>> shift);
-    return sorted;
   }
 
   private static int patientOf(long entry) {

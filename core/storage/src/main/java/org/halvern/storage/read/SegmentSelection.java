@@ -2,6 +2,7 @@ package org.halvern.storage.read;
 
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.halvern.storage.Moments;
 import org.halvern.storage.Sorted;
@@ -102,7 +103,7 @@ final class SegmentSelection {
     }
     List<KeySource> prepared = new ArrayList<>();
     if (needsBitset()) {
-      prepared.add(new SelectedMoments(view, rollups, others, runs.rows()));
+      prepared.add(new SelectedMoments(view, rollups, others));
     } else if (others.rows() > 0) {
       LongArrayList entries = list(others);
       if (!entries.isEmpty()) {
@@ -138,9 +139,9 @@ final class SegmentSelection {
     scan.addRuns(listed);
     scan.flush();
     if (listed.seriesCount() > 1) {
-      entries.buffer = Listing.sorted(entries, view.segment.moments.count);
+      Arrays.sort(entries.buffer, 0, entries.size());
     }
-    entries.elementsCount = Sorted.dropRepeats(entries.buffer, 0, entries.size());
+    entries.elementsCount = Sorted.dropRepeats(entries.buffer, entries.size());
     return entries;
   }
 }

@@ -5,7 +5,6 @@ import java.util.List;
 import org.halvern.storage.Moments;
 import org.halvern.storage.Segment;
 import org.halvern.storage.codec.Bitsets;
-import org.halvern.storage.codec.FlatColumn;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +18,6 @@ final class SelectedMoments implements KeySource {
   private static final ThreadLocal<Union> OF_THREAD = ThreadLocal.withInitial(Union::new);
 
   private final Moments moments;
-  private final double share;
   private final int[] listedPatients;
   private final List<Rollup.Live> rollups;
 
@@ -40,8 +38,7 @@ final class SelectedMoments implements KeySource {
     }
   }
 
-  SelectedMoments(SegmentView view, List<Rollup.Live> rollups, SeriesRuns rest, int rows) {
-    share = Math.min(1, (double) rows / view.segment.rows);
+  SelectedMoments(SegmentView view, List<Rollup.Live> rollups, SeriesRuns rest) {
     moments = view.segment.moments;
     listedPatients = moments.listedPatients();
     this.rollups = rollups;
@@ -141,16 +138,6 @@ final class SelectedMoments implements KeySource {
       union.add(others);
     }
     return union.bits;
-  }
-
-  @Override
-  public FlatColumn times() {
-    return moments.times;
-  }
-
-  @Override
-  public double countedShare() {
-    return share;
   }
 
   @Override

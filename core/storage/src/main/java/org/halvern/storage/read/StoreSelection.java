@@ -3,7 +3,6 @@ package org.halvern.storage.read;
 import com.carrotsearch.hppc.LongArrayList;
 import java.lang.ref.WeakReference;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.halvern.model.Timelines;
 import org.halvern.storage.DetailColumns;
 import org.halvern.storage.Visibility;
@@ -24,10 +23,6 @@ public final class StoreSelection implements Timelines.Selection {
    * away still serves the next batches.
    */
   private volatile WeakReference<SharedSelection> recent;
-
-  /** By segment, what this call has read. A look-up in the shared map takes several misses. */
-  private volatile WeakReference<AtomicReferenceArray<KeySource[]>> sources =
-      new WeakReference<>(null);
 
   /** By date, a row's local date stands for its time. */
   public StoreSelection(
@@ -59,20 +54,6 @@ public final class StoreSelection implements Timelines.Selection {
     return shared().in(layers.segments.get(segment), KeyReader.BY_TIME);
   }
 
-  private KeySource[] sourcesIn(int segment) {
-    AtomicReferenceArray<KeySource[]> known = sources.get();
-    if (known == null) {
-      known = new AtomicReferenceArray<>(layers.segments.size());
-      sources = new WeakReference<>(known);
-    }
-    KeySource[] found = known.get(segment);
-    if (found == null) {
-      found = in(segment).sources();
-      known.setRelease(segment, found);
-    }
-    return found;
-  }
-
   /** Resolves the segments at a few evenly spaced rows, and scales what they hold. */
   @Override
   public long estimatedEvents() {
@@ -99,7 +80,7 @@ public final class StoreSelection implements Timelines.Selection {
     for (int i = layers.nextSpanning(0, from, to - 1);
         i >= 0;
         i = layers.nextSpanning(i + 1, from, to - 1)) {
-      mark(sourcesIn(i), from, to, bits);
+      mark(in(i).sources(), from, to, bits);
     }
     for (TailHits hits : tails) {
       mark(hits.sources, from, to, bits);
@@ -123,7 +104,7 @@ public final class StoreSelection implements Timelines.Selection {
       if (byDate && extent != Timelines.Extent.EXISTENCE) {
         addDates(i, reader);
       } else {
-        reader.add(sourcesIn(i), KeyReader.BY_TIME);
+        reader.add(in(i).sources(), KeyReader.BY_TIME);
       }
     }
     reader.finish();
@@ -133,7 +114,7 @@ public final class StoreSelection implements Timelines.Selection {
     SegmentView view = layers.segments.get(segment);
     DetailColumns details = view.segment.details;
     if (details == null || details.dayShifts.size() == 1) {
-      reader.add(sourcesIn(segment), details == null ? 0 : details.dayShifts.getFirst());
+      reader.add(in(segment).sources(), details == null ? 0 : details.dayShifts.getFirst());
       return;
     }
     // Local dates follow the order of time only among rows with one shift.

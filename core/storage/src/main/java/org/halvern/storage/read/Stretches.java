@@ -7,14 +7,6 @@ final class Stretches {
   int[] to = lanes;
   int size;
 
-  int places() {
-    int places = 0;
-    for (int i = 0; i < size; i++) {
-      places += to[i] - from[i];
-    }
-    return places;
-  }
-
   void shorten(int mostPlaces) {
     for (int i = 0; i < size; i++) {
       to[i] = Math.min(to[i], from[i] + mostPlaces);

@@ -90,7 +90,10 @@ def summarize(calls: list[Span], merges: list[Span]) -> None:
             f"  {len(queries)} queries, {sum(c.ms('coreTime') for c in own) / len(queries):.0f} core-ms each at sites;"
             f" sending half a round takes {statistics.mean(sending):.1f} ms. A part takes"
             f" {statistics.mean(p.took for p in parts):.0f} ms:",
-            *(f"{n} {statistics.mean(p.ms(n) for p in parts):.0f}" for n in ("guessedCost", "coreTime", "waitedForCores")),
+            *(
+                f"{n} {statistics.mean(p.ms(n) for p in parts):.0f}"
+                for n in ("guessedCost", "coreTime", "waitedForCores")
+            ),
         )
     spent = {query: sum(c.ms("coreTime") for c in own) for query, own in grouped(calls, "query").items()}
     guessed = {query: own[0].ms("guessedCost") for query, own in grouped(merges, "query").items() if query in spent}

@@ -43,6 +43,7 @@ def load(machine: Machine) -> None:
         words = ("--patients", NETWORK["patients"], "--site", site, "--threads", loads, "--loads-per-site", loads)
         return f"{site}: " + machine.run("generate", "net", *words).strip()
 
+    machine.run("status", "net", "--wait", SERVING_SECONDS)
     os.environ["HALVERN_OPTS"] = "-Xmx1g"
     sites = list(NETWORK["shares"])[senders.index(machine.name) :: len(senders)]
     with ThreadPoolExecutor(GENERATORS_AT_ONCE) as pool:

@@ -34,6 +34,8 @@ thirty heavy threads at nice 10 still weigh half as much as a light one on each 
 
 **Nice 19 or `SCHED_IDLE`.** Each gained about 30 ms. We feared that a starved thread would hold up its process's safepoints for seconds. Under 100,000 queries an hour and a burst of 400, the longest wait for one was 345 ms with `SCHED_IDLE` and 257 with nice 19.
 Nice 19 needs no code, and cannot be inherited by a thread that must not have it. The compilers stay at nice 0, since a cold node under load needs them most.
+The fear came true elsewhere. With 49 nodes on 8 saturated cores, and the listing of totals at nice 19 too, 119 safepoints took over half a second to reach, and there were 140 elections against the first release's 32.
+So totals are listed at the usual priority, and a node with a small heap, which is one of a crowd, has its heavy threads at nice 5.
 
 **All light calls went to first replicas.** Two machines had 22 and 20% of that work, and two had none. `Placement` deals sites to the emptiest machine, and spreads only a site that is larger than a machine's share.
 Worked out for the full size, with the busiest machine's load beside the mean:

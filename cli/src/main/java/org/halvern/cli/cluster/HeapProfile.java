@@ -20,6 +20,14 @@ enum HeapProfile {
   }
 
   /**
+   * Of the threads of heavy queries. A collection waits for every thread, so on a crowded machine,
+   * whose cores may never be idle, they must not starve.
+   */
+  int heavyNiceness() {
+    return this == LARGE ? 19 : 5;
+  }
+
+  /**
    * @param setAside whether the configuration states the heap. A large one is then taken at the
    *     start, since a growing heap takes its fresh pages during pauses.
    */

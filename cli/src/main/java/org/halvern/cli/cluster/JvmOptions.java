@@ -50,7 +50,6 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
   private static final List<String> LINUX_PRIORITIES =
       List.of(
           "-XX:ThreadPriorityPolicy=1",
-          "-XX:JavaPriority1_To_OSPriority=19",
           "-XX:JavaPriority9_To_OSPriority=0",
           "-XX:JavaPriority10_To_OSPriority=0");
 
@@ -71,6 +70,7 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
     }
     if (System.getProperty("os.name").equals("Linux")) {
       options.addAll(LINUX_PRIORITIES);
+      options.add("-XX:JavaPriority1_To_OSPriority=" + HeapProfile.of(heapMiB).heavyNiceness());
     }
     if (node.role() != Role.GATEWAY) {
       options.addAll(CHEAPER_COMPILATION);

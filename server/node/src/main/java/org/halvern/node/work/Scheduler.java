@@ -6,7 +6,6 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
@@ -44,8 +43,8 @@ public final class Scheduler implements AutoCloseable {
   private static final long TURN_NANOS = 300_000;
 
   private final int cores;
-  private final Lane light = new Lane(Thread.ofPlatform().name("slice-", 1).daemon().factory());
-  private final Lane heavy = new Lane(Background.threads("heavy-slice"));
+  private final Lane light = new Lane("slice-", Thread.NORM_PRIORITY);
+  private final Lane heavy = new Lane("heavy-slice-", Thread.MIN_PRIORITY);
 
   public Scheduler(int cores) {
     this.cores = cores;
@@ -153,8 +152,11 @@ public final class Scheduler implements AutoCloseable {
     final List<Batch> runnable = new ArrayList<>();
     int busyCores;
 
-    Lane(ThreadFactory factory) {
-      threads = Executors.newCachedThreadPool(factory);
+    @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
+    Lane(String name, int priority) {
+      threads =
+          Executors.newCachedThreadPool(
+              Thread.ofPlatform().name(name, 1).priority(priority).daemon().factory());
     }
   }
 

@@ -12,7 +12,6 @@ import org.halvern.node.summaries.Totals;
 import org.halvern.node.summaries.TotalsCall;
 import org.halvern.node.summaries.TotalsReuse;
 import org.halvern.node.summaries.TotalsWanted;
-import org.halvern.node.work.Background;
 import org.halvern.site.state.SiteViews;
 import org.halvern.storage.CorruptStoreException;
 import org.halvern.storage.StoreView;
@@ -24,7 +23,7 @@ public final class TotalsService implements AutoCloseable {
   private final String site;
   private final SiteViews views;
   private final ExecutorService thread =
-      Executors.newSingleThreadExecutor(Background.threads("totals"));
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("totals").daemon().factory());
   private Totals last = Totals.getDefaultInstance();
   private long lastHeapBytes;
   private TotalsReuse reuse = TotalsReuse.ofNew(last);

@@ -41,8 +41,8 @@ record DataSetLoad(
     PrintWriter err) {
   private static final int SITES_AT_ONCE = 4;
 
-  /** Each keeps tables of the words and tags that it has seen, which may take some megabytes. */
-  private static final int MOST_WRITERS = 30;
+  /** Each keeps tables of the words and tags that it has seen. This leaves room for the rest. */
+  private static final long HEAP_PER_WRITER = 36 << 20;
 
   private static final String NOTHING_SAVED = "Nothing of this data set was saved.";
 
@@ -78,7 +78,8 @@ record DataSetLoad(
         new PatientIdCheck(
             client, sites.getFirst(), said == PatientIds.UNSAID ? shares.getFirst().ids() : said);
     List<List<EventSink>> sinks = new ArrayList<>();
-    while (sinks.size() < Math.clamp(MOST_WRITERS / shares.size(), 1, Pipeline.WORKERS)) {
+    long mostWriters = Runtime.getRuntime().maxMemory() / HEAP_PER_WRITER;
+    while (sinks.size() < Math.clamp(mostWriters / shares.size(), 1, Pipeline.WORKERS)) {
       sinks.add(ids.noting(SiteShare.sinksOf(shares, sinks.isEmpty())));
     }
     try (var progress = ProgressDisplay.of(err, "Reading rows", ProgressDisplay.UNKNOWN)) {

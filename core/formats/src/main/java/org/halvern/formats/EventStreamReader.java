@@ -41,12 +41,16 @@ public final class EventStreamReader implements EventSource {
     String patient = "";
     long time;
 
+    /** Once the table of variants has been full, too few repeat for sharing to be worth it. */
+    boolean shares;
+
     Writer(int number) {
       this.number = number;
+      shares = number > 0;
     }
 
     <T> T shared(T value, Class<T> type) {
-      return number == 0 ? value : type.cast(SHARED.intern(value));
+      return shares ? type.cast(SHARED.intern(value)) : value;
     }
   }
 
@@ -203,6 +207,7 @@ public final class EventStreamReader implements EventSource {
     writer.variantsWeight += variant.weight();
     if (writer.variantsWeight >= EventStream.maxVariantsWeight(writer.number)) {
       writer.variants.clear();
+      writer.shares = false;
       writer.variantsWeight = 0;
     }
     return variant;

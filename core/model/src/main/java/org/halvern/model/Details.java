@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,6 +131,17 @@ public record Details(
       chars += code.length();
     }
     return chars;
+  }
+
+  /** A map's own hash adds its entries' up, so tags that hold numbers would mostly collide. */
+  @Override
+  public int hashCode() {
+    int hash =
+        Objects.hash(dayShift, dateAlone, end, bound, visit, rowCodes, source, tags.keySet());
+    for (String value : tags.values()) {
+      hash = Integer.rotateLeft(hash * 0x9E3779B1, 13) + value.hashCode();
+    }
+    return hash;
   }
 
   /** Says nothing of the patient, so that it cannot leak into a log. */

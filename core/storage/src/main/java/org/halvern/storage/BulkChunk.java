@@ -22,6 +22,8 @@ final class BulkChunk implements AutoCloseable {
    */
   private static final int MOST_IN_A_GROUP = 1 << 15;
 
+  private static final int BYTES_PER_SERIES = 200;
+
   private final int usualRows;
   private final RowBuffer rows = new RowBuffer(1 << 12);
   private final LongArrayList noKills = new LongArrayList(0);
@@ -36,6 +38,11 @@ final class BulkChunk implements AutoCloseable {
 
   boolean isEmpty() {
     return rows.size() == 0;
+  }
+
+  /** Roughly. */
+  long heapBytes() {
+    return 2L * rows.variants.weight() + (long) BYTES_PER_SERIES * rows.allSeries().size();
   }
 
   /** Whether to end here. A cut between patients keeps a sorted file's segments disjoint. */

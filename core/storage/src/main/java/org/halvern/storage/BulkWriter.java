@@ -58,6 +58,7 @@ public final class BulkWriter implements AutoCloseable {
   /** Each ends after the one before it, and gives its chunk back empty. */
   private final Deque<CompletableFuture<BulkChunk>> writing = new ArrayDeque<>();
 
+  private final Queue<BulkChunk> idle = new ArrayDeque<>();
   private BulkChunk open;
 
   public BulkWriter(Path folder, PatientNumbers numbers, StoreOptions options) {
@@ -72,20 +73,24 @@ public final class BulkWriter implements AutoCloseable {
 
   /** Throws a {@link Refusal} if the stream so far turns out to contradict itself. */
   public void add(Event event) {
-    if (!addInMemory(event)) {
+    if (open.shouldEndBefore(event)) {
+      int writers = writers();
       full.add(open);
       writeFull();
-      open = chunks.size() <= WRITERS ? newChunk() : await(writing.remove());
-      open.add(event);
+      while (writing.size() > writers) {
+        idle.add(await(writing.remove()));
+      }
+      open = idle.isEmpty() ? newChunk() : idle.remove();
     } else if (!full.isEmpty()) {
       writeFull();
     }
+    open.add(event);
   }
 
   /** Adds the event, unless that would write a segment and so have its patients numbered. */
   public boolean addInMemory(Event event) {
     if (open.shouldEndBefore(event)) {
-      if (chunks.size() >= WRITERS) {
+      if (full.size() + 1 >= writers()) {
         return false;
       }
       full.add(open);
@@ -115,6 +120,11 @@ public final class BulkWriter implements AutoCloseable {
     }
     writing.forEach(BulkWriter::await);
     new BulkManifest(List.copyOf(written.values()), removedIds).write(folder);
+  }
+
+  /** Varied details or codes fill the heap, which has room for two such chunks. */
+  private int writers() {
+    return open.heapBytes() > Runtime.getRuntime().maxMemory() / 24 ? 1 : WRITERS;
   }
 
   private BulkChunk newChunk() {

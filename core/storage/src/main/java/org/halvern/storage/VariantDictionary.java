@@ -113,6 +113,10 @@ final class VariantDictionary {
       numberOf(Details.NONE);
     }
 
+    int weight() {
+      return variants.weight();
+    }
+
     boolean isOutOfRoom() {
       return variants.weight() >= MAX_WEIGHT;
     }

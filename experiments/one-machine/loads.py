@@ -1,7 +1,8 @@
 """Times loads by several builds in turn: loads.py SCRATCH_FOLDER RUNS LAUNCHER[,LAUNCHER...] INPUT...
 
 Each load goes to a new site of one replica, and is timed until the command ends. The first run of each
-also prints two digests of the site's sorted export: of everything, and of what release 0.1 stores too.
+also prints the count and a digest of the exported events, as far as release 0.1 stores them too.
+Needs the duckdb package.
 """
 
 import os
@@ -13,14 +14,12 @@ import sys
 import time
 from pathlib import Path
 
+import duckdb
+
 FOLDER, RUNS, LAUNCHERS, INPUTS = Path(sys.argv[1]), int(sys.argv[2]), sys.argv[3].split(","), sys.argv[4:]
-DIGEST = "LC_ALL=C sort -S 2G | cksum"
-# Patient, code, time, value and unit. Release 0.1 has no span of a stay, and writes a date alone as a time.
-COMMON = (
-    "awk -F, 'NR == 1 { for (i = 1; i <= NF; i++) at[$i] = i; next }"
-    ' $at["code"] !~ /^(ADT:stay)?$/ { time = $at["time"]; sub(/T00:00:00Z$/, "", time);'
-    ' print $at["patient"], $at["code"], time, $at["value"], $at["unit"] }\''
-)
+# Release 0.1 has no span of a stay, and writes every time in UTC.
+DIGEST = """SET TimeZone = 'UTC'; SELECT count(*), sum(hash(patient, code, time::TIMESTAMPTZ, value, unit))
+    FROM read_csv('{}', all_varchar = true) WHERE code <> 'ADT:stay'"""
 
 
 def run(launcher, *words):
@@ -35,12 +34,11 @@ def cpu_seconds():
     return children.ru_utime + children.ru_stime, (int(stat[13]) + int(stat[14])) / os.sysconf("SC_CLK_TCK")
 
 
-def digests(launcher):
+def digest(launcher):
     file = FOLDER / "export.csv"
     with file.open("w") as out:
         subprocess.run([launcher, "export", "--site", "a", "--dir", FOLDER], check=True, stdout=out)
-    lines = (f"<{file} {DIGEST}", f"<{file} {COMMON} | {DIGEST}")
-    return [subprocess.check_output(line, shell=True, text=True).split()[0] for line in lines]
+    return duckdb.sql(DIGEST.format(file)).fetchone()
 
 
 def load(launcher, source, checked):
@@ -50,7 +48,7 @@ def load(launcher, source, checked):
         run(launcher, "load", "--site", "a", source)
         seconds = time.perf_counter() - start
         own, site = (now - then for now, then in zip(cpu_seconds(), before, strict=True))
-        events = digests(launcher) if checked else []
+        events = digest(launcher) if checked else []
         print(f"{Path(source).name} {launcher}: {seconds:.1f} s ({own:.0f} + {site:.0f})", *events, flush=True)
         return seconds
     finally:

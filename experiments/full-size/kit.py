@@ -25,9 +25,10 @@ DISK_BYTES_PER_PATIENT = 10_000
 
 def site_shares(count: int) -> dict[str, float]:
     """About each site's part of the events, the largest first."""
-    whole = math.log(1 + count / SITE_SIZE_OFFSET)
+    offset = SITE_SIZE_OFFSET * max(1, count / 60)
+    whole = math.log(1 + count / offset)
     digits = max(2, len(str(count)))
-    return {f"site-{rank + 1:0{digits}}": math.log(1 + 1 / (rank + SITE_SIZE_OFFSET)) / whole for rank in range(count)}
+    return {f"site-{rank + 1:0{digits}}": math.log(1 + 1 / (rank + offset)) / whole for rank in range(count)}
 
 
 def place(shares: dict[str, float], hosts: list[str], replicas: int) -> dict[str, list[str]]:

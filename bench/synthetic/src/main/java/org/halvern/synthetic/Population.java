@@ -19,7 +19,7 @@ import org.halvern.model.Event;
  * smaller population with the same seed and sites is the first part of a larger one.
  */
 public final class Population {
-  /** Gives the first of 60 sites about a tenth of the events. */
+  /** Gives the first of 60 sites about a tenth of the events. More sites split those 60. */
   private static final double SITE_SIZE_OFFSET = 2.3;
 
   /** An event's position is its patient, then 6 bits of slot, then this many of ordinal. */
@@ -41,7 +41,7 @@ public final class Population {
     this.seed = seed;
     this.sites = ImmutableList.sortedCopyOf(sites);
     this.patients = patients;
-    this.siteSizes = new Zipf(sites.size(), SITE_SIZE_OFFSET);
+    this.siteSizes = new Zipf(sites.size(), SITE_SIZE_OFFSET * Math.max(1, sites.size() / 60.0));
     this.patientSeed = Seeds.derive(seed, 1);
     this.nameSeed = Seeds.derive(seed, 2);
     this.idSeed = Seeds.derive(seed, 3);

@@ -1,6 +1,6 @@
 # Loading in parallel
 
-Once rows were gathered by patient and carried tags, data sets took two to three times as long to load as in the first release. The aim was the old speed, with the same events and ids. **It was not reached.**
+Once rows were gathered by patient and carried tags, data sets took two to three times as long to load as in the first release. The aim was the old speed, with the same events and ids. **It was nearly reached, at the third attempt and with more CPU**; [the last section](#on-an-idle-machine) has that attempt.
 
 ## Where the time went
 
@@ -77,3 +77,51 @@ Cells are as above, from one run each at a load average of 25 to 40. Before and 
 | Event file, 3 million | 8 (7 + 10) | 7 (7 + 11) | 7 (6 + 11) |
 
 The first release's id is 6% of the command's samples, so leaving it out would not close the gap either.
+
+## On an idle machine
+
+All of the above was measured on a crowded machine, and some of it was wrong. This attempt used 8 idle virtual cores, `experiments/one-machine/loads.py` and the same inputs. Even there a run varies by 10 to 20%, so only large steps mean anything.
+Cells are wall seconds of one run, then CPU seconds of the command and the site.
+
+| Build | OMOP | Synthea | FHIR | Event file |
+| --- | --- | --- | --- | --- |
+| First release | 29 (22 + 16) | 15 (12 + 9) | 15 (47 + 8) | 19 (13 + 21) |
+| Before | 42 (94 + 37) | 22 (44 + 18) | 23 (68 + 13) | 25 (18 + 33) |
+| 1. Workers parse too, and run the sink in turn; three segments are written at once | 54 (110 + 48) | 28 (58 + 22) | 30 (88 + 17) | 23 (34 + 39) |
+| 2. The sink has its own thread again; each worker settles into a stream of its own; the site adds on the thread that decodes | 41 (108 + 30) | 22 (54 + 16) | 23 (83 + 14) | 20 (32 + 31) |
+| 3. The upload follows the settling; the usual compiler thresholds; no former ids | 28 (77 + 29) | 17 (41 + 17) | 16 (60 + 12) | 18 (26 + 30) |
+
+[The benchmarks](../docs/benchmarks.md) have the runs that took turns.
+
+**Taking turns at the sink lost.** The idea was that the thread which made a batch has it in its cache. But the sink's own tables, ten thousand variants and their tags, are larger than a batch, and they then moved from core to core.
+Three workers were as slow as six (53 s), which showed the sink to be the limit.
+
+**Every serial stage was waiting for memory.** Finding an event's variant compared two sorted maps, a dozen cache misses, whenever two variants shared a slot. `VariantNumbers` probes by identity: 3.6 s became 1.0 at the site.
+Adding on the decoding thread took that stage from 15 s to 12. Settling went from 20 s to about 9 once no stage of it was serial.
+
+**The compiler's thresholds were the largest single gain, and had been dismissed above.** They were raised tenfold when a load had one thread. With six, code stays ten times longer in the tier that counts every branch, in counters that all threads share.
+The sign was a visit's row costing 12 µs where a measurement's, which come later, cost 1.6. FHIR, into a warm site:
+
+| Options | Wall | CPU of the command |
+| --- | --- | --- |
+| Raised thresholds, two compiler threads | 19.7 | 73 |
+| The same with six threads | 21.3 | 71 |
+| The usual thresholds, six threads | 15.3 | 54 |
+| The same with the start-up cache's profiles | 16.3 | 53 |
+| The first compiler alone | 25.6 | 94 |
+| Raised thresholds with less inlining; with three workers | 21.6; 23.6 | 70; 64 |
+
+**One stream, several writers.** Streams that follow one another were built first, and cannot be sent until the first has ended. Now each block names its writer, and the site keeps tables for each.
+That hides the settling behind the upload: a profiled OMOP load had spent 20 s after it, and now spends 10. It brought three faults, each found only by a further measurement:
+
+- Blocks cut patients in two, so segments overlapped and the site rewrote them, for 18 CPU seconds. A writer now holds its blocks until the patient ends.
+- With 2 million distinct sets of tags, dealt to five sites, 30 writers overflowed a heap of 256 MiB. Their number now follows the heap, and so does the number of segments written at once.
+- The same data took 83 s against 57 before. A map's hash adds up its entries', so numeric tags collided. With a better hash it takes 39.
+
+**The first release's ids** were 5 of the command's 100 CPU seconds, and their look-ups 6 s of the site's one thread if it had any events. They matter only where a row is past revision 1, so the site says whether it has one.
+A site with any correction still pays, on several threads.
+
+**An event file loaded again** spent 27 s comparing its rows on one thread as it was adopted, and logged them all. If its first event is stored, it now goes the way of a refresh: 46 s became 14, and 218 MiB of log none.
+
+**What is left.** A data set still takes 1.5 to 2.8 times the first release's CPU, so on two cores it is that much slower. The site starts to write segments only once the upload is whole, since that numbers patients; this tail is 3 to 7 s.
+FHIR reads every file twice. Numbering during the upload would shorten the tail for loads of several segments, at the price of an erasure after each one that fails.

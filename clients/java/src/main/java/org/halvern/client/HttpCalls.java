@@ -15,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import javax.net.ssl.SSLContext;
 import org.halvern.client.HalvernClient.BodyWriter;
+import org.halvern.model.Refusal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -195,7 +196,12 @@ final class HttpCalls implements AutoCloseable {
                   .uri(node.resolve(path))
                   .build();
           HttpResponse<B> response = nodes.send(addressed, handler, SILENCE, query.timeout());
-          return receiver.receive(response.statusCode(), response.body());
+          try {
+            return receiver.receive(response.statusCode(), response.body());
+          } catch (Refusal refusal) {
+            attempts.refusedWith(refusal);
+            throw refusal;
+          }
         });
   }
 

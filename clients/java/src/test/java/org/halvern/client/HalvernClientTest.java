@@ -317,6 +317,22 @@ class HalvernClientTest {
   }
 
   @Test
+  void anOverloadThatTookAWhileToShowIsFinal() throws IOException {
+    var queries = new AtomicInteger();
+    HttpHandler overloaded =
+        exchange -> {
+          queries.incrementAndGet();
+          Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(250));
+          reply(exchange, 503, "{\"error\":\"busy\",\"code\":\"overloaded\"}");
+        };
+    try (var client = client(node(overloaded), node(overloaded))) {
+      var query = QueryRequest.of("x").withTimeout(Duration.ofSeconds(3));
+      assertThatThrownBy(() -> client.query(query)).hasMessage("busy");
+    }
+    assertThat(queries).hasValue(1);
+  }
+
+  @Test
   void aStrayContinueIsNotAwaitedAsTheAnswer() throws IOException {
     var calls = new AtomicInteger();
     HttpHandler continuesTwice =

@@ -195,19 +195,24 @@ class GatewayTest {
 
   @Test
   void aStalledSiteIsAwaitedToTheDeadline() throws Exception {
+    // A site that has just been down counts as stalled within a second. To skip more than that
+    // would make the calls that are on their way to the others look stalled too.
+    cluster.stopSite("c");
+    assertIncomplete(members(), "c");
+    cluster.startSite("c");
     assertExact(members());
     cluster.stalledSites.add("c");
     CompletableFuture<Reply> reply =
         cluster.submit(Map.of("query", QUERY, "members", true, "timeoutMs", NEVER_MILLIS));
     await(() -> cluster.heldCalls.get() > 0);
-    cluster.clock.skip(MILLISECONDS.toNanos(NEVER_MILLIS / 2));
+    cluster.clock.skip(MILLISECONDS.toNanos(1000));
     // It gives up its place once it has the answer without that site.
     await(
         () ->
             metrics.get("halvern.gateway.queries.running").tag("lane", "light").gauge().value()
                 == 0);
     assertThat(reply).isNotDone();
-    cluster.clock.skip(MILLISECONDS.toNanos(NEVER_MILLIS / 2));
+    cluster.clock.skip(MILLISECONDS.toNanos(NEVER_MILLIS));
     assertIncomplete(reply.join(), "c");
   }
 

@@ -10,8 +10,8 @@ import org.halvern.node.rpc.RpcMethod;
  * nanoseconds. docs/configuration.md lists the system properties that set the components, and
  * {@code FlowSimulationTest} has a scenario for each rule.
  *
- * @param surePlaces how many parts the queries of this gateway may have running, however busy the
- *     network is. The limit rises from here.
+ * @param surePlaces how many parts the queries of this gateway may have running, until waits move
+ *     the {@link Limit}
  * @param queueLength how many queries may wait
  * @param windowBytes the large replies that may be on their way at once: half as much again as what
  *     the gateway's link carries in a round trip

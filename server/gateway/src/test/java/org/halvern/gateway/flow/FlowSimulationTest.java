@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.halvern.model.ErrorCode;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -26,6 +27,12 @@ class FlowSimulationTest {
 
   private Traffic traffic = new Traffic(SEED, Traffic.Mix.USUAL);
   private SimulatedNetwork network = traffic.network;
+
+  /** With a quarter of the traffic, each of two gateways meets what each of eight would. */
+  private void useTwoGateways(Traffic.Mix mix, int sites, int machines) {
+    network = new SimulatedNetwork(SEED, sites, machines, 2, FlowSettings.defaults(8L << 30));
+    traffic = new Traffic(SEED, mix, network);
+  }
 
   private Traffic.Results usualTraffic(String name) {
     traffic.run(USUAL_RATE, SECONDS);
@@ -189,10 +196,33 @@ class FlowSimulationTest {
     assertThat(results.everyday().millis(1)).isLessThan(6000);
   }
 
+  /** As at full size, where no round ended for seconds, every query started, and all missed. */
+  @Test
+  void aBurstOnColdSitesStartsNoMoreThanCanFinish() {
+    useTwoGateways(Traffic.Mix.COSTLY, 15, 7);
+    for (SimulatedMachine machine : network.siteMachines) {
+      for (SimulatedNode node : machine.nodes) {
+        node.pause(3 * SECOND / 2);
+        node.slowness = 4;
+        network.time.after(3 * SECOND, () -> node.slowness = 1);
+      }
+    }
+    traffic.burst(100);
+    network.time.pass(2 * SECOND);
+    long running = network.gateways.stream().mapToLong(SimulatedNode::queriesRunning).sum();
+    assertThat(running).isLessThan(50);
+    Traffic.Results results = traffic.finish("a cold burst");
+    results.answered().assertAllMiss();
+    assertThat(results.everyday().answered().count()).isGreaterThan(50);
+    assertThat(results.where(result -> result.refusal() == ErrorCode.OUT_OF_TIME).count())
+        .isLessThan(20);
+  }
+
   @Test
   void threeTimesTooMuch() {
     // At this rate the replies of the usual mix nearly fill the gateways' links.
-    int peakPerHour = 150_000;
+    int peakPerHour = 150_000 / 4;
+    useTwoGateways(Traffic.Mix.USUAL, 60, 28);
     traffic.run(3 * peakPerHour, 12);
     long settled = network.time.nanos();
     traffic.run(3 * peakPerHour, 6);

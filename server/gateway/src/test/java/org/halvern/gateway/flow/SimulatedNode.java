@@ -116,6 +116,11 @@ final class SimulatedNode implements Clock {
     return time.nanos() < pausedUntil;
   }
 
+  long queriesRunning() {
+    return flow.admission.count(/* started= */ true, /* heavy= */ false)
+        + flow.admission.count(/* started= */ true, /* heavy= */ true);
+  }
+
   boolean isWell() {
     return !dead && !isPaused() && !cutOff;
   }

@@ -36,8 +36,12 @@ final class Traffic {
   private final RandomGenerator random;
 
   Traffic(long seed, Mix mix) {
+    this(seed, mix, new SimulatedNetwork(seed));
+  }
+
+  Traffic(long seed, Mix mix, SimulatedNetwork network) {
     this.mix = mix;
-    network = new SimulatedNetwork(seed);
+    this.network = network;
     random = new SplittableRandom(~seed);
   }
 

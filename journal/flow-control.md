@@ -99,6 +99,8 @@ That showed no gain: the slice threads took 19 ms a query before and after, in r
 
 ## The rules as built
 
+The limit, and when a site is named, have since changed: see [backlogs and returning sites](backlogs-and-returning-sites.md).
+
 Cheap queries overtake costly ones at the gateway's queue, on every node's cores and on the links. A query's cost is guessed from how many events its codes have,
 and raised if its first rounds show more. It gives way to cheaper queries that come within about its cost in core time, and never for more than 8 s.
 

@@ -1,0 +1,81 @@
+# Backlogs, returning sites and bursts
+
+Two failures of the [flow control](flow-control.md) had passed its simulation. Eight of 20 checker seeds refused queries that were due an answer, and at full size 397 of a burst of 400 ran out of time.
+
+## Refusals as sites came back
+
+We listed every answer within a few seconds of each refusal, in the records of twelve failed seeds. The refused queries had neighbours that got an incomplete answer at the same moment, so an answer was usually in hand.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| A busy network named no site unless it had been out for over half of the query's time. A returning site makes the network look busy: the wait for its version, and its cold replies, counted as load. | Seed 506: queries of 9 s whose site returned after 3.3 s were refused, and their neighbours were not. | `Health` remembers a failure for 5 s. A site that failed during a query, or just before, may be named. A round that met a failure reports no load. |
+| A site that returned just before a query shows signs of work, so nothing started an answer without it. | By reading; in 506 the backlog took 6 s. | For those 5 s, a call of 0.75 s counts as a stall. |
+| A part's stall was read from its newest attempt, and a stalled part is at once given to another gateway. So the stall vanished for a second. | By reading, for 908, where a second site paused. | Any attempt's word counts, and later runs take 0.75 s to stall. |
+| Queries that only waited for a site held the places. | Up to 0.9 s in the queue, of 4. | They give their place up. |
+| After a gap at the ledger, queries of 4 s queued behind those of 9. | 930 | The one that is short of time goes first. |
+
+With those, five of the six old seeds that we ran passed, and in the next independent batch all twelve did. But 922 on a slow machine, and 4 of 19 other seeds, failed in a new way, **which our fix had made possible**.
+Waiting queries gave up their places without limit, so about 100 of them called the stalled site every second, and all fell on it as it returned. Runs that needed only healthy sites then took over 3 s.
+
+| Option | Outcome |
+| --- | --- |
+| Lower the priority of a run that has stalled | Not built. On small data the cost is in calls and compilers, which no priority reaches. |
+| Only 32 parts at a gateway go on for a fuller answer; the rest stop their runs, and try again when there is room | Chosen. It is one counter. Under that pressure, a query may keep its incomplete answer though the site returned in time. |
+| Requests for a down replica share its ping | Also chosen. Each had called all three replicas up to eight times a second. |
+
+The same backlog raised the sign of overload, and newcomers were refused after 0.7 s while the queue was draining. Now the queue must also have grown.
+
+## The burst
+
+A model on twelve machines reproduced it: 14 sites of three replicas on 24 cores, four gateways of 2 cores, about 1.8 million patients, 40 ms and TLS. Its load was cut short, so **its answers were not checked**.
+Its gateways are weak, and most wide queries cost too little there to count as heavy. Each row is one run.
+
+| Limit on running queries | Burst | Everyday answered | Ran out of time |
+| --- | --- | --- | --- |
+| Rises by the clock unless a long wait is reported, as at full size | 400, nodes restarted minutes before | 11 of 320 | 373 |
+| | 400 again | 207 of 320 | 74 |
+| | 800 | 201 of 641 | 250 |
+| A congestion window; the same sites, and colder gateways | 400, the second | 252 of 320 | 21 |
+| | 800 | 386 of 641 | 55 |
+| The window, with the engine of an hour later | 400, twice | 287 and 272 of 320 | 0 and 2 |
+
+**The cause is that cold or starved nodes end no round for seconds.** No wait is reported, so the limit grew until every query had started. Hosts then had 2,300 to 4,700 threads, and all queries shared the cores until all missed.
+The simulation's first rounds always ended within 0.2 s. With sites that are silent for 1.5 s and four times slower for 3, it shows the same: 56 of 100 queries run out of time, against 10 with the window. That is now a test.
+
+Raising the limit only on news, the fix that had been made by reading, also ends that runaway in the simulation: 1 and 6 run out of time, against 10 and 13. That version also made fewer parts, so the two are not alike, and **the window is not shown to be better**.
+We chose it because any idle merge counted as news, because it can fall below its start, which a small network needs, and because it has no timer.
+
+The first burst on a new gateway of 2 cores took 16 to 30 s in every version, and the client gave gateways up as silent. We suspect 100 TLS handshakes each in cold code, and did not trace it.
+
+## Overload
+
+| Change | Setting | Before | After |
+| --- | --- | --- | --- |
+| A query's cost delays it by up to 60 s at the nodes, not 8. In an overload every wide query grew old enough to go first. | Simulated with the costs of full size, 100,000 an hour: everyday p99; everyday refused | 4,782 ms; 23 | 1,637 ms; 2 |
+| The clients take `overloaded` as final. They had asked gateway after gateway, with ever less time. | The model, 100,000 an hour: ran out of time; median time to a wide query's refusal | 46; 8.9 s | 11; 0.8 s |
+| A heavy round may bring half a window unasked while the window is empty | Simulated, 20,000 an hour: median wide query, usual and harsh | 438, 739 ms | 361, 628 ms |
+
+The first costs about 7% of the useful work, since the costliest queries now start and starve. The second refuses 24 of 556 everyday queries where the retries had got all but one through, at a median of 2.1 s against 1.4.
+
+## Tried, with no clear gain
+
+All in the simulation, where about 30 of 139 wide queries start and then run out of time at 100,000 an hour. **None of these stopped that.**
+
+| Rule | Outcome |
+| --- | --- |
+| A limit each for light and heavy queries | 30 against 31 |
+| Late queries go last, or do not start beside others | 30 against 31; in one cold burst, 56 everyday refusals against 20 |
+| Halve the limit when a query runs out of time | 30 against 29 |
+| Predict the time from the cost, by least squares over recent queries, and refuse at once | 27 to 32 against 32. The guess of cost is too rough. |
+| A costlier query counts as much as the newcomer | 19 to 28, but three times the everyday refusals |
+
+## Wrong guesses
+
+- **That the simulation's costs were too low.** They were, by four, but with the right ones the burst still did not collapse.
+- **That Linux ignoring priorities between processes was the cause.** It did ignore them, but a model of that did not collapse either.
+- **That a failed site's waits should count as none.** When every site had just restarted, that hid all load.
+
+## The restarted gateway
+
+It now refuses at once if it lacks more names than it could copy in a small part of the query's time. The copy was bound by look-ups in one table: 33 million names of 18 million patients took 37.7 s on a busy machine.
+With a table for each range, filled on 8 cores, they took 8.5 s. The ledger also reads the next pages meanwhile. The whole copy was not timed at full size.

@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
 
@@ -21,6 +20,11 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
    */
   private static final List<String> CHEAPER_COMPILATION =
       List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000", "-XX:MaxInlineLevel=9");
+
+  private static final String EARLY = "CompileThresholdScaling,%s*::*,0.1";
+
+  /** The optimizing compiler gives up at once, and the method is compiled without profiling. */
+  private static final String NEVER_OPTIMIZED = "MaxNodeLimit,%s*::*,1";
 
   /**
    * The code that a query's call runs. Much of it runs once a call, and by default stays
@@ -41,6 +45,24 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
           "java.util.concurrent.",
           "java.util.stream.",
           "sun.nio.ch.");
+
+  /**
+   * What a replica runs once for each write. It runs from cold caches, where optimized code is no
+   * faster, so it gets plain code early and is never optimized (journal/cost-of-a-write.md).
+   */
+  private static final List<String> COMPILED_PLAINLY =
+      List.of(
+          "org.halvern.ledger.",
+          "org.halvern.node.http.",
+          "org.halvern.replication.",
+          "io.javalin.",
+          "io.micrometer.",
+          "kotlin.",
+          "org.apache.ratis.",
+          "org.eclipse.jetty.");
+
+  /** Past this, the compilers of nodes that start together would take most of the machine. */
+  private static final int MOST_NODES_A_CORE_TO_COMPILE_EARLY = 3;
 
   /** Other systems' JVMs refuse the option. It saves even a small node 5 to 8% of its CPU. */
   private static final boolean HAS_HUGE_PAGES =
@@ -89,7 +111,14 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
             "-XX:ArchiveRelocationMode=0",
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow"));
-    options.addAll(earlyCompilation());
+    options.add("-XX:CompileCommand=quiet");
+    if (nodesOnMachine.size() <= MOST_NODES_A_CORE_TO_COMPILE_EARLY * machineCores) {
+      options.addAll(compileCommands(EARLY, COMPILED_EARLY));
+    }
+    if (node.role() == Role.SITE) {
+      options.addAll(compileCommands(EARLY, COMPILED_PLAINLY));
+      options.addAll(compileCommands(NEVER_OPTIMIZED, COMPILED_PLAINLY));
+    }
     // The launcher has picked the ahead-of-time cache that suits this Java, if there is one.
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(option -> option.startsWith("-XX:AOTCache="))
@@ -97,12 +126,8 @@ record JvmOptions(long machineMiB, int machineCores, List<NodeConfig> nodesOnMac
     return options;
   }
 
-  private static List<String> earlyCompilation() {
-    return Stream.concat(
-            Stream.of("-XX:CompileCommand=quiet"),
-            COMPILED_EARLY.stream()
-                .map("-XX:CompileCommand=CompileThresholdScaling,%s*::*,0.1"::formatted))
-        .toList();
+  private static List<String> compileCommands(String command, List<String> packages) {
+    return packages.stream().map(name -> "-XX:CompileCommand=" + command.formatted(name)).toList();
   }
 
   /**

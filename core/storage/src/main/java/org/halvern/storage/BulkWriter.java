@@ -18,11 +18,14 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
+import org.halvern.storage.bulk.BulkChunk;
+import org.halvern.storage.bulk.BulkManifest;
 import org.halvern.storage.codec.KeyIndex;
 import org.halvern.storage.files.FileRef;
 import org.halvern.storage.files.StoreFiles;
 import org.halvern.storage.ids.IdGroups;
 import org.halvern.storage.ids.IdJoin;
+import org.halvern.storage.segment.Segment;
 import org.roaringbitmap.RoaringBitmap;
 
 /**

@@ -6,10 +6,22 @@ import java.nio.file.Path;
 import java.util.List;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
+import org.halvern.storage.bulk.PendingSegments;
+import org.halvern.storage.bulk.PreparedRemoval;
+import org.halvern.storage.checkpoint.Checkpoint;
+import org.halvern.storage.checkpoint.PatientFiles;
 import org.halvern.storage.codec.SealedFile;
+import org.halvern.storage.compaction.CompactionPolicy;
+import org.halvern.storage.compaction.Leftovers;
+import org.halvern.storage.compaction.Maintenance;
 import org.halvern.storage.files.StoreFiles;
 import org.halvern.storage.ids.IdGroups;
 import org.halvern.storage.read.ReadCache;
+import org.halvern.storage.state.Stamps;
+import org.halvern.storage.state.StoreHead;
+import org.halvern.storage.state.StoreState;
+import org.halvern.storage.state.Visibility;
+import org.halvern.storage.write.LiveBatch;
 import org.roaringbitmap.RoaringBitmap;
 
 /**

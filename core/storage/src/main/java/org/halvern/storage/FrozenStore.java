@@ -2,8 +2,15 @@ package org.halvern.storage;
 
 import java.nio.file.Path;
 import java.util.List;
+import org.halvern.storage.checkpoint.Checkpoint;
+import org.halvern.storage.checkpoint.PatientFiles;
+import org.halvern.storage.compaction.Rewrite;
 import org.halvern.storage.files.FileRef;
 import org.halvern.storage.files.StoreFiles;
+import org.halvern.storage.state.Layer;
+import org.halvern.storage.state.Retention;
+import org.halvern.storage.state.StoreHead;
+import org.halvern.storage.state.StoreState;
 
 /** A store's contents at one instant, which can be written as a checkpoint while writes go on. */
 public final class FrozenStore implements AutoCloseable {

@@ -54,7 +54,7 @@ public record MemoryLimit(long machineBytes) {
   }
 
   /** A merge holds the timelines of its inputs and of its outputs until it ends. */
-  boolean allowsMerging(long queryBytes) {
+  public boolean allowsMerging(long queryBytes) {
     return queryBytes <= MERGE_SHARE * machineBytes;
   }
 }

@@ -15,6 +15,11 @@ import org.halvern.model.Event;
 import org.halvern.storage.ids.CopiedIds;
 import org.halvern.storage.ids.EventId;
 import org.halvern.storage.ids.IdLookup;
+import org.halvern.storage.segment.Segment;
+import org.halvern.storage.state.Layer;
+import org.halvern.storage.state.RowSource;
+import org.halvern.storage.state.StoreHead;
+import org.halvern.storage.write.StandingRows;
 
 /**
  * The highest stored revision of each id at one instant, retractions too, for comparing a load with

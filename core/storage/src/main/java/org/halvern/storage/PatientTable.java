@@ -30,7 +30,7 @@ public final class PatientTable {
   private static final byte ERASED = (byte) 0xFF;
 
   /** The first {@code count} pairs, in order of arrival. An erasure starts another list. */
-  record Frozen(NameList names, int count) {}
+  public record Frozen(NameList names, int count) {}
 
   // The table numbers names as they arrive, which need not be the order of their local numbers.
   private NameTable names = new NameTable();
@@ -136,12 +136,12 @@ public final class PatientTable {
     return number < entryOfNumberPlusOne.length ? entryOfNumberPlusOne[number] - 1 : ABSENT;
   }
 
-  synchronized Frozen freeze() {
+  public synchronized Frozen freeze() {
     return new Frozen(names.names(), size());
   }
 
   /** Writes the pairs from one on, without holding up other users. */
-  FileRef writeTo(Path folder, Frozen frozen, int fromEntry) {
+  public FileRef writeTo(Path folder, Frozen frozen, int fromEntry) {
     int[] numbers;
     synchronized (this) {
       numbers = Arrays.copyOfRange(numberOfEntry.buffer, fromEntry, frozen.count);
@@ -150,7 +150,7 @@ public final class PatientTable {
   }
 
   /** Writes consecutive names of a list, with their numbers. */
-  static FileRef write(Path folder, NameList names, int firstName, int[] numbers) {
+  public static FileRef write(Path folder, NameList names, int firstName, int[] numbers) {
     String name = StoreFiles.newName("patients");
     Path file = folder.resolve(name);
     SealedFile.BodyWriter body =
@@ -168,7 +168,7 @@ public final class PatientTable {
   }
 
   /** Verifies a file and registers every pair in it. */
-  void load(Path folder, FileRef ref) {
+  public void load(Path folder, FileRef ref) {
     Path file = folder.resolve(ref.name());
 
     StoreFiles.on(

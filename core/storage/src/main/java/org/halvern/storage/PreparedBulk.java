@@ -7,8 +7,20 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.halvern.storage.bulk.BulkManifest;
+import org.halvern.storage.bulk.PendingSegments;
+import org.halvern.storage.bulk.PreparedChunk;
+import org.halvern.storage.bulk.PreparedRemoval;
+import org.halvern.storage.compaction.Maintenance;
 import org.halvern.storage.files.StoreFiles;
 import org.halvern.storage.ids.IdGroups;
+import org.halvern.storage.segment.Segment;
+import org.halvern.storage.state.Kills;
+import org.halvern.storage.state.Layer;
+import org.halvern.storage.state.RowSource;
+import org.halvern.storage.state.StoreHead;
+import org.halvern.storage.state.StoreState;
+import org.halvern.storage.write.RevisionRules;
 import org.roaringbitmap.RoaringBitmap;
 
 /**

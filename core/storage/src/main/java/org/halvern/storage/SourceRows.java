@@ -4,6 +4,8 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
+import org.halvern.storage.state.Layer;
+import org.halvern.storage.state.RowSource;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -30,7 +32,7 @@ public record SourceRows(
   }
 
   /** The wanted rows of a layer that are of this source, whether or not they stand. */
-  RoaringBitmap in(Layer layer, PatientTable patients, IntPredicate wanted) {
+  public RoaringBitmap in(Layer layer, PatientTable patients, IntPredicate wanted) {
     var rows = new RoaringBitmap();
     RowSource source = layer.source();
     if (source.sources().contains(stored)) {

@@ -23,6 +23,11 @@ import org.halvern.storage.read.ReadCache;
 import org.halvern.storage.read.SegmentView;
 import org.halvern.storage.read.StoreSelection;
 import org.halvern.storage.read.TailView;
+import org.halvern.storage.segment.RowReader;
+import org.halvern.storage.segment.Segment;
+import org.halvern.storage.state.Content;
+import org.halvern.storage.state.StoreHead;
+import org.halvern.storage.state.Visibility;
 
 /**
  * The store's contents at one version. It keeps its files until it is closed, after which neither

@@ -9,9 +9,10 @@
  * numbers its distinct (patient, time) pairs, its <i>moments</i>, and lists for each <i>series</i>
  * (a code with a unit) the moments of its rows.
  *
- * <p>This package writes, compacts and checkpoints. {@code read} serves queries, {@code ids} finds
- * rows by id, {@code files} names files, and {@code codec} encodes columns. Other modules use only
- * the classes that {@code ArchitectureTest} lists.
+ * <p>This package has what other modules use. {@code state} is what a store holds, and {@code
+ * segment} its files of rows. {@code write} and {@code bulk} add rows, {@code compaction} rewrites
+ * them, {@code checkpoint} saves them, and {@code read} serves queries. {@code ids} finds rows by
+ * id, {@code files} names files, and {@code codec} encodes columns.
  *
  * <p>Invariants: the outcome of a write depends only on the writes before it, never on how rows are
  * laid out; the highest stored revision of an id is never dropped; no byte is decoded but from a

@@ -10,6 +10,8 @@ import java.util.stream.IntStream;
 import org.halvern.model.Event;
 import org.halvern.storage.ids.EventId;
 import org.halvern.storage.ids.IdLookup;
+import org.halvern.storage.segment.Segment;
+import org.halvern.storage.state.StoreHead;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -27,6 +27,7 @@ import org.halvern.model.Timelines;
 import org.halvern.model.Timelines.Extent;
 import org.halvern.model.query.Selector;
 import org.halvern.storage.read.EventHash;
+import org.halvern.storage.segment.VisitColumns;
 
 /** Compares every way of reading a view with the events that should be live in it. */
 final class ViewCheck {

@@ -6,11 +6,11 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.IntConsumer;
-import org.halvern.storage.ReferenceCount;
-import org.halvern.storage.Segment;
 import org.halvern.storage.codec.IdColumn;
 import org.halvern.storage.codec.KeyIndex;
 import org.halvern.storage.codec.SectionReader;
+import org.halvern.storage.segment.ReferenceCount;
+import org.halvern.storage.segment.Segment;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,10 +2,10 @@ package org.halvern.storage.ids;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import org.halvern.storage.ReferenceCount;
-import org.halvern.storage.Segment;
 import org.halvern.storage.codec.KeyIndex;
 import org.halvern.storage.codec.KeyLocator;
+import org.halvern.storage.segment.ReferenceCount;
+import org.halvern.storage.segment.Segment;
 
 /** Segments that share a locator of their ids. Its memory is freed by its last user. */
 public final class IdGroup {

@@ -3,9 +3,9 @@ package org.halvern.storage.ids;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import org.halvern.storage.Segment;
 import org.halvern.storage.StoreOptions;
 import org.halvern.storage.codec.KeyLocator;
+import org.halvern.storage.segment.Segment;
 
 /**
  * Puts large segments in groups, so that an id costs one probe a group instead of one lookup a

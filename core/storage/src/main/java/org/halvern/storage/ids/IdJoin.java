@@ -1,8 +1,8 @@
 package org.halvern.storage.ids;
 
 import java.util.List;
-import org.halvern.storage.Segment;
 import org.halvern.storage.codec.KeyIndex;
+import org.halvern.storage.segment.Segment;
 
 /** Finds the ids that a new segment shares with others. Any number of joins may run at once. */
 public final class IdJoin {

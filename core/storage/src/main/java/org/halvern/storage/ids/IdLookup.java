@@ -3,9 +3,9 @@ package org.halvern.storage.ids;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.halvern.storage.Segment;
 import org.halvern.storage.codec.KeyIndex;
 import org.halvern.storage.codec.KeyLocator;
+import org.halvern.storage.segment.Segment;
 import org.jspecify.annotations.Nullable;
 
 /** The cheapest way, as of now, to find keys in some open segments. For one thread. */

@@ -4,8 +4,8 @@ import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.halvern.storage.Segment;
 import org.halvern.storage.codec.KeyIndex;
+import org.halvern.storage.segment.Segment;
 
 /**
  * Pairs of a new and a stored row with the same key. They are found in the random order of keys,

@@ -1,8 +1,8 @@
 package org.halvern.storage.read;
 
 import org.halvern.model.Timelines;
-import org.halvern.storage.Sorted;
 import org.halvern.storage.codec.RankedSet;
+import org.halvern.storage.codec.Sorted;
 
 /** The patients of a batch, to be matched with those of each layer. Reused by one thread. */
 final class AskedPatients {

@@ -1,11 +1,11 @@
 package org.halvern.storage.read;
 
-import org.halvern.storage.Segment;
-import org.halvern.storage.SeriesTable;
 import org.halvern.storage.codec.Bitsets;
 import org.halvern.storage.codec.PackedColumn;
 import org.halvern.storage.codec.RankedSet;
 import org.halvern.storage.codec.RunColumn;
+import org.halvern.storage.segment.Segment;
+import org.halvern.storage.segment.SeriesTable;
 import org.jspecify.annotations.Nullable;
 
 /**

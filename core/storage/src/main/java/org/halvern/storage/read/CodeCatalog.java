@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.halvern.model.Timelines;
 import org.halvern.model.query.Comparison;
-import org.halvern.storage.Content;
-import org.halvern.storage.SeriesTable;
+import org.halvern.storage.segment.SeriesTable;
+import org.halvern.storage.state.Content;
 
 /** Which codes and units a view has live events of. */
 public final class CodeCatalog {

@@ -12,7 +12,7 @@ import java.util.function.BinaryOperator;
 import org.halvern.model.query.Measure;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Trait;
-import org.halvern.storage.SeriesTable;
+import org.halvern.storage.segment.SeriesTable;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -3,7 +3,7 @@ package org.halvern.storage.read;
 import java.util.Arrays;
 import java.util.List;
 import org.halvern.model.NameTable;
-import org.halvern.storage.SeriesTable;
+import org.halvern.storage.segment.SeriesTable;
 
 /**
  * Finds the series of a selector that names many codes, by one pass over a segment's {@link

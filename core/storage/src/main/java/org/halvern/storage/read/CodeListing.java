@@ -15,8 +15,8 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.halvern.storage.CodeUsage;
-import org.halvern.storage.SeriesTable;
 import org.halvern.storage.codec.PackedColumn;
+import org.halvern.storage.segment.SeriesTable;
 import org.jspecify.annotations.Nullable;
 
 /** Lists a view's codes by merging its sorted series, so that it holds one code at a time. */

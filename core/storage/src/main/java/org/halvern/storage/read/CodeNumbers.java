@@ -3,7 +3,7 @@ package org.halvern.storage.read;
 import com.google.common.collect.MapMaker;
 import java.util.Map;
 import org.halvern.model.NameTable;
-import org.halvern.storage.SeriesTable;
+import org.halvern.storage.segment.SeriesTable;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 import org.halvern.model.query.Selector;
-import org.halvern.storage.SeriesTable;
 import org.halvern.storage.codec.TextLookup;
+import org.halvern.storage.segment.SeriesTable;
 
 /** The codes in [from, to), in the order of their UTF-8 bytes, and a filter on their events. */
 public final class CodeRange {

@@ -5,14 +5,14 @@ import org.halvern.model.End;
 import org.halvern.model.Event;
 import org.halvern.model.Timelines;
 import org.halvern.model.Times;
-import org.halvern.storage.Content;
-import org.halvern.storage.DetailColumns;
-import org.halvern.storage.RowReader;
-import org.halvern.storage.Segment;
-import org.halvern.storage.Sorted;
-import org.halvern.storage.VisitColumns;
 import org.halvern.storage.codec.PackedColumn;
 import org.halvern.storage.codec.RankedSet;
+import org.halvern.storage.codec.Sorted;
+import org.halvern.storage.segment.DetailColumns;
+import org.halvern.storage.segment.RowReader;
+import org.halvern.storage.segment.Segment;
+import org.halvern.storage.segment.VisitColumns;
+import org.halvern.storage.state.Content;
 import org.jspecify.annotations.Nullable;
 
 /**

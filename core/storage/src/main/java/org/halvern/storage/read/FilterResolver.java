@@ -17,10 +17,10 @@ import org.halvern.model.Details;
 import org.halvern.model.Times;
 import org.halvern.model.query.Comparison;
 import org.halvern.model.query.Measure;
-import org.halvern.storage.Content;
-import org.halvern.storage.DetailColumns;
-import org.halvern.storage.Segment;
 import org.halvern.storage.read.EventFilter.Constant;
+import org.halvern.storage.segment.DetailColumns;
+import org.halvern.storage.segment.Segment;
+import org.halvern.storage.state.Content;
 import org.jspecify.annotations.Nullable;
 
 /**

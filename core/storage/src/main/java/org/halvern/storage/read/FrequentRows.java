@@ -1,10 +1,10 @@
 package org.halvern.storage.read;
 
-import org.halvern.storage.Moments;
-import org.halvern.storage.Segment;
 import org.halvern.storage.codec.Bitsets;
 import org.halvern.storage.codec.FlatColumn;
 import org.halvern.storage.codec.PackedColumn;
+import org.halvern.storage.segment.Moments;
+import org.halvern.storage.segment.Segment;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -3,13 +3,13 @@ package org.halvern.storage.read;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import java.lang.foreign.SegmentAllocator;
-import org.halvern.storage.Moments;
-import org.halvern.storage.SeriesTable;
 import org.halvern.storage.codec.BitPacker;
 import org.halvern.storage.codec.Bitsets;
 import org.halvern.storage.codec.PackedColumn;
 import org.halvern.storage.codec.Region;
 import org.halvern.storage.codec.RunColumn;
+import org.halvern.storage.segment.Moments;
+import org.halvern.storage.segment.SeriesTable;
 
 /**
  * Finds a patient's rows in a frequent series with no search. The series' bitmap ranks its holders,

@@ -5,9 +5,9 @@ import org.halvern.model.Keys;
 import org.halvern.model.Timelines;
 import org.halvern.model.Timelines.Extent;
 import org.halvern.model.Times;
-import org.halvern.storage.Sorted;
 import org.halvern.storage.codec.Bitsets;
 import org.halvern.storage.codec.Prefetcher;
+import org.halvern.storage.codec.Sorted;
 import org.jspecify.annotations.Nullable;
 
 /**

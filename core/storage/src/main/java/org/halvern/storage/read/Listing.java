@@ -1,8 +1,8 @@
 package org.halvern.storage.read;
 
 import com.carrotsearch.hppc.LongArrayList;
-import org.halvern.storage.Sorted;
 import org.halvern.storage.codec.Bitsets;
+import org.halvern.storage.codec.Sorted;
 
 /** A few instants of one layer, as a sorted list. Their times are fetched only when read. */
 final class Listing implements KeySource {

@@ -3,8 +3,8 @@ package org.halvern.storage.read;
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
-import org.halvern.storage.Sorted;
 import org.halvern.storage.codec.PackedColumn;
+import org.halvern.storage.codec.Sorted;
 
 /** Some dead rows of a {@link Rollup}, and the moments that it loses with them. Immutable. */
 final class Losses {

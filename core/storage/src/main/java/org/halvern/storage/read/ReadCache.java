@@ -7,7 +7,7 @@ import com.google.common.primitives.Ints;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import org.halvern.model.query.Selector;
-import org.halvern.storage.Visibility;
+import org.halvern.storage.state.Visibility;
 
 /** What one call of a query worked out, kept briefly for its other calls and rounds. */
 public final class ReadCache {

@@ -8,14 +8,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.LongStream;
-import org.halvern.storage.SeriesTable;
-import org.halvern.storage.Sorted;
 import org.halvern.storage.codec.Bitsets;
 import org.halvern.storage.codec.PackedColumn;
 import org.halvern.storage.codec.PackedColumnWriter;
 import org.halvern.storage.codec.Prefetcher;
 import org.halvern.storage.codec.SealedFileWriter;
 import org.halvern.storage.codec.SectionReader;
+import org.halvern.storage.codec.Sorted;
+import org.halvern.storage.segment.SeriesTable;
 import org.jspecify.annotations.Nullable;
 
 /**

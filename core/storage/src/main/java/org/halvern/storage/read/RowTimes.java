@@ -6,11 +6,11 @@ import java.util.Comparator;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.halvern.storage.MemoryLimit;
-import org.halvern.storage.Segment;
-import org.halvern.storage.SeriesTable;
 import org.halvern.storage.codec.Bitsets;
 import org.halvern.storage.codec.FlatColumn;
 import org.halvern.storage.codec.PackedColumn;
+import org.halvern.storage.segment.Segment;
+import org.halvern.storage.segment.SeriesTable;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -4,9 +4,9 @@ import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.halvern.storage.Moments;
-import org.halvern.storage.Sorted;
 import org.halvern.storage.codec.PackedColumn;
+import org.halvern.storage.codec.Sorted;
+import org.halvern.storage.segment.Moments;
 import org.jspecify.annotations.Nullable;
 
 /**

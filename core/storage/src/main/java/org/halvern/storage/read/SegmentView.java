@@ -4,12 +4,12 @@ import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import org.halvern.storage.Kills;
-import org.halvern.storage.Layer;
-import org.halvern.storage.Segment;
-import org.halvern.storage.Visibility;
 import org.halvern.storage.codec.Bitsets;
 import org.halvern.storage.codec.PackedColumn;
+import org.halvern.storage.segment.Segment;
+import org.halvern.storage.state.Kills;
+import org.halvern.storage.state.Layer;
+import org.halvern.storage.state.Visibility;
 import org.jspecify.annotations.Nullable;
 
 /** A segment at one version. It answers for a block of 64 rows at a time, one bit a row. */

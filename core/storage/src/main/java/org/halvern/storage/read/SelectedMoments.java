@@ -2,9 +2,9 @@ package org.halvern.storage.read;
 
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.List;
-import org.halvern.storage.Moments;
-import org.halvern.storage.Segment;
 import org.halvern.storage.codec.Bitsets;
+import org.halvern.storage.segment.Moments;
+import org.halvern.storage.segment.Segment;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -4,9 +4,9 @@ import com.carrotsearch.hppc.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
-import org.halvern.storage.Segment;
-import org.halvern.storage.SeriesTable;
-import org.halvern.storage.Sorted;
+import org.halvern.storage.codec.Sorted;
+import org.halvern.storage.segment.Segment;
+import org.halvern.storage.segment.SeriesTable;
 import org.jspecify.annotations.Nullable;
 
 /** The series of one segment that a selector reads, as runs of neighbours with the same filter. */

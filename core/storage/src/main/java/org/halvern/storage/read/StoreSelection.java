@@ -4,8 +4,8 @@ import com.carrotsearch.hppc.LongArrayList;
 import java.lang.ref.WeakReference;
 import java.util.List;
 import org.halvern.model.Timelines;
-import org.halvern.storage.DetailColumns;
-import org.halvern.storage.Visibility;
+import org.halvern.storage.segment.DetailColumns;
+import org.halvern.storage.state.Visibility;
 
 /** One selector over every layer of a view. A segment resolves it only when first read. */
 public final class StoreSelection implements Timelines.Selection {

@@ -6,7 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.halvern.model.Times;
-import org.halvern.storage.Content;
+import org.halvern.storage.state.Content;
 
 /** The rows of a tail that a selector accepts, in the order of patients. Immutable. */
 final class TailHits {

@@ -1,10 +1,10 @@
 package org.halvern.storage.read;
 
 import java.util.function.Consumer;
-import org.halvern.storage.Content;
-import org.halvern.storage.Layer;
-import org.halvern.storage.Tail;
-import org.halvern.storage.Visibility;
+import org.halvern.storage.state.Content;
+import org.halvern.storage.state.Layer;
+import org.halvern.storage.state.Tail;
+import org.halvern.storage.state.Visibility;
 
 /** A tail at one version. */
 public record TailView(Layer layer, Visibility visibility) {

@@ -1,0 +1,177 @@
+package org.halvern.storage.segment;
+
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import org.halvern.model.Details;
+import org.halvern.storage.codec.KeyIndex;
+import org.halvern.storage.codec.OffHeap;
+import org.halvern.storage.state.Content;
+
+/** The rows of the next segment, in any order, off the heap. What they sort by is in columns. */
+public final class RowBuffer implements AutoCloseable {
+  /** Row numbers must fit their field in sort keys and index entries. */
+  static final int MAX_ROWS = (1 << KeyIndex.ROW_BITS) - 1;
+
+  private static final int MAX_SERIES = 1 << 18;
+
+  final RowRecords records;
+
+  public VariantDictionary.Writer variants = new VariantDictionary.Writer();
+  VisitColumns.Ids visitIds = new VisitColumns.Ids();
+  boolean hasDetails;
+  boolean hasKills;
+
+  /** Whether rows differ in their revisions or births, which in a load they seldom do. */
+  boolean hasUnlikeRows;
+
+  private long lastRevision;
+  private long lastBorn;
+
+  private final OffHeap patients;
+  private final OffHeap times;
+  private final OffHeap seriesAndRecords;
+
+  /**
+   * Kept from segment to segment, since the system's fresh pages cost more than sorting in them.
+   */
+  private final OffHeap[] working = {OffHeap.shared(Long.BYTES), OffHeap.shared(Long.BYTES)};
+
+  private final SeriesDrafts series = new SeriesDrafts();
+  private int size;
+  private int timedRows;
+  private long someTime;
+
+  public RowBuffer(int expectedRows) {
+    records = new RowRecords(expectedRows);
+    patients = OffHeap.shared((long) expectedRows * Integer.BYTES);
+    times = OffHeap.shared((long) expectedRows * Long.BYTES);
+    seriesAndRecords = OffHeap.shared((long) expectedRows * Long.BYTES);
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /**
+   * Whether unusually long ids, or varied codes or details, have filled the buffer before it has
+   * its number of rows.
+   */
+  public boolean isOutOfRoom() {
+    return size == MAX_ROWS
+        || records.isOutOfRoom()
+        || series.all().size() >= MAX_SERIES
+        || (hasDetails && (variants.isOutOfRoom() || visitIds.isOutOfRoom()));
+  }
+
+  public List<SeriesTable.Draft> allSeries() {
+    return series.all();
+  }
+
+  /**
+   * @param patient the patient that the row is filed under, which for a retraction is arbitrary
+   */
+  public void add(
+      byte[] id, long revision, long born, LongArrayList kills, int patient, Content content) {
+    SeriesTable.Draft of = series.of(content.code(), content.unit());
+    long time = content.time();
+    RowRecords.Numbered details =
+        content.details().isNone() ? RowRecords.Numbered.NONE : number(content, of);
+    int record = records.add(id, content.value(), details, revision, born, kills);
+    hasUnlikeRows |= size > 0 && (revision != lastRevision || born != lastBorn);
+    lastRevision = revision;
+    lastBorn = born;
+    hasKills |= !kills.isEmpty();
+    of.rows++;
+    of.valuedRows += Double.isNaN(content.value()) ? 0 : 1;
+    if (!of.holdsRetractions && timedRows++ == 0) {
+      someTime = time;
+    }
+    patients.reserve((size + 1L) * Integer.BYTES);
+    setPatient(size, patient);
+    times.putLong(size, time);
+    seriesAndRecords.putLong(size++, (long) of.number << Integer.SIZE | record);
+  }
+
+  private RowRecords.Numbered number(Content content, SeriesTable.Draft of) {
+    Details details = content.details();
+    int dating = Dating.of(content.time(), details);
+    hasDetails = true;
+    of.hasEndDistances |= Dating.hasEndDistance(dating);
+    return new RowRecords.Numbered(
+        variants.numberOf(details) << Dating.BITS | dating,
+        visitIds.keyOf(details.visit()),
+        Dating.endDistance(content.time(), details.end()));
+  }
+
+  /**
+   * Moves retractions to an event's time, so that their own times do not shrink the step that all
+   * times share.
+   */
+  void retimeRetractions() {
+    for (int row = 0; timedRows < size && row < size; row++) {
+      if (series.all().get(seriesOf(row)).holdsRetractions) {
+        times.setLong(row, someTime);
+      }
+    }
+  }
+
+  public void renumberPatients(IntUnaryOperator numbers) {
+    for (int row = 0; row < size; row++) {
+      setPatient(row, numbers.applyAsInt(patient(row)));
+    }
+  }
+
+  int patient(int row) {
+    return patients.intAt(row * Integer.BYTES);
+  }
+
+  private void setPatient(int row, int patient) {
+    patients.setIntAt(row * Integer.BYTES, patient);
+  }
+
+  long time(int row) {
+    return times.getLong(row);
+  }
+
+  int seriesOf(int row) {
+    return (int) (seriesAndRecords.getLong(row) >>> Integer.SIZE);
+  }
+
+  int recordOf(int row) {
+    return (int) seriesAndRecords.getLong(row);
+  }
+
+  /** One of two memories, 0 or 1, with a long for each row. It is not zeroed. */
+  OffHeap workingMemory(int number) {
+    working[number].reserve((long) size * Long.BYTES);
+    return working[number];
+  }
+
+  /** A third such memory, once no row's time is needed any more. */
+  OffHeap giveUpTimes() {
+    return times;
+  }
+
+  public void clear() {
+    size = 0;
+    timedRows = 0;
+    series.clear();
+    records.clear();
+    variants = new VariantDictionary.Writer();
+    visitIds = new VisitColumns.Ids();
+    hasDetails = false;
+    hasKills = false;
+    hasUnlikeRows = false;
+  }
+
+  @Override
+  public void close() {
+    records.close();
+    patients.close();
+    times.close();
+    seriesAndRecords.close();
+    Arrays.stream(working).forEach(OffHeap::close);
+  }
+}

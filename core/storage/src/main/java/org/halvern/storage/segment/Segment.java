@@ -1,0 +1,320 @@
+package org.halvern.storage.segment;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.halvern.model.Details;
+import org.halvern.storage.codec.IdColumn;
+import org.halvern.storage.codec.KeyIndex;
+import org.halvern.storage.codec.PackedColumn;
+import org.halvern.storage.codec.PatchedColumn;
+import org.halvern.storage.codec.RunColumn;
+import org.halvern.storage.codec.SectionReader;
+import org.halvern.storage.codec.ValueColumn;
+import org.halvern.storage.files.FileRef;
+import org.halvern.storage.files.StoreFiles;
+import org.halvern.storage.ids.EventId;
+import org.halvern.storage.ids.IdGroup;
+import org.halvern.storage.read.HolderIndex;
+import org.halvern.storage.read.Rollup;
+import org.halvern.storage.read.RowTimes;
+import org.halvern.storage.state.Content;
+import org.halvern.storage.state.RowSource;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * An immutable file of rows, sorted by series and then by moment. All but its ids, their index and
+ * its visits' ids is held in memory, until its last user releases it.
+ *
+ * <pre>
+ * segment = (parts withdrawalsApplied):i64, IdColumn, KeyIndex, revision:PatchedColumn, [ Visits, ]
+ *           (oldestStamp newestStamp):i64, born:PatchedColumn, kills:SparseColumn,
+ *           Moments, SeriesTable, momentOfRow:PackedColumn, ValueColumn, Rollups
+ *           [, DetailColumns ]
+ * </pre>
+ *
+ * <p>The bits of {@code parts} say which optional parts it has. Version 1 lacks the first section.
+ */
+public final class Segment extends RowSource {
+  static final int HAS_DETAILS = 1;
+  static final int HAS_VISITS = 2;
+  static final int HAS_PATCHES = 4;
+  static final int ROLLUPS_OMIT_KILLED = 8;
+
+  public final FileRef ref;
+  public final SegmentFile file;
+  public final int rows;
+
+  /** How many parts up to its newest stamp were known to be withdrawn when it was written. */
+  public final int withdrawalsApplied;
+
+  public final long diskBytes;
+  public final long queryBytes;
+  public final IdColumn ids;
+  public final KeyIndex idIndex;
+  public final PatchedColumn births;
+  public final FoldedKills foldedKills;
+  public final Moments moments;
+
+  // Copies, since every view of the store reads them of every segment.
+  public final boolean hasFoldedKills;
+  public final int firstPatient;
+  public final int lastPatient;
+
+  public final SeriesTable series;
+  public final PackedColumn postings;
+
+  /** Each row's patient, which spares queries a cache miss for each row that they scan. */
+  public final RunColumn patients;
+
+  public final HolderIndex holders;
+  public final RowTimes rowTimes;
+  public final ValueColumn values;
+  public final List<Rollup> rollups;
+
+  /** Null if no row has any. */
+  public final @Nullable DetailColumns details;
+
+  public final @Nullable VisitColumns visits;
+
+  private final PatchedColumn revisions;
+  private final long oldestBirth;
+  private final long newestBirth;
+  private final ReferenceCount users = new ReferenceCount();
+
+  /** Added to every birth. A bulk load's rows are all born at 0 until it is adopted. */
+  private long adoptedAt;
+
+  /** Shared by the outputs of one merge, which merging again would not improve. */
+  public long siblings = serial;
+
+  /** Set once a group knows all of this segment's ids. */
+  public volatile IdGroup.@Nullable Place place;
+
+  /** The serials of segments, loaded at the same time, that share no id with this one. */
+  public final Set<Long> sharingNoId = ConcurrentHashMap.newKeySet();
+
+  private Segment(SegmentFile file) {
+    this.file = file;
+    ref = file.ref;
+    SectionReader sections = file.sections();
+    diskBytes = sections.bytesLeft();
+    long[] header = sections.version() == 1 ? new long[2] : sections.nextNumbers();
+    long parts = header[0];
+    withdrawalsApplied = (int) header[1];
+    ids = new IdColumn(sections);
+    idIndex = new KeyIndex(sections);
+    revisions = new PatchedColumn(sections, (parts & HAS_PATCHES) != 0);
+
+    visits = (parts & HAS_VISITS) == 0 ? null : new VisitColumns(sections);
+    long storedQueryBytes = sections.bytesLeft() + (visits == null ? 0 : visits.queryBytes);
+    long[] stampRange = sections.nextNumbers();
+    oldestBirth = stampRange[0];
+    newestBirth = stampRange[1];
+    births = new PatchedColumn(sections, (parts & HAS_PATCHES) != 0);
+    foldedKills = new FoldedKills(sections, births.size());
+    moments = new Moments(sections);
+    hasFoldedKills = foldedKills.stamps.size() > 0;
+    firstPatient = moments.firstPatient;
+    lastPatient = moments.lastPatient;
+    sections.copyRest();
+    series = new SeriesTable(sections);
+    postings = new PackedColumn(sections.next());
+    values = new ValueColumn(sections);
+    rollups = Rollup.readAll(sections, (parts & ROLLUPS_OMIT_KILLED) != 0);
+    details = (parts & HAS_DETAILS) == 0 ? null : new DetailColumns(sections, series);
+    rows = postings.size();
+    patients = new RunColumn(postings, moments::patientAt, sections.allocator());
+    holders = new HolderIndex(series, moments, patients, sections.allocator());
+    long otherBytes =
+        storedQueryBytes
+            + patients.bytes()
+            + foldedKills.derivedBytes()
+            + holders.bytes()
+            + (details == null ? 0 : details.derivedBytes());
+    rowTimes = new RowTimes(this, otherBytes, sections.allocator());
+    queryBytes = otherBytes + rowTimes.bytes;
+  }
+
+  /** Opens a file that was just written. If it owns the file, the last release deletes it. */
+  public static Segment openFresh(Path folder, FileRef ref, boolean ownsFile) {
+    return open(new SegmentFile(ref, folder.resolve(ref.name()), ownsFile));
+  }
+
+  /** Opens a link, which the segment owns, to a file of another folder. */
+  public static Segment borrow(Path folder, FileRef ref, Path workFolder) {
+    Path link = workFolder.resolve(StoreFiles.newName("segment"));
+    StoreFiles.share(folder.resolve(ref.name()), link);
+    return open(new SegmentFile(ref, link, true));
+  }
+
+  private static Segment open(SegmentFile file) {
+    try {
+      return new Segment(file);
+    } catch (RuntimeException | OutOfMemoryError e) {
+      file.close();
+      throw e;
+    }
+  }
+
+  /** Must be called before the segment becomes part of the store. */
+  public void adoptAt(long stamp) {
+    adoptedAt = stamp;
+  }
+
+  public long adoptedAt() {
+    return adoptedAt;
+  }
+
+  /** No row was born before this. */
+  public long oldestStamp() {
+    return adoptedAt + oldestBirth;
+  }
+
+  /** No row was stored after this. */
+  public long newestStamp() {
+    return adoptedAt + newestBirth;
+  }
+
+  public boolean isGrouped() {
+    IdGroup.Place current = place;
+    return current != null && !current.group().isRetired();
+  }
+
+  /** Adds a user, unless the last one has already gone. */
+  public boolean tryRetain() {
+    return users.tryAdd();
+  }
+
+  public void release() {
+    if (users.remove()) {
+      IdGroup.Place last = place;
+      if (last != null) {
+        last.group().noteGone(rows);
+      }
+      rowTimes.close();
+      file.close();
+    }
+  }
+
+  @Override
+  public void find(EventId id, IntConsumer found) {
+    find(idIndex, ids, id, found);
+  }
+
+  public static void find(KeyIndex index, IdColumn ids, EventId id, IntConsumer found) {
+    index.find(
+        id.key,
+        row -> {
+          if (Arrays.equals(ids.get(row), id.utf8)) {
+            found.accept(row);
+          }
+        });
+  }
+
+  @Override
+  public String id(int row) {
+    return new String(ids.get(row), UTF_8);
+  }
+
+  @Override
+  public long revision(int row) {
+    return revisions.get(row);
+  }
+
+  @Override
+  public boolean hasCorrections(int firstRows) {
+    return IntStream.range(0, Math.ceilDiv(firstRows, PackedColumn.BLOCK))
+        .anyMatch(block -> revisions.lanesWhere(block, revision -> revision > 1) != 0);
+  }
+
+  @Override
+  public long born(int row) {
+    return adoptedAt + births.get(row);
+  }
+
+  @Override
+  public Content content(int row) {
+    return RowReader.forOneRow(this).content(row);
+  }
+
+  @Override
+  public Details variant(int row) {
+    return details == null
+        ? Details.NONE
+        : details.variant(series.seriesOf(row), (int) details.formOfRow.get(row));
+  }
+
+  /** Their empty code sorts first. */
+  @Override
+  public RoaringBitmap retractions(int count) {
+    return RoaringBitmap.bitmapOfRange(0, series.codes.get(0).isEmpty() ? series.firstRow(1) : 0);
+  }
+
+  @Override
+  public Set<String> sources() {
+    return details == null ? Set.of("") : details.sources;
+  }
+
+  @Override
+  public RoaringBitmap rowsWhere(Predicate<Details> variants, int count) {
+    var found = new RoaringBitmap();
+    if (details == null) {
+      found.add(0L, variants.test(Details.NONE) ? rows : 0);
+      return found;
+    }
+    for (int number = 0; number < series.size(); number++) {
+      var wanted = new BitSet();
+      for (int form = 0; form < details.formCount(number); form++) {
+        wanted.set(form, variants.test(details.variant(number, form)));
+      }
+      int end = wanted.isEmpty() ? 0 : series.firstRow(number + 1);
+      for (int row = series.firstRow(number); row < end; row++) {
+        if (wanted.get((int) details.formOfRow.get(row))) {
+          found.add(row);
+        }
+      }
+    }
+    return found;
+  }
+
+  @Override
+  public int patient(int row) {
+    return patients.get(row);
+  }
+
+  public long time(int row) {
+    return moments.time((int) postings.get(row));
+  }
+
+  /** A row of one series' [from, to) before which all rows are of lower patients. */
+  public int rowBefore(int patient, int from, int to) {
+    return patient <= firstPatient
+        ? from
+        : Math.max(from, lastWholeBlockBelow(patient, from, to) * PackedColumn.BLOCK);
+  }
+
+  /** A row of one series' [from, to] from which on all its rows are of higher patients. */
+  public int rowAfter(int patient, int from, int to) {
+    if (patient >= lastPatient) {
+      return to;
+    }
+    int firstAbove = lastWholeBlockBelow(patient + 1, from, to) + 1;
+    return firstAbove < to / PackedColumn.BLOCK ? firstAbove * PackedColumn.BLOCK : to;
+  }
+
+  /** The base of a block that is shared with another series may be that series'. */
+  private int lastWholeBlockBelow(int patient, int from, int to) {
+    return patients.lastBlockBelow(
+        Math.ceilDiv(from, PackedColumn.BLOCK), to / PackedColumn.BLOCK, patient);
+  }
+}

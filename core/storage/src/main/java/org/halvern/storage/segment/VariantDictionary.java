@@ -1,0 +1,163 @@
+package org.halvern.storage.segment;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.ImmutableSortedMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.halvern.model.Bound;
+import org.halvern.model.Details;
+import org.halvern.model.VariantNumbers;
+import org.halvern.storage.codec.PackedColumn;
+import org.halvern.storage.codec.PackedColumnWriter;
+import org.halvern.storage.codec.SealedFileWriter;
+import org.halvern.storage.codec.SectionReader;
+import org.halvern.storage.codec.TextColumn;
+
+/**
+ * A segment's distinct {@link Details#variant variants}, whose texts are each stored once.
+ *
+ * <pre>
+ * variants = (16 * tagCount + 2 * boundKind + dateAlone):PackedColumn, upperBits:PackedColumn,
+ *            firstWord:PackedColumn, word:PackedColumn, words:TextColumn
+ * a variant's words = source "key=value"* rowCode*
+ * </pre>
+ */
+public final class VariantDictionary {
+  private static final List<Bound.Kind> BOUND_KINDS = List.of(Bound.Kind.values());
+
+  private final PackedColumn heads;
+  private final PackedColumn uppers;
+  private final PackedColumn firstWords;
+  private final PackedColumn wordNumbers;
+  private final TextColumn words;
+
+  VariantDictionary(SectionReader sections) {
+    heads = new PackedColumn(sections.next());
+    uppers = new PackedColumn(sections.next());
+    firstWords = new PackedColumn(sections.next());
+    wordNumbers = new PackedColumn(sections.next());
+    words = new TextColumn(sections);
+  }
+
+  /** Whether some variant has tags or row codes. */
+  boolean hasTexts() {
+    return wordNumbers.size() > heads.size();
+  }
+
+  Set<String> sources() {
+    return IntStream.range(0, heads.size())
+        .map(variant -> (int) wordNumbers.get((int) firstWords.get(variant)))
+        .distinct()
+        .mapToObj(words::get)
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  Details get(int variant) {
+    int at = (int) firstWords.get(variant);
+    String source = word(at++);
+    ImmutableSortedMap.Builder<String, String> tags = ImmutableSortedMap.naturalOrder();
+    for (long left = heads.get(variant) >>> 4; left > 0; left--) {
+      String pair = word(at++);
+      int equals = pair.indexOf('=');
+      tags.put(pair.substring(0, equals), pair.substring(equals + 1));
+    }
+    return new Details(
+        0,
+        isDateAlone(variant),
+        null,
+        bound(variant),
+        tags.buildOrThrow(),
+        "",
+        rowCodes(variant),
+        source);
+  }
+
+  List<String> rowCodes(int variant) {
+    int first = (int) (firstWords.get(variant) + 1 + (heads.get(variant) >>> 4));
+    int end = (int) firstWords.get(variant + 1);
+    return first == end ? List.of() : IntStream.range(first, end).mapToObj(this::word).toList();
+  }
+
+  /** Far cheaper than {@link #get}. */
+  Details withoutTexts(int variant) {
+    return Details.NONE.withBound(bound(variant)).withDating(0, isDateAlone(variant));
+  }
+
+  private boolean isDateAlone(int variant) {
+    return (heads.get(variant) & 1) != 0;
+  }
+
+  private Bound bound(int variant) {
+    Bound.Kind kind = BOUND_KINDS.get((int) (heads.get(variant) >>> 1) & 7);
+    return new Bound(kind, Double.longBitsToDouble(uppers.get(variant)));
+  }
+
+  private String word(int at) {
+    return words.get((int) wordNumbers.get(at));
+  }
+
+  /** Numbers variants as they are first seen, after {@link Details#NONE}. */
+  public static final class Writer {
+    /** Bounds the heap that they take, to about twice this many bytes. */
+    private static final int MAX_WEIGHT = 1 << 25;
+
+    private final VariantNumbers variants = new VariantNumbers();
+
+    Writer() {
+      numberOf(Details.NONE);
+    }
+
+    public int weight() {
+      return variants.weight();
+    }
+
+    boolean isOutOfRoom() {
+      return variants.weight() >= MAX_WEIGHT;
+    }
+
+    int numberOf(Details details) {
+      int number = variants.numberOf(details);
+      return number == VariantNumbers.ABSENT ? variants.add(details) : number;
+    }
+
+    @SuppressWarnings("EnumOrdinal") // The kinds' order is fixed.
+    void writeTo(SealedFileWriter out) {
+      Map<String, Integer> numbers = new HashMap<>();
+      List<byte[]> words = new ArrayList<>();
+      try (var heads = new PackedColumnWriter();
+          var uppers = new PackedColumnWriter();
+          var firstWords = new PackedColumnWriter();
+          var wordNumbers = new PackedColumnWriter()) {
+        for (Details variant : variants.all()) {
+          int kind = variant.bound().kind().ordinal();
+          heads.add(16L * variant.tags().size() + 2L * kind + (variant.dateAlone() ? 1 : 0));
+          uppers.add(Double.doubleToLongBits(variant.bound().upper()));
+          firstWords.add(wordNumbers.size());
+          for (String word : wordsOf(variant)) {
+            int number = numbers.computeIfAbsent(word, _ -> words.size());
+            if (number == words.size()) {
+              words.add(word.getBytes(UTF_8));
+            }
+            wordNumbers.add(number);
+          }
+        }
+        firstWords.add(wordNumbers.size());
+        List.of(heads, uppers, firstWords, wordNumbers).forEach(column -> column.writeTo(out));
+      }
+      TextColumn.write(words, out);
+    }
+
+    private static List<String> wordsOf(Details variant) {
+      List<String> words = new ArrayList<>(List.of(variant.source()));
+      variant.tags().forEach((key, value) -> words.add(key + "=" + value));
+      words.addAll(variant.rowCodes());
+      return words;
+    }
+  }
+}

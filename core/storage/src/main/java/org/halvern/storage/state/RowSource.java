@@ -1,0 +1,66 @@
+package org.halvern.storage.state;
+
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.halvern.model.Details;
+import org.halvern.model.Event;
+import org.halvern.storage.PatientTable;
+import org.halvern.storage.ids.EventId;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Numbered rows, as writes see them. */
+public abstract class RowSource {
+  private static final AtomicLong SERIALS = new AtomicLong();
+
+  /** Stands for this object in cache keys, which must not keep it alive. */
+  public final long serial = SERIALS.incrementAndGet();
+
+  /** Passes on each row that has this id. */
+  public abstract void find(EventId id, IntConsumer rows);
+
+  public abstract String id(int row);
+
+  public abstract long revision(int row);
+
+  /** False only if none of the first so many rows is past revision 1. */
+  public boolean hasCorrections(int rows) {
+    return IntStream.range(0, rows).anyMatch(row -> revision(row) > 1);
+  }
+
+  public abstract long born(int row);
+
+  public abstract Content content(int row);
+
+  public Event event(int row, PatientTable patients) {
+    return event(row, id(row), patients);
+  }
+
+  /** For a caller that knows the id, which may take a read of the disk. */
+  public Event event(int row, String id, PatientTable patients) {
+    Content content = content(row);
+    String name = content.isRetraction() ? "" : patients.nameOf(content.patient());
+    return content.toEvent(id, revision(row), name);
+  }
+
+  /** The retractions among the first {@code count} rows. */
+  public abstract RoaringBitmap retractions(int count);
+
+  /**
+   * The rows, live or not, whose {@link Details#variant} passes a test.
+   *
+   * @param count the {@link Layer#rows}
+   */
+  public abstract RoaringBitmap rowsWhere(Predicate<Details> variants, int count);
+
+  /** The row's {@link Details#variant}, which costs no read of the disk. */
+  public abstract Details variant(int row);
+
+  /** The sources that its rows name, with "" for none, and perhaps more. */
+  public abstract Set<String> sources();
+
+  /** The patient that the row is filed under, which for a retraction is arbitrary. */
+  public abstract int patient(int row);
+}

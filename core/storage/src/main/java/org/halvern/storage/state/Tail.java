@@ -1,0 +1,153 @@
+package org.halvern.storage.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.halvern.model.Details;
+import org.halvern.model.Times;
+import org.halvern.storage.ids.EventId;
+import org.halvern.storage.read.CodeRange;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * The newest rows, on the heap. One thread appends while any number read; a reader ignores rows
+ * numbered past the count in its {@link Layer}, so it never sees half a batch.
+ */
+public final class Tail extends RowSource {
+  /** A row, chained to the one before it with the same code and the one with the same id. */
+  public static final class Row {
+    public final int number;
+    public final String id;
+    public final long revision;
+    public final long born;
+    public final int patient;
+    public final Content content;
+    private @Nullable Row previousOfCode;
+    private @Nullable Row previousOfId;
+
+    private Row(int number, String id, long revision, long born, int patient, Content content) {
+      this.number = number;
+      this.id = id;
+      this.revision = revision;
+      this.born = born;
+      this.patient = patient;
+      this.content = content;
+    }
+  }
+
+  private final NavigableMap<byte[], Row> newestOfCode =
+      new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
+  private final Map<String, Row> newestOfId = new ConcurrentHashMap<>();
+  private final Set<String> sources = ConcurrentHashMap.newKeySet();
+  private volatile Row[] rows = new Row[16];
+  private int size;
+  private int lastPatient;
+  private volatile long latestTime = -Times.FOREVER;
+
+  /** Returns the new row's number. */
+  public int append(String id, long revision, long born, Content content) {
+    lastPatient = content.isRetraction() ? lastPatient : content.patient();
+    var row = new Row(size, id, revision, born, lastPatient, content);
+    byte[] code = content.code().getBytes(UTF_8);
+    row.previousOfCode = newestOfCode.get(code);
+    row.previousOfId = newestOfId.get(id);
+    if (size == rows.length) {
+      rows = Arrays.copyOf(rows, 2 * size);
+    }
+    if (!content.isRetraction() && content.time() > latestTime) {
+      latestTime = content.time();
+    }
+    sources.add(content.details().source());
+    rows[size] = row;
+    newestOfCode.put(code, row);
+    newestOfId.put(id, row);
+    return size++;
+  }
+
+  /** Of any row so far. */
+  public long latestTime() {
+    return latestTime;
+  }
+
+  public Row row(int number) {
+    return rows[number];
+  }
+
+  /** Passes on the rows whose codes lie in the range. */
+  public void forEachOfCodes(CodeRange range, Consumer<Row> action) {
+    for (Row newest : newestOfCode.subMap(range.from, range.to).values()) {
+      for (Row row = newest; row != null; row = row.previousOfCode) {
+        action.accept(row);
+      }
+    }
+  }
+
+  @Override
+  public void find(EventId id, IntConsumer found) {
+    for (Row row = newestOfId.get(id.text); row != null; row = row.previousOfId) {
+      found.accept(row.number);
+    }
+  }
+
+  @Override
+  public String id(int row) {
+    return rows[row].id;
+  }
+
+  @Override
+  public long revision(int row) {
+    return rows[row].revision;
+  }
+
+  @Override
+  public long born(int row) {
+    return rows[row].born;
+  }
+
+  @Override
+  public Content content(int row) {
+    return rows[row].content;
+  }
+
+  @Override
+  public int patient(int row) {
+    return rows[row].patient;
+  }
+
+  @Override
+  public RoaringBitmap rowsWhere(Predicate<Details> variants, int count) {
+    var found = new RoaringBitmap();
+    for (int row = 0; row < count; row++) {
+      if (variants.test(variant(row))) {
+        found.add(row);
+      }
+    }
+    return found;
+  }
+
+  @Override
+  public Details variant(int row) {
+    return content(row).details().variant();
+  }
+
+  @Override
+  public RoaringBitmap retractions(int count) {
+    return RoaringBitmap.bitmapOf(
+        IntStream.range(0, count).filter(row -> content(row).isRetraction()).toArray());
+  }
+
+  @Override
+  public Set<String> sources() {
+    return sources;
+  }
+}

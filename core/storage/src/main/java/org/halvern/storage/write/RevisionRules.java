@@ -1,0 +1,108 @@
+package org.halvern.storage.write;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import org.halvern.storage.ids.EventId;
+import org.halvern.storage.ids.IdLookup;
+import org.halvern.storage.state.Content;
+import org.halvern.storage.state.Kills;
+import org.halvern.storage.state.Layer;
+import org.halvern.storage.state.RowSource;
+import org.halvern.storage.state.StoreState;
+
+/**
+ * The rules of revisions. Judges one batch's events against a state, and collects the kills that
+ * storing them causes. A verdict reads only rows that are {@link StandingRows}: an id's highest
+ * stored revision and the waiting parts above it. Compaction drops neither, so all replicas agree.
+ */
+public final class RevisionRules implements AutoCloseable {
+  public enum Verdict {
+    /** A repeat of the stored revision, or a lower one. */
+    STALE,
+    CONFLICT,
+    NEW
+  }
+
+  private record Found(RowSource source, int row, long revision, long born, boolean waiting) {}
+
+  private final StoreState state;
+  private final Map<RowSource, Kills.Batch> kills = new HashMap<>();
+  private final List<Found> history = new ArrayList<>();
+  private final IdLookup lookup;
+  private final StandingRows standing;
+  private long storedRevision;
+
+  /** Closing it ends the judging. The kills stay. */
+  public RevisionRules(StoreState state) {
+    this.state = state;
+    lookup = new IdLookup(state.segmentFiles());
+    standing = new StandingRows(state);
+  }
+
+  public Verdict judge(EventId id, long revision, Content content) {
+    findHistory(id);
+    if (revision < storedRevision) {
+      return Verdict.STALE;
+    }
+    for (Found found : history) {
+      if (found.revision == revision && !found.source.content(found.row).equals(content)) {
+        return Verdict.CONFLICT;
+      }
+    }
+    return revision == storedRevision ? Verdict.STALE : Verdict.NEW;
+  }
+
+  /**
+   * Kills what the event that was just judged {@link Verdict#NEW} supersedes, and passes on the
+   * stamps of the waiting parts that will supersede it in turn if they are released.
+   */
+  public void supersede(long revision, long stamp, LongConsumer killStamps) {
+    for (Found found : history) {
+      if (found.revision > revision) {
+        killStamps.accept(found.born);
+      } else if (found.waiting || found.revision == storedRevision) {
+        kill(found.source, found.row, stamp);
+      }
+    }
+  }
+
+  public void kill(RowSource source, int row, long stamp) {
+    kills.computeIfAbsent(source, _ -> new Kills.Batch()).add(row, stamp);
+  }
+
+  /** The layer with the kills collected for it. */
+  public Layer addKills(Layer layer) {
+    Kills.Batch batch = kills.get(layer.source());
+    return batch == null ? layer : layer.with(layer.kills().with(batch));
+  }
+
+  private void findHistory(EventId id) {
+    history.clear();
+    storedRevision = 0;
+    lookup.forEachWith(
+        id.key, segment -> segment.find(id, row -> note(segment, segment.rows, row)));
+    for (Layer tail : state.tails()) {
+      tail.source().find(id, row -> note(tail.source(), tail.rows(), row));
+    }
+  }
+
+  private void note(RowSource source, int rows, int row) {
+    if (row >= rows || !standing.stands(source, row)) {
+      return;
+    }
+    long born = source.born(row);
+    var found = new Found(source, row, source.revision(row), born, state.waiting().contains(born));
+    history.add(found);
+    if (!found.waiting) {
+      storedRevision = Math.max(storedRevision, found.revision);
+    }
+  }
+
+  @Override
+  public void close() {
+    lookup.close();
+  }
+}

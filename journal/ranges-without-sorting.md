@@ -17,6 +17,7 @@ We built the third. A patient's name on the wire is their *rank*: their place am
 and every request carries a digest of the counts, so a disagreement is an error and never a wrong patient.
 
 The second was not built, so its gain is only bounded from above: it could at best make many parts as cheap as one. In `experiments/query-path`, a quarter of the ranges cost up to 1.4 times a quarter of the whole on wide shapes (`most-patients`: 26 core-seconds against 19), and more for lists of thousands of codes, which each call resolves.
+Later, [numbering new patients by range](reading-in-parts.md) got most of its gain with neither cost.
 Calls of one query that reach one replica together share what they read of the whole site.
 
 ## What is left

@@ -72,7 +72,7 @@ Local dates are out of order only between day shifts. Each shift is therefore a 
 ## What is left
 
 For a code system, fetching times and listing bits are now about a third each. The larger gain is for the engine to ask for less: `three-systems` reads 3.4 billion keys.
-Lists of thousands of codes spend a third of their time finding series by text in each segment; numbering a store's codes once would remove that.
+[Reading in parts](reading-in-parts.md) goes on from here.
 
 ## How a selector is read
 
@@ -82,14 +82,14 @@ times once. For each **series**, a code with a unit, it lists the moments of its
 Opening a segment derives more, in memory only: each row's patient, and for frequent series an index from a patient to their rows. The most frequent also get a copy of each row's time,
 while the segment stays within 9 bytes a row and all copies within an eighth of the machine's memory.
 
-A query prepares each selector once for each segment and version: it finds the series, runs the filters and leaves out dead rows. All its calls and rounds share the result, for 5 s after its last use.
+A query prepares each selector once for each segment and version: it finds the series, runs the filters and leaves out dead rows. A frequent series is filtered only where it is asked for. All its calls and rounds share the result, for 5 s after its last use.
 
 | The selector has, in one segment | It is read from |
 | --- | --- |
 | Up to four frequent series | Their rows, where they lie. A filter or a dead row costs a bit a row. |
 | Few other rows | One sorted list of their patients and moments. A tail gives such a list too. |
 | Many rows of many series | One bitset of moments, which sorts them and merges ties |
-| A whole code system, such as `"LOINC:*"` | A stored bitset, the **rollup**. It also counts each moment's rows, so it stays exact under corrections. |
+| A whole code system, such as `"LOINC:*"` | A stored bitset, the **rollup**, read where it lies. It also counts each moment's rows, so it stays exact under corrections. |
 
 Each is read for a batch of patients by the same short loops, whose cache misses overlap: find each patient's stretch, list its places, fetch their times. Only the times that the query needs are fetched, such as a patient's first.
 The sorted runs of all sources are then merged. Who has a selector comes from the same sources, and is always exact.

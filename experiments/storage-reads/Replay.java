@@ -56,19 +56,6 @@ public final class Replay {
     }).toList();
   }
 
-  /** The words are the patients' lanes, the windows' starts, and their ends. */
-  private static Timelines.Batch batchOf(int[] patients, int[] words) {
-    if (words == null) {
-      return new Timelines.Batch(patients, LANES);
-    }
-    int size = (words.length - patients.length) / 4;
-    var bytes = ByteBuffer.allocate(16 * size);
-    bytes.asIntBuffer().put(words, patients.length, 4 * size);
-    long[] starts = new long[size], ends = new long[size];
-    bytes.asLongBuffer().get(starts).get(ends);
-    return new Timelines.Batch(patients, words, new Timelines.Windows(starts, ends, size));
-  }
-
   private static Slice bytesOf(int[] numbers) {
     byte[] bytes = new byte[numbers.length];
     IntStream.range(0, bytes.length).forEach(at -> bytes[at] = (byte) numbers[at]);
@@ -153,7 +140,6 @@ public final class Replay {
     List<int[]> arguments = new ArrayList<>();
     List<Timelines.Batch> batches = new ArrayList<>();
     List<Slice> requests = new ArrayList<>();
-    int[] windows = null;
     while (trace.hasRemaining()) {
       Trace.Call call = Trace.Call.values()[trace.get()];
       int[] numbers = new int[trace.get()];
@@ -161,17 +147,14 @@ public final class Replay {
       if (call != Trace.Call.VIEW && ENGINE != (call == Trace.Call.REQUEST)) {
         continue;
       }
-      if (call == Trace.Call.WINDOWS) {
-        windows = numbers;
-      } else if (call == Trace.Call.SELECTOR) {
+      if (call == Trace.Call.SELECTOR) {
         selectors.add(RecordCodec.decode(bytesOf(numbers), Trace.Boxed.class).selector());
       } else {
         requests.add(call == Trace.Call.REQUEST ? bytesOf(numbers) : null);
         calls.add(call);
         boolean reads = call == Trace.Call.READ;
         arguments.add(reads ? Arrays.copyOfRange(numbers, numbers.length - 3, numbers.length) : numbers);
-        batches.add(reads ? batchOf(Arrays.copyOf(numbers, numbers.length - 3), windows) : null);
-        windows = null;
+        batches.add(reads ? new Timelines.Batch(Arrays.copyOf(numbers, numbers.length - 3), LANES) : null);
       }
     }
     stores.forEach(org.halvern.storage.Backstage::forgetReads);
@@ -225,7 +208,7 @@ public final class Replay {
           cost[KEYS] += keys.size();
           cost[ASKED] += batches.get(i).patients().length;
           if (checking && keys.size() <= n[2]) {
-            check(EXTENTS[n[1]], batches.get(i).windows());
+            check(EXTENTS[n[1]]);
           }
         }
         default -> throw new IllegalStateException();
@@ -237,13 +220,8 @@ public final class Replay {
     return cost;
   }
 
-  private static boolean isIn(Timelines.Windows windows, long key) {
-    int at = Arrays.binarySearch(windows.starts(), key);
-    return at >= 0 || (~at > 0 && key <= windows.ends()[~at - 1]);
-  }
-
   /** Sums only the keys that the extent needs, since a store may give more. */
-  private void check(Timelines.Extent extent, Timelines.Windows windows) {
+  private void check(Timelines.Extent extent) {
     for (int i = 0; i < keys.size(); i++) {
       long key = keys.buffer[i];
       boolean first = i == 0 || Keys.lane(keys.buffer[i - 1]) != Keys.lane(key);
@@ -253,7 +231,7 @@ public final class Replay {
         case LATEST -> last;
         case BOTH_ENDS -> first || last;
         case SOME -> false;
-        case ALL -> windows == null || isIn(windows, key);
+        case ALL -> true;
       };
       checksum = !needed ? checksum : 31 * checksum + (extent == Timelines.Extent.EXISTENCE ? Keys.lane(key) : key);
     }

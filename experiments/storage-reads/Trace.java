@@ -20,7 +20,7 @@ public final class Trace {
 
   static final int REPLICAS = 3;
 
-  enum Call { VIEW, SELECTOR, SELECT, ESTIMATE, MARK, READ, HAS, UNITS, LATEST, REQUEST, WINDOWS }
+  enum Call { VIEW, SELECTOR, SELECT, ESTIMATE, MARK, READ, HAS, UNITS, LATEST, REQUEST }
 
   public record Boxed(Selector selector) {}
 
@@ -111,15 +111,6 @@ public final class Trace {
       public void read(Timelines.Batch batch, Timelines.Extent extent, int limit, LongArrayList keys) {
         int[] numbers = java.util.Arrays.copyOf(batch.patients(), batch.patients().length + 3);
         System.arraycopy(new int[] {number, extent.ordinal(), limit}, 0, numbers, batch.patients().length, 3);
-        Timelines.Windows windows = batch.windows();
-        if (windows != null) {
-          var bytes = java.nio.ByteBuffer.allocate(16 * windows.size());
-          bytes.asLongBuffer().put(windows.starts(), 0, windows.size()).put(windows.ends(), 0, windows.size());
-          int[] words = new int[4 * windows.size() + batch.patients().length];
-          bytes.asIntBuffer().get(words, batch.patients().length, 4 * windows.size());
-          System.arraycopy(batch.lanes(), 0, words, 0, batch.patients().length);
-          write(Call.WINDOWS, words);
-        }
         write(Call.READ, numbers);
         selection.read(batch, extent, limit, keys);
       }

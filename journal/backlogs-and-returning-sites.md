@@ -27,7 +27,7 @@ The same backlog raised the sign of overload, and newcomers were refused after 0
 
 ## The burst
 
-A model on twelve machines reproduced it: 14 sites of three replicas on 24 cores, four gateways of 2 cores, about 1.8 million patients, 40 ms and TLS. Its load was cut short, so **its answers were not checked**.
+A model on twelve machines reproduced it: 14 sites of three replicas on 24 cores, four gateways of 2 cores, most of 2 million patients, 40 ms and TLS. Its load was cut short, so **its answers were not checked**.
 Its gateways are weak, and most wide queries cost too little there to count as heavy. Each row is one run.
 
 | Limit on running queries | Burst | Everyday answered | Ran out of time |
@@ -55,7 +55,8 @@ The first burst on a new gateway of 2 cores took 16 to 30 s in every version, an
 | The clients take `overloaded` as final. They had asked gateway after gateway, with ever less time. | The model, 100,000 an hour: ran out of time; median time to a wide query's refusal | 46; 8.9 s | 11; 0.8 s |
 | A heavy round may bring half a window unasked while the window is empty | Simulated, 20,000 an hour: median wide query, usual and harsh | 438, 739 ms | 361, 628 ms |
 
-The first costs about 7% of the useful work, since the costliest queries now start and starve. The second refuses 24 of 556 everyday queries where the retries had got all but one through, at a median of 2.1 s against 1.4.
+The first costs 4 to 12% of the useful work, since the costliest queries now start and starve. The second refuses 24 of 556 everyday queries where the retries had got all but one through, at a median of 2.1 s against 1.4.
+At 300,000 an hour the model answered 43 queries a second, nearly all everyday ones, against 24 at 100,000. The median refusal took 0.9 s, but those of the first seconds took up to 8.9.
 
 ## Tried, with no clear gain
 

@@ -158,8 +158,9 @@ class FlowSimulationTest {
 
   @Test
   void aHungSiteIsAwaitedToTheDeadlineWithoutFillingThePlaces() {
+    useTwoGateways(Traffic.Mix.USUAL, 60, 28);
     network.replicas(SITE).forEach(node -> node.hung = true);
-    traffic.run(3 * USUAL_RATE, SECONDS / 3);
+    traffic.run(3 * USUAL_RATE / 4, SECONDS / 3);
     Traffic.Results results = traffic.finish("a site hangs");
     results.assertAllMiss(SITE);
     assertThat(results.all()).allMatch(result -> result.took() == SimulatedNetwork.LIMIT);

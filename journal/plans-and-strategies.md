@@ -1,6 +1,6 @@
 # Plans, strategies and what a site may keep to itself
 
-This replaces the design of [summary-algebra](summary-algebra.md), [summary-rounds](summary-rounds.md) and [claims-and-leaders](claims-and-leaders.md).
+[cheaper-summaries](cheaper-summaries.md) goes on from here. This replaces the design of [summary-algebra](summary-algebra.md), [summary-rounds](summary-rounds.md) and [claims-and-leaders](claims-and-leaders.md).
 
 ## The problem
 

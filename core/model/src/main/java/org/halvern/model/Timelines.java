@@ -58,18 +58,7 @@ public interface Timelines {
    * @param lanes for each, and perhaps for more; they increase too
    */
   @SuppressWarnings("ArrayRecordComponent") // Batches are never compared.
-  record Batch(int[] patients, int[] lanes, @Nullable Windows windows) {
-    public Batch(int[] patients, int[] lanes) {
-      this(patients, lanes, null);
-    }
-  }
-
-  /**
-   * The times, as {@link Keys} with both ends included, outside which a read of {@link Extent#ALL}
-   * may leave instants out. They increase and do not overlap. A lane with none needs nothing.
-   */
-  @SuppressWarnings("ArrayRecordComponent") // Windows are never compared.
-  record Windows(long[] starts, long[] ends, int size) {}
+  record Batch(int[] patients, int[] lanes) {}
 
   interface EventSink {
     /** The row holds only until this returns. */

@@ -2,7 +2,6 @@ package org.halvern.match.eval;
 
 import org.halvern.match.plan.Op;
 import org.halvern.model.Keys;
-import org.halvern.model.query.Range;
 
 /** The loops that read rows' ends. */
 public final class SpanSweeps {
@@ -83,35 +82,5 @@ public final class SpanSweeps {
           head < tail ? ends[(int) queue[head]] : Keys.origin(rows.starts[row]) - sign * Keys.NEVER;
     }
     return found;
-  }
-
-  /** The times at these offsets from some spans, as spans that do not overlap. */
-  public static Rows widened(Rows spans, Range offsets, Scratch scratch) {
-    long[] starts = scratch.longs(spans.size);
-    long[] ends = scratch.longs(spans.size);
-    long[] own = spans.endsOrStarts();
-    for (int row = 0; row < spans.size; row++) {
-      starts[row] = spans.starts[row] + offsets.min();
-      ends[row] = own[row] + offsets.max();
-    }
-    return joined(new Rows(starts, spans.size, ends, null, null), 0, scratch);
-  }
-
-  /** The times that both cover. Within each, no spans overlap. */
-  public static Rows shared(Rows one, Rows other, Scratch scratch) {
-    long[] starts = scratch.longs(one.size + other.size);
-    long[] ends = scratch.longs(one.size + other.size);
-    int count = 0;
-    for (int i = 0, j = 0; i < one.size && j < other.size; ) {
-      starts[count] = Math.max(one.starts[i], other.starts[j]);
-      ends[count] = Math.min(one.endsOrStarts()[i], other.endsOrStarts()[j]);
-      if (ends[count] == one.endsOrStarts()[i]) {
-        i++;
-      } else {
-        j++;
-      }
-      count += starts[count] <= ends[count] ? 1 : 0;
-    }
-    return new Rows(starts, count, ends, null, null);
   }
 }

@@ -3,7 +3,7 @@ package org.halvern.match.site;
 import com.carrotsearch.hppc.IntObjectHashMap;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.Arrays;
-import java.util.function.IntFunction;
+import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.halvern.match.eval.Evaluator;
@@ -17,7 +17,6 @@ import org.halvern.match.plan.Thinning;
 import org.halvern.match.wire.Entries;
 import org.halvern.model.Keys;
 import org.halvern.model.Timelines;
-import org.halvern.model.query.Range;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a site's patients in batches that fit the processor's cache, for an evaluator. */
@@ -33,8 +32,8 @@ final class BatchReader implements Evaluator.Inputs, AutoCloseable {
   final Scratch scratch = Scratch.borrow();
   final Evaluator evaluator;
 
-  /** For a leaf, the spans outside which it has no bearing on the batch at hand, or null. */
-  IntFunction<@Nullable Rows> confinement = _ -> null;
+  /** Drops what has no bearing on the batch at hand, given a leaf's number and rows. */
+  BiFunction<Integer, Rows, Rows> confinement = (_, rows) -> rows;
 
   /** The selectors of which {@link Timelines.Extent#SOME} instants will do. */
   IntPredicate skimmed = _ -> false;
@@ -74,10 +73,8 @@ final class BatchReader implements Evaluator.Inputs, AutoCloseable {
   public Rows read(Op.Select select, @Nullable Rows among) {
     Rows rows = leaves.get(select.leaf());
     if (rows == null) {
-      Leaf leaf = selections.program.leafOf(select);
-      Rows spans = confinement.apply(select.leaf());
-      rows = read(leaf, batch(among, leaf.extent() == Timelines.Extent.ALL ? spans : null));
-      rows = spans == null ? rows : Sweeps.near(rows, spans, Range.AT, scratch);
+      rows =
+          confinement.apply(select.leaf(), read(selections.program.leafOf(select), batch(among)));
       if (rows.size < Scratch.LARGE || patients.length > 1) {
         leaves.put(select.leaf(), rows);
       }
@@ -85,13 +82,9 @@ final class BatchReader implements Evaluator.Inputs, AutoCloseable {
     return rows;
   }
 
-  private Timelines.Batch batch(@Nullable Rows among, @Nullable Rows spans) {
-    Timelines.Windows windows =
-        spans == null
-            ? null
-            : new Timelines.Windows(spans.starts, spans.endsOrStarts(), spans.size);
+  private Timelines.Batch batch(@Nullable Rows among) {
     if (among == null) {
-      return new Timelines.Batch(patients, EVERY_LANE, windows);
+      return new Timelines.Batch(patients, EVERY_LANE);
     }
     int count = 0;
     for (int row = 0, last = -1; row < among.size; row++) {
@@ -104,7 +97,7 @@ final class BatchReader implements Evaluator.Inputs, AutoCloseable {
     for (int i = 0; i < count; i++) {
       ordinals[i] = patients[lanes[i]];
     }
-    return new Timelines.Batch(ordinals, lanes, windows);
+    return new Timelines.Batch(ordinals, lanes);
   }
 
   private Rows read(Leaf leaf, Timelines.Batch batch) {

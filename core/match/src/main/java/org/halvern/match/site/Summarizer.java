@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.halvern.match.eval.Rows;
 import org.halvern.match.eval.Scratch;
-import org.halvern.match.eval.SpanSweeps;
 import org.halvern.match.eval.Sweeps;
 import org.halvern.match.plan.Unit;
 import org.halvern.match.wire.Ask;
@@ -197,18 +196,13 @@ final class Summarizer {
     Rows met = form.ask.kind() == Ask.Kind.INTERLEAVED ? interleaved.rows() : null;
     long reach = met == null ? 0 : requireNonNull(unit.locality()).reach();
     Scratch scratch = reader.scratch;
-    Rows reached = met == null ? null : SpanSweeps.widened(met, new Range(-reach, reach), scratch);
     reader.confinement =
-        leaf -> {
-          Range window = form.windowOf(leaf);
-          Rows focused =
-              weeks == null || window.equals(Range.ALWAYS)
-                  ? null
-                  : SpanSweeps.widened(weeks, window, scratch);
-          return focused == null
-              ? reached
-              : reached == null ? focused : SpanSweeps.shared(reached, focused, scratch);
-        };
+        (leaf, rows) ->
+            near(
+                near(rows, met, new Range(-reach, reach), scratch),
+                weeks,
+                form.windowOf(leaf),
+                scratch);
     List<Rows> channels = new ArrayList<>(Collections.nCopies(form.channels.size(), Rows.NONE));
     long longs = 0;
     for (Form.Feed feed : form.feeds) {

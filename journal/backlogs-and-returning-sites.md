@@ -58,6 +58,18 @@ The first burst on a new gateway of 2 cores took 16 to 30 s in every version, an
 The first costs 4 to 12% of the useful work, since the costliest queries now start and starve. The second refuses 24 of 556 everyday queries where the retries had got all but one through, at a median of 2.1 s against 1.4.
 At 300,000 an hour the model answered 43 queries a second, nearly all everyday ones, against 24 at 100,000. The median refusal took 0.9 s, but those of the first seconds took up to 8.9.
 
+## Failures on the model
+
+At 20,000 an hour, one run each:
+
+| Setting | Everyday p50, p99 | Slowest wide | Not answered |
+| --- | --- | --- | --- |
+| A gateway killed and restarted, another paused | 171, 837 ms | 4.5 s | 0 of 417 |
+| The smallest site down | 172, 367 ms | 1.2 s | 0 of 139; all incomplete |
+| Every site 540 ms away, from 10 s before | 2,983, 6,463 ms | | 7 of 33 wide ones ran out of time, and one named 13 sites as missing |
+
+The last is harsher than the one far site of the target, which six hosts cannot model. It also took twice the CPU, and we did not find out why.
+
 ## Tried, with no clear gain
 
 All in the simulation, where about 30 of 139 wide queries start and then run out of time at 100,000 an hour. **None of these stopped that.**

@@ -25,6 +25,14 @@ Waiting queries gave up their places without limit, so about 100 of them called 
 
 The same backlog raised the sign of overload, and newcomers were refused after 0.7 s while the queue was draining. Now the queue must also have grown.
 
+After that, on c040a81a, 18 of 18 new seeds passed, and 6 of 8 repeated ones. **Two still fail**, both on saturated machines, where even a snapshot took 0.1 to 0.5 s:
+
+- In 1036, at about 35 queries a second, three of 4 s ran out of time soon after a site returned.
+- In 1027, one gateway did all the work after a gap at the ledger, and its median query took 2 s. No query was refused.
+
+In both, and on the model below, queries ran for seconds without having queued. So the limit holds back less than it should: a newcomer discounts costlier queries, and ignores cheaper ones that rank later.
+Counting each as one place at least made the simulated bursts slightly worse, and was not tried on real machines. That is the next thing to try.
+
 ## The burst
 
 A model on twelve machines reproduced it: 14 sites of three replicas on 24 cores, four gateways of 2 cores, most of 2 million patients, 40 ms and TLS. Its load was cut short, so **its answers were not checked**.

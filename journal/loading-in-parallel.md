@@ -1,6 +1,6 @@
 # Loading in parallel
 
-Once rows were gathered by patient and carried tags, data sets took two to three times as long to load as in the first release. The aim was the old speed, with the same events and ids. **It was nearly reached, at the third attempt and with more CPU**; [the last section](#on-an-idle-machine) has that attempt.
+Once rows were gathered by patient and carried tags, data sets took two to three times as long to load as in the first release. The aim was the old speed, with the same events and ids. **The third attempt came within a quarter of it on 8 cores, by using more of them**; [the last section](#on-an-idle-machine) has that attempt.
 
 ## Where the time went
 
@@ -123,5 +123,5 @@ A site with any correction still pays, on several threads.
 
 **An event file loaded again** spent 27 s comparing its rows on one thread as it was adopted, and logged them all. If its first event is stored, it now goes the way of a refresh: 46 s became 14, and 218 MiB of log none.
 
-**What is left.** A data set still takes 1.5 to 2.8 times the first release's CPU, so on two cores it is that much slower. The site starts to write segments only once the upload is whole, since that numbers patients; this tail is 3 to 7 s.
+**What is left.** A data set still takes 1.5 to 2.8 times the first release's CPU, so on two cores expect it to be that much slower. The site starts to write segments only once the upload is whole, since that numbers patients; this tail is 3 to 7 s.
 FHIR reads every file twice. Numbering during the upload would shorten the tail for loads of several segments, at the price of an erasure after each one that fails.

@@ -13,6 +13,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -71,12 +72,7 @@ class ArchitectureTest {
 
   @Test
   void everyModuleLiesInItsLayersFolderAndInTheManual() throws IOException {
-    List<String> folders =
-        Pattern.compile("<module>(.*)</module>")
-            .matcher(Files.readString(Path.of("../pom.xml")))
-            .results()
-            .map(found -> found.group(1))
-            .toList();
+    List<String> folders = moduleFolders();
     String manual = Files.readString(Path.of("../docs/architecture.md"));
     assertThat(folders)
         .hasSizeGreaterThan(MAY_USE.size())
@@ -93,6 +89,20 @@ class ArchitectureTest {
             }
           }
         });
+  }
+
+  @Test
+  void noTwoSourceFilesHaveOneName() throws IOException {
+    List<String> names = new ArrayList<>();
+    for (String folder : moduleFolders()) {
+      try (var files = Files.walk(Path.of("..", folder, "src/main/java"))) {
+        files
+            .map(file -> file.getFileName().toString())
+            .filter(name -> name.matches("[A-Z].*"))
+            .forEach(names::add);
+      }
+    }
+    assertThat(names).doesNotHaveDuplicates();
   }
 
   @Test
@@ -177,6 +187,14 @@ class ArchitectureTest {
         .should()
         .notDependOnEachOther()
         .check(PRODUCT);
+  }
+
+  private static List<String> moduleFolders() throws IOException {
+    return Pattern.compile("<module>(.*)</module>")
+        .matcher(Files.readString(Path.of("../pom.xml")))
+        .results()
+        .map(found -> found.group(1))
+        .toList();
   }
 
   /** Empty for a class that is not ours. */

@@ -18,11 +18,11 @@ import org.halvern.storage.read.CodeListing;
 import org.halvern.storage.read.CodeRange;
 import org.halvern.storage.read.EventFilter;
 import org.halvern.storage.read.EventHash;
-import org.halvern.storage.read.Layers;
 import org.halvern.storage.read.ReadCache;
 import org.halvern.storage.read.SegmentView;
 import org.halvern.storage.read.StoreSelection;
 import org.halvern.storage.read.TailView;
+import org.halvern.storage.read.VersionLayers;
 import org.halvern.storage.segment.RowReader;
 import org.halvern.storage.segment.Segment;
 import org.halvern.storage.state.Content;
@@ -40,7 +40,7 @@ public final class StoreView implements Timelines, AutoCloseable {
   private final Visibility visibility;
   private final PatientTable patients;
   private final ReadCache cache;
-  private final Layers layers;
+  private final VersionLayers layers;
   private final Supplier<CodeCatalog> catalog;
 
   StoreView(StoreHead.Pin pin, Visibility visibility, PatientTable patients, ReadCache cache) {
@@ -59,7 +59,7 @@ public final class StoreView implements Timelines, AutoCloseable {
             .filter(layer -> layer.rows() > 0)
             .map(layer -> new TailView(layer, visibility))
             .toList();
-    layers = new Layers(segments, tails);
+    layers = new VersionLayers(segments, tails);
     catalog = Suppliers.memoize(() -> new CodeCatalog(layers));
   }
 
@@ -79,7 +79,7 @@ public final class StoreView implements Timelines, AutoCloseable {
     if (!filter.isFiltered) {
       return catalog.get().hasEvents(filter);
     }
-    // To say no, it may have to test every row.
+    // It may have to test every row before it returns false.
     return cache.hasEvents(filter, visibility, () -> catalog.get().hasEvents(filter));
   }
 

@@ -19,7 +19,7 @@ public final class CodeCatalog {
   private final List<TailView> tails;
 
   /** It looks first in the largest segments, which are the likeliest to have any code. */
-  public CodeCatalog(Layers layers) {
+  public CodeCatalog(VersionLayers layers) {
     segments =
         layers.segments.stream()
             .sorted(Comparator.comparingInt(view -> -view.segment.rows))

@@ -11,7 +11,7 @@ import org.halvern.storage.state.Visibility;
 public final class StoreSelection implements Timelines.Selection {
   private static final int SEGMENTS_SAMPLED = 4;
 
-  private final Layers layers;
+  private final VersionLayers layers;
   private final Visibility version;
   private final List<TailHits> tails;
   private final CodeFilter selector;
@@ -26,7 +26,11 @@ public final class StoreSelection implements Timelines.Selection {
 
   /** By date, a row's local date stands for its time. */
   public StoreSelection(
-      Layers layers, Visibility version, CodeFilter selector, boolean byDate, ReadCache cache) {
+      VersionLayers layers,
+      Visibility version,
+      CodeFilter selector,
+      boolean byDate,
+      ReadCache cache) {
     this.layers = layers;
     this.version = version;
     this.byDate = byDate;

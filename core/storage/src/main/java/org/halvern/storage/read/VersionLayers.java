@@ -3,7 +3,7 @@ package org.halvern.storage.read;
 import java.util.List;
 
 /** What one version reads. The segments come in the order of their first patients. */
-public final class Layers {
+public final class VersionLayers {
   public final List<SegmentView> segments;
   public final List<TailView> tails;
 
@@ -12,7 +12,7 @@ public final class Layers {
 
   private final int[] lastPatients;
 
-  public Layers(List<SegmentView> segments, List<TailView> tails) {
+  public VersionLayers(List<SegmentView> segments, List<TailView> tails) {
     this.segments = segments;
     this.tails = tails;
     firstPatients = segments.stream().mapToInt(view -> view.segment.firstPatient).toArray();

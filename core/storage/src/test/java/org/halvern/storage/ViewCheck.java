@@ -95,12 +95,19 @@ final class ViewCheck {
     boolean whole = data.random.nextBoolean();
     int from = whole ? 0 : data.random.nextInt(data.patients) & -64;
     int to = whole ? data.patients : data.random.nextInt(from, data.patients) + 1;
+    // Whichever comes first runs the filters.
+    boolean readsFirst = data.random.nextBoolean();
+    if (readsFirst) {
+      checkKeys(selection, expected, from, to, data);
+    }
     long[] words = new long[(to + 63) / 64];
     selection.markPatients(from, to, words);
     BitSet marked = BitSet.valueOf(words);
     assertThat(marked.stream().boxed().toList())
         .isEqualTo(expected.keySet().stream().filter(p -> from <= p && p < to).sorted().toList());
-    checkKeys(selection, expected, from, to, data);
+    if (!readsFirst) {
+      checkKeys(selection, expected, from, to, data);
+    }
     checkEvents(
         selection, live.stream().filter(e -> ModelStore.accepts(selector, e)).toList(), data);
   }

@@ -57,9 +57,11 @@ final class WideReadTest {
           store.maintenance().flush();
         }
         versions.add(List.copyOf(live.values()));
-        check(store, stamp, versions.getLast(), data);
       }
-      check(store, 2, versions.get(1), data);
+      // A rollup builds on the version that was read before, which may be older or newer.
+      for (int stamp : new int[] {3, 4, 2}) {
+        check(store, stamp, versions.get(stamp - 1), data);
+      }
     }
   }
 
@@ -113,6 +115,16 @@ final class WideReadTest {
         .forEach(listed::add);
     listed.add(new Selector.Prefix(data.pick(List.of("A:0", "C:", "D9"))));
     try (StoreView view = store.view(stamp, List.of())) {
+      // Patient 0 has a quarter of the corrected events.
+      assertThat(ViewCheck.times(view, new Selector.Prefix("A:"), 0))
+          .isEqualTo(
+              live.stream()
+                  .filter(event -> event.patient().equals(RandomData.name(0)))
+                  .filter(event -> event.code().startsWith("A:"))
+                  .mapToLong(Event::time)
+                  .sorted()
+                  .distinct()
+                  .toArray());
       Stream.of(
               new Selector.Prefix(""),
               new Selector.Prefix("A:"),

@@ -65,18 +65,24 @@ The margin now grows with the work that avoiding it would pile on another. Parts
 **Pauses.** A small replica's parallel collector stopped it for 10 to 20 ms every 3 s, and for 160 ms about every two minutes. With 60 sites, that is a long pause somewhere every two seconds. G1 now starts at 768 MiB.
 The largest replica's pauses fell from 53 to 67 a minute to 23 to 29, once its whole heap was taken at the start. They last 20 to 30 ms either way.
 
+**A sick machine still ends most rounds.** Later, one machine lost 1.5 of its 6 cores to its host. It was last in 60% of the light rounds, 15 to 20 ms behind the rest, and the everyday median rose to 197 and 204 ms.
+We cut the lag at which a replica is passed over from 25 ms to 8. The median fell to 177 ms and the mix's p99 to 1,388, but less time was stolen in that run, and the machine that had fallen sick by then was still last in 53%. The simulation got slightly worse, so we took it back. A lag fades within a second, and it would take a slower measure, kept for each machine.
+
 ## The links
 
 One connection carries 58 MB/s at 40 ms, with BBR or Cubic, and a fresh one needs a second round trip for 100 kB. Idleness cost nothing. Twenty connections bring a gateway 290 MB/s.
 No part's reply was large enough for one connection to be the limit, so the sockets keep the system's buffers.
+The window of replies was the limit. With 16 MB in place of 8, the 21 queries of over 100 MB took 1,506 ms on average against 1,657, and 17% of heavy calls were offered first against 36%. The default suits a link of a gigabit, and stays.
 
 ## Index dates
 
 42 s of queries with index dates took 100 s, with the gateways nearly idle. The Java client interned every pseudonym, as Jackson does with the names of fields: 14 to 37 s for three million, against 2 to 3 without.
+The run then took 57 s, but the everyday median was still 1,494 ms, of which 470 were the gateway's. With ZGC and a whole heap at the client it was 396 and 228, with stalls of many seconds behind the largest answers.
+The client builds a tree of every answer, some 150 bytes a member. It would have to hand the index over as a stream.
 
 ## What is left
 
-- **The floor of an everyday query is about 125 ms here**: 8 at the client, 15 for the snapshot, and two rounds of 50. The hub's own round trip is 3 ms.
+- **The floor of an everyday query is about 125 ms here**: 8 at the client, 15 for the snapshot, and two rounds of 50, before any merge. The hub's own round trip is 3 ms.
 - **A cold network is slow for half a minute.** At 30,000 queries an hour, the everyday median was 5 s in the first five seconds, 0.9 s after 15 and 0.25 s after 35, and 17 to 46 of 584 queries were refused.
   Each replica compiles for some 20 core-seconds. A rehearsal of the real workload [was tried before](per-process-overheads.md), and costs too much at each install.
 - **The widest queries are bound by cores and bytes together.** Their slowest rounds wait 170 ms for the sites' cores and 130 for the wire, and a merge then takes 300 to 1,000 ms.

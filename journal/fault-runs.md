@@ -51,6 +51,6 @@ and the slowest of the 608 timed queries with a faulty node took 0.20 s.
 **The promises about time need free cores.** On machines of 4 cores, at a median of 5.2 runnable threads a core, 27 of 129 seeds broke one of them, on commits from b9d98fc to dfa484a.
 None gave a wrong answer or lost a write. [Not every cause is fixed](fault-bugs.md#on-starved-machines): when the ledger returns, such a machine can answer 1 to 2 s past a deadline.
 CI's seed (181) usually passes on 2 cores, but not always. On commit e24c4c4, at 0.9 runnable threads a core, it once failed `writes-resume`: the disks of a site's leader and of the ledger's leader filled together,
-and the site acknowledged nothing for 5.2 s. That is not fixed. The seed has also missed the time limits when other work shared its cores.
+and the site acknowledged nothing for 5.2 s. [Its cause](stalls-of-writes.md) has since been mended. The seed has also missed the time limits when other work shared its cores.
 
 [The journal](fault-bugs.md) has the bugs that the checker found, and its own false alarms.

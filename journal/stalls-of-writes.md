@@ -41,12 +41,12 @@ In a repeat of the second row, 119 safepoints took over half a second to *reach*
 ## Starved machines
 
 The checker ran two sites on virtual machines of 2 cores (`--sites 2 --faults 12 --slips 1`), where it asks for 6. No run gave a wrong answer or lost a write.
-At `--pace 0.5` all six seeds that finished failed on 80d3ab3, and so did CI's seed twice on later code, there on queries alone. At `--pace 0.2`, on three commits during these changes, 15 of 31 passed.
+At `--pace 0.5` all seven seeds that finished failed on 80d3ab3, and so did CI's seed twice on later code, there on queries alone. At `--pace 0.2`, on three commits during these changes, 15 of 31 passed.
 
 | Symptom | Seeds | Outcome |
 | --- | --- | --- |
 | Queries miss their deadline, often with no fault, at 10 to 30 runnable threads a core | All but two of the 16 | Sites then have 7 to 15 query threads waiting for a core, and their log's threads wait 28 ms for each turn. **Open.** |
 | A write is answered after 11 to 12.6 s | 1411, 1421, 1622, 1721 | Its 9 s began only when a thread had read it, and one wait could pass the deadline. Both are mended, but 1721 came after that. **Open.** |
-| Writes resume after 5.0 and 6.5 s | 1721, 1622 | In 1622 the election took 3.5 s and the winner's question to the ledger 2.4 s, at 18 threads a core. We found no needless wait. |
+| Writes resume after 5.0 and 6.5 s | 1721, 1622 | In 1622 the election took 3.5 s and the winner took 2.4 s more to lead, at 18 threads a core. We found no needless wait. |
 | Not serving 60 s after a power cut of every node | 1621 | The ledger's processes took about 50 s to listen, and its leader 16 s more. |
 | Connections of a surge of 1,200 queries get no reply | 1423, 1634 | Not examined. |

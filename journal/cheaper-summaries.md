@@ -23,7 +23,7 @@ Before and after, alternately, twice each, on the same storage code:
 
 | Change | Why | Gain |
 | --- | --- | --- |
-| Sweeps in four streams | Each step waits about nine cycles for the one before. Along a merge's diagonal a stream needs one index, so four fit the registers. | Alone: 3.5 to 4.6 ns a row became 2.3 to 2.4 |
+| Sweeps in four streams | Each step waits about nine cycles for the one before. Along a merge's diagonal a stream needs one index, so four fit the registers. | Alone: 3.5 to 4.6 ns a row became 2.3 to 3.1 |
 | A batch's records merged in layers | Three short merges a patient mispredicted at every end | With the next row, the merge's share of 22 harsh shapes fell from 32% to 27%, while the sites' CPU fell too |
 | Records fetched a batch ahead; one split of blurred times, not two; lists of open patients, not scans | First touches of records were a tenth of the merge | |
 | A selector compared with itself needs no sweep | | `gap-any` at the sites: 94 core-s to 59, with the streams |
@@ -49,7 +49,7 @@ Their mean is now 830 MB. `by-day-counts` got worse, 702 to 798.
 
 | Tried | Outcome |
 | --- | --- |
-| **The Vector API** (`Kernels.java`) | The central sweep takes 1.3 to 1.7 ns a row against 2.3, and compacting 0.2 against 0.45. That is about a fifth of a harsh query. But cold vector code is slower than scalar for its first 40 million rows, in each of 180 processes, and with an incubating module JDK 25 cannot use classes linked ahead of time. Worth doing when the API is final. |
+| **The Vector API** (`Kernels.java`) | The central sweep takes 1.3 to 1.7 ns a row against 2.3 to 3.1, and compacting 0.2 against 0.45. That is about a fifth of a harsh query. But cold vector code is slower than scalar for its first 40 million rows, in each of 180 processes, and with an incubating module JDK 25 cannot use classes linked ahead of time. Worth doing when the API is final. |
 | **Leaving out what could only help a place that the site's own negated events rule out** (`ruled-out.patch`) | `negation-years` 511 MB to 390, `count-years` 921 to 870. The test costs the sites about what it spares the merge, and the sites are the limit. Fragments are too sparse to rule out long stretches. |
 | **Telling the store which weeks a later round needs** | 3 to 9% slower. A read costs by the patient's cache lines, not by the key. |
 | Cells of a sixteenth of a window, not a thirty-second | `between-counts` 1,350 MB to 1,472: more doubts |

@@ -1,14 +1,17 @@
 package org.halvern.match;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.carrotsearch.hppc.IntArrayList;
+import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.zip.DeflaterOutputStream;
 import org.halvern.match.plan.Plan;
 import org.halvern.match.plan.Planner;
 import org.halvern.match.wire.ByteSink;
@@ -17,6 +20,8 @@ import org.halvern.match.wire.PreparedPlan;
 import org.halvern.match.wire.RecordCodec;
 import org.halvern.match.wire.Sets;
 import org.halvern.match.wire.Slice;
+import org.halvern.model.ErrorCode;
+import org.halvern.model.Refusal;
 import org.halvern.testkit.Fuzzer;
 import org.halvern.testkit.QueryGenerator;
 import org.halvern.testkit.SiteEvent;
@@ -65,6 +70,18 @@ class WireTest {
       PreparedPlan plan = plan(seed);
       assertThat(PreparedPlan.read(plan.bytes).plan).isEqualTo(plan.plan);
     }
+  }
+
+  @Test
+  void aPlanTooLargeForTheHeapIsRefusedAsTooCostly() throws Exception {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    bytes.write(1);
+    try (var out = new DeflaterOutputStream(bytes)) {
+      out.write(new byte[PreparedPlan.MOST_RECORD_BYTES + 1]);
+    }
+    assertThatThrownBy(() -> PreparedPlan.read(Slice.of(bytes.toByteArray())))
+        .isInstanceOfSatisfying(
+            Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.TOO_COSTLY));
   }
 
   @Test

@@ -17,8 +17,10 @@ import org.halvern.model.Timelines;
 
 /** Answers requests. A replica keeps one, which remembers only what it could work out again. */
 public final class SiteMatcher {
-  private static final long KEPT_PLAN_BYTES = 4 << 20;
+
   private static final int PLAN_OVERHEAD_BYTES = 16 << 10;
+
+  private static final Duration PLAN_KEPT_FOR = Duration.ofSeconds(15);
 
   /** The calls of one round come within this. */
   private static final Duration SHARED_FOR = Duration.ofSeconds(1);
@@ -30,8 +32,9 @@ public final class SiteMatcher {
   private final Cache<String, PreparedPlan> plans =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
-          .maximumWeight(KEPT_PLAN_BYTES)
-          .<String, PreparedPlan>weigher((_, plan) -> PLAN_OVERHEAD_BYTES + plan.bytes.size())
+          .maximumWeight(PreparedPlan.MOST_RECORD_BYTES + PLAN_OVERHEAD_BYTES)
+          .expireAfterAccess(PLAN_KEPT_FOR)
+          .<String, PreparedPlan>weigher((_, plan) -> PLAN_OVERHEAD_BYTES + plan.recordBytes)
           .build();
 
   private final Cache<Version, SharedReads> shared =

@@ -13,21 +13,31 @@ import java.util.zip.InflaterInputStream;
 import org.halvern.match.plan.Plan;
 import org.halvern.match.plan.Program;
 import org.halvern.match.plan.Unit;
+import org.halvern.model.ErrorCode;
+import org.halvern.model.Refusal;
 
 /** A plan with its bytes, and what is worked out from it once. Safe for many threads. */
 public final class PreparedPlan {
   private static final int DEFLATE_FROM_BYTES = 2048;
-  private static final int MAX_INFLATED_BYTES = 128 << 20;
+
+  /** Its codes take over twenty times their bytes of the heap, once a store has resolved them. */
+  public static final int MOST_RECORD_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 64, 4 << 20, 128 << 20);
 
   private record Asked(int unit, Ask ask) {}
 
   public final Plan plan;
   public final Slice bytes;
+
+  /** Before they were deflated. */
+  public final int recordBytes;
+
   public final String digest;
   public final List<Integer> tracked;
   private final Map<Asked, Form> forms = new ConcurrentHashMap<>();
 
-  private PreparedPlan(Plan plan, Slice bytes) {
+  private PreparedPlan(Plan plan, Slice bytes, int recordBytes) {
+    this.recordBytes = recordBytes;
     this.plan = plan;
     this.bytes = bytes;
     digest =
@@ -49,14 +59,23 @@ public final class PreparedPlan {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return new PreparedPlan(plan, Slice.of(bytes.toByteArray()));
+    return new PreparedPlan(plan, Slice.of(bytes.toByteArray()), records.size());
   }
 
   public static PreparedPlan read(Slice bytes) {
     var rest = new ByteArrayInputStream(bytes.array(), bytes.from(), bytes.size());
     try (var in = rest.read() == 1 ? new InflaterInputStream(rest) : rest) {
-      Plan plan = RecordCodec.decode(Slice.of(in.readNBytes(MAX_INFLATED_BYTES)), Plan.class);
-      return new PreparedPlan(plan, Slice.of(bytes.toArray()));
+      byte[] records = in.readNBytes(MOST_RECORD_BYTES + 1);
+      if (records.length > MOST_RECORD_BYTES) {
+        throw new Refusal(
+            ErrorCode.TOO_COSTLY,
+            "the query comes to too many codes for a node's heap of %,d MB, once UNDER is expanded. Narrow it, or give the replicas and gateways more heap"
+                .formatted(Runtime.getRuntime().maxMemory() >> 20));
+      }
+      return new PreparedPlan(
+          RecordCodec.decode(Slice.of(records), Plan.class),
+          Slice.of(bytes.toArray()),
+          records.length);
     } catch (IOException e) {
       throw new IllegalArgumentException("a damaged plan", e);
     }

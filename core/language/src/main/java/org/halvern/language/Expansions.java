@@ -25,7 +25,8 @@ final class Expansions {
     this.vocabulary = vocabulary;
   }
 
-  static List<String> of(Selector.Under under, Vocabulary vocabulary) {
+  /** A vocabulary finds a code quickest just after it has listed it, so they are not gathered. */
+  static Stream<String> of(Selector.Under under, Vocabulary vocabulary) {
     String qualifier = Qualifiers.of(under.code());
     String code = concept(under, vocabulary);
     Stream<String> codes = Stream.of(code);
@@ -35,7 +36,7 @@ final class Expansions {
     if (under.reach() != Selector.Under.Reach.BELOW) {
       codes = codes.flatMap(each -> vocabulary.mappedTo(each).stream());
     }
-    return codes.map(each -> qualifier.isEmpty() ? each : qualifier + each).distinct().toList();
+    return codes.map(each -> qualifier.isEmpty() ? each : qualifier + each).distinct();
   }
 
   /**
@@ -100,6 +101,6 @@ final class Expansions {
             : vocabulary.countDescendants(concept(under, vocabulary), room);
     return under.reach() == Selector.Under.Reach.BELOW || below > room
         ? below
-        : of(under, vocabulary).size();
+        : (int) of(under, vocabulary).count();
   }
 }

@@ -173,7 +173,7 @@ final class Flattener {
               : expansions.computeIfAbsent(
                   under,
                   _ ->
-                      Expansions.of(under, vocabulary).stream()
+                      Expansions.of(under, vocabulary)
                           .flatMap(code -> Expansions.spellings(code, vocabulary))
                           .toList());
       case Selector.AnyOf any ->

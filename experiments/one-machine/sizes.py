@@ -189,7 +189,7 @@ def other_endpoints():
     for name, system in (("known", "LOINC"), ("misspelt", "LIONC")):
         codes = {"codes": [f"{system}:{1000 + n}-{n % 10}" for n in range(CODES)]}
         known = [name == "known"] * CODES
-        right = lambda got: [code["known"] for code in got["codes"]] == known, E731
+        right = lambda got: [code["known"] for code in got["codes"]] == known  # noqa: E731
         endpoint(GATEWAY, "POST /v1/code-names", lambda: codes, name, right)
     ids = "".join(f"{person}\n" for person in range(1, PERSONS + 1)).encode()
     endpoint(GATEWAY, "POST /v1/sites/site-01/shared-ids", lambda: ids, right=lambda got: got["plainNumbers"], runs=1)

@@ -36,7 +36,7 @@ The first batch was 26 seeds on 2907e5e with the random strategies. None gave a 
 
 ## The second batch
 
-It ran on 4d65ff7, with the changes above; [the promises](../docs/promises.md#figures) have the totals. The first batch had 615 faults, and only 7 of its 26 seeds broke no promise
+It ran on 4d65ff7, with the changes above; [the past runs](fault-runs.md) have the totals. The first batch had 615 faults, and only 7 of its 26 seeds broke no promise
 other than the known lack of a heavy query. Three more failed only on the rules that changed.
 
 | Seed | Options of `check run`, with `--tls` if it is even |

@@ -2,6 +2,26 @@
 
 The current figures are in [docs/promises.md](../docs/promises.md#figures).
 
+## On the new engine, before its flow control was mended
+
+On commit 4d65ff7, **11 of 20 new seeds passed**, 8 failed, and one was stopped unfinished. Of ten seeds that had failed on earlier commits, six passed.
+**No answer was wrong, and no acknowledged write was lost.** Every failure broke "service resumes": 95 queries in all were refused at their deadline, mostly as sites came back,
+where an answer was due. One reply was also late. This is not yet fixed.
+
+Each seed ran once on a virtual machine of 8 cores, at a median of 2.1 runnable threads a core, the even ones with `--tls`.
+The new ones are 920 to 939, with 10 to 36 faults and one or two slips and ledger losses each; [the journal](checking-the-new-engine.md#the-second-batch) has their options. The table covers the 29 that finished.
+
+| What | Figure |
+| --- | --- |
+| Faults; slips among them; losses of the ledger | 720; 49; 49 |
+| Acknowledged writes; replaces; unloads; corrections in effect | 158,735; 1,472; 401; 6,532 |
+| Complete answers checked; that took 3 or 4 rounds; blurred | 70,459; 41,880; 4,527 |
+| Incomplete answers checked; exports | 13,706; 1,028 |
+| Snapshots; left unjudged by an act or a loss | 50,029; 2,966 |
+| Writes resume after losing a site's leader (43 times); the ledger's (39 times) | median 1.3 s, most 2.3 s; 1.6 s, 2.9 s |
+| Answer without a site known to be down (1,158 times) | median 0.30 s, most 0.89 s |
+| Uses of a revoked token, none accepted | 11,845 |
+
 ## With slips and ledger losses, on the old query engine
 
 On commit 7c434e5, **14 of 20 new seeds passed.** Four failed because a withdrawn part could show in an answer for an instant (one of them probably: only a count was off), and two because

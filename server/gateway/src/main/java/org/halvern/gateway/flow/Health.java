@@ -1,6 +1,7 @@
 package org.halvern.gateway.flow;
 
 import static org.halvern.gateway.flow.FlowSettings.DOWN;
+import static org.halvern.gateway.flow.FlowSettings.PARTLY_BACK;
 import static org.halvern.gateway.flow.FlowSettings.PING_GAP;
 import static org.halvern.gateway.flow.FlowSettings.QUIET;
 import static org.halvern.gateway.flow.FlowSettings.REDIAL;
@@ -155,7 +156,8 @@ public final class Health {
   /** Shortly before that time, or since. */
   boolean hasFailedAround(String site, long time) {
     Long last = lastFailed.get(site);
-    return last != null && time - last < DOWN;
+    return last != null
+        && time - last < (Iterables.any(replicas(site), Peer::isDown) ? PARTLY_BACK : DOWN);
   }
 
   void tick() {

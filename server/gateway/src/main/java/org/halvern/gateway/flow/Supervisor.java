@@ -2,6 +2,7 @@ package org.halvern.gateway.flow;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.halvern.gateway.flow.FlowSettings.CORES_OF_A_NODE;
+import static org.halvern.gateway.flow.FlowSettings.DOWN;
 import static org.halvern.gateway.flow.FlowSettings.MOST_RUNS;
 import static org.halvern.gateway.flow.FlowSettings.PARTS_AT_ONCE;
 import static org.halvern.gateway.flow.FlowSettings.QUIET;
@@ -50,7 +51,7 @@ final class Supervisor<R> {
     Set<String> stalled = Set.of();
     boolean answered;
 
-    Run(Set<String> missing) {
+    Run(Set<String> missing, Priority priority) {
       this.missing = missing;
       parts = new Batch<>(flow.parts, priority.rank(), _ -> review(), (_, failure) -> end(failure));
       List<Peer> gateways = flow.health.gateways();
@@ -204,7 +205,7 @@ final class Supervisor<R> {
               ErrorCode.OUT_OF_TIME,
               "the query did not finish within its time limit; narrow it, or raise \"timeoutMs\""));
     } else if (mayGoOn(down)) {
-      startUnlessCovered(down);
+      startUnlessCovered(down, priority);
       startFallback(down);
       trim(down);
     } else {
@@ -261,13 +262,20 @@ final class Supervisor<R> {
                         && run.stalled.isEmpty()
                         && !Collections.disjoint(run.missing, slow));
     if (!slow.isEmpty() && !underWay) {
-      startUnlessCovered(missing);
+      startUnlessCovered(missing, fallbackPriority(missing));
     }
   }
 
-  private void startUnlessCovered(Set<String> missing) {
+  /** A first answer goes before the backlog that a failed site has caused at all other nodes. */
+  private Priority fallbackPriority(Set<String> missing) {
+    return failed.containsAll(missing) && runs.stream().noneMatch(run -> run.answered)
+        ? new Priority(priority.startNanos() - DOWN, priority.costNanos())
+        : priority;
+  }
+
+  private void startUnlessCovered(Set<String> missing, Priority priority) {
     if (runs.stream().noneMatch(run -> run.missing.equals(missing)) && !isAnswered(missing)) {
-      runs.add(new Run(missing));
+      runs.add(new Run(missing, priority));
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
 import org.halvern.node.summaries.SiteCalls;
+import org.halvern.node.work.Priority;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -160,6 +161,25 @@ class FailingSitesTest extends SmallNetwork {
     network.time.after(8 * SECOND, this::reportALongWait);
     assertThat(ask().missing()).containsExactly(B);
     assertThat(ask().refusal()).isEqualTo(ErrorCode.OUT_OF_TIME);
+  }
+
+  @Test
+  void aReturnedSiteIsNamedForLongerWhileAReplicaIsStillAwayButNotForEver() {
+    takeDown(B);
+    replicas(B).subList(1, 3).forEach(SimulatedNode::revive);
+    each(B, SmallNetwork::slowDown);
+    network.time.pass(7 * SECOND);
+    assertThat(ask().missing()).containsExactly(B);
+    assertThat(ask().refusal()).isEqualTo(ErrorCode.OUT_OF_TIME);
+  }
+
+  @Test
+  void theRunWithoutAFailedSitePassesABacklogAtTheOthers() {
+    Priority older = new Priority(network.time.nanos() - SECOND, 0);
+    CompletableFuture<?> backlog = new CompletableFuture<>();
+    each(A, node -> node.machine.compute(node, older, 100 * SECOND, backlog, () -> {}));
+    each(B, SmallNetwork::hang);
+    assertThat(ask().missing()).containsExactly(B);
   }
 
   @Test

@@ -183,9 +183,12 @@ public final class Health {
     change(peer, () -> peer.heard(loop.now()));
   }
 
-  /** Ignores a call that had already failed when the node last answered. */
+  /** A connection may break while its node is well, so only the failure of the next one counts. */
   void unreachable(Peer peer, long sent) {
-    if (sent - peer.lastHeard >= 0) {
+    if (peer.brokenSince == null) {
+      peer.brokenSince = loop.now();
+      ping(peer);
+    } else if (sent - peer.brokenSince >= 0) {
       peer.failedCallSent = sent;
       change(peer, () -> peer.unreachable = true);
     } else {

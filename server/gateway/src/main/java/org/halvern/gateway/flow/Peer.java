@@ -48,6 +48,9 @@ final class Peer {
   boolean unreachable;
   long failedCallSent;
 
+  /** When a connection to it first failed, since it was last heard. */
+  @Nullable Long brokenSince;
+
   Peer(NodeConfig node, boolean isSelf, long now) {
     this.node = node;
     this.isSelf = isSelf;
@@ -59,6 +62,7 @@ final class Peer {
     lastHeard = now;
     silence = 0;
     unreachable = false;
+    brokenSince = null;
   }
 
   void pingTook(long nanos) {

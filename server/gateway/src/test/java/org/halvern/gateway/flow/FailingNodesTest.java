@@ -7,6 +7,8 @@ import java.util.Set;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Single replicas, gateways and connections fail, or run short of memory. */
 @SuppressWarnings("FutureReturnValueIgnored") // A lost outcome shows in the results.
@@ -26,6 +28,15 @@ class FailingNodesTest extends SmallNetwork {
       assertThat(gateway.flow.health().downAmong(List.of(A))).isEmpty();
     }
     assertThat(replicas(A)).noneMatch(node -> node.connectionsDead);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSiteWhoseConnectionsAreResetIsNotDownWhileItIsDialledAgain(boolean dialHangs) {
+    each(A, node -> node.connectionsDead = true);
+    after(1500 * MS, A, node -> node.machine.delay = 300 * MS);
+    after(1500 * MS, A, node -> node.resetConnections(dialHangs));
+    assertThat(ask().missing()).isEmpty();
   }
 
   @Test

@@ -141,19 +141,20 @@ final class SimulatedNode implements Clock {
     dead = false;
   }
 
+  void resetConnections(boolean nextAreDead) {
+    connectionsDead = nextAreDead;
+    List<Call<?>> closed = List.copyOf(lost);
+    lost.clear();
+    closed.forEach(call -> call.atCaller.completeExceptionally(unreachable()));
+  }
+
   /** Over a new connection, which then replaces any dead one. */
   CompletableFuture<Boolean> pingAfresh(SimulatedNode to) {
     boolean wasDead = to.connectionsDead;
     to.connectionsDead = false;
     CompletableFuture<Boolean> pong = ping(to);
     to.connectionsDead = wasDead;
-    pong.thenRun(
-        () -> {
-          to.connectionsDead = false;
-          List<Call<?>> closed = List.copyOf(to.lost);
-          to.lost.clear();
-          closed.forEach(call -> call.atCaller.completeExceptionally(unreachable()));
-        });
+    pong.thenRun(() -> to.resetConnections(false));
     return pong;
   }
 

@@ -30,8 +30,35 @@ After that, on c040a81a, 18 of 18 new seeds passed, and 6 of 8 repeated ones. **
 - In 1036, at about 35 queries a second, three of 4 s ran out of time soon after a site returned.
 - In 1027, one gateway did all the work after a gap at the ledger, and its median query took 2 s. No query was refused.
 
-In both, and on the model below, queries ran for seconds without having queued. So the limit holds back less than it should: a newcomer discounts costlier queries, and ignores cheaper ones that rank later.
-Counting each as one place at least made the simulated bursts slightly worse, and was not tried on real machines. That is the next thing to try.
+### Those two, traced
+
+We repeated both episodes on five machines of 4 cores, and logged every attempt, merge and admission. **The machines differed more than any build did.** One episode on c040a81a passed at a load of 4.9 a core,
+and refused 303 and 435 queries at 7.1 and 10.0. So we compared options within a run, by a coin or by turns of 5 s. These runs were more loaded than the failed seeds, at 2.5 to 3.6.
+
+| Finding | Evidence | Change |
+| --- | --- | --- |
+| A site's 5 s as a returning one began with its first replica. | In 1036 the last replica caught up 9 s later. The refused queries came 4.4 to 5.8 s after the first, and by the log two of them had no run without the site. | It is 15 s while a replica is still down. Only simulated. |
+| The run without the site waits behind all older work. | The third began after 1.1 s and had not ended 2.7 s later. Traced calls and merges spent much of their time waiting for cores. | A query's first such run ranks 5 s earlier. By a coin, 337 of 528 finished against 251 of 548, and 27% took over 1.5 s against 38%. If all go first, each gains less. |
+| **Tiny merges queue for cores that other processes hold.** A slice thread keeps its turn while the system runs something else, and a merge hands over about ten times. | Merges of 2 ms of CPU waited 0.3 to 2 s, while all slice threads had a tenth of a core. In 1027 one gateway merged everything. | None yet, so **1027 is not mended**. |
+
+For the last we built two options, and took turns with them on three machines. The figures are each machine's milliseconds for a part:
+
+| Scheduler | Median wait for cores | Median merge | 90th percentile |
+| --- | --- | --- | --- |
+| As it is | 132, 92, 34 | 400, 360, 146 | 2,034, 2,447, 1,033 |
+| Wakes threads outside its lock, which a microbenchmark showed to be contended | 213, 196, 56 | 649, 564, 238 | 2,153, 1,959, 1,918 |
+| That, and a cheap query's caller runs a batch itself for up to 5 ms | 0, 1, 0 | 163, 211, 95 | 1,641, 1,846, 809 |
+
+The turns had a fixed order, so each inherited the last one's backlog. The lock is not the cause. Running inline about halves the median, and is the next thing to build; it changes every small query's path, and the figures for this release had been taken.
+It does little for the tail, since cold JVMs take most of the machine: about half a core each.
+
+- **Not the cause:** parts sent to the silent gateway, since 1027 stayed slow long after it was passed over; or low-priority threads, since none of its queries is costed as heavy.
+- **Seen, and left:** the discounts let about twice the limit run. And a gateway that loses one hedge is avoided for seconds, so under load the other merges every part.
+
+### A reset is no outage
+
+In 1105 and 1118, on unsaturated machines, the connections to all replicas of a healthy site were reset, and the site was named missing. The first failure marked a node down, and only an answer cleared that.
+In 1118 that took over 6 s; we infer that the next dial hung in its handshake, and a node that is down gets no second dial. Now a node is down only once a call fails that was sent after the first failure. A dead node refuses that at once.
 
 ## The burst
 

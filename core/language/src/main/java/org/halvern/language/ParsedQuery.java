@@ -111,6 +111,11 @@ public final class ParsedQuery {
     return new ParsedQuery(text, analysis, asRead(vocabulary));
   }
 
+  /** The same query, as it was before any {@link #expand}. */
+  public ParsedQuery unexpanded() {
+    return new ParsedQuery(text, analysis, null);
+  }
+
   private Vocabulary asRead(Vocabulary vocabulary) {
     return analysis.asWritten() ? vocabulary.asWritten() : vocabulary;
   }

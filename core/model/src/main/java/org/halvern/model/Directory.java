@@ -13,6 +13,9 @@ import java.util.Map;
  */
 public record Directory(
     Map<String, RangeLists.View> sites, RangeLists.View everyone, List<NameList> names) {
+  /** Starts the name of a place whose patient was erased, or that never had one. */
+  static final byte NOBODY = (byte) 0xFF;
+
   /**
    * A state of the ledger's directory.
    *
@@ -25,6 +28,11 @@ public record Directory(
   /** The pseudonym, in UTF-8. */
   public byte[] name(int range, int patient) {
     return names.get(range).utf8(patient);
+  }
+
+  /** Whether it is an erased or unused place, which has no event in any snapshot that is kept. */
+  public boolean isNobody(int range, int patient) {
+    return names.get(range).firstByte(patient) == NOBODY;
   }
 
   @Override

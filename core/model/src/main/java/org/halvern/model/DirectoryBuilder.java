@@ -66,7 +66,10 @@ public final class DirectoryBuilder {
     NameTable table = tables.get(range);
     byte[] key =
         name.length == 0 || Ranges.isErased(name)
-            ? ByteBuffer.allocate(1 + Integer.BYTES).put((byte) 0xFF).putInt(table.size()).array()
+            ? ByteBuffer.allocate(1 + Integer.BYTES)
+                .put(Directory.NOBODY)
+                .putInt(table.size())
+                .array()
             : name;
     return (long) table.intern(key, 0, key.length) * Ranges.COUNT + range;
   }

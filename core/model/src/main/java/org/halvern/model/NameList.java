@@ -59,6 +59,12 @@ public final class NameList {
     return Arrays.copyOfRange(block.bytes, block.starts[slot], block.starts[slot + 1]);
   }
 
+  /** The name is not empty. */
+  byte firstByte(int number) {
+    Block block = blockOf(number);
+    return block.bytes[block.starts[number % BLOCK_NAMES]];
+  }
+
   boolean matches(int number, byte[] utf8, int offset, int length) {
     Block block = blockOf(number);
     int slot = number % BLOCK_NAMES;

@@ -4,19 +4,22 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.halvern.gateway.privacy.QueryHash;
 import org.halvern.gateway.privacy.Tally;
+import org.halvern.language.ParsedQuery;
 import org.halvern.match.merge.Findings;
 import org.halvern.model.query.Cohort;
 
 /** An answer's counts, each with what fixes its noise. Only a blurred answer has fingerprints. */
 final class Tallies {
-  private final QueryResult answer;
+  /** A new vocabulary changes what a query expands to, and must not draw its noise again. */
+  private final ParsedQuery query;
+
   private final Findings findings;
   private final QueryHash meanings = new QueryHash();
   private final int stages;
 
   Tallies(QueryResult answer) {
-    this.answer = answer;
     findings = answer.findings();
+    query = findings.fingerprints().isEmpty() ? answer.query() : answer.query().unexpanded();
     stages = findings.stageCounts().size();
   }
 
@@ -28,7 +31,7 @@ final class Tallies {
   /** A stage is blurred just as it would be if it were asked alone. */
   List<Tally> stages() {
     return IntStream.range(0, stages)
-        .mapToObj(stage -> stage(stage, answer.query().stages().get(stage).cohort()))
+        .mapToObj(stage -> stage(stage, query.stages().get(stage).cohort()))
         .toList();
   }
 
@@ -53,7 +56,7 @@ final class Tallies {
   }
 
   private Cohort whole() {
-    return answer.query().query().cohort();
+    return query.query().cohort();
   }
 
   private Tally stage(int stage, Cohort cohort) {
@@ -61,7 +64,7 @@ final class Tallies {
   }
 
   private Tally tally(long count, long members, Cohort cohort) {
-    boolean byDay = answer.query().query().byDay();
+    boolean byDay = query.query().byDay();
     return new Tally(
         count,
         members,

@@ -76,7 +76,8 @@ public record Merge(
               new RangeMerge(
                   plan,
                   new Presence(plan.tracked, sources, range, section, everyone.counts()[range]),
-                  missing);
+                  missing,
+                  patient -> directory.isNobody(range, patient));
           for (int unit = 0; unit < open.length; unit++) {
             ranges[section].countOpen(unit, open[unit][section]);
           }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.halvern.match.plan.Formula;
 import org.halvern.match.plan.Plan;
@@ -46,8 +47,13 @@ final class RangeMerge {
 
   /**
    * @param missing the patients of each missing site; null for one that may know anyone
+   * @param isNobody by patient: whether their place is erased or unused
    */
-  RangeMerge(PreparedPlan prepared, Presence presence, List<RangeLists.@Nullable View> missing) {
+  RangeMerge(
+      PreparedPlan prepared,
+      Presence presence,
+      List<RangeLists.@Nullable View> missing,
+      IntPredicate isNobody) {
     this.prepared = prepared;
     this.plan = prepared.plan;
     this.presence = presence;
@@ -59,6 +65,9 @@ final class RangeMerge {
       } else {
         presence.markAll(site, knownToMissing);
       }
+    }
+    for (int patient : Bits.list(knownToMissing, 0)) {
+      knownToMissing[patient >>> 6] ^= (isNobody.test(patient) ? 1L : 0L) << patient;
     }
     isComplete = missing.isEmpty();
     for (int unit = 0; unit < plan.units().size(); unit++) {

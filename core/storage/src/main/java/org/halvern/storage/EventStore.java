@@ -48,12 +48,12 @@ public final class EventStore implements AutoCloseable {
   private final PatientFiles patientFiles;
   private long lastFullTailNanos = System.nanoTime();
 
-  private EventStore(Path folder, StoreOptions options, StoreHead head, IdGroups idGroups) {
+  private EventStore(Path folder, StoreOptions options, StoreHead head) {
     this.folder = folder;
     this.options = options;
     this.head = head;
     patientFiles = new PatientFiles(patients, folder);
-    this.idGroups = idGroups;
+    idGroups = new IdGroups(options);
     cache = new ReadCache(options.cacheBytes());
     maintenance = new Maintenance(head, folder, options, idGroups);
   }
@@ -61,8 +61,7 @@ public final class EventStore implements AutoCloseable {
   /** An empty store. Whatever is in the working folder is deleted. */
   public static EventStore create(Path workFolder, StoreOptions options) {
     StoreFiles.emptyFolder(workFolder);
-    return new EventStore(
-        workFolder, options, new StoreHead(StoreState.empty(), List.of()), new IdGroups(options));
+    return new EventStore(workFolder, options, new StoreHead(StoreState.empty(), List.of()));
   }
 
   /**
@@ -73,16 +72,7 @@ public final class EventStore implements AutoCloseable {
     StoreFiles.emptyFolder(workFolder);
     Checkpoint saved = Checkpoint.open(checkpoint, workFolder);
     var head = new StoreHead(saved.state(), saved.releases());
-    var idGroups = new IdGroups(options);
-    try {
-      // Before maintenance starts, which would take the work on with one thread.
-      idGroups.coverAtStart(saved.state().segmentFiles());
-    } catch (RuntimeException | OutOfMemoryError e) {
-      idGroups.close();
-      head.close();
-      throw e;
-    }
-    var store = new EventStore(workFolder, options, head, idGroups);
+    var store = new EventStore(workFolder, options, head);
     try {
       store.patientFiles.restore(checkpoint, saved.patients());
       return store;

@@ -6,6 +6,7 @@ import static org.halvern.storage.Fixtures.event;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.halvern.model.Event;
 import org.halvern.storage.ids.EventId;
@@ -52,11 +53,22 @@ final class IdGroupsTest {
   }
 
   @Test
-  void aStoreIsGroupedBeforeItsLogIsReplayed() {
-    store.checkpoint(folder.resolve("saved"));
+  void aStoreOpensAndJudgesWritesWithoutWaitingForGroups() {
+    try (EventStore opened = reopened()) {
+      assertThat(opened.apply(2, events(EVENTS - 500, EVENTS + 10, 1)))
+          .isEqualTo(new BatchOutcome.Applied(10));
+      assertThat(opened.head().state().segmentFiles()).noneMatch(Segment::isGrouped);
+    }
+  }
 
-    try (EventStore opened =
-        EventStore.open(folder.resolve("again"), folder.resolve("saved"), OPTIONS)) {
+  @Test
+  void writesAreJudgedAlikeWhileAnOpenedStoreIsGrouped() {
+    try (EventStore opened = reopened()) {
+      CompletableFuture<Void> grouping = CompletableFuture.runAsync(opened.maintenance()::groupIds);
+      for (int i = 0; !grouping.isDone(); i = (i + 37) % EVENTS) {
+        assertThat(opened.apply(2, events(i, i + 1, 1))).isEqualTo(new BatchOutcome.Applied(0));
+      }
+      grouping.join();
       assertThat(opened.head().state().segmentFiles()).allMatch(Segment::isGrouped);
       assertThat(opened.apply(2, events(0, EVENTS, 1))).isEqualTo(new BatchOutcome.Applied(0));
     }
@@ -86,6 +98,11 @@ final class IdGroupsTest {
       assertThat(store.adopt(3, first)).isEqualTo(new BatchOutcome.Applied(500));
     }
     assertThat(store.head().state().segmentFiles().getLast().sharingNoId).hasSize(1);
+  }
+
+  private EventStore reopened() {
+    store.checkpoint(folder.resolve("saved"));
+    return EventStore.open(folder.resolve("again"), folder.resolve("saved"), OPTIONS);
   }
 
   private Path bulk(String name, List<Event> events) {

@@ -65,7 +65,7 @@ public final class Maintenance implements Compactor.Disk, AutoCloseable {
     background = options.background();
     threads.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     if (options.background()) {
-      repeat(this::groupIds, TICK);
+      repeat(this::groupIds, Duration.ZERO);
       repeat(this::flush, TICK);
       repeat(this::verifyTouchedFiles, TICK);
       repeat(this::compactAsNeeded, TICK);

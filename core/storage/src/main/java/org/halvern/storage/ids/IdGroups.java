@@ -20,6 +20,7 @@ public final class IdGroups implements AutoCloseable {
 
   private final int segmentRows;
   private final List<IdGroup> groups = new ArrayList<>();
+  private boolean tended;
   private volatile boolean closed;
 
   public IdGroups(StoreOptions options) {
@@ -49,18 +50,10 @@ public final class IdGroups implements AutoCloseable {
         group ->
             group.isMostlyGone()
                 || (!growing && group.locator.capacity() - group.liveRows() > 2 * spareRows));
-    cover(segments, spareRows, 1);
-  }
-
-  /**
-   * Groups a store that has just opened, on every core. Its log is replayed next, and without
-   * groups each event there would read a page of every segment.
-   */
-  public void coverAtStart(List<Segment> segments) {
-    cover(
-        segments,
-        rowsOf(segments) / ROWS_PER_SPARE_ROW,
-        Runtime.getRuntime().availableProcessors());
+    // A store that has just opened replays its log meanwhile, at a page of every segment an event.
+    int threads = tended ? 1 : Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+    tended = true;
+    cover(segments, spareRows, threads);
   }
 
   private synchronized void cover(List<Segment> segments, long spareRows, int threads) {

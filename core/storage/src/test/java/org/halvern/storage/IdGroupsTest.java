@@ -55,8 +55,8 @@ final class IdGroupsTest {
   @Test
   void aStoreOpensAndJudgesWritesWithoutWaitingForGroups() {
     try (EventStore opened = reopened()) {
-      assertThat(opened.apply(2, events(EVENTS - 500, EVENTS + 10, 1)))
-          .isEqualTo(new BatchOutcome.Applied(10));
+      assertThat(opened.apply(2, events(0, 500, 1))).isEqualTo(new BatchOutcome.Applied(0));
+      assertThat(opened.apply(3, events(0, 10, 2))).isEqualTo(new BatchOutcome.Applied(10));
       assertThat(opened.head().state().segmentFiles()).noneMatch(Segment::isGrouped);
     }
   }

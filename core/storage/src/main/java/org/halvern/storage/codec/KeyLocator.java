@@ -78,12 +78,10 @@ public final class KeyLocator implements AutoCloseable {
             .toList();
     for (LongArrayList overflow : overflows) {
       for (long entry : overflow.toArray()) {
-        if (!tryAdd(
-            KeyIndex.keyOf(entry),
-            KeyIndex.rowOf(entry),
-            homeOf(KeyIndex.keyOf(entry)),
-            wordCount)) {
-          var _ = tryAdd(KeyIndex.keyOf(entry), KeyIndex.rowOf(entry), 0, wordCount);
+        long key = KeyIndex.keyOf(entry);
+        int at = homeOf(key);
+        while (!tryAdd(key, KeyIndex.rowOf(entry), at)) {
+          at = after(at);
         }
       }
     }
@@ -94,7 +92,6 @@ public final class KeyLocator implements AutoCloseable {
   private LongArrayList addRange(
       List<KeyIndex> indexes, int firstMember, long fromKey, long untilKey) {
     record Cursor(KeyIndex.Scan scan, int member, long reached) {}
-    int untilWord = homeOf(untilKey - 1);
     LongArrayList overflow = new LongArrayList();
     // The scans advance side by side, so the words that they fill stay in the processor's cache.
     var cursors = new PriorityQueue<>(Comparator.comparingLong(Cursor::reached));
@@ -105,14 +102,7 @@ public final class KeyLocator implements AutoCloseable {
       int count = cursor.scan.next();
       long[] entries = cursor.scan.entries();
       touched += touchAll(entries, count);
-      for (int i = 0; i < count; i++) {
-        long key = KeyIndex.keyOf(entries[i]);
-        if (key >= fromKey
-            && key < untilKey
-            && !tryAdd(key, cursor.member, homeOf(key), untilWord)) {
-          overflow.add(KeyIndex.entry(key, cursor.member));
-        }
-      }
+      addBatch(entries, count, cursor.member, fromKey, untilKey, overflow);
       if (count > 0 && KeyIndex.keyOf(entries[count - 1]) < untilKey) {
         cursors.add(new Cursor(cursor.scan, cursor.member, entries[count - 1]));
       }
@@ -120,20 +110,37 @@ public final class KeyLocator implements AutoCloseable {
     return overflow;
   }
 
-  private boolean tryAdd(long key, int member, int fromWord, int untilWord) {
-    long entry = tagOf(key) | member;
-    for (int at = fromWord; at < untilWord; at++) {
-      long word = words.getLong(at);
-      if (zeroEntries(word ^ (entry * EACH_ENTRY)) != 0) {
-        return true;
-      }
-      if (!isFull(word)) {
-        int usedBits = (Bitsets.widthOf(word) + ENTRY_BITS - 1) & -ENTRY_BITS;
-        words.setLong(at, word | entry << usedBits);
-        return true;
+  /** The probing loop is here, since a loop in a method called for each key warms up slowly. */
+  private void addBatch(
+      long[] entries, int count, int member, long fromKey, long untilKey, LongArrayList overflow) {
+    int untilWord = homeOf(untilKey - 1);
+    for (int i = 0; i < count; i++) {
+      long key = KeyIndex.keyOf(entries[i]);
+      if (key >= fromKey && key < untilKey) {
+        int at = homeOf(key);
+        while (at < untilWord && !tryAdd(key, member, at)) {
+          at++;
+        }
+        if (at == untilWord) {
+          overflow.add(KeyIndex.entry(key, member));
+        }
       }
     }
-    return false;
+  }
+
+  /** Returns whether the word has the entry afterwards. */
+  private boolean tryAdd(long key, int member, int at) {
+    long entry = tagOf(key) | member;
+    long word = words.getLong(at);
+    if (zeroEntries(word ^ (entry * EACH_ENTRY)) != 0) {
+      return true;
+    }
+    if (isFull(word)) {
+      return false;
+    }
+    int usedBits = (Bitsets.widthOf(word) + ENTRY_BITS - 1) & -ENTRY_BITS;
+    words.setLong(at, word | entry << usedBits);
+    return true;
   }
 
   /** A bit for each member that may have the key, at the member's number. */

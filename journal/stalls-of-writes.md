@@ -1,6 +1,6 @@
 # Why writes stalled
 
-Four stalls had been seen once each and left unexplained. The runs below are on virtual machines, one each unless a count is given.
+Four stalls had been seen once each and left unexplained. The runs below are on virtual machines, one each unless a count is given. Slow restarts have [their own entry](where-a-restart-goes.md).
 
 ## Two leaders' disks fill: 5.2 s
 

@@ -28,7 +28,7 @@ From sampled profiles, with a short log. "Compiled" is the least that any profil
 | Locators | 2.3 to 6.4 | 11 to 29 | 6.2 |
 | Ratis starts, and the log is replayed | 1 to 1.5 | 1 | |
 
-**Most of it is code that waits for the compiler.** Below 16 cores a node has one optimizing compiler thread, and it first serves methods that already have plain code. Loops that the start-up cache's profiles send straight to it
+**Most of it is code that waits for the compiler.** With fewer than 12 cores a node has one optimizing compiler thread, and it first serves methods that already have plain code. Loops that the start-up cache's profiles send straight to it
 stay in the interpreter: the compilation log showed `FlatColumn.of` and XXH3's loop waiting 3 to 5 s. Ten threads there also share the same counters, so freeing cores did not help.
 `KeyLocator.tryAdd`, a loop called for each key, was interpreted and entered its compiled loop anew on each call, for 13 core-seconds in one profile. It now has no loop.
 

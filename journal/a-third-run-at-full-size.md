@@ -12,6 +12,7 @@
 | Now | 5,232 | 282, 1,035 | 16.5 | 20 of 5,000 |
 
 The queries differ between the commits, and this run was warmer, gave the largest site machines of 8 cores, and had a window of 16 MB. 7% of the ordinary queries took over a second, and 15% of the kept-back ones.
+Wide queries revealed 18 million exact and 48 million coarse times on average, and the kept-back ones 40 and 109. Acknowledgments had a p99 of 284 and 321 ms.
 
 ## Everyday queries: twice the floor
 

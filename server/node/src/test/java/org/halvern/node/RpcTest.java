@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.base.Preconditions;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -24,7 +25,6 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.halvern.model.Refusal;
@@ -250,8 +250,11 @@ class RpcTest {
     RpcClient.Notes slowReader =
         (note, _) -> {
           Preconditions.checkState(note[0] == (byte) received.getAndIncrement(), "out of order");
-          Preconditions.checkState(sent.get() - received.get() < 12, "the handler ran ahead");
-          LockSupport.parkNanos(5_000_000);
+          // Linux widens a socket's buffer as it is read, up to 32 MiB, besides the sender's.
+          boolean first = received.get() == 1;
+          Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(first ? 1000 : 5));
+          int ahead = sent.get() - received.get();
+          Preconditions.checkState(ahead < (first ? 12 : 12 + 32), "the handler ran ahead");
         };
     assertThat(
             gateway

@@ -13,6 +13,9 @@ import org.halvern.replication.files.Disk;
 import org.halvern.replication.state.Tuning;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.ResourceAccessMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
+import org.junit.jupiter.api.parallel.Resources;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -23,6 +26,7 @@ class ForeignFolderTest {
   /** With a label, it is from an earlier cluster that had the same id. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
+  @ResourceLock(value = Resources.SYSTEM_PROPERTIES, mode = ResourceAccessMode.READ)
   void anUnrelatedLongerHistoryNeitherLeadsNorIsDeleted(boolean labelled) throws IOException {
     try (TestGroup other = TestGroup.found(root.resolve("other"), 3, Tuning.DEFAULT);
         TestGroup group = TestGroup.found(root.resolve("own"), 3, Tuning.DEFAULT)) {
@@ -52,6 +56,7 @@ class ForeignFolderTest {
   }
 
   @Test
+  @ResourceLock(value = Resources.SYSTEM_PROPERTIES, mode = ResourceAccessMode.READ)
   void foldersWithoutLabelsAreProvedByTheFloorOrByAPeerAndKeepTheirVotes() throws IOException {
     try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
       group.write(1);
@@ -75,7 +80,9 @@ class ForeignFolderTest {
     }
   }
 
+  /** The word is a system property, which every replica in this JVM would take for its own. */
   @Test
+  @ResourceLock(Resources.SYSTEM_PROPERTIES)
   void theOperatorsWordLabelsAFolderThatNobodyKnowsAndTheGroupThenMendsIt() throws IOException {
     try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
       group.write(1);

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Preconditions;
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Field;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -21,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -230,14 +234,24 @@ class RpcTest {
     assertThat(call(gateway, GREET).join()).isEqualTo("hello gateway-1");
   }
 
+  /** Both sockets' buffers are fixed, or Linux would widen them to hold dozens of notes. */
   @Test
-  void aHandlerThatAwaitsItsNotesWaitsForTheirReader() {
+  void aHandlerThatAwaitsItsNotesWaitsForTheirReader() throws SocketException {
+    RpcClient client = gateway.rpcClient();
+    client.callWithNotes(server.self(), GREET, "", AMPLE, true, RpcClient.Notes.IGNORED).join();
+    Map<?, ?> bulk = (Map<?, ?>) field(client, "bulkConnections");
+    socketOf(Iterables.getOnlyElement(bulk.values())).setReceiveBufferSize(1 << 18);
     AtomicInteger sent = new AtomicInteger();
     server
         .rpcServer()
         .handleBlocking(
             OTHER,
             (_, call) -> {
+              try {
+                socketOf(field(call, "connection")).setSendBufferSize(1 << 18);
+              } catch (SocketException e) {
+                throw new UncheckedIOException(e);
+              }
               while (sent.get() < 100) {
                 byte[] note = new byte[1 << 20];
                 note[0] = (byte) sent.getAndIncrement();
@@ -250,19 +264,26 @@ class RpcTest {
     RpcClient.Notes slowReader =
         (note, _) -> {
           Preconditions.checkState(note[0] == (byte) received.getAndIncrement(), "out of order");
-          // Linux widens a socket's buffer as it is read, up to 32 MiB, besides the sender's.
-          boolean first = received.get() == 1;
-          Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(first ? 1000 : 5));
-          int ahead = sent.get() - received.get();
-          Preconditions.checkState(ahead < (first ? 12 : 12 + 32), "the handler ran ahead");
+          Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(received.get() == 1 ? 1000 : 5));
+          Preconditions.checkState(sent.get() - received.get() < 12, "the handler ran ahead");
         };
-    assertThat(
-            gateway
-                .rpcClient()
-                .callWithNotes(server.self(), OTHER, "", AMPLE, true, slowReader)
-                .join())
+    assertThat(client.callWithNotes(server.self(), OTHER, "", AMPLE, true, slowReader).join())
         .isEqualTo("done");
     assertThat(received).hasValue(100);
+  }
+
+  private static Socket socketOf(Object connection) {
+    return (Socket) field(field(connection, "link"), "socket");
+  }
+
+  private static Object field(Object owner, String name) {
+    try {
+      Field field = owner.getClass().getDeclaredField(name);
+      field.setAccessible(true);
+      return field.get(owner);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError(e.getMessage(), e);
+    }
   }
 
   @Test

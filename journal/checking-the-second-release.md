@@ -40,8 +40,11 @@ Each ran once on a virtual machine of 8 cores with the start-up cache. The machi
 | 3a105a8 | 874 | 1020 to 1039: 14 passed; 1024, 1027, 1030, 1033, 1034 and 1036 failed | 12 of 14 passed; 607 and 1005 failed |
 | c040a81 | 679 | 1040 to 1057: all 18 passed | 6 of 8 passed; 1027 and 1036 failed |
 | 0cb639d | 1,213 | 1100 to 1129: 22 passed | 1027 and 1036 passed |
+| a93c973 | 833 | 1140 to 1159: 18 passed; 1150 and 1152 failed | 7 of 8 passed; 1101 failed |
 
-Seeds 1020 to 1057 have the options of [those from 900](checking-the-new-engine.md#the-second-batch). Those from 1100 have `--tls`, but for 1128 and 1129:
+We ran out of machine time for 1152 and 1101 on a93c973. Their records so far show 20 and 3 refusals, and no wrong answer; 498 of their snapshots were never settled.
+
+Seeds 1020 to 1057 have the options of [those from 900](checking-the-new-engine.md#the-second-batch), and so have those from 1140, all with `--tls`. 1100 to 1129 have `--tls`, but for 1128 and 1129:
 
 | Seed ends in | Options of `check run` |
 | --- | --- |
@@ -58,6 +61,7 @@ The 14 faults were four partitions, two one-way ones, a paused machine, a lossy 
 | 1001 | 80d3ab3 | **Not judged**: we gave the recorder's machine back before its record was saved. It had 15 faults. |
 | 1006 | 3a105a8 | Failed: 2 queries were refused as overload 10 s after all machines were back. |
 | 1130 | 0cb639d | Failed: 5 to 8 s after all were back, 6 queries were refused and 7 named site a as missing. |
+| 1130 | a93c973 | Passed, on other machines. |
 
 ## What failed
 
@@ -68,9 +72,9 @@ No run gave a wrong cohort or an untrue bound, or lost a write.
 | A ledger node with a disk from before a new founding never rejoined. | 1030 | Its peers refused its other history, so it found no leader. Mended in 0dd1fbc. |
 | The ledger committed nothing for about 7 s after an election. | 1034, probably 1024 | We blamed a copy from the dead leader, which was wrong: a node that had just restarted waited on its own review. Mended in 6277564. |
 | A write got an empty 500, 20 ms after its node began to listen. | 607 | Two first requests raced in Javalin's lazy set-up. Mended in 36639d3. |
-| Queries were refused in [the backlog after an outage](backlogs-and-returning-sites.md). | 1005, 1006, 1027, 1033, 1036; 1101, 1106, 1111, 1120, 1130 | Restarted processes are cold, and the waiting queries meet them together. It became rarer, and remains. On 0cb639d the four seeds were among the six with the highest load. |
+| Queries were refused in [the backlog after an outage](backlogs-and-returning-sites.md). | 1005, 1006, 1027, 1033, 1036; 1101, 1106, 1111, 1120, 1130; 1150, 1152 | Restarted processes are cold, and the waiting queries meet them together. It became rarer, and remains. On 0cb639d the four seeds were among the six with the highest load. |
 | The median query took 2 s while a replica and a gateway were cut off. | 1027 on c040a81 | Not found. The time was inside the runs, not in the queue. |
-| A gateway that resumed from a pause named a delayed site as missing for 6 s, at a low load. | 1118 | It had marked the site as down, and did not notice otherwise. |
-| One query gave a site up when all connections to it were reset. | 1105 | The end of the delaying proxy resets them. |
-| The same query and members got other noise. | 1100 | Loading a vocabulary does this, even with no `UNDER`. We reproduced it on an idle cluster. |
-| `undeterminedCount` was 3,168, of 3,156 patients ever sent. | 1119 | The surplus was constant, and followed a forced expiry. Each erased pseudonym gets a number of its own, which would explain it. |
+| A gateway that resumed from a pause named a delayed site as missing for 6 s, at a low load. | 1118 | A broken connection had marked the site as down. Since 2dc1672 only a failed new one does. |
+| One query gave a site up when all connections to it were reset. | 1105 | The same. |
+| The same query and members got other noise. | 1100 | Loading a vocabulary does this, even with no `UNDER`. We reproduced it on an idle cluster. Mended in 9e84433. |
+| `undeterminedCount` was 3,168, of 3,156 patients ever sent. | 1119 | The surplus was constant, and followed a forced expiry. Each erased pseudonym gets a number of its own, which would explain it. Since 9e84433 they are not counted. |

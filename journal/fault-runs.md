@@ -2,6 +2,30 @@
 
 The current figures are in [docs/promises.md](../docs/promises.md#figures).
 
+## Before the last fixes of the second release
+
+On commit 0cb639d, **no cohort was wrong, no bound was untrue, and no acknowledged write was lost. But only 22 of 30 new seeds passed, and the run across machines failed.**
+
+| Failed | Seeds |
+| --- | --- |
+| For some seconds after sites restart, queries with a limit of 4 s are refused, or name a serving site as missing. | 1101, 1106, 1111; across machines |
+| The same on a starved machine, with 436 refusals and 23 late or unfinished answers | 1120 |
+| A gateway gives up a site that was only slow: once for 6 s after its own pause, once for one query. | 1118, 1105 |
+| Loading a vocabulary changes the noise of a blurred count. | 1100 |
+| `undeterminedCount` is too high, probably by erased pseudonyms. | 1119 |
+
+Each seed ran once on a virtual machine of 8 cores, at a median of 2.2 runnable threads a core. The run across machines had nine, with TLS, real partitions, and five power cuts, two of them of all machines at once.
+
+| What | 30 seeds | Across machines |
+| --- | --- | --- |
+| Faults; with TLS; slips; losses of the ledger | 1,148; 1,068; 44; 44 | 14; 14; 0; 0 |
+| Acknowledged writes | 215,942, of which 2,683 replace or unload | 10,615 |
+| Complete answers checked; with exported periods | 111,678; 4,823 | 5,823; 237 |
+| Incomplete answers checked | 24,934 | 738 |
+| Snapshots left unjudged by an act or a loss | 3,123 of 68,907 | 0 |
+| Writes resume after losing a leader: median, most | a site's 1.3 s, 2.5 s; the ledger's 1.6 s, 4.2 s | 1.9 s, 2.3 s |
+| Answer without a site known to be down: median, most | 0.16 s, 1.27 s | 0.29 s, 0.81 s |
+
 ## On the new engine, before its flow control was mended
 
 On commit 4d65ff7, **11 of 20 new seeds passed**, 8 failed, and one was stopped unfinished. Of ten seeds that had failed on earlier commits, six passed.

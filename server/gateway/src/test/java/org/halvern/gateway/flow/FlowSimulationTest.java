@@ -158,9 +158,8 @@ class FlowSimulationTest {
 
   @Test
   void aHungSiteIsAwaitedToTheDeadlineWithoutFillingThePlaces() {
-    useTwoGateways(Traffic.Mix.USUAL, 60, 28);
     network.replicas(SITE).forEach(node -> node.hung = true);
-    traffic.run(3 * USUAL_RATE / 4, SECONDS / 3);
+    traffic.run(3 * USUAL_RATE, SECONDS / 3);
     Traffic.Results results = traffic.finish("a site hangs");
     results.assertAllMiss(SITE);
     assertThat(results.all()).allMatch(result -> result.took() == SimulatedNetwork.LIMIT);
@@ -222,8 +221,7 @@ class FlowSimulationTest {
   @Test
   void threeTimesTooMuch() {
     // At this rate the replies of the usual mix nearly fill the gateways' links.
-    int peakPerHour = 150_000 / 4;
-    useTwoGateways(Traffic.Mix.USUAL, 60, 28);
+    int peakPerHour = 150_000;
     traffic.run(3 * peakPerHour, 12);
     long settled = network.time.nanos();
     traffic.run(3 * peakPerHour, 6);

@@ -15,7 +15,6 @@ import org.halvern.formats.dataset.Fact.Role;
 import org.halvern.formats.table.When;
 import org.halvern.model.End;
 import org.halvern.model.Event;
-import org.halvern.model.Times;
 
 /**
  * Moves one patient's dates alone from 00:00 UTC, each only as far as the order that the rows show
@@ -67,7 +66,7 @@ public final class DatesAlone {
   /** The last local date that the event shows the patient alive on. */
   public static long lastDateOf(Event event) {
     End end = event.details().end();
-    long start = Times.localDate(event.time(), event.details().dayShift());
+    long start = event.localDate();
     if (end == null || !end.isOpen()) {
       return end == null ? start : end.localDate();
     }

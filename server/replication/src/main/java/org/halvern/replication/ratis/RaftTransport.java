@@ -139,7 +139,7 @@ public final class RaftTransport implements ServerFactory, RaftServerRpc {
     return member.context().peers().send(recipient(header), request.build(), Votes.TIMEOUT);
   }
 
-  private static String recipient(RaftRpcRequestProto header) {
+  static String recipient(RaftRpcRequestProto header) {
     return MemberIds.node(header.getReplyId().toStringUtf8());
   }
 

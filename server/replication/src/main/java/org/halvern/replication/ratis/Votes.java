@@ -14,7 +14,6 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
-import org.halvern.replication.peers.MemberIds;
 import org.halvern.replication.peers.Timing;
 import org.halvern.replication.peers.Waits;
 import org.halvern.replication.wire.PeerReply;
@@ -182,6 +181,6 @@ final class Votes {
   }
 
   static String voterOf(RequestVoteRequestProto request) {
-    return MemberIds.node(request.getServerRequest().getReplyId().toStringUtf8());
+    return RaftTransport.recipient(request.getServerRequest());
   }
 }

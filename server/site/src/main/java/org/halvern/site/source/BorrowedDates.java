@@ -6,7 +6,6 @@ import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.model.Event;
-import org.halvern.model.Times;
 
 /**
  * Refuses a load that moves or removes the visit, report or birth from which a stored row took its
@@ -30,7 +29,7 @@ final class BorrowedDates {
     if (!row.code().equals(Codes.BIRTH)) {
       note(row, gone);
     } else if (standing.contains(ofBirth(row, ANY_DATE))
-        && !standing.contains(ofBirth(row, dateOf(row)))) {
+        && !standing.contains(ofBirth(row, row.localDate()))) {
       gone.add(ofAge(row));
     }
   }
@@ -72,16 +71,16 @@ final class BorrowedDates {
     } else if (table.equals("DiagnosticReport")) {
       dates.add(ofReport(event));
     } else if (event.code().equals(Codes.BIRTH)) {
-      dates.addAll(ofBirth(event, ANY_DATE), ofBirth(event, dateOf(event)));
+      dates.addAll(ofBirth(event, ANY_DATE), ofBirth(event, event.localDate()));
     }
   }
 
   private static long ofVisit(Event event) {
-    return hash('v', event, event.details().visit(), dateOf(event));
+    return hash('v', event, event.details().visit(), event.localDate());
   }
 
   private static long ofReport(Event event) {
-    return hash('r', event, "", dateOf(event));
+    return hash('r', event, "", event.localDate());
   }
 
   private static long ofBirth(Event event, long date) {
@@ -90,10 +89,6 @@ final class BorrowedDates {
 
   private static long ofAge(Event event) {
     return hash('a', event, "", ANY_DATE);
-  }
-
-  private static long dateOf(Event event) {
-    return Times.localDate(event.time(), event.details().dayShift());
   }
 
   private static long hash(char kind, Event event, String visit, long date) {

@@ -21,7 +21,6 @@ import org.halvern.formats.source.NeededRows;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
-import org.halvern.model.Times;
 import org.halvern.storage.PatientTable;
 
 /**
@@ -160,7 +159,7 @@ final class Omissions {
           && !Memos.isOfLacking(row)
           && !(need == NeededRows.LOCATIONS && Memos.gaveNothing(row));
     }
-    boolean isLater = Times.localDate(row.time(), row.details().dayShift()) > time;
+    boolean isLater = row.localDate() > time;
     return need == NeededRows.BIRTH
         ? isLater && row.code().equals(Codes.BIRTH)
         : isLater || need != NeededRows.HISTORY;

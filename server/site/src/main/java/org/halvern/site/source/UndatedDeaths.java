@@ -8,7 +8,6 @@ import org.halvern.formats.dataset.DatesAlone;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
-import org.halvern.model.Times;
 import org.halvern.storage.PatientTable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -128,7 +127,7 @@ final class UndatedDeaths {
     if (allAreNoted && date != NEVER) {
       return DatesAlone.movedTo(death, date, time);
     }
-    long ownDate = Times.localDate(death.time(), death.details().dayShift());
+    long ownDate = death.localDate();
     return DatesAlone.movedTo(death, Math.max(ownDate, date), Math.max(death.time(), time));
   }
 }

@@ -10,11 +10,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.halvern.cli.Run;
 
 /** Commands and their right results, in the form that {@code src/test/cases/README.md} gives. */
-record Case(Path file, List<Step> steps) {
+record Case(Path file, List<Step> steps, Optional<String> knownBug) {
+  private static final String KNOWN_BUG = "known bug: ";
   private static final Pattern WORD = Pattern.compile("'([^']*)'|\\S+");
   private static final Pattern RESULT =
       Pattern.compile("(exit|says|never says|members|columns|row): (.*)");
@@ -31,17 +33,20 @@ record Case(Path file, List<Step> steps) {
   static Case read(Path file) throws IOException {
     Path inputs = file.resolveSibling(MoreFiles.getNameWithoutExtension(file));
     List<Step> steps = new ArrayList<>();
+    Optional<String> knownBug = Optional.empty();
     for (String line : Files.readAllLines(file)) {
       if (line.startsWith("$ ")) {
         steps.add(new Step(line, words(line.substring(2), inputs), new ArrayList<>()));
       } else if (RESULT.matcher(line).matches()) {
         steps.getLast().results().add(line);
+      } else if (line.startsWith(KNOWN_BUG)) {
+        knownBug = Optional.of(line.substring(KNOWN_BUG.length()));
       } else if (!line.isBlank() && !line.startsWith("#")) {
         throw new IllegalArgumentException(file + " has an unknown line: " + line);
       }
     }
     assertThat(steps).as("a stated result").anyMatch(step -> !step.results().isEmpty());
-    return new Case(file, steps);
+    return new Case(file, steps, knownBug);
   }
 
   private static List<String> words(String command, Path inputs) {

@@ -14,8 +14,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.halvern.cli.TestCluster;
+import org.halvern.testkit.ExpectedFailure;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.function.Executable;
 
 /** Runs each case of {@code src/test/cases} through the command line, on an empty cluster. */
 class CasesTest {
@@ -31,8 +33,9 @@ class CasesTest {
     try (DirectoryStream<Path> files = Files.newDirectoryStream(CASES, "{" + CHOSEN + "}.case")) {
       for (Path file : files) {
         String name = MoreFiles.getNameWithoutExtension(file);
-        Future<Void> outcome = runners.submit(() -> run(file, clusters.resolve(name)));
-        tests.add(dynamicTest(name, () -> await(outcome)));
+        Case one = Case.read(file);
+        Future<Void> outcome = runners.submit(() -> run(one, clusters.resolve(name)));
+        tests.add(dynamicTest(name, () -> judge(one, () -> await(outcome))));
       }
     } finally {
       runners.shutdown();
@@ -40,9 +43,15 @@ class CasesTest {
     return tests;
   }
 
-  private static Void run(Path file, Path folder) throws IOException, InterruptedException {
+  private static void judge(Case one, Executable outcome) throws Throwable {
+    if (one.knownBug().isPresent()) {
+      ExpectedFailure.run(one.knownBug().get(), outcome);
+    } else {
+      outcome.execute();
+    }
+  }
 
-    Case one = Case.read(file);
+  private static Void run(Case one, Path folder) throws IOException, InterruptedException {
     try (var cluster = new InProcessCluster(Files.createDirectories(folder), one.sites())) {
       cluster.start();
       one.check(cluster, folder);

@@ -32,8 +32,12 @@
     <dependency>
       <groupId>org.halvern</groupId>
       <artifactId>halvern-formats</artifactId>
-      <!-- Only its event stream is used, and no Parquet. -->
+      <!-- Only its event stream is used, and no Parquet or gzip. -->
       <exclusions>
+        <exclusion>
+          <groupId>org.apache.commons</groupId>
+          <artifactId>commons-compress</artifactId>
+        </exclusion>
         <exclusion>
           <groupId>dev.hardwood</groupId>
           <artifactId>*</artifactId>

@@ -5,10 +5,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.halvern.formats.dataset.Intake;
 import org.halvern.formats.fhir.FhirFiles;
 import org.halvern.formats.fhir.FhirImport;
@@ -94,11 +92,7 @@ public record DataSet(String format, List<Path> files, Importer importer) implem
         (notation, intake) -> {
           importer.read(notation, intake);
           UnreadFiles.refuseAnyWithEvents(
-              format,
-              found,
-              file ->
-                  Stream.iterate(file, Objects::nonNull, Path::getParent)
-                      .anyMatch(intake::hasRead));
+              format, found, file -> Table.enclosing(file).anyMatch(intake::hasRead));
         });
   }
 

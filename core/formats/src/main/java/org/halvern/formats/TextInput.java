@@ -58,8 +58,6 @@ public final class TextInput {
     buffered.mark(2);
     int magic = buffered.read() | buffered.read() << 8;
     buffered.reset();
-    return magic == GZIPInputStream.GZIP_MAGIC
-        ? new GZIPInputStream(buffered, BUFFER_BYTES)
-        : buffered;
+    return magic == GZIPInputStream.GZIP_MAGIC ? StrictGzip.of(buffered) : buffered;
   }
 }

@@ -59,7 +59,14 @@ final class UnreadFiles {
             .map(FoundFile::name)
             .collect(Collectors.toSet());
     for (FoundFile file : files) {
-      if (!isRead.test(file.path()) && holdsEvents(file, read)) {
+      if (isRead.test(file.path()) || isDocument(file)) {
+        continue;
+      } else if (file.kind() == FoundFile.Kind.BINARY && file.isDamaged()) {
+        throw new Refusal(
+            Refusal.Kind.BAD_INPUT,
+            file.path()
+                + " may hold events, but its gzip data is damaged or cut short; mend it, or move it away");
+      } else if (holdsEvents(file, read)) {
         throw new Refusal(
             Refusal.Kind.BAD_INPUT,
             ("%s seems to hold events, but would not be read as part of this %s data set. If it is one of its"
@@ -69,10 +76,11 @@ final class UnreadFiles {
     }
   }
 
+  private static boolean isDocument(FoundFile file) {
+    return DOCUMENT.matcher(file.name()).matches() && file.kind() != FoundFile.Kind.FHIR;
+  }
+
   private static boolean holdsEvents(FoundFile file, Set<String> read) throws IOException {
-    if (DOCUMENT.matcher(file.name()).matches() && file.kind() != FoundFile.Kind.FHIR) {
-      return false;
-    }
     boolean isPart =
         PART.matcher(file.name()).matches()
             && NAMED_AS_DATA

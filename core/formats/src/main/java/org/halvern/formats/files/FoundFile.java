@@ -43,13 +43,21 @@ public record FoundFile(Path path, Kind kind) {
 
   private static final int HEAD_CHARS = 1 << 14;
   private static final int HEAD_LINES = 32;
+  private static final String UNREADABLE = "\1damaged";
   private static final Pattern JSON_LINES = Pattern.compile(".*\\.(ndjson|jsonl)(\\.gz)?");
   private static final Pattern JSON_START = Pattern.compile("[\\s\\[]*\\{\\s*\"");
   private static final Splitter CELLS =
       Splitter.on(CharMatcher.anyOf(",;|\t")).trimResults(CharMatcher.anyOf("\" "));
 
   /** Hidden folders, the work folders of Spark and Delta, and documents that a client fetched. */
-  private static final Pattern SIDE_FOLDER = Pattern.compile("[._].*|attachments|lost\\+found");
+  private static final Pattern SIDE_FOLDER =
+      Pattern.compile(
+          "\\..*|_(temporary|delta_log|change_data|spark_metadata|symlink_format_manifest|_macosx)"
+              + "|attachments|lost\\+found");
+
+  /** What Spark, Databricks and Parquet's writers leave beside a table's parts. */
+  private static final Pattern MARKER =
+      Pattern.compile("\\..*|_(common_)?metadata|_(started|committed)_.*");
 
   /** All files in a folder and its sub-folders but the hidden ones, in order. */
   public static List<FoundFile> under(Path folder) throws IOException {
@@ -69,6 +77,11 @@ public record FoundFile(Path path, Kind kind) {
   /** In lower case. */
   public String name() {
     return Table.lowerName(path);
+  }
+
+  /** Whether not even its beginning can be unzipped, so that it may hold anything. */
+  public boolean isDamaged() {
+    return Files.isRegularFile(path) && head(path).equals(UNREADABLE);
   }
 
   public boolean hasJsonLinesName() {
@@ -101,7 +114,7 @@ public record FoundFile(Path path, Kind kind) {
       for (Path entry : entries.sorted().toList()) {
         String name = Table.lowerName(entry);
         if (!Files.isDirectory(entry)) {
-          if (!name.startsWith(".")) {
+          if (!MARKER.matcher(name).matches()) {
             found.add(of(entry));
           }
         } else if (!SIDE_FOLDER.matcher(name).matches()) {
@@ -149,7 +162,7 @@ public record FoundFile(Path path, Kind kind) {
       int length = Math.max(0, text.read(head));
       return CharMatcher.inRange('\1', '~').retainFrom(new String(head, 0, length));
     } catch (IOException damaged) {
-      return "\1";
+      return UNREADABLE;
     }
   }
 

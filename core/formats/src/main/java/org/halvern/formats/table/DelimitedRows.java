@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DelimitedRows extends FileRows {
   static final int MAX_ROW_CHARS = 1 << 20;
-  private static final int REPEATED = -2;
 
   private final String name;
 

@@ -12,6 +12,9 @@ public abstract class FileRows extends Row {
   /** Few enough that their rows are garbage before the collector has to copy them. */
   static final int PART_CHARS = 1 << 16;
 
+  /** In place of the position of a column whose name the file has twice. */
+  static final int REPEATED = -2;
+
   /**
    * Some of the rows.
    *

@@ -60,7 +60,8 @@ final class ParquetRows extends FileRows {
     this.rows = rows;
     columns = flatColumns(schema);
     for (int position = 0; position < columns.size(); position++) {
-      positions.put(CellText.columnName(columns.get(position).name()), position);
+      String name = CellText.columnName(columns.get(position).name());
+      positions.put(name, positions.containsKey(name) ? REPEATED : position);
     }
     for (ColumnSchema column : schema.getColumns()) {
       if (!columns.contains(column)) {
@@ -107,7 +108,11 @@ final class ParquetRows extends FileRows {
     if (!nested.isEmpty() && nested.contains(column)) {
       throw bad(0, 0, column + " is a list or a struct, where one value belongs");
     }
-    return positions.getOrDefault(column, -1);
+    int position = positions.getOrDefault(column, -1);
+    if (position == REPEATED) {
+      throw bad(0, 0, "the file has two columns named " + column);
+    }
+    return position;
   }
 
   @Override

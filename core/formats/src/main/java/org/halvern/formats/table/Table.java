@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -34,6 +35,8 @@ public record Table(String name, List<Path> paths, Notation notation) {
   private static final Pattern SIDE_FILE =
       Pattern.compile(
           ".*\\.(crc|md5|sha\\d+|log|md|sql)|(manifest|schema|metadata|readme)(\\..*)?");
+
+  private static final Pattern SET_ASIDE = Pattern.compile("\\..*|_[^=]*");
 
   private static final byte[] PARQUET_MAGIC = "PAR1".getBytes(US_ASCII);
 
@@ -83,8 +86,19 @@ public record Table(String name, List<Path> paths, Notation notation) {
   /** A folder's entries in order, without hidden files and markers such as _SUCCESS. */
   public static List<Path> list(Path folder) throws IOException {
     try (Stream<Path> entries = Files.list(folder)) {
-      return entries.filter(path -> !lowerName(path).matches("[._].*")).sorted().toList();
+      return entries.filter(path -> !isSetAside(path)).sorted().toList();
     }
+  }
+
+  /** As for Spark and Hive, a name such as {@code _year=2024} is a partition's, and not hidden. */
+  public static boolean isSetAside(Path path) {
+    return SET_ASIDE.matcher(lowerName(path)).matches();
+  }
+
+  /** The file, and the folders whose table would have it as a part. */
+  public static Stream<Path> enclosing(Path file) {
+    return Stream.iterate(
+        file, Objects::nonNull, path -> isSetAside(path) ? null : path.getParent());
   }
 
   public static String lowerName(Path path) {

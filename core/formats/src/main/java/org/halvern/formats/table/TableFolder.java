@@ -69,6 +69,11 @@ final class TableFolder {
         || (hasCheckpoint && !Table.lowerName(commits.getFirst()).matches("0+\\.json"))) {
       throw unreadable(folder, "a Delta table whose log no longer has its first commits");
     }
+    for (int version = 0; version < commits.size(); version++) {
+      if (!Table.lowerName(commits.get(version)).matches("0*" + version + "\\.json")) {
+        throw unreadable(folder, "a Delta table whose log lacks commit " + version);
+      }
+    }
     Set<Path> parts = new TreeSet<>();
     for (Path commit : commits) {
       replay(commit, folder, parts);

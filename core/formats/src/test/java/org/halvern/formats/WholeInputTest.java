@@ -1,0 +1,122 @@
+package org.halvern.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Bytes;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.zip.GZIPOutputStream;
+import org.halvern.model.Refusal;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A load reads all of its input, or is refused. */
+class WholeInputTest {
+  private static final String HEADER = "person_id,measurement_concept_id,measurement_date\n";
+  private static final String ROW = "7,5,2020-01-01\n";
+  private static final String PATIENT =
+      "{\"resourceType\":\"Patient\",\"id\":\"%s\",\"birthDate\":\"1950-01-01\"}\n";
+
+  @TempDir Path folder;
+
+  private void write(String name, byte[] bytes) throws IOException {
+    MoreFiles.createParentDirectories(folder.resolve(name));
+    Files.write(folder.resolve(name), bytes);
+  }
+
+  private void write(String name, String text) throws IOException {
+    write(name, text.getBytes(UTF_8));
+  }
+
+  private Imported omop() throws IOException {
+    write("concept.csv", "concept_id,vocabulary_id,concept_code\n");
+    return Imported.from(folder);
+  }
+
+  private static byte[] gzip(String text) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (var out = new GZIPOutputStream(bytes)) {
+      out.write(text.getBytes(UTF_8));
+    }
+    return bytes.toByteArray();
+  }
+
+  private static byte[] damaged(String how, String first, String second) throws IOException {
+    byte[] tail = gzip(second);
+    switch (how) {
+      case "flipped" -> tail[0] ^= 1;
+      case "cut" -> tail = Arrays.copyOf(tail, 6);
+      case "one byte" -> tail = Arrays.copyOf(tail, 1);
+      case "zeroed" -> Arrays.fill(tail, (byte) 0);
+      default -> tail = second.getBytes(UTF_8);
+    }
+    return Bytes.concat(gzip(first), tail);
+  }
+
+  @Test
+  void everyMemberOfAGzipFileIsRead() throws IOException {
+    write("measurement.csv.gz", Bytes.concat(gzip(HEADER + ROW), gzip(""), gzip("8,5,2020-01-01")));
+    assertThat(omop().lines()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"flipped", "cut", "one byte", "zeroed", "plain"})
+  void aTableWithADamagedLaterMemberIsRefused(String how) throws IOException {
+    write("measurement.csv.gz", damaged(how, HEADER + ROW.repeat(20_000), ROW));
+    assertThatThrownBy(this::omop).isInstanceOf(Refusal.class).hasMessageContaining("gzip data");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Patient.ndjson.gz", "f81d"})
+  void resourcesWithADamagedLaterMemberAreRefused(String name) throws IOException {
+    write("first.ndjson", PATIENT.formatted("p"));
+    write(name, damaged("flipped", PATIENT.formatted("q"), PATIENT.formatted("r")));
+    assertThatThrownBy(() -> Imported.from(folder)).hasMessageContaining("gzip data");
+  }
+
+  @Test
+  void aPartitionsColumnMayStartWithAnUnderscore() throws IOException {
+    write("measurement/_load_date=2024-02-01/part-0.csv", HEADER + ROW);
+    write("measurement/_temporary/0/part-1.csv", HEADER + "8,5,2020-01-01\n");
+    write("measurement/_SUCCESS", "");
+    assertThat(omop().lines()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"measurement/_late.csv", "measurement/_2024/a.csv", "_more/labs.csv"})
+  void rowsUnderAnyOtherUnderscoreStopTheLoad(String name) throws IOException {
+    write("measurement/part-0.csv", HEADER + ROW);
+    write(name, HEADER + ROW);
+    assertThatThrownBy(this::omop).hasMessageContaining(name + " seems to hold events");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aDeltaLogThatLacksACommitIsRefused(int lost) throws IOException {
+    for (int commit = 0; commit < 3; commit++) {
+      write("measurement/" + commit + ".csv", HEADER + ROW);
+      if (commit != lost) {
+        write(
+            "measurement/_delta_log/%020d.json".formatted(commit),
+            "{\"add\":{\"path\":\"%d.csv\"}}".formatted(commit));
+      }
+    }
+    assertThatThrownBy(this::omop).hasMessageContaining("lacks commit " + lost);
+  }
+
+  @Test
+  void aParquetFileWithTwoColumnsOfOneNameIsRefused() throws IOException {
+    Files.copy(
+        Path.of("src/test/resources/datasets/two-columns.parquet"),
+        folder.resolve("measurement.parquet"));
+    assertThatThrownBy(this::omop).hasMessageContaining("two columns named value_as_number");
+  }
+}

@@ -38,9 +38,22 @@ public final class ExportCommand extends HalvernCommand {
     try (HalvernClient client = cluster.client();
         var export = client.export(site, snapshot, HalvernClient.ExportFormat.CSV);
         var progress = ProgressDisplay.ofBytes(err(), "Exporting", ProgressDisplay.UNKNOWN)) {
+      nameUnsettled(export);
       copy(new InputStreamReader(export.body(), UTF_8), progress);
     }
     return ExitCode.DONE;
+  }
+
+  private void nameUnsettled(HalvernClient.Export export) {
+    if (export.unsettledCount() > 0) {
+      long unnamed = export.unsettledCount() - export.unsettled().size();
+      err()
+          .printf(
+              "This export leaves out %s that the site cannot settle without the ledger: %s%s%n",
+              counted(export.unsettledCount(), "cross-site correction"),
+              printable(String.join(", ", export.unsettled())),
+              unnamed > 0 ? " and " + unnamed + " more" : "");
+    }
   }
 
   /** Stops early if the output fails, which {@link org.halvern.cli.Halvern#run} then reports. */

@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Splitter;
 import com.google.common.net.UrlEscapers;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.URI;
+import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,8 +50,16 @@ public final class HalvernClient implements AutoCloseable {
   /** An acknowledged load of {@code events} rows, of which {@code stored} were new. */
   public record Loaded(long version, long events, long stored) {}
 
-  /** A site's live events, to be closed. Reading throws if the site fails before the end. */
-  public record Export(String snapshotId, InputStream body) implements AutoCloseable {
+  /**
+   * A site's live events, to be closed. Reading throws if the site fails before the end.
+   *
+   * @param snapshotId empty if the site had to answer without the ledger
+   * @param unsettledCount how many cross-site corrections such an export leaves out
+   * @param unsettled their ids, oldest first, as far as 6,000 characters go
+   */
+  public record Export(
+      String snapshotId, long unsettledCount, List<String> unsettled, InputStream body)
+      implements AutoCloseable {
     @Override
     public void close() throws IOException {
       body.close();
@@ -210,8 +221,15 @@ public final class HalvernClient implements AutoCloseable {
             + (snapshotId == null ? "" : "?snapshot=" + URLEncoder.encode(snapshotId, UTF_8));
     String type = format == ExportFormat.CSV ? "text/csv" : EVENT_STREAM;
     HttpResponse<InputStream> response = calls.download(replicas(site), path, type);
+    HttpHeaders headers = response.headers();
     return new Export(
-        response.headers().firstValue("Halvern-Snapshot").orElse(""), response.body());
+        headers.firstValue("Halvern-Snapshot").orElse(""),
+        headers.firstValueAsLong("Halvern-Unsettled-Count").orElse(0),
+        headers.firstValue("Halvern-Unsettled").stream()
+            .flatMap(Splitter.on(',')::splitToStream)
+            .map(id -> URLDecoder.decode(id, UTF_8))
+            .toList(),
+        response.body());
   }
 
   /** Opens any body of a site, to be closed. Reading throws if the site fails before the end. */

@@ -78,7 +78,16 @@ public final class LedgerClient implements AutoCloseable {
     return witnessing.seen();
   }
 
-  /** For a site with no ledger: what it has acknowledged, as far as the replicas in reach know. */
+  /** Asks for the site's floor until it has come once, so that this replica can vouch for it. */
+  public void learnFloor() {
+    if (!witnessing.hasHeardFloor()) {
+      var _ = admin().standing(node.self().requireSite());
+    }
+  }
+
+  /**
+   * For a site with no ledger: all that it has acknowledged. Refuses if too few replicas can say.
+   */
   public Mark acknowledged() {
     Point covered = witnessing.covered();
     return new Mark(covered.getPosition(), covered.getHash());

@@ -2,19 +2,21 @@ package org.halvern.ledger;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.LedgerMethods;
+import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.Point;
 import org.halvern.ledger.wire.Reply;
 import org.halvern.ledger.wire.Seen;
 import org.halvern.ledger.wire.Standing;
+import org.halvern.ledger.wire.Testimony;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
 import org.halvern.node.NodeContext;
@@ -43,12 +45,25 @@ final class Witnessing {
   /** The siblings that last made a majority. */
   private volatile Set<String> quickest = Set.of();
 
+  /**
+   * Whether this process has had its site's floor from a ledger that knew it. Until then its file
+   * may be from an empty or older disk.
+   */
+  private volatile boolean hasHeardFloor;
+
   Witnessing(NodeContext node) throws IOException {
     this.node = node;
     atSite = node.self().role() == Role.SITE;
     seen = new HighestSeen(node.dataDir().resolve(SEEN_FILE));
     if (atSite) {
       node.rpcServer().handleBlocking(LedgerMethods.TELL_SEEN, KeptThreads.POOL, this::hear);
+      node.rpcServer()
+          .handleBlocking(
+              LedgerMethods.RECALL,
+              (_, call) -> {
+                requireSibling(call);
+                return recall();
+              });
     }
   }
 
@@ -71,7 +86,14 @@ final class Witnessing {
     if (atSite) {
       seen.sync();
     }
+    if (trusted && !standing.getVersion().getUnknown()) {
+      hasHeardFloor = true;
+    }
     telling.ifPresent(Telling::awaitMajority);
+  }
+
+  boolean hasHeardFloor() {
+    return hasHeardFloor;
   }
 
   /** Nodes other than site replicas write their marks to disk only when this is called. */
@@ -79,16 +101,48 @@ final class Witnessing {
     seen.sync();
   }
 
-  /** The furthest place in the site's log that the replicas in reach know the ledger to cover. */
+  /**
+   * A place in the site's log that covers all that the site has acknowledged. Each such place was
+   * synced on most replicas, so it takes most of them that cannot have forgotten one, or else all.
+   */
   Point covered() {
-    List<CompletableFuture<Seen>> answers =
-        siblings().stream().map(sibling -> tell(sibling, Seen.getDefaultInstance())).toList();
-    return Stream.concat(
-            Stream.of(seen.get()),
-            answers.stream().map(answer -> answer.exceptionally(_ -> seen.get()).join()))
-        .map(Seen::getCovered)
+    List<CompletableFuture<Testimony>> asked =
+        siblings().stream()
+            .map(
+                sibling ->
+                    node.rpcClient()
+                        .callDirect(
+                            sibling,
+                            LedgerMethods.RECALL,
+                            Nothing.getDefaultInstance(),
+                            TELL_TIMEOUT))
+            .toList();
+    List<Testimony> heard = new ArrayList<>(List.of(recall()));
+    asked.forEach(
+        answer ->
+            answer
+                .thenApply(Optional::of)
+                .exceptionally(_ -> Optional.empty())
+                .join()
+                .ifPresent(heard::add));
+    int replicas = asked.size() + 1;
+    if (heard.size() < replicas
+        && heard.stream().filter(Testimony::getCounts).count() <= replicas / 2) {
+      throw new Refusal(
+          Refusal.Kind.UNAVAILABLE,
+          ("%s cannot tell whether it has all that its site acknowledged: the ledger cannot say,"
+                  + " and only %d of the site's %d replicas answer. Start the others, or the ledger")
+              .formatted(node.self().name(), heard.size(), replicas));
+    }
+    return heard.stream()
+        .map(testimony -> testimony.getSeen().getCovered())
         .max(Comparator.comparingLong(Point::getPosition))
         .orElseThrow();
+  }
+
+  private Testimony recall() {
+    // The flag is read first, since it is set after the mark that it vouches for.
+    return Testimony.newBuilder().setCounts(hasHeardFloor).setSeen(seen.get()).build();
   }
 
   /** Tells a mark to just enough siblings, and to the others only if those are slow or fail. */
@@ -148,10 +202,14 @@ final class Witnessing {
     return node.rpcClient().callDirect(sibling, LedgerMethods.TELL_SEEN, mark, TELL_TIMEOUT);
   }
 
-  private Seen hear(Seen mark, RpcCall call) {
+  private void requireSibling(RpcCall call) {
     if (!node.self().requireSite().equals(call.caller().site())) {
-      throw new Refusal(Refusal.Kind.FORBIDDEN, "only replicas of the same site may tell this");
+      throw new Refusal(Refusal.Kind.FORBIDDEN, "only replicas of the same site may ask this");
     }
+  }
+
+  private Seen hear(Seen mark, RpcCall call) {
+    requireSibling(call);
     seen.raise(mark);
     seen.sync();
     return seen.get();

@@ -93,7 +93,7 @@ public final class SiteNode implements AutoCloseable {
     new WriteRoutes(
             node, writer, loader, replica, settings.writeMemoryBytes(), settings.loadsAtOnce())
         .serve();
-    new ExportRoute(node, ledgerClient, views).serve();
+    new ExportRoute(node, ledgerClient, replica, state, views).serve();
     new BackupRoute(node, replica, ledgerClient, witness, eraser, scratch).serve();
     AuditRoutes.serve(node, ledgerClient.audit());
     ledgerClient.showHoldings(this::holdings, reporter::holds);
@@ -112,6 +112,7 @@ public final class SiteNode implements AutoCloseable {
     chores =
         List.of(
             new Chore("leader-chores", LEADER_CHORE_PAUSE, leaderChores::tidy),
+            new Chore("floor", LEADER_CHORE_PAUSE, ledgerClient::learnFloor),
             new Chore("late-audit", CHORE_PAUSE, ledgerClient.lateAudit()::send),
             new Chore("eraser", CHORE_PAUSE, eraser::tidy),
             new Chore("upkeep", CHORE_PAUSE, upkeep::tidy));

@@ -413,6 +413,12 @@ paths:
           headers:
             Halvern-Snapshot: {schema: {type: string}}
             Halvern-Version: {schema: {type: integer}}
+            Halvern-Unsettled-Count:
+              description: With no ledger, how many cross-site corrections are left out because the site cannot settle them.
+              schema: {type: integer}
+            Halvern-Unsettled:
+              description: Their ids, oldest first, form-encoded and joined by commas, up to 6,000 characters.
+              schema: {type: string}
           content: {text/csv: {}, application/x-halvern-events: {}}
         default: {$ref: "#/components/responses/Error"}
   /v1/backup:

@@ -28,6 +28,13 @@ public final class LedgerMethods {
   public static final RpcMethod<Seen, Seen> TELL_SEEN =
       RpcMethod.unary("ledger.v2/TellSeen", Seen.parser(), Seen.parser(), Role.SITE);
 
+  /**
+   * Served by site replicas, to their siblings: their highest mark, which counts if they cannot
+   * have forgotten one.
+   */
+  public static final RpcMethod<Nothing, Testimony> RECALL =
+      RpcMethod.unary("ledger.v2/Recall", Nothing.parser(), Testimony.parser(), Role.SITE);
+
   /** Served by site replicas: what they have applied, and whether that includes the given point. */
   public static final RpcMethod<Point, Holdings> HOLDINGS =
       RpcMethod.unary("ledger.v2/Holdings", Point.parser(), Holdings.parser(), Role.LEDGER);

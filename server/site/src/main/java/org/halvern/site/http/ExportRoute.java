@@ -1,11 +1,16 @@
 package org.halvern.site.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.net.URLEncoder;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.StringJoiner;
 import org.halvern.formats.EventFileWriter;
 import org.halvern.formats.EventSink;
 import org.halvern.formats.EventStream;
@@ -13,6 +18,7 @@ import org.halvern.formats.EventStreamWriter;
 import org.halvern.ledger.Act;
 import org.halvern.ledger.LedgerClient;
 import org.halvern.ledger.Snapshots;
+import org.halvern.ledger.wire.Note;
 import org.halvern.model.Refusal;
 import org.halvern.model.SiteVersion;
 import org.halvern.model.Snapshot;
@@ -21,26 +27,39 @@ import org.halvern.node.NodeContext;
 import org.halvern.node.auth.Permission;
 import org.halvern.node.auth.Principal;
 import org.halvern.node.http.StreamedReply;
+import org.halvern.replication.Mark;
+import org.halvern.replication.Replica;
+import org.halvern.site.state.SiteState;
 import org.halvern.site.state.SiteViews;
 import org.halvern.storage.CorruptStoreException;
 import org.halvern.storage.StoreView;
 
 /**
  * {@code GET /v1/export}: the site's live events at a snapshot. While the ledger can give none that
- * has all of the site's acknowledged writes, it is what this replica holds, with no snapshot.
+ * has all of the site's acknowledged writes, it is what this replica holds, with no snapshot, once
+ * its siblings have shown that to be all.
  */
 public final class ExportRoute {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final int EXPORTS_AT_ONCE = 4;
+
+  /** Servers and proxies commonly allow 8 KiB for all of a reply's headers. */
+  private static final int MAX_NAMED_CHARS = 6000;
+
   private static final String LATE = "the ledger did not give the snapshot in time";
 
   private final NodeContext node;
   private final String site;
   private final LedgerClient ledger;
+  private final Replica replica;
+  private final SiteState state;
   private final SiteViews views;
   private final LongJobs exports = new LongJobs("export", EXPORTS_AT_ONCE);
 
-  public ExportRoute(NodeContext node, LedgerClient ledger, SiteViews views) {
+  public ExportRoute(
+      NodeContext node, LedgerClient ledger, Replica replica, SiteState state, SiteViews views) {
+    this.replica = replica;
+    this.state = state;
     this.node = node;
     this.site = node.self().requireSite();
     this.ledger = ledger;
@@ -60,7 +79,7 @@ public final class ExportRoute {
           try (StoreView view =
               snapshot
                   .map(found -> open(found, request))
-                  .orElseGet(() -> views.openApplied(ledger.acknowledged(), TIMEOUT))) {
+                  .orElseGet(() -> openWithoutSnapshot(request))) {
             StreamedReply.send(
                 request,
                 binary ? EventStream.MEDIA_TYPE : "text/csv; charset=utf-8",
@@ -86,6 +105,33 @@ public final class ExportRoute {
     request.header("Halvern-Snapshot", snapshot.id());
     request.header("Halvern-Version", Long.toString(version.version()));
     return view;
+  }
+
+  private StoreView openWithoutSnapshot(Context request) {
+    Mark acknowledged = ledger.acknowledged();
+    replica.await(acknowledged, TIMEOUT);
+    // Listed before the view is opened, so that no part is both left out and not named.
+    nameUnsettled(state.contents().notes().oldestWaiting(Integer.MAX_VALUE), request);
+    return views.openApplied(acknowledged, TIMEOUT);
+  }
+
+  /** These corrections may have taken effect, which only the ledger could say. */
+  private static void nameUnsettled(List<Note> parts, Context request) {
+    List<String> ids =
+        parts.stream().map(part -> part.getOutcome().getCorrectionId()).distinct().toList();
+    if (ids.isEmpty()) {
+      return;
+    }
+    StringJoiner named = new StringJoiner(",");
+    for (String id : ids) {
+      String escaped = URLEncoder.encode(id, UTF_8);
+      if (named.length() + escaped.length() >= MAX_NAMED_CHARS) {
+        break;
+      }
+      named.add(escaped);
+    }
+    request.header("Halvern-Unsettled", named.toString());
+    request.header("Halvern-Unsettled-Count", Integer.toString(ids.size()));
   }
 
   private Optional<Snapshot> snapshotFor(Context request, Principal who) throws IOException {

@@ -159,6 +159,10 @@ class OpenApiTest {
     LoadOrder.PLAIN.writeTo(load);
     stream.writeTo(load);
     call(200, "site", "POST", "/v1/sources/lab/loads?generation=0", load.toByteArray());
+    for (String method : List.of("POST", "DELETE")) {
+      JsonNode held = call(202, "site", "POST", "/v1/sources/lab/loads?hold", load.toByteArray());
+      call(200, "site", method, "/v1/sources/lab/loads/" + held.get("held").asText(), null);
+    }
     call(200, "site", "GET", "/v1/sources", null);
     call(200, "site", "GET", "/v1/sources/lab", null);
     call(409, "site", "DELETE", "/v1/sources/lab?generation=0", null);
@@ -178,6 +182,7 @@ class OpenApiTest {
       vocabulary.writeTo(packed);
     }
     call(200, "gateway", "POST", "/v1/vocabularies", file.toByteArray());
+    call(200, "gateway", "GET", "/v1/vocabularies", null);
     call(200, "gateway", "GET", "/v1/vocabularies/1", null);
     assertThat(call(200, "gateway", "GET", "/v1/codes?search=x", null).path("codes")).hasSize(1);
     call(200, "gateway", "POST", "/v1/code-names", Map.of("codes", List.of("x", "X")));

@@ -58,7 +58,8 @@ class RolesTest {
       POST /v1/readings                        counts members
       POST /v1/code-names                      counts members
       GET /v1/codes                            counts members
-      GET /v1/vocabularies/{version}           counts members
+      GET /v1/vocabularies                     counts members write:a write:b
+      GET /v1/vocabularies/{version}           counts members write:a write:b
       POST /v1/vocabularies
       POST /v1/sites/{site}/shared-ids         write:a
       POST /v1/events                          write:a
@@ -66,6 +67,8 @@ class RolesTest {
       GET /v1/sources                          write:a
       GET /v1/sources/{name}                   write:a
       POST /v1/sources/{name}/loads            write:a
+      POST /v1/sources/{name}/loads/{held}     write:a
+      DELETE /v1/sources/{name}/loads/{held}   write:a
       DELETE /v1/sources/{name}                write:a
       DELETE /v1/corrections/<id>              write:a
       GET /v1/export                           export:a

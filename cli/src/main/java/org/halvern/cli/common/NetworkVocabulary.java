@@ -1,12 +1,10 @@
 package org.halvern.cli.common;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Consumer;
 import org.halvern.client.HalvernClient;
 import org.halvern.formats.vocabulary.VocabularyFile;
 import org.halvern.model.Refusal;
@@ -26,18 +24,17 @@ public final class NetworkVocabulary {
     }
   }
 
-  /** An empty one if there is none, or if it cannot be had: a site can load without a gateway. */
-  public static Vocabulary newest(HalvernClient client, Consumer<String> warn) throws IOException {
-    try (InputStream found =
-        client.downloadFromGateway("/v1/codes?search=VISIT:IP&limit=1&partial=true")) {
-      long version = new ObjectMapper().readTree(found).path("vocabularyVersion").asLong();
+  /** An empty one if the network has none. */
+  public static Vocabulary newest(HalvernClient client) throws IOException {
+    try {
+      long version = client.callGateway("GET", "/v1/vocabularies", null).path("version").asLong();
       return version == 0 ? _ -> List.of() : fetch(client, version);
     } catch (Refusal refusal) {
-      warn.accept(
-          "Visits were classed without a hierarchy: the folder has no concept_ancestor, and the network's vocabulary could not be read ("
+      throw new Refusal(
+          refusal.code(),
+          "visits cannot be classed: the folder has no concept_ancestor, and the network's vocabulary could not be read ("
               + refusal.getMessage()
-              + "). Name a folder that has one with --concepts.");
-      return _ -> List.of();
+              + "). Try again, or name a folder that has one with --concepts");
     }
   }
 }

@@ -54,10 +54,12 @@ record DataSetLoad(
         // Asking each site finds a wrong name or token before the long read.
         shares.add(closer.register(new SiteShare(new SiteSource(client, site, source))));
       }
+      PatientIdCheck ids =
+          closer.register(new PatientIdCheck(client, sites.getFirst(), idsOf(shares.getFirst())));
       Intake intake;
       LoadOrder order;
       try {
-        intake = read(data, notation, visitFile, shares);
+        intake = read(data, notation, visitFile, shares, ids);
         order = orderFor(data, intake);
         check(order, shares);
       } catch (Refusal refusal) {
@@ -70,13 +72,25 @@ record DataSetLoad(
     }
   }
 
-  private Intake read(
-      DataSet data, Notation notation, @Nullable Path visitFile, List<SiteShare> shares)
-      throws IOException {
+  /**
+   * What the user has said, now or in an earlier load of the source or of that which it replaces.
+   */
+  private PatientIds idsOf(SiteShare share) {
     PatientIds said = deal ? PatientIds.NETWORK : options.patientIds();
-    var ids =
-        new PatientIdCheck(
-            client, sites.getFirst(), said == PatientIds.UNSAID ? shares.getFirst().ids() : said);
+    said = said == PatientIds.UNSAID ? share.ids() : said;
+    String replaced = options.insteadOf();
+    return said == PatientIds.UNSAID && replaced != null
+        ? new SiteSource(client, sites.getFirst(), replaced).state().ids()
+        : said;
+  }
+
+  private Intake read(
+      DataSet data,
+      Notation notation,
+      @Nullable Path visitFile,
+      List<SiteShare> shares,
+      PatientIdCheck ids)
+      throws IOException {
     List<List<EventSink>> sinks = new ArrayList<>();
     long mostWriters = Runtime.getRuntime().maxMemory() / HEAP_PER_WRITER;
     while (sinks.size() < Math.clamp(mostWriters / shares.size(), 1, Pipeline.WORKERS)) {
@@ -85,12 +99,12 @@ record DataSetLoad(
     try (var progress = ProgressDisplay.of(err, "Reading rows", ProgressDisplay.UNKNOWN)) {
       Terms terms = options.terms(seed, shares.stream().anyMatch(SiteShare::siteHasCorrections));
       var intake = new Intake(sinks, terms, () -> progress.add(1));
-      intake.visitMap().fallBackOn(() -> NetworkVocabulary.newest(client, intake::warn));
+      intake.visitMap().fallBackOn(() -> NetworkVocabulary.newest(client));
       if (visitFile != null) {
         intake.visitMap().read(visitFile, notation);
       }
       if (shares.size() == 1) {
-        intake.whenRead(() -> shares.getFirst().startLoad(orderFor(data, intake)));
+        intake.whenRead(() -> shares.getFirst().startLoad(orderFor(data, intake), ids::askAgain));
       }
       data.read(notation, intake);
       ids.ask();

@@ -109,7 +109,7 @@ record EventFileLoad(
       if (options.source() != null) {
         return new SiteSource(client, site, source).load(options.orderForEventFiles(), body);
       }
-      HalvernClient.Loaded added = client.load(site, body);
+      HalvernClient.Loaded added = new SiteSource(client, site, source).add(body);
       return new LoadReport(added.version(), added.events(), added.stored(), 0, 0, 0, List.of());
     } catch (Refusal refusal) {
       String message = String.valueOf(refusal.getMessage());

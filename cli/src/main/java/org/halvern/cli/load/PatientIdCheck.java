@@ -3,10 +3,16 @@ package org.halvern.cli.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.FileBackedOutputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.halvern.client.HalvernClient;
+import org.halvern.client.HalvernClient.BodyWriter;
 import org.halvern.formats.EventSink;
 import org.halvern.formats.source.LoadOrder.PatientIds;
 import org.halvern.model.Refusal;
@@ -14,8 +20,11 @@ import org.halvern.model.Refusal;
 /**
  * Stops a data set whose ids would join its patients with another site's by accident, or fail to
  * join them for their letter case.
+ *
+ * <p>It asks before the site is given any patient, so that a refusal leaves no trace. It asks again
+ * once the ledger knows them, so that of two sites that load at once at least one sees the other.
  */
-final class PatientIdCheck {
+final class PatientIdCheck implements Closeable {
   /** A gateway says nothing of fewer. */
   private static final int FEWEST_IDS = 10;
 
@@ -27,6 +36,11 @@ final class PatientIdCheck {
   private final PatientIds choice;
   private final ByteArrayOutputStream lines = new ByteArrayOutputStream();
   private int count;
+
+  /** The bodies of the questions so far, end to end, and the size of each. */
+  private final FileBackedOutputStream asked = new FileBackedOutputStream(1 << 20);
+
+  private final List<Integer> askedSizes = new ArrayList<>();
 
   /**
    * @param choice what the user has said, now or in an earlier load of the source
@@ -67,10 +81,34 @@ final class PatientIdCheck {
     if (count < FEWEST_IDS) {
       return;
     }
-    JsonNode answer =
-        client.uploadToGateway("/v1/sites/" + site + "/shared-ids", "text/plain", lines::writeTo);
+    ask(lines::writeTo);
+    try {
+      lines.writeTo(asked);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    askedSizes.add(lines.size());
     lines.reset();
     count = 0;
+  }
+
+  /** Repeats every question. */
+  synchronized void askAgain() {
+    long start = 0;
+    for (int size : askedSizes) {
+      ask(asked.asByteSource().slice(start, size)::copyTo);
+      start += size;
+    }
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    asked.reset();
+  }
+
+  private void ask(BodyWriter ids) {
+    JsonNode answer =
+        client.uploadToGateway("/v1/sites/" + site + "/shared-ids", "text/plain", ids);
     if (answer.path("otherLetterCase").asBoolean()) {
       throw new Refusal(
           Refusal.Kind.BAD_INPUT,

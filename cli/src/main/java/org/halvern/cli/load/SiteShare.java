@@ -114,11 +114,14 @@ final class SiteShare implements Closeable {
     return source.check(order, spool::copyTo);
   }
 
-  /** Sends the events as they are written. The site saves nothing unless they are finished. */
-  void startLoad(LoadOrder order) {
+  /**
+   * Sends the events as they are written. The site saves nothing unless they are finished, and then
+   * pass the check.
+   */
+  void startLoad(LoadOrder order, Runnable lastCheck) {
     started =
         CompletableFuture.supplyAsync(
-            () -> source.load(order, spool::copyTo), Thread::startVirtualThread);
+            () -> source.load(order, spool::copyTo, lastCheck), Thread::startVirtualThread);
   }
 
   LoadReport load(LoadOrder order) {

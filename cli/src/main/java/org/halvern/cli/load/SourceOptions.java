@@ -92,6 +92,10 @@ final class SourceOptions {
     return source;
   }
 
+  @Nullable String insteadOf() {
+    return insteadOf;
+  }
+
   String sourceOf(DataSet data) {
     return source == null ? data.format().toLowerCase(Locale.ROOT) : source;
   }

@@ -1,9 +1,12 @@
 package org.halvern.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.net.UrlEscapers;
-import java.util.function.LongFunction;
+import java.security.SecureRandom;
+import java.util.function.Function;
 import org.halvern.client.HalvernClient.BodyWriter;
+import org.halvern.formats.EventStream;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadReport;
 import org.halvern.formats.source.SourceNames;
@@ -11,8 +14,8 @@ import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
 
 /**
- * One source at one site. Each change names the generation that it follows, so that a copy of it
- * which arrives late cannot undo a later one.
+ * One source at one site. Each change names the generation that it follows, so that a late copy of
+ * it cannot undo a later one, and has an id, so that a repeat gets the first outcome.
  */
 public record SiteSource(HalvernClient client, String site, String name) {
   /** An attempt fails only if another load succeeded, so this many loads may run at once. */
@@ -38,42 +41,92 @@ public record SiteSource(HalvernClient client, String site, String name) {
     return ClientJson.MAPPER.convertValue(client.callSite(site, "GET", path(), null), State.class);
   }
 
+  /**
+   * Adds events that name this source, as {@link HalvernClient#load} does. It is refused with
+   * {@code SOURCE_CHANGED} if the source is unloaded meanwhile.
+   */
+  public HalvernClient.Loaded add(BodyWriter events) {
+    String path =
+        "/v1/loads"
+            + following(newChangeId())
+            + "&source="
+            + UrlEscapers.urlFormParameterEscaper().escape(name);
+    return ClientJson.MAPPER.convertValue(
+        client.uploadToSite(site, path, EventStream.MEDIA_TYPE, events),
+        HalvernClient.Loaded.class);
+  }
+
   /** Saves a binary event stream as the order says, whole or not at all. */
   public LoadReport load(LoadOrder order, BodyWriter events) {
-    return upload(order, events, "");
+    return reportOf(once(change -> upload(order, events, change)));
+  }
+
+  /**
+   * Likewise, with a check that runs once the network knows the load's patients, and before their
+   * events count. If it throws, nothing is saved.
+   */
+  public LoadReport load(LoadOrder order, BodyWriter events, Runnable lastCheck) {
+    return reportOf(
+        once(
+            change -> {
+              ObjectNode reply = (ObjectNode) upload(order, events, change + "&hold");
+              JsonNode id = reply.remove("held");
+              if (id == null) {
+                return reply;
+              }
+              String held = path() + "/loads/" + id.asText();
+              dropUnlessPassed(held, lastCheck);
+              return reply.setAll((ObjectNode) client.callSite(site, "POST", held + change, null));
+            }));
   }
 
   /** Is refused as {@link #load} would be, and saves nothing. */
   public LoadReport check(LoadOrder order, BodyWriter events) {
-    return upload(order, events, "&check");
+    return reportOf(once(change -> upload(order, events, change + "&check")));
   }
 
   public Unloaded unload() {
-    JsonNode reply =
-        atNewestGeneration(
-            generation ->
-                client.callSite(site, "DELETE", path() + "?generation=" + generation, null));
+    JsonNode reply = once(change -> client.callSite(site, "DELETE", path() + change, null));
     return ClientJson.MAPPER.convertValue(reply, Unloaded.class);
   }
 
-  private LoadReport upload(LoadOrder order, BodyWriter events, String options) {
+  private void dropUnlessPassed(String held, Runnable check) {
+    try {
+      check.run();
+    } catch (RuntimeException failure) {
+      try {
+        client.callSite(site, "DELETE", held, null);
+      } catch (Refusal _) {
+        // The site drops it by itself after a while.
+      }
+      throw failure;
+    }
+  }
+
+  private JsonNode upload(LoadOrder order, BodyWriter events, String parameters) {
     BodyWriter body =
         out -> {
           order.writeTo(out);
           events.writeTo(out);
         };
-    String path = path() + "/loads?generation=";
-    JsonNode reply =
-        atNewestGeneration(
-            generation ->
-                client.uploadToSite(site, path + generation + options, LoadOrder.MEDIA_TYPE, body));
+    return client.uploadToSite(site, path() + "/loads" + parameters, LoadOrder.MEDIA_TYPE, body);
+  }
+
+  private static LoadReport reportOf(JsonNode reply) {
     return ClientJson.MAPPER.convertValue(reply, LoadReport.class);
   }
 
-  private JsonNode atNewestGeneration(LongFunction<JsonNode> change) {
+  /**
+   * Makes a change at the newest generation. A site says that the source has changed only if this
+   * change has not counted, so trying again cannot make it count twice.
+   *
+   * @param change is given the URL's parameters that name it
+   */
+  private JsonNode once(Function<String, JsonNode> change) {
+    long id = newChangeId();
     for (int attempt = 1; attempt <= MAX_ATTEMPTS; attempt++) {
       try {
-        return change.apply(state().generation());
+        return change.apply(following(id));
       } catch (Refusal refusal) {
         if (refusal.code() != ErrorCode.SOURCE_CHANGED) {
           throw refusal;
@@ -81,6 +134,14 @@ public record SiteSource(HalvernClient client, String site, String name) {
       }
     }
     throw new Refusal(Refusal.Kind.UNAVAILABLE, "other loads keep changing the source " + name);
+  }
+
+  private String following(long changeId) {
+    return "?generation=" + state().generation() + "&change=" + changeId;
+  }
+
+  private static long newChangeId() {
+    return new SecureRandom().nextLong(1, Long.MAX_VALUE);
   }
 
   private String path() {

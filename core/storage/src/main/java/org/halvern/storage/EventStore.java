@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 import org.halvern.storage.bulk.PendingSegments;
@@ -114,6 +115,14 @@ public final class EventStore implements AutoCloseable {
    */
   public BatchOutcome applyPart(long stamp, List<Event> events) {
     return store(stamp, events, true);
+  }
+
+  /** What {@link #apply} would refuse the batch for. Its patients need not be registered. */
+  public Optional<BatchOutcome> conflictIn(List<Event> events) {
+    synchronized (head) {
+      return Optional.of(new LiveBatch(head.state(), patients, events).outcome())
+          .filter(BatchOutcome.Conflict.class::isInstance);
+    }
   }
 
   private BatchOutcome store(long stamp, List<Event> events, boolean isPart) {

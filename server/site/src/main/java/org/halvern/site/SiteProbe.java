@@ -28,7 +28,7 @@ import org.halvern.storage.StoreView;
 final class SiteProbe {
   private static final byte[] NOTHING = {};
   private static final RpcMethod<byte[], byte[]> PING =
-      RpcMethod.unary("site.v1/Ping", Codec.BYTES, Codec.BYTES, Role.SITE);
+      RpcMethod.unary("site.v2/Ping", Codec.BYTES, Codec.BYTES, Role.SITE);
 
   private final NodeContext node;
   private final Replica replica;

@@ -60,6 +60,20 @@ class FailureTest {
   }
 
   @Test
+  void aReplicaThatMayBeBehindRefusesNoFileForGood() throws Exception {
+    cluster = new TestCluster(root, List.of("a"), 1, TestCluster.SMALL);
+    List<Event> file = Events.many("f", 100);
+    cluster.at("a-1").load(file).expect(200);
+    List<Event> mended =
+        Stream.concat(file.stream().limit(99), Stream.of(event("f99", 1, "p"))).toList();
+    cluster.at("a-1").load(mended).expect(409);
+
+    // It can no longer tell whether the first file has been unloaded.
+    cluster.stop(TestCluster.LEDGER);
+    cluster.at("a-1").load(mended).expect(503);
+  }
+
+  @Test
   void theLeadersOfASiteAndOfTheLedgerHandOverTogetherWhenTheirDisksFill() throws Exception {
     cluster = new TestCluster(root, List.of("a"), 3, 3, TestCluster.SMALL);
     NodeClient follower = cluster.at(cluster.followersOf("a").getFirst());

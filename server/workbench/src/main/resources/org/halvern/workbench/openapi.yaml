@@ -176,6 +176,16 @@ paths:
                   smallCountsHidden: {type: boolean, description: The same as blurred.}
         default: {$ref: "#/components/responses/Error"}
   /v1/vocabularies:
+    get:
+      operationId: getNewestVocabulary
+      summary: The version of the network's vocabulary.
+      tags: [gateway]
+      security: [{token: [counts]}, {token: [members]}, {token: ["write:SITE"]}]
+      responses:
+        "200":
+          description: The version is 0 if there is none.
+          content: {application/json: {schema: {type: object, required: [version], properties: {version: {type: integer}}}}}
+        default: {$ref: "#/components/responses/Error"}
     post:
       operationId: loadVocabulary
       summary: Replace the vocabulary with a file that `halvern vocabulary` makes.
@@ -196,7 +206,7 @@ paths:
       operationId: getVocabulary
       summary: Fetch a vocabulary's file.
       tags: [gateway]
-      security: [{token: [counts]}, {token: [members]}]
+      security: [{token: [counts]}, {token: [members]}, {token: ["write:SITE"]}]
       parameters: [{name: version, in: path, required: true, schema: {type: integer, minimum: 1}}]
       responses:
         "200": {description: The file., content: {application/vnd.halvern.vocabulary+gzip: {}}}
@@ -281,6 +291,10 @@ paths:
       summary: Save a binary event stream of any size, as `halvern load` sends it.
       tags: [site]
       security: [{token: ["write:SITE"]}]
+      parameters:
+        - {name: source, in: query, schema: {type: string}, description: "The source that the events name. They are saved only if it is still at `generation` (else 409)."}
+        - {name: generation, in: query, schema: {type: integer}}
+        - {name: change, in: query, schema: {type: integer}, description: "Random, and the same in every copy of the request. A repeat gets the first outcome."}
       requestBody: {required: true, content: {application/x-halvern-events: {}}}
       responses:
         "200":
@@ -348,6 +362,7 @@ paths:
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {name: generation, in: query, schema: {type: integer}}
+        - {name: change, in: query, schema: {type: integer}, description: "Random, and the same in every copy of the request. A repeat gets the first outcome."}
       responses:
         "200":
           description: Acknowledged.
@@ -361,13 +376,15 @@ paths:
   /v1/sources/{name}/loads:
     post:
       operationId: loadSource
-      summary: Add to a source or replace it, as `halvern load` sends it. With `check` nothing is saved.
+      summary: Add to a source or replace it, as `halvern load` sends it. With `check` nothing is saved. With `hold` the network learns its patients, and its events wait up to five minutes to be adopted.
       tags: [site]
       security: [{token: ["write:SITE"]}]
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
         - {name: generation, in: query, schema: {type: integer}}
+        - {name: change, in: query, schema: {type: integer}, description: "Random, and the same in every copy of the request. A repeat gets the first outcome."}
         - {name: check, in: query, schema: {type: string}}
+        - {name: hold, in: query, schema: {type: string}}
       requestBody: {required: true, content: {application/x-halvern-load: {}}}
       responses:
         "200":
@@ -385,6 +402,43 @@ paths:
                   outranked: {type: integer}
                   outdated: {type: integer}
                   comparison: {type: array, items: {type: string}}
+        "202":
+          description: Held. The other fields of the 200 say what adopting it would do.
+          content: {application/json: {schema: {type: object, required: [held], properties: {held: {type: string}}, additionalProperties: true}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sources/{name}/loads/{held}:
+    post:
+      operationId: adoptLoad
+      summary: Make a held load count. After `source_changed` (409), send all of it again.
+      tags: [site]
+      security: [{token: ["write:SITE"]}]
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: held, in: path, required: true, schema: {type: string}}
+        - {name: generation, in: query, schema: {type: integer}}
+        - {name: change, in: query, schema: {type: integer}, description: "Random, and the same in every copy of the request. A repeat gets the first outcome."}
+      responses:
+        "200":
+          description: Acknowledged.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version, stored, removed]
+                properties: {version: {type: integer}, stored: {type: integer}, removed: {type: integer}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: dropLoad
+      summary: Drop a held load, and erase the patients that only it had.
+      tags: [site]
+      security: [{token: ["write:SITE"]}]
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: held, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: Dropped.
+          content: {application/json: {schema: {type: object, required: [dropped], properties: {dropped: {type: string}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/corrections/{id}:
     delete:

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -89,7 +90,9 @@ public final class CodeRoutes {
     http.get("/v1/codes?search&limit&partial", Permission.COUNT, this::search);
     http.post("/v1/code-names", Permission.COUNT, this::lookUp);
     http.post("/v1/vocabularies", Permission.ADMIN, this::load);
-    http.get("/v1/vocabularies/{version}", Permission.COUNT, (request, _) -> download(request));
+    http.get("/v1/vocabularies", Permission.VOCABULARY, (request, _) -> nameNewest(request));
+    http.get(
+        "/v1/vocabularies/{version}", Permission.VOCABULARY, (request, _) -> download(request));
   }
 
   private void search(Context request, Principal principal) throws InterruptedException {
@@ -208,6 +211,13 @@ public final class CodeRoutes {
     } finally {
       loading.release();
     }
+  }
+
+  private void nameNewest(Context request) {
+    Snapshot newest =
+        Deadline.after(SEARCH_TIMEOUT)
+            .await(snapshots.newest(SEARCH_TIMEOUT), "the ledger does not answer");
+    Json.send(request, 200, Map.of("version", newest.vocabularyVersion()));
   }
 
   private void download(Context request) throws IOException {

@@ -17,6 +17,9 @@ public record Permission(Action action, @Nullable String site) {
   /** Run queries and see their counts, unless those are small. */
   public static final Permission COUNT = new Permission(Action.COUNT, null);
 
+  /** Fetch the network's vocabulary, which queries and loads both depend on. */
+  public static final Permission VOCABULARY = new Permission(Action.VOCABULARY, null);
+
   /** See who is in a cohort, and so small counts too. */
   public static final Permission MEMBERS = new Permission(Action.MEMBERS, null);
 
@@ -28,6 +31,7 @@ public record Permission(Action action, @Nullable String site) {
     IDENTITY,
     STATUS,
     COUNT,
+    VOCABULARY,
     MEMBERS,
     WRITE,
     EXPORT,
@@ -53,6 +57,7 @@ public record Permission(Action action, @Nullable String site) {
       case IDENTITY -> "read its own name";
       case STATUS -> "read the status of a node";
       case COUNT -> "run queries";
+      case VOCABULARY -> "read the vocabulary";
       case MEMBERS -> "see the members of a cohort";
       case WRITE -> "write to site " + site;
       case EXPORT -> "export site " + site;

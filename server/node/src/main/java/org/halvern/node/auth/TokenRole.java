@@ -51,6 +51,7 @@ public record TokenRole(Kind kind, @Nullable String site) {
           case IDENTITY -> true;
           case STATUS -> kind == Kind.STATUS;
           case COUNT -> kind == Kind.COUNTS || kind == Kind.MEMBERS;
+          case VOCABULARY -> kind == Kind.COUNTS || kind == Kind.MEMBERS || kind == Kind.WRITE;
           case MEMBERS -> kind == Kind.MEMBERS;
           case WRITE -> kind == Kind.WRITE && ownSite;
           case EXPORT -> kind == Kind.EXPORT && ownSite;

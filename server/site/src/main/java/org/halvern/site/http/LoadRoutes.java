@@ -20,14 +20,18 @@ import org.halvern.node.http.RequestBody;
 import org.halvern.site.proto.Source;
 import org.halvern.site.source.LoadRequest;
 import org.halvern.site.write.BulkLoader;
+import org.halvern.site.write.BulkLoader.Extent;
+import org.halvern.site.write.ChangeRequest;
+import org.halvern.site.write.LoadOutcome;
+import org.jspecify.annotations.Nullable;
 
 /** The routes that load files, and that replace and take back what they loaded. */
 final class LoadRoutes {
   /** Some billions of events. The disk fills long before, and that is checked as the load runs. */
   private static final long MAX_LOAD_BYTES = 256L << 30;
 
-  private interface Upload {
-    LoadReport save(InputStream body) throws IOException;
+  private interface Upload<T> {
+    T save(InputStream body) throws IOException;
   }
 
   private final NodeContext node;
@@ -44,19 +48,33 @@ final class LoadRoutes {
 
   void serve() {
     Permission needed = Permission.write(site);
-    node.http().post("/v1/loads", needed, (request, _) -> load(request));
+    node.http().post("/v1/loads?source&generation&change", needed, (request, _) -> load(request));
     node.http().get("/v1/sources", needed, (request, _) -> list(request));
     node.http().get("/v1/sources/{name}", needed, (request, _) -> describe(request));
     node.http()
         .post(
-            "/v1/sources/{name}/loads?generation&check", needed, (request, _) -> loadInto(request));
-    node.http().delete("/v1/sources/{name}?generation", needed, (request, _) -> unload(request));
+            "/v1/sources/{name}/loads?generation&change&check&hold",
+            needed,
+            (request, _) -> loadInto(request));
+    node.http()
+        .post(
+            "/v1/sources/{name}/loads/{held}?generation&change",
+            needed,
+            (request, _) -> adopt(request));
+    node.http().delete("/v1/sources/{name}/loads/{held}", needed, (request, _) -> drop(request));
+    node.http()
+        .delete("/v1/sources/{name}?generation&change", needed, (request, _) -> unload(request));
   }
 
   private void load(Context request) throws IOException {
+    String source = request.queryParam("source");
+    ChangeRequest change =
+        changeIn(request, source == null ? "" : SourceNames.checkLoadable(source));
     LoadReport report =
         upload(
-            request, EventStream.MEDIA_TYPE, body -> loader.add(site, new EventStreamReader(body)));
+            request,
+            EventStream.MEDIA_TYPE,
+            body -> loader.add(site, change, new EventStreamReader(body)));
     Json.send(
         request,
         200,
@@ -69,7 +87,7 @@ final class LoadRoutes {
   }
 
   private void describe(Context request) {
-    Source source = loader.source(nameIn(request), OptionalLong.empty());
+    Source source = loader.source(nameIn(request));
     Json.send(
         request,
         200,
@@ -83,28 +101,48 @@ final class LoadRoutes {
   }
 
   private void loadInto(Context request) throws IOException {
-    String name = SourceNames.checkLoadable(nameIn(request));
-    OptionalLong generation = generationIn(request);
-    boolean checkOnly = request.queryParam("check") != null;
-    Upload upload =
-        body -> {
-          Source source = loader.source(name, generation);
-          var load =
-              new LoadRequest(site, name, source, LoadOrder.read(body), /* seemsRepeated= */ false);
-          return loader.load(load, new EventStreamReader(body)::next, checkOnly);
-        };
-    Json.send(request, 200, upload(request, LoadOrder.MEDIA_TYPE, upload));
+    ChangeRequest change = changeIn(request, SourceNames.checkLoadable(nameIn(request)));
+    Extent extent =
+        request.queryParam("check") != null
+            ? Extent.CHECK
+            : request.queryParam("hold") != null ? Extent.HOLD : Extent.SAVE;
+    LoadOutcome outcome =
+        upload(
+            request,
+            LoadOrder.MEDIA_TYPE,
+            body ->
+                loader.load(
+                    site, change, LoadOrder.read(body), new EventStreamReader(body), extent));
+    Json.send(request, outcome.held() == null ? 200 : 202, outcome);
+  }
+
+  private void adopt(Context request) throws IOException {
+    LoadReport report = loader.adopt(changeIn(request, nameIn(request)), heldIn(request));
+    Json.send(
+        request,
+        200,
+        ImmutableMap.of(
+            "version", report.version(), "stored", report.stored(), "removed", report.removed()));
+  }
+
+  private void drop(Context request) throws IOException {
+    long held = heldIn(request);
+    loads.run(
+        () -> {
+          loader.drop(held);
+          return held;
+        });
+    Json.send(request, 200, Map.of("dropped", Long.toString(held)));
   }
 
   private void unload(Context request) throws IOException {
-    String name = nameIn(request);
-    OptionalLong generation = generationIn(request);
-    LoadReport report = loads.run(() -> loader.unload(name, loader.source(name, generation)));
+    ChangeRequest change = changeIn(request, nameIn(request));
+    LoadReport report = loads.run(() -> loader.unload(change));
     Json.send(
         request, 200, ImmutableMap.of("version", report.version(), "removed", report.removed()));
   }
 
-  private LoadReport upload(Context request, String type, Upload upload) throws IOException {
+  private <T> T upload(Context request, String type, Upload<T> upload) throws IOException {
     if (!type.equals(request.contentType())) {
       throw new Refusal(
           Refusal.Kind.BAD_INPUT,
@@ -113,7 +151,10 @@ final class LoadRoutes {
     loader.requireRoom();
     InputStream body = RequestBody.open(request, MAX_LOAD_BYTES);
     try {
-      return loads.run(() -> upload.save(body));
+      T outcome = loads.run(() -> upload.save(body));
+      // A repeat is answered without its events, and the client reads no reply while it sends.
+      RequestBody.skip(request, MAX_LOAD_BYTES);
+      return outcome;
     } catch (Refusal refusal) {
       if (refusal.kind() != Refusal.Kind.UNAVAILABLE) {
         RequestBody.skip(request, MAX_LOAD_BYTES);
@@ -126,15 +167,25 @@ final class LoadRoutes {
     return SourceNames.check(request.pathParam("name"));
   }
 
-  private static OptionalLong generationIn(Context request) {
-    String text = request.queryParam("generation");
+  private static ChangeRequest changeIn(Context request, String source) {
+    return new ChangeRequest(
+        source,
+        number("generation", request.queryParam("generation")),
+        number("change", request.queryParam("change")).orElse(0));
+  }
+
+  private static long heldIn(Context request) {
+    return number("a held load's id", request.pathParam("held")).orElseThrow();
+  }
+
+  private static OptionalLong number(String what, @Nullable String text) {
     if (text == null) {
       return OptionalLong.empty();
     }
-    Long generation = Longs.tryParse(text);
-    if (generation == null) {
-      throw new Refusal(Refusal.Kind.BAD_INPUT, "generation must be a whole number");
+    Long number = Longs.tryParse(text);
+    if (number == null) {
+      throw new Refusal(Refusal.Kind.BAD_INPUT, what + " must be a whole number");
     }
-    return OptionalLong.of(generation);
+    return OptionalLong.of(number);
   }
 }

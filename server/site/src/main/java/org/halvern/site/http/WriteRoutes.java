@@ -18,6 +18,7 @@ import org.halvern.node.http.RequestBody;
 import org.halvern.node.rpc.Failures;
 import org.halvern.node.work.MemoryBudget;
 import org.halvern.replication.Replica;
+import org.halvern.site.source.LocalIds;
 import org.halvern.site.write.BulkLoader;
 import org.halvern.site.write.CorrectionScope;
 import org.halvern.site.write.EventWriter;
@@ -68,6 +69,7 @@ public final class WriteRoutes {
   private void write(Context request) throws IOException {
     try (MemoryBudget.Account account = memory.open()) {
       WriteRequest body = read(request, account);
+      body.events().forEach(new LocalIds(site)::check);
       body.correction().ifPresent(this::checkSites);
       replica.requireRoom();
       Deadline deadline = EventWriter.deadlineFrom(ClientWatch.arrivalNanos(request));

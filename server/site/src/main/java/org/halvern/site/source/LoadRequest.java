@@ -19,7 +19,6 @@ import org.halvern.site.proto.SourceChange;
  */
 public record LoadRequest(
     String site, String name, Source source, LoadOrder order, boolean seemsRepeated) {
-  private static final String LOCAL_PREFIX = "local:";
 
   public LoadRequest {
     if (!order.insteadOf().isEmpty() && SourceNames.check(order.insteadOf()).equals(name)) {
@@ -89,13 +88,12 @@ public record LoadRequest(
 
   /** The name under which the site stores a patient of the load. */
   String patient(String id) {
-    return isLocal(ids()) ? localPrefix() + id : id;
+    return isLocal(ids()) ? new LocalIds(site).nameOf(id) : id;
   }
 
   /** The id by which the load would name a stored patient of its source. */
   String idOf(String patient) {
-    boolean prefixed = isLocal(ids()) && patient.startsWith(localPrefix());
-    return prefixed ? patient.substring(localPrefix().length()) : patient;
+    return isLocal(ids()) ? new LocalIds(site).idOf(patient) : patient;
   }
 
   /** Whether the load may replace a stored row. A data set's rows are never past revision 1. */
@@ -103,10 +101,6 @@ public record LoadRequest(
     return !name.isEmpty()
         && stored.details().source().equals(name)
         && (!isDataSet() || stored.revision() == 1);
-  }
-
-  private String localPrefix() {
-    return LOCAL_PREFIX + site + ":";
   }
 
   private PatientIdsChoice ids() {

@@ -13,10 +13,13 @@ import org.halvern.site.proto.Verdicts;
 /** The bytes of log entries and of their results. */
 public final class Commands {
   /** The version of both the entries and the checkpoint file. */
-  static final int FORMAT = 2;
+  static final int FORMAT = 3;
 
   /** That of release 0.1.0, in which the ledger numbered patients and alone kept outcomes. */
   static final int FIRST_FORMAT = 1;
+
+  /** That of release 0.2.0, in which a refused write still numbered its patients. */
+  static final int SECOND_FORMAT = 2;
 
   private Commands() {}
 

@@ -38,6 +38,7 @@ public final class Contents {
   private final EventStore store;
   private final Facts facts;
   private final Sources sources;
+  private final FinishedChanges finished;
   private final StagedLoads loads;
   private final WriteApplier writes;
   private volatile long expiredBefore;
@@ -54,8 +55,9 @@ public final class Contents {
     this.store = store;
     this.facts = new Facts(saved, store.patients());
     this.sources = new Sources(saved.getSources());
-    this.loads = new StagedLoads(folder, store, sources);
-    this.writes = new WriteApplier(store, facts, saved.getRefusedNoncesList());
+    this.finished = new FinishedChanges(sources, saved.getFinished());
+    this.loads = new StagedLoads(folder, store, sources, finished);
+    this.writes = new WriteApplier(store, facts, finished, saved.getRefusedNoncesList());
     this.expiredBefore = saved.getExpiredBefore();
     publish(mark);
   }
@@ -95,6 +97,10 @@ public final class Contents {
 
   public Sources sources() {
     return sources;
+  }
+
+  public FinishedChanges finished() {
+    return finished;
   }
 
   public StagedLoads loads() {
@@ -170,10 +176,10 @@ public final class Contents {
     switch (command.getKindCase()) {
       case WRITES -> {
         for (Write write : command.getWrites().getWritesList()) {
-          verdicts.add(writes.write(stamp, write));
+          verdicts.add(writes.write(stamp, command.getFormat(), write));
         }
       }
-      case PART -> verdicts.add(writes.writePart(stamp, command.getPart()));
+      case PART -> verdicts.add(writes.writePart(stamp, command.getFormat(), command.getPart()));
       case DECISIONS -> writes.decide(stamp, command.getDecisions());
       case SETTLEMENTS -> {
         writes.settleOldParts(stamp, command.getSettlements().getReleasedStampsList(), true);
@@ -212,6 +218,7 @@ public final class Contents {
             .setFormat(Commands.FORMAT)
             .setExpiredBefore(expiredBefore)
             .setSources(sources.toSaved())
+            .setFinished(finished.toSaved())
             .addAllRefusedNonces(writes.refusedNonces);
     facts.saveTo(saved);
     Path staged = folder.resolve("capture-" + UUID.randomUUID());

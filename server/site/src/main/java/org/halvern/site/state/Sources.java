@@ -17,11 +17,7 @@ import org.halvern.storage.Removal;
 import org.halvern.storage.SourceRows;
 import org.roaringbitmap.RoaringBitmap;
 
-/**
- * The sources that loads have named. A replace is not harmless to repeat, so each change to a
- * source names the generation that it follows, and counts only if that is still the newest. One
- * thread changes them; any may read.
- */
+/** The sources that loads have named. One thread changes them; any may read. */
 public final class Sources {
   private final Map<String, Source> sources;
   private volatile long erasedAt;
@@ -78,10 +74,6 @@ public final class Sources {
 
   /** The verdict on a load that took for granted what no longer holds. */
   Optional<Verdict> objectionTo(SourceChange change) {
-    String name = change.getSource();
-    if (!name.isEmpty() && get(name).getGeneration() != change.getGeneration()) {
-      return Optional.of(Verdict.newBuilder().setSourceChanged(true).build());
-    }
     List<String> reliedOn = change.getReliedOnList();
     long comparedAt = change.getComparedAt();
     return namesErasedAt > comparedAt
@@ -112,7 +104,11 @@ public final class Sources {
   private void noteEmptied(long stamp, String name, boolean removedEvents) {
     Source before = get(name);
     Source.Builder after =
-        Source.newBuilder().setGeneration(stamp).setRemovedAt(stamp).setEmptiedAt(stamp);
+        Source.newBuilder()
+            .setGeneration(stamp)
+            .setRemovedAt(stamp)
+            .setEmptiedAt(stamp)
+            .setIds(before.getIds());
     // A replica that is behind still needs the last erasure that was logged, but none before it.
     long logged = lastEmptiedBy(before, emptiedThrough);
     before.getEraseAtList().stream().filter(at -> at >= logged).forEach(after::addEraseAt);

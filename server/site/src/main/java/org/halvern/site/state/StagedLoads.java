@@ -38,10 +38,12 @@ public final class StagedLoads {
   private final Path parent;
   private final EventStore store;
   private final Sources sources;
+  private final FinishedChanges finished;
   private final Map<Long, Staged> staged = new ConcurrentHashMap<>();
   private final ThreadPoolExecutor preparers;
 
-  StagedLoads(Path parent, EventStore store, Sources sources) {
+  StagedLoads(Path parent, EventStore store, Sources sources, FinishedChanges finished) {
+    this.finished = finished;
     this.sources = sources;
     this.parent = parent;
     this.store = store;
@@ -100,7 +102,8 @@ public final class StagedLoads {
     }
     try {
       SourceChange change = load.load().getChange();
-      Optional<Verdict> objection = sources.objectionTo(change);
+      Optional<Verdict> objection =
+          finished.precedent(change).or(() -> sources.objectionTo(change));
       if (objection.isPresent()) {
         return objection.get();
       }
@@ -108,7 +111,7 @@ public final class StagedLoads {
       if (outcome instanceof BatchOutcome.Applied applied) {
         sources.noteAdopted(stamp, change, applied.removed() > 0);
       }
-      return verdictOf.apply(outcome);
+      return finished.note(stamp, change, verdictOf.apply(outcome));
     } catch (CompletionException e) {
       if (e.getCause() != null) {
         Throwables.throwIfUnchecked(e.getCause());

@@ -28,21 +28,28 @@ final class WriteApplier {
   final SequencedSet<Long> refusedNonces;
   private final EventStore store;
   private final Facts facts;
+  private final FinishedChanges finished;
 
-  WriteApplier(EventStore store, Facts facts, List<Long> refusedNonces) {
+  WriteApplier(EventStore store, Facts facts, FinishedChanges finished, List<Long> refusedNonces) {
+    this.finished = finished;
     this.store = store;
     this.facts = facts;
     this.refusedNonces = new LinkedHashSet<>(refusedNonces);
   }
 
-  Verdict write(long stamp, Write write) throws IOException {
-    return apply(write, events -> verdict(store.apply(stamp, events)));
+  Verdict write(long stamp, int format, Write write) throws IOException {
+    Optional<Verdict> precedent = finished.precedent(write.getChange());
+    if (precedent.isPresent()) {
+      return precedent.get();
+    }
+    Verdict verdict = apply(format, write, events -> verdict(store.apply(stamp, events)));
+    return finished.note(stamp, write.getChange(), verdict);
   }
 
-  Verdict writePart(long stamp, PartWrite write) throws IOException {
+  Verdict writePart(long stamp, int format, PartWrite write) throws IOException {
     CorrectionPart part = write.getPart();
     if (!facts.isUpgraded()) {
-      return apply(write.getWrite(), events -> applyOldPart(stamp, part, events));
+      return apply(format, write.getWrite(), events -> applyOldPart(stamp, part, events));
     }
     Optional<String> dropped = facts.notes.whyDropped(part.getCorrectionId());
     if (dropped.isPresent()) {
@@ -53,6 +60,7 @@ final class WriteApplier {
       return Verdict.newBuilder().setPartStamp(repeated.get()).build();
     }
     return apply(
+        format,
         write.getWrite(),
         events ->
             storePart(
@@ -80,7 +88,8 @@ final class WriteApplier {
     }
   }
 
-  private Verdict apply(Write write, Function<List<Event>, Verdict> save) throws IOException {
+  private Verdict apply(int format, Write write, Function<List<Event>, Verdict> save)
+      throws IOException {
     if (refusedNonces.contains(write.getNonce())) {
       return Verdict.newBuilder().setLoggedTwice(true).build();
     }
@@ -89,17 +98,24 @@ final class WriteApplier {
       patients.register(write.getNewPatients(i), write.getNewPatientNumbers(i));
     }
     List<Event> events = EventStream.decode(write.getEvents().newInput());
-    for (Event event : events) {
-      if (event.deleted()) {
-        continue;
-      }
-      if (facts.isUpgraded()) {
-        patients.number(event.patient());
-      } else if (patients.numberOf(event.patient()) == PatientTable.ABSENT) {
-        return tryAgain("this replica is out of date");
-      }
+    List<String> newNames =
+        events.stream()
+            .filter(event -> !event.deleted())
+            .map(Event::patient)
+            .filter(name -> patients.numberOf(name) == PatientTable.ABSENT)
+            .toList();
+    if (!newNames.isEmpty() && !facts.isUpgraded()) {
+      return tryAgain("this replica is out of date");
     }
-    Verdict verdict = save.apply(events);
+    // The ledger is told every numbered name, so a write is judged before it gives any.
+    Optional<BatchOutcome> refusal =
+        newNames.isEmpty() || format <= Commands.SECOND_FORMAT
+            ? Optional.empty()
+            : store.conflictIn(events);
+    if (refusal.isEmpty()) {
+      newNames.forEach(patients::number);
+    }
+    Verdict verdict = refusal.map(this::verdict).orElseGet(() -> save.apply(events));
     if (verdict.hasConflict()) {
       refusedNonces.add(write.getNonce());
       if (refusedNonces.size() > REMEMBERED_REFUSALS) {

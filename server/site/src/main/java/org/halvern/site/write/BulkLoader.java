@@ -1,39 +1,36 @@
 package org.halvern.site.write;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.SortedSet;
-import java.util.concurrent.ThreadLocalRandom;
 import org.halvern.formats.EventSource;
+import org.halvern.formats.source.LoadOrder;
+import org.halvern.formats.source.LoadOrder.PatientIds;
 import org.halvern.formats.source.LoadReport;
 import org.halvern.formats.source.SourceNames;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
-import org.halvern.node.Deadline;
-import org.halvern.replication.Mark;
 import org.halvern.replication.Witness;
-import org.halvern.site.proto.Command;
+import org.halvern.site.proto.LoadCounts;
 import org.halvern.site.proto.Logged;
 import org.halvern.site.proto.Source;
 import org.halvern.site.proto.SourceChange;
-import org.halvern.site.proto.StagedLoad;
 import org.halvern.site.proto.Verdict;
 import org.halvern.site.source.Difference;
 import org.halvern.site.source.LegacyEvents;
 import org.halvern.site.source.LoadRequest;
-import org.halvern.site.state.Commands;
+import org.halvern.site.source.LocalIds;
 import org.halvern.site.state.Folders;
 import org.halvern.site.state.SiteState;
+import org.halvern.site.state.Sources;
 import org.halvern.storage.BulkWriter;
 import org.halvern.storage.CorruptStoreException;
 import org.halvern.storage.MemoryLimit;
@@ -51,20 +48,29 @@ import org.slf4j.LoggerFactory;
 public final class BulkLoader {
   private static final Logger LOG = LoggerFactory.getLogger(BulkLoader.class);
   private static final int EVENTS_BETWEEN_ROOM_CHECKS = 1 << 18;
-  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(60);
-
-  /** The slowest link between replicas on which a load should still succeed. */
-  private static final long SLOWEST_BYTES_PER_SECOND = 1 << 20;
-
   private static final int MAX_NAMES_SHOWN = 50;
 
   /** The part of a load's scratch folder that is staged. */
   private static final String FILES = "files";
 
-  private interface Job {
-    LoadReport run(Path folder) throws IOException;
+  /** How far a load is to go. */
+  public enum Extent {
+    /** It is refused as it would be, and saves nothing. */
+    CHECK,
+    /** Its patients become known to the ledger, but it counts only once it is adopted. */
+    HOLD,
+    SAVE
   }
 
+  private interface Step<T> {
+    T run() throws IOException;
+  }
+
+  private interface Job<T> {
+    T run(Path folder) throws IOException;
+  }
+
+  private final LoadCommits commits;
   private final SiteLog log;
   private final SiteState state;
   private final EventWriter writer;
@@ -85,6 +91,7 @@ public final class BulkLoader {
       Path scratch,
       StoreOptions options,
       MemoryLimit limit) {
+    this.commits = new LoadCommits(log, state);
     this.log = log;
     this.state = state;
     this.writer = writer;
@@ -104,14 +111,10 @@ public final class BulkLoader {
     }
   }
 
-  /** A source as it stands. Refuses if it is not at the generation that the client has seen. */
-  public Source source(String name, OptionalLong generation) {
+  /** A source as it stands, with all that was acknowledged before now. */
+  public Source source(String name) {
     catchUp();
-    Source source = state.contents().sources().get(name);
-    if (generation.orElse(source.getGeneration()) != source.getGeneration()) {
-      throw sourceChanged();
-    }
-    return source;
+    return state.contents().sources().get(name);
   }
 
   public boolean hasCorrections() {
@@ -125,23 +128,35 @@ public final class BulkLoader {
   }
 
   /** Saves events that only add. It keeps cores busy, so it belongs on a platform thread. */
-  public LoadReport add(String site, EventSource sent) throws IOException {
+  public LoadReport add(String site, ChangeRequest asked, EventSource sent) throws IOException {
+    Source source = source(asked.source());
+    SourceChange change = changeOf(asked, source).clearSource().setAddedTo(asked.source()).build();
+    Optional<Logged> precedent = commits.precedent(change);
+    if (precedent.isPresent()) {
+      return commits.report(precedent.get());
+    }
     Source legacy = state.contents().sources().get(SourceNames.LEGACY);
-    Difference.Events events = LegacyEvents.refusingReturn(site, legacy, sent::next);
+    Difference.Events events =
+        LegacyEvents.refusingReturn(site, legacy, new LocalIds(site).checking(sent));
     Deque<Event> head = new ArrayDeque<>();
     while (head.size() <= options.tailRows()) {
       Event event = events.next();
       if (event == null) {
         // Too small for a segment of its own.
-        Receipt.Saved saved = writer.write(List.copyOf(head), Deadline.after(EventWriter.TIMEOUT));
+        var counts = LoadCounts.newBuilder().setEvents(head.size());
+        Logged logged =
+            writer.commit(List.copyOf(head), change.toBuilder().setCounts(counts).build());
+        LoadReport saved = commits.report(logged);
         return new LoadReport(saved.version(), head.size(), saved.stored(), 0, 0, 0, List.of());
       }
       head.add(event);
     }
     return load(
-        LoadRequest.plain(site, isStored(head.getFirst())),
-        () -> head.isEmpty() ? events.next() : head.remove(),
-        false);
+            LoadRequest.plain(site, isStored(head.getFirst())),
+            change,
+            () -> head.isEmpty() ? events.next() : head.remove(),
+            Extent.SAVE)
+        .report();
   }
 
   private boolean isStored(Event event) {
@@ -154,49 +169,124 @@ public final class BulkLoader {
     }
   }
 
-  /** Likewise, for any order. With {@code checkOnly} it refuses the same, and saves nothing. */
-  public LoadReport load(LoadRequest request, Difference.Events events, boolean checkOnly)
+  /** Likewise, for any order. */
+  public LoadOutcome load(
+      String site, ChangeRequest asked, LoadOrder order, EventSource sent, Extent extent)
+      throws IOException {
+    Source source = source(asked.source());
+    SourceChange change = changeOf(asked, source).build();
+    Optional<Logged> precedent = commits.precedent(change);
+    if (precedent.isPresent()) {
+      return new LoadOutcome(commits.report(precedent.get()));
+    }
+    // Reading again what the precedent may have waited for.
+    Sources sources = state.contents().sources();
+    source = sources.get(asked.source());
+    // The same extract under a new name must not lose its choice of ids.
+    if (order.ids() == PatientIds.UNSAID && LoadRequest.idsOf(source) == PatientIds.UNSAID) {
+      order = order.with(LoadRequest.idsOf(sources.get(order.insteadOf())));
+    }
+    var request = new LoadRequest(site, asked.source(), source, order, /* seemsRepeated= */ false);
+    return load(request, change, new LocalIds(site).checking(sent), extent);
+  }
+
+  private LoadOutcome load(
+      LoadRequest request, SourceChange asked, Difference.Events events, Extent extent)
       throws IOException {
     requireKnown(request.order().insteadOf());
+    boolean checkOnly = extent == Extent.CHECK;
     return inScratchFolder(
         folder -> {
-          SourceChange.Builder change = request.change().setComparedAt(appliedPosition());
+          SourceChange.Builder change =
+              request
+                  .change()
+                  .setId(asked.getId())
+                  .setAddedTo(asked.getAddedTo())
+                  .setGeneration(asked.getGeneration())
+                  .setComparedAt(appliedPosition());
           try (LoadMemory.Reservation room = memory.new Reservation();
               BulkWriter bulk = newWriter(folder);
               var difference =
                   new Difference(request, folder, checkOnly ? _ -> true : bulk::addInMemory)) {
             difference.find(events, state.contents().store(), found -> reserve(room, found));
             reserve(room, difference.addedCount());
+            LoadReport expected = difference.report(0, difference.addedCount(), 0);
             if (checkOnly) {
-              return difference.report(0, difference.addedCount(), 0);
+              return new LoadOutcome(expected);
             }
             change.addAllReliedOn(difference.reliedOn()).setRemoves(difference.removes());
-            Logged logged = buildAndCommit(folder, bulk, difference, change.build(), room);
-            Verdict verdict = logged.getVerdict();
-            return difference.report(versionOf(logged), verdict.getStored(), verdict.getRemoved());
+            change.setCounts(countsOf(expected, difference.addedCount()));
+            return erasingNamesIfRefused(
+                () -> {
+                  build(bulk, difference);
+                  // Other replicas may have staged loads meanwhile. From here on this one counts as
+                  // they do.
+                  reserve(room, difference.addedCount());
+                  room.close();
+                  List<Path> files = Folders.list(folder.resolve(FILES));
+                  return extent == Extent.HOLD
+                      ? new LoadOutcome(
+                          expected, Long.toString(commits.stage(files, change.build())))
+                      : outcomeOf(commits.commit(files, change.build()), difference);
+                });
           }
         });
   }
 
+  private LoadOutcome outcomeOf(Logged logged, Difference difference) {
+    LoadReport saved = commits.report(logged);
+    Verdict verdict = logged.getVerdict();
+    return new LoadOutcome(
+        verdict.getRepeated()
+            ? saved
+            : difference.report(saved.version(), verdict.getStored(), verdict.getRemoved()));
+  }
+
+  private static LoadCounts.Builder countsOf(LoadReport expected, long rows) {
+    return LoadCounts.newBuilder()
+        .setEvents(expected.events())
+        .setOutranked(expected.outranked())
+        .setOutdated(expected.outdated())
+        .setPlaceholders(rows - expected.stored());
+  }
+
+  /** Makes a load that was held count. */
+  public LoadReport adopt(ChangeRequest asked, long heldId) throws IOException {
+    SourceChange change = changeOf(asked, source(asked.source())).build();
+    return erasingNamesIfRefused(() -> commits.report(commits.adoptHeld(heldId, change)));
+  }
+
+  /** Drops a load that was held, and the names of the patients that only it had. */
+  public void drop(long heldId) {
+    commits.drop(heldId);
+    eraser.eraseUnusedNames();
+  }
+
   /** Removes all of a source's rows. */
-  public LoadReport unload(String name, Source source) throws IOException {
+  public LoadReport unload(ChangeRequest asked) throws IOException {
+    String name = asked.source();
+    SourceChange change =
+        changeOf(asked, source(name)).addEmptied(name).setComparedAt(appliedPosition()).build();
+    Optional<Logged> precedent = commits.precedent(change);
+    if (precedent.isPresent()) {
+      return commits.report(precedent.get());
+    }
     requireKnown(name);
     return inScratchFolder(
         folder -> {
-          SourceChange change =
-              SourceChange.newBuilder()
-                  .setSource(name)
-                  .setGeneration(source.getGeneration())
-                  .addEmptied(name)
-                  .setComparedAt(appliedPosition())
-                  .build();
           try (BulkWriter nothing = newWriter(folder)) {
             nothing.finish();
           }
-          Logged logged = commit(folder, change);
-          return new LoadReport(
-              versionOf(logged), 0, 0, logged.getVerdict().getRemoved(), 0, 0, List.of());
+          return commits.report(commits.commit(Folders.list(folder.resolve(FILES)), change));
         });
+  }
+
+  /** A request that names no generation follows that which it finds. */
+  private static SourceChange.Builder changeOf(ChangeRequest asked, Source source) {
+    return SourceChange.newBuilder()
+        .setSource(asked.source())
+        .setId(asked.id())
+        .setGeneration(asked.generation().orElse(source.getGeneration()));
   }
 
   /** A mistyped name would remove nothing, and leave the user thinking that it had. */
@@ -232,7 +322,7 @@ public final class BulkLoader {
     return log.replica().applied().position();
   }
 
-  private LoadReport inScratchFolder(Job job) throws IOException {
+  private <T> T inScratchFolder(Job<T> job) throws IOException {
     Path folder = Files.createTempDirectory(Files.createDirectories(scratch), "upload-");
     try {
       return job.run(folder);
@@ -245,19 +335,9 @@ public final class BulkLoader {
     }
   }
 
-  private Logged buildAndCommit(
-      Path folder,
-      BulkWriter bulk,
-      Difference difference,
-      SourceChange change,
-      LoadMemory.Reservation room)
-      throws IOException {
+  private <T> T erasingNamesIfRefused(Step<T> step) throws IOException {
     try {
-      build(bulk, difference);
-      // Other replicas may have staged loads meanwhile. From here on this one counts as they do.
-      reserve(room, difference.addedCount());
-      room.close();
-      return commit(folder, change);
+      return step.run();
     } catch (Refusal refusal) {
       boolean comesAgain =
           refusal.kind() == Refusal.Kind.UNAVAILABLE || refusal.code() == ErrorCode.SOURCE_CHANGED;
@@ -290,50 +370,5 @@ public final class BulkLoader {
   private void reserve(LoadMemory.Reservation room, long newEvents) {
     requireRoom();
     room.growTo(newEvents);
-  }
-
-  private Logged commit(Path folder, SourceChange change) throws IOException {
-    List<Path> files = Folders.list(folder.resolve(FILES));
-    Logged logged =
-        log.accepted(() -> stageAndAdopt(files, change), () -> Deadline.after(EventWriter.TIMEOUT));
-    if (logged.getVerdict().hasSourceChanged()) {
-      throw sourceChanged();
-    }
-    return logged;
-  }
-
-  private long versionOf(Logged logged) {
-    return log.acknowledge(logged, Deadline.after(COMMIT_TIMEOUT)).version();
-  }
-
-  private static Refusal sourceChanged() {
-    return new Refusal(
-        ErrorCode.SOURCE_CHANGED, "the source has been loaded or unloaded since that generation");
-  }
-
-  /** If this fails half-way, the leader's {@link LeaderChores} drops what was staged. */
-  private Logged stageAndAdopt(List<Path> files, SourceChange change) {
-    long loadId = ThreadLocalRandom.current().nextLong();
-    StagedLoad.Builder load = StagedLoad.newBuilder().setLoadId(loadId).setChange(change);
-    long bytes = 0;
-    for (Path file : files) {
-      load.addFileNames(file.getFileName().toString());
-      bytes += file.toFile().length();
-    }
-    byte[] stage = Commands.encode(Command.newBuilder().setStageLoad(load));
-    Duration timeout = COMMIT_TIMEOUT.plusSeconds(bytes / SLOWEST_BYTES_PER_SECOND);
-    Stopwatch clock = Stopwatch.createStarted();
-    Mark staged = log.replica().propose(stage, files, timeout).mark();
-    long copiedMillis = clock.elapsed().toMillis();
-    log.siblings().prepare(staged, loadId);
-    long preparedMillis = clock.elapsed().toMillis();
-    Logged logged = log.commit(Command.newBuilder().setAdoptLoad(loadId), Deadline.after(timeout));
-    LOG.info(
-        "A load of {} KiB was copied after {} ms, prepared after {} ms and decided after {} ms",
-        bytes >> 10,
-        copiedMillis,
-        preparedMillis,
-        clock.elapsed().toMillis());
-    return logged;
   }
 }

@@ -19,9 +19,9 @@ import org.halvern.replication.Applied;
 import org.halvern.replication.LeaderCall;
 import org.halvern.replication.Mark;
 import org.halvern.site.proto.Command;
-import org.halvern.site.proto.Decisions;
 import org.halvern.site.proto.Logged;
 import org.halvern.site.proto.PartWrite;
+import org.halvern.site.proto.SourceChange;
 import org.halvern.site.proto.Write;
 import org.halvern.site.proto.Writes;
 import org.halvern.site.state.Commands;
@@ -36,7 +36,7 @@ public final class EventWriter {
   static final Duration TIMEOUT = Duration.ofSeconds(9);
 
   private static final RpcMethod<Write, Logged> FORWARD =
-      RpcMethod.unary("site.v1/Write", Write.parser(), Logged.parser(), Role.SITE);
+      RpcMethod.unary("site.v2/Write", Write.parser(), Logged.parser(), Role.SITE);
 
   /** What a request weighs apart from its events, so that eight of any size are worth an entry. */
   private static final int REQUEST_WEIGHT_BYTES = 512;
@@ -96,10 +96,17 @@ public final class EventWriter {
 
   /** Saves all of the events or none. After {@code UNAVAILABLE} it is unknown which. */
   public Receipt.Saved write(List<Event> events, Deadline deadline) {
+    return log.acknowledge(commit(events, encode(events), deadline), deadline);
+  }
+
+  /** Logs the events of a small file. The caller reads the verdict, and has it acknowledged. */
+  Logged commit(List<Event> events, SourceChange change) {
+    return commit(events, encode(events).setChange(change), Deadline.after(TIMEOUT));
+  }
+
+  private Logged commit(List<Event> events, Write.Builder write, Deadline deadline) {
     memory.requireRoomFor(events);
-    Write.Builder write = encode(events);
-    Logged logged = log.accepted(() -> logWrite(withNewNonce(write), deadline), () -> deadline);
-    return log.acknowledge(logged, deadline);
+    return log.accepted(() -> logWrite(withNewNonce(write), deadline), () -> deadline);
   }
 
   /**
@@ -162,10 +169,7 @@ public final class EventWriter {
   public void withdraw(String correctionId) {
     Deadline deadline = Deadline.after(TIMEOUT);
     // The ledger must know this site's parts, and with them which other sites have a say.
-    log.siblings()
-        .cover(
-            log.record(Command.newBuilder().setDecisions(Decisions.getDefaultInstance()), deadline),
-            deadline);
+    log.siblings().cover(log.record(SiteLog.nothing(), deadline), deadline);
     Standing standing = deadline.await(log.ledger().withdraw(correctionId), SiteLog.LEDGER_LATE);
     var _ = log.settle(standing, deadline);
     if (standing.getOutcomes(0).getState() == Outcome.State.RELEASED) {

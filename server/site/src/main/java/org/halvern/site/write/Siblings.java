@@ -23,9 +23,9 @@ import org.halvern.site.state.SiteState;
 /** What the replicas of one site ask of each other outside the log. */
 public final class Siblings {
   private static final RpcMethod<CoverRequest, Covered> COVER =
-      RpcMethod.unary("site.v1/Cover", CoverRequest.parser(), Covered.parser(), Role.SITE);
+      RpcMethod.unary("site.v2/Cover", CoverRequest.parser(), Covered.parser(), Role.SITE);
   private static final RpcMethod<PrepareRequest, Prepared> PREPARE =
-      RpcMethod.unary("site.v1/Prepare", PrepareRequest.parser(), Prepared.parser(), Role.SITE);
+      RpcMethod.unary("site.v2/Prepare", PrepareRequest.parser(), Prepared.parser(), Role.SITE);
 
   /** After this long the leader is taken for paused or dead. */
   private static final Duration MOST_WAIT_FOR_LEADER = Duration.ofSeconds(1);

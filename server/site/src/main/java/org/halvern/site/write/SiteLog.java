@@ -65,7 +65,7 @@ public record SiteLog(Replica replica, Siblings siblings, SiteLedger ledger) {
           decisionsLogged = true;
         }
         case TRY_AGAIN -> throw new Refusal(Refusal.Kind.UNAVAILABLE, verdict.getTryAgain());
-        case STORED, PART_STAMP, SOURCE_CHANGED, KIND_NOT_SET -> {
+        case STORED, PART_STAMP, SOURCE_CHANGED, FORGOTTEN, KIND_NOT_SET -> {
           return logged;
         }
       }
@@ -117,7 +117,12 @@ public record SiteLog(Replica replica, Siblings siblings, SiteLedger ledger) {
     return replica.propose(Commands.encode(command), deadline.left()).mark();
   }
 
-  private static Mark markOf(Logged logged) {
+  /** A command that changes nothing, and so only gives a mark after all that is committed. */
+  static Command.Builder nothing() {
+    return Command.newBuilder().setDecisions(Decisions.getDefaultInstance());
+  }
+
+  static Mark markOf(Logged logged) {
     return new Mark(logged.getPosition(), logged.getHash());
   }
 }

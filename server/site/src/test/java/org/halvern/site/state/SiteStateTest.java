@@ -29,8 +29,11 @@ import org.halvern.site.Events;
 import org.halvern.site.proto.Command;
 import org.halvern.site.proto.CorrectionPart;
 import org.halvern.site.proto.Decisions;
+import org.halvern.site.proto.FinishedChangesState;
 import org.halvern.site.proto.NewPatients;
 import org.halvern.site.proto.PartWrite;
+import org.halvern.site.proto.SourceChange;
+import org.halvern.site.proto.SourcesState;
 import org.halvern.site.proto.StagedLoad;
 import org.halvern.site.proto.Verdict;
 import org.halvern.site.proto.Verdicts;
@@ -77,6 +80,46 @@ class SiteStateTest {
 
     assertThat(verdicts).extracting(Verdict::hasConflict).containsExactly(false, true, false);
     assertThat(live()).containsExactlyInAnyOrder(event("e1", 1, "p1"), event("e3", 1, "p1"));
+  }
+
+  @Test
+  void aRefusedWriteNumbersNoPatientUnlessAnEarlierReleaseLoggedIt() throws IOException {
+    apply(writes(write(event("e1", 1, "p1"))));
+    apply(writes(write(event("e2", 1, "p2"), event("e1", 1, "p3"))));
+    assertThat(state.contents().store().patients().nextNumber()).isEqualTo(1);
+
+    Command old = writes(write(event("e1", 1, "p4"))).setFormat(Commands.SECOND_FORMAT).build();
+    state.apply(new LogEntry(next(), ByteBuffer.wrap(old.toByteArray()), List.of()));
+    assertThat(state.contents().store().patients().nextNumber()).isEqualTo(2);
+  }
+
+  @Test
+  void aRepeatedChangeGetsItsFirstVerdictAfterARestart() throws IOException {
+    var change = SourceChange.newBuilder().setAddedTo("file").setId(7);
+    Write file = write(event("e1", 1, "p1")).toBuilder().setChange(change).build();
+    apply(writes(file));
+    restartFromCheckpoint();
+
+    Verdict repeat = apply(writes(file)).getFirst();
+    assertThat(repeat.getRepeated()).isTrue();
+    assertThat(repeat.getStored()).isEqualTo(1);
+  }
+
+  @Test
+  void aChangeThatIsNoLongerRememberedIsNotSaidToHaveFailed() {
+    var sources = new Sources(SourcesState.getDefaultInstance());
+    var finished = new FinishedChanges(sources, FinishedChangesState.getDefaultInstance());
+    var change = SourceChange.newBuilder().setSource("lab");
+    for (int stamp = 1; stamp <= FinishedChanges.REMEMBERED + 1; stamp++) {
+      SourceChange next = change.setId(stamp).setGeneration(stamp - 1).build();
+      sources.noteAdopted(stamp, next, false);
+      finished.note(stamp, next, Verdict.newBuilder().setStored(1).build());
+    }
+
+    assertThat(finished.precedent(change.setId(1).setGeneration(0).build()))
+        .hasValueSatisfying(verdict -> assertThat(verdict.hasForgotten()).isTrue());
+    assertThat(finished.precedent(change.setId(-1).setGeneration(1).build()))
+        .hasValueSatisfying(verdict -> assertThat(verdict.hasSourceChanged()).isTrue());
   }
 
   @Test
@@ -264,11 +307,12 @@ class SiteStateTest {
 
   @Test
   void anEntryOfALaterFormatIsNotGuessedAt() {
-    byte[] command = Command.newBuilder().setFormat(3).setDropLoad(1).build().toByteArray();
+    byte[] command =
+        Command.newBuilder().setFormat(Commands.FORMAT + 1).setDropLoad(1).build().toByteArray();
 
     assertThatThrownBy(() -> state.apply(new LogEntry(next(), ByteBuffer.wrap(command), List.of())))
         .isInstanceOf(UnknownFormatException.class)
-        .hasMessageStartingWith("a log entry has format 3, but this release reads format 2");
+        .hasMessageStartingWith("a log entry has format 4, but this release reads format 3");
   }
 
   private void stage(long loadId, List<Event> events) throws IOException {

@@ -1,0 +1,173 @@
+package org.halvern.cli.cases;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import org.halvern.cli.Run;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Commands whose requests are lost, repeated or overtaken. Each test has codes of its own. */
+class RacingLoadsTest {
+  @TempDir private static Path folder;
+  private static InProcessCluster cluster;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = new InProcessCluster(folder.resolve("cluster"), List.of("a", "b"));
+    cluster.start();
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aReplaceWhoseReplyIsLostDoesNotUndoALaterOne() throws Exception {
+    try (var between = new Middleman()) {
+      between.once("POST /v1/sources/.*", lostBefore(() -> replace("lab", "february")));
+      assertThat(replace("lab", "january").out()).contains("1 row read, 1 new event");
+    }
+    assertThat(members("lab")).containsExactly("february");
+  }
+
+  @Test
+  void anUnloadWhoseReplyIsLostDoesNotUndoALaterLoad() throws Exception {
+    replace("ward", "january");
+    try (var between = new Middleman()) {
+      between.once("DELETE /v1/sources/.*", lostBefore(() -> replace("ward", "february")));
+      assertThat(unload("ward").out()).contains("Removed 1 event");
+    }
+    assertThat(members("ward")).containsExactly("february");
+  }
+
+  @Test
+  void aLoadThatAnotherOvertakesStillCounts() throws Exception {
+    try (var between = new Middleman()) {
+      between.once(
+          "POST /v1/sources/.*",
+          request -> {
+            replace("race", "january");
+            return request.send();
+          });
+      replace("race", "february");
+    }
+    assertThat(members("race")).containsExactly("february");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 40_000})
+  void aLateCopyOfAFileDoesNotUndoItsUnload(int rows) throws Exception {
+    String code = "wrong" + rows;
+    String lines =
+        IntStream.range(0, rows)
+            .mapToObj(row -> "%s-%d,p,%s,2024-01-01\n".formatted(code, row, code))
+            .collect(joining());
+    Path file = Files.writeString(folder.resolve(code), "id,patient,code,time\n" + lines);
+    var late = new AtomicReference<Middleman.Request>();
+    try (var between = new Middleman()) {
+      between.once(
+          "POST /v1/loads",
+          request -> {
+            late.set(request);
+            return null;
+          });
+      String printed = run("load", "--site", "a", file).succeeded().out();
+      unload(printed.replaceAll("(?s).*--source (\\S+).*", "$1"));
+      assertThat(late.get().send().statusCode()).isEqualTo(200);
+    }
+    assertThat(members(code)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"POST /v1/sources/[^/]+/loads", "POST /v1/sources/.*/loads/.*"})
+  void aDataSetCountsOnceWhicheverReplyIsLost(String line) throws Exception {
+    String source = line.endsWith("loads") ? "upload" : "adoption";
+    Path extract = omop(source, source);
+    try (var between = new Middleman()) {
+      between.once(line, lostBefore(() -> {}));
+      Run load = run("load", "--site", "a", "--source", source, extract).succeeded();
+      assertThat(load.out()).contains("24 new events");
+    }
+    assertThat(unload(source).out()).contains("Removed 24 events");
+  }
+
+  @Test
+  void ofTwoSitesThatLoadTheSameNumbersAtOnceOneStops() throws Exception {
+    try (var between = new Middleman()) {
+      between.once(
+          "POST /v1/sources/.*",
+          request -> {
+            run("load", "--site", "b", omop("at-b", "")).succeeded();
+            return request.send();
+          });
+      assertThat(run("load", "--site", "a", omop("at-a", "")).expect(2).err()).contains("--ids");
+    }
+    assertThat(run("export", "--site", "a").succeeded().out()).doesNotContain(",12,");
+    // Site a is not left knowing them, or this would stop.
+    run("load", "--site", "b", "--source", "more", omop("more-at-b", "")).succeeded();
+  }
+
+  private interface Act {
+    void run() throws IOException;
+  }
+
+  private static Middleman.Meddling lostBefore(Act next) {
+    return request -> {
+      assertThat(request.send().statusCode()).isBetween(200, 202);
+      next.run();
+      return null;
+    };
+  }
+
+  private static Path omop(String name, String prefix) throws IOException {
+    Path extract = Files.createDirectory(folder.resolve(name));
+    Files.writeString(
+        extract.resolve("concept.csv"),
+        "concept_id,concept_name,vocabulary_id,concept_code\n8507,MALE,Gender,M\n");
+    Files.writeString(
+        extract.resolve("person.csv"),
+        IntStream.rangeClosed(1, 12)
+            .mapToObj(person -> prefix + person + ",8507,1960\n")
+            .collect(joining("", "person_id,gender_concept_id,year_of_birth\n", "")));
+    return extract;
+  }
+
+  private static Run replace(String source, String month) throws IOException {
+    Path file =
+        Files.writeString(
+            folder.resolve(source + month),
+            "id,patient,code,time\n%s-%s,%s,%s,2024-01-01\n"
+                .formatted(source, month, month, source));
+    return run("load", "--site", "a", "--source", source, "--replace", file).succeeded();
+  }
+
+  private static Run unload(String source) {
+    return run("unload", "--site", "a", "--source", source).succeeded();
+  }
+
+  private static List<String> members(String code) {
+    return run("query", '"' + code + '"', "--members", "--json")
+        .succeeded()
+        .json()
+        .required("members")
+        .valueStream()
+        .map(member -> member.asText())
+        .toList();
+  }
+
+  private static Run run(Object... words) {
+    return cluster.run(List.of(), words);
+  }
+}

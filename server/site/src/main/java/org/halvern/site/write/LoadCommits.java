@@ -1,0 +1,133 @@
+package org.halvern.site.write;
+
+import com.google.common.base.Stopwatch;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import org.halvern.formats.source.LoadReport;
+import org.halvern.model.ErrorCode;
+import org.halvern.model.Refusal;
+import org.halvern.node.Deadline;
+import org.halvern.replication.Mark;
+import org.halvern.site.proto.Command;
+import org.halvern.site.proto.LoadCounts;
+import org.halvern.site.proto.Logged;
+import org.halvern.site.proto.SourceChange;
+import org.halvern.site.proto.StagedLoad;
+import org.halvern.site.proto.Verdict;
+import org.halvern.site.state.Commands;
+import org.halvern.site.state.SiteState;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes a load's files through the log, and words the outcome. */
+record LoadCommits(SiteLog log, SiteState state) {
+  private static final Logger LOG = LoggerFactory.getLogger(LoadCommits.class);
+  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(60);
+
+  /** The slowest link between replicas on which a load should still succeed. */
+  private static final long SLOWEST_BYTES_PER_SECOND = 1 << 20;
+
+  /** If this fails half-way, the leader's {@link LeaderChores} drops what was staged. */
+  Logged commit(List<Path> files, SourceChange change) {
+    return log.accepted(
+        () -> adopt(stage(files, change), timeoutFor(files)),
+        () -> Deadline.after(EventWriter.TIMEOUT));
+  }
+
+  /** Gives the replicas the files, which do not count yet. Returns the load's id. */
+  long stage(List<Path> files, SourceChange change) {
+    long loadId = ThreadLocalRandom.current().nextLong();
+    StagedLoad.Builder load = StagedLoad.newBuilder().setLoadId(loadId).setChange(change);
+    files.forEach(file -> load.addFileNames(file.getFileName().toString()));
+    byte[] stage = Commands.encode(Command.newBuilder().setStageLoad(load));
+    Stopwatch clock = Stopwatch.createStarted();
+    Mark staged = log.replica().propose(stage, files, timeoutFor(files)).mark();
+    long copiedMillis = clock.elapsed().toMillis();
+    log.siblings().prepare(staged, loadId);
+    LOG.info(
+        "A load of {} KiB was copied after {} ms and prepared after {} ms",
+        bytesOf(files) >> 10,
+        copiedMillis,
+        clock.elapsed().toMillis());
+    return loadId;
+  }
+
+  /**
+   * Makes a held load count. Its files go with any verdict, so whatever may pass on a second try is
+   * refused as {@code SOURCE_CHANGED}, on which the client sends all of it again.
+   */
+  Logged adoptHeld(long loadId, SourceChange change) {
+    Logged logged = adopt(loadId, COMMIT_TIMEOUT);
+    Verdict verdict = logged.getVerdict();
+    if (verdict.hasConflict()) {
+      throw new Refusal(Refusal.Kind.CONFLICT, verdict.getConflict());
+    }
+    if (!verdict.hasTryAgain()) {
+      return logged;
+    }
+    log.replica().await(SiteLog.markOf(logged), COMMIT_TIMEOUT);
+    return precedent(change)
+        .orElseThrow(() -> new Refusal(ErrorCode.SOURCE_CHANGED, verdict.getTryAgain()));
+  }
+
+  void drop(long loadId) {
+    Mark dropped =
+        log.record(Command.newBuilder().setDropLoad(loadId), Deadline.after(COMMIT_TIMEOUT));
+    log.replica().await(dropped, COMMIT_TIMEOUT);
+  }
+
+  /** What the log would say of the change, if this replica can tell without logging it. */
+  Optional<Logged> precedent(SourceChange change) {
+    Optional<Verdict> verdict = state.contents().finished().precedent(change);
+    if (verdict.isEmpty()) {
+      return Optional.empty();
+    }
+    // An empty entry gives a mark that lies after whatever was just read.
+    Mark after = log.record(SiteLog.nothing(), Deadline.after(EventWriter.TIMEOUT));
+    log.replica().await(after, EventWriter.TIMEOUT);
+    return state
+        .contents()
+        .finished()
+        .precedent(change)
+        .map(current -> SiteLog.logged(after, current).build());
+  }
+
+  /** Acknowledges a change that has counted, now or before, and refuses any other. */
+  LoadReport report(Logged logged) {
+    Verdict verdict = logged.getVerdict();
+    if (verdict.hasSourceChanged()) {
+      throw new Refusal(
+          ErrorCode.SOURCE_CHANGED, "the source has been loaded or unloaded since that generation");
+    }
+    if (verdict.hasForgotten()) {
+      throw new Refusal(
+          Refusal.Kind.UNAVAILABLE,
+          "the source has changed so often since this was first sent that the site no longer knows"
+              + " whether it counted");
+    }
+    LoadCounts counts = verdict.getCounts();
+    return new LoadReport(
+        log.acknowledge(logged, Deadline.after(COMMIT_TIMEOUT)).version(),
+        counts.getEvents(),
+        Math.max(0, verdict.getStored() - counts.getPlaceholders()),
+        verdict.getRemoved(),
+        counts.getOutranked(),
+        counts.getOutdated(),
+        List.of());
+  }
+
+  private Logged adopt(long loadId, Duration timeout) {
+    return log.commit(Command.newBuilder().setAdoptLoad(loadId), Deadline.after(timeout));
+  }
+
+  private static Duration timeoutFor(List<Path> files) {
+    return COMMIT_TIMEOUT.plusSeconds(bytesOf(files) / SLOWEST_BYTES_PER_SECOND);
+  }
+
+  private static long bytesOf(List<Path> files) {
+    return files.stream().mapToLong(file -> file.toFile().length()).sum();
+  }
+}

@@ -261,7 +261,12 @@ final class Analyzer {
       boolean isCopied =
           pattern instanceof Pattern.Picked picked && picked.of().equals(picked.kept());
       Size whole = isCopied ? size.plus(meaning.size()).checked(filter.getStart()) : size;
-      return new Matches(Filters.into(pattern, change), false, null, whole);
+      Attrition rows = attrition.another();
+      rows.begin(() -> "", meaning);
+      rows.add(
+          () -> source.excerpt(filter),
+          new Matches(Filters.into(pattern, change), false, null, whole));
+      return rows.end();
     }
     Events events = roles.selector(meaning, atom, "take a comparison or a time filter");
     return events.with(change.apply(events.selector()), size);

@@ -5,7 +5,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Supplier;
 import org.halvern.language.Meaning.Matches;
-import org.halvern.model.query.Pattern;
 
 /**
  * The rows of an attrition table, as a chain is read. What stands in parentheses or under a name is
@@ -15,8 +14,8 @@ final class Attrition {
   /** Labels are made only for the table that is kept. */
   private record Row(Supplier<String> label, Meaning meaning) {}
 
-  /** The rows of the patterns that have a CALLED guard. */
-  private final IdentityHashMap<Pattern, List<Row>> named;
+  /** The rows of the patterns and cohorts that have a CALLED guard. */
+  private final IdentityHashMap<Object, List<Row>> named;
 
   private final List<Row> rows = new ArrayList<>();
   private boolean hasNames;
@@ -25,7 +24,7 @@ final class Attrition {
     this(new IdentityHashMap<>());
   }
 
-  private Attrition(IdentityHashMap<Pattern, List<Row>> named) {
+  private Attrition(IdentityHashMap<Object, List<Row>> named) {
     this.named = named;
   }
 
@@ -35,7 +34,7 @@ final class Attrition {
   }
 
   void begin(Supplier<String> label, Meaning first) {
-    List<Row> inner = first instanceof Matches matches ? named.get(matches.pattern()) : null;
+    List<Row> inner = named.get(treeOf(first));
     hasNames = inner != null;
     rows.addAll(inner != null ? inner : List.of(new Row(label, first)));
   }
@@ -57,10 +56,19 @@ final class Attrition {
   /** The meaning of the whole. */
   Meaning end() {
     Meaning whole = rows.getLast().meaning();
-    if (hasNames && whole instanceof Matches matches && matches.looksBack() == null) {
-      named.put(matches.pattern(), rows);
+    if (hasNames && !(whole instanceof Matches matches && matches.looksBack() != null)) {
+      named.put(treeOf(whole), rows);
     }
     return whole;
+  }
+
+  /** What stays the same object when a meaning is put in parentheses or under a name. */
+  private static Object treeOf(Meaning meaning) {
+    return switch (meaning) {
+      case Meaning.Events events -> events.selector();
+      case Matches matches -> matches.pattern();
+      case Meaning.Patients patients -> patients.cohort();
+    };
   }
 
   List<Stage> stages() {

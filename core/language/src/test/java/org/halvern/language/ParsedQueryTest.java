@@ -169,4 +169,15 @@ class ParsedQueryTest {
   private static Query query(String text) {
     return ParsedQuery.parse(text).query();
   }
+
+  @Test
+  void aNamedGuardKeepsItsRowUnderANameOrAFilter() {
+    String named = "(\"a\" AND \"b\" EVER BEFORE IT CALLED \"Earlier\")";
+    assertThat(ParsedQuery.parse("DEFINE study = " + named + " AND NOT \"c\"; study").stages())
+        .map(Stage::label)
+        .containsExactly("\"a\"", "Earlier", "AND NOT \"c\"");
+    assertThat(ParsedQuery.parse("(FIRST " + named + ") SINCE \"2020-01-01\"").stages())
+        .map(Stage::label)
+        .containsExactly("\"a\"", "Earlier", "SINCE \"2020-01-01\"");
+  }
 }

@@ -62,7 +62,10 @@ class RandomQueriesTest {
       boolean isLarge = seed % 251 == 250;
       List<String> sites = seed % 11 == 10 ? MANY_SITES : SITES;
       boolean mixesScales = random.nextInt(3) == 0;
-      String written = random.nextInt(3) == 0 ? new QueryGenerator(seed).next() : chain(random);
+      String written =
+          seed % 7 == 6
+              ? nestedLimits(random)
+              : random.nextInt(3) == 0 ? new QueryGenerator(seed).next() : chain(random);
       String text =
           DURATION
               .matcher(written)
@@ -125,6 +128,25 @@ class RandomQueriesTest {
       }
       return text
           + (random.nextInt(6) == 0 ? " ALL WITHIN " + (1 + random.nextInt(6)) + " DAYS" : "");
+    }
+
+    /** Branches of unequal length before or after an ALL WITHIN, inside another that just binds. */
+    private static String nestedLimits(Random random) {
+      String branches =
+          "(%s OR (%s THEN BEYOND %d DAYS %s))"
+              .formatted(code(random), code(random), 1 + random.nextInt(4), code(random));
+      String inner =
+          "(%s THEN %s%s ALL WITHIN %d DAYS)"
+              .formatted(
+                  code(random),
+                  pick(random, "", "BEYOND 1 DAYS "),
+                  code(random),
+                  1 + random.nextInt(2));
+      String then = " THEN WITHIN " + pick(random, "12 HOURS ", "1 DAYS ");
+      return (random.nextBoolean() ? branches + then + inner : inner + then + branches)
+          + " ALL WITHIN "
+          + (3 + random.nextInt(3))
+          + " DAYS";
     }
 
     private static String range(Random random) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -17,6 +18,7 @@ import org.halvern.language.ParsedQuery;
 import org.halvern.ledger.BlurKeys;
 import org.halvern.match.plan.Plan;
 import org.halvern.match.plan.Planner;
+import org.halvern.model.Cancellation;
 import org.halvern.model.Snapshot;
 import org.halvern.model.query.Census;
 import org.halvern.model.query.Probes;
@@ -61,9 +63,10 @@ final class Asker {
    */
   Question plan(ParsedQuery query, QueryBody request, Snapshot snapshot, Deadline deadline) {
     UnaryOperator<Plan> adapt = adapter(snapshot, deadline);
-    Future<Question> planned =
-        PLANNERS.submit(
-            () ->
+    CompletableFuture<Question> planned = new CompletableFuture<>();
+    Runnable planning =
+        () ->
+            planned.complete(
                 Question.of(
                     query,
                     request.members(),
@@ -71,9 +74,12 @@ final class Asker {
                     output,
                     totals.latest()::eventsPerPatient,
                     adapt));
+    Future<?> task = PLANNERS.submit(() -> Cancellation.run(planned::isCancelled, planning));
     try {
-      return deadline.await(planned, "this gateway could not plan the query in time; try again");
+      deadline.await(task, "this gateway could not plan the query in time; try again");
+      return planned.join();
     } finally {
+      task.cancel(false);
       planned.cancel(false);
     }
   }

@@ -2,9 +2,13 @@ package org.halvern.match.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Equivalence;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.halvern.model.Timelines;
 import org.halvern.model.Times;
@@ -52,8 +56,14 @@ final class Lowering {
    *
    * @param states none for the step that is matched first
    * @param opening how many ALL WITHINs begin with it
+   * @param limitedLater whether a later ALL WITHIN begins inside the outermost one that is open
    */
-  private record Link(List<State> states, Range gap, int opening, boolean forward) {}
+  private record Link(
+      List<State> states, Range gap, int opening, boolean limitedLater, boolean forward) {
+    boolean isInsideLimit() {
+      return opening > 0 || (!states.isEmpty() && !states.getFirst().carries().isEmpty());
+    }
+  }
 
   private final ProgramBuilder ops;
   private final StepLowering steps;
@@ -82,7 +92,7 @@ final class Lowering {
 
   private int matches(Pattern pattern, boolean forward) {
     List<State> states =
-        match(pattern, List.of(), new Link(List.of(), new Range(0, 0), 0, forward));
+        match(pattern, List.of(), new Link(List.of(), new Range(0, 0), 0, false, forward));
     return ops.union(states.stream().map(State::rows).toList());
   }
 
@@ -96,14 +106,22 @@ final class Lowering {
           isOneStep(pattern)
               ? step(branches, guards, link)
               : unite(
-                  branches.stream().flatMap(each -> match(each, guards, link).stream()).toList());
+                  branches.stream().flatMap(each -> match(each, guards, link).stream()).toList(),
+                  link);
       case Pattern.Sequence sequence -> sequence(sequence, link);
       case Pattern.Spanned(Pattern inner, long maxSeconds) -> {
-        Link opened = new Link(link.states(), link.gap(), link.opening() + 1, link.forward());
+        Link opened =
+            new Link(
+                link.states(),
+                link.gap(),
+                link.opening() + 1,
+                link.limitedLater() && link.isInsideLimit(),
+                link.forward());
         yield unite(
             match(inner, guards, opened).stream()
                 .map(state -> close(state, maxSeconds, link.forward()))
-                .toList());
+                .toList(),
+            link);
       }
     };
   }
@@ -123,11 +141,30 @@ final class Lowering {
   private List<State> sequence(Pattern.Sequence sequence, Link link) {
     List<Pattern> parts = link.forward() ? sequence.parts() : sequence.parts().reversed();
     List<Range> gaps = link.forward() ? sequence.gaps() : sequence.gaps().reversed();
-    List<State> states = match(parts.getFirst(), List.of(), link);
-    for (int i = 1; i < parts.size(); i++) {
-      states = match(parts.get(i), List.of(), new Link(states, gaps.get(i - 1), 0, link.forward()));
+    List<State> states = link.states();
+    for (int i = 0; i < parts.size(); i++) {
+      boolean limitedLater =
+          link.limitedLater()
+              || parts.subList(i + 1, parts.size()).stream().anyMatch(Lowering::hasLimit);
+      Range gap = i == 0 ? link.gap() : gaps.get(i - 1);
+      states =
+          match(
+              parts.get(i),
+              List.of(),
+              new Link(states, gap, i == 0 ? link.opening() : 0, limitedLater, link.forward()));
     }
     return states;
+  }
+
+  private static boolean hasLimit(Pattern pattern) {
+    return switch (pattern) {
+      case Pattern.Spanned _ -> true;
+      case Pattern.Sequence sequence -> sequence.parts().stream().anyMatch(Lowering::hasLimit);
+      case Pattern.Alternatives any -> any.branches().stream().anyMatch(Lowering::hasLimit);
+      case Pattern.Guarded guarded -> hasLimit(guarded.operand());
+      case Pattern.Each _, Pattern.Edge _, Pattern.Picked _, Pattern.Births _, Pattern.Periods _ ->
+          false;
+    };
   }
 
   private List<State> step(List<Pattern> branches, List<Guard> guards, Link link) {
@@ -157,7 +194,7 @@ final class Lowering {
               .toList();
       states.add(opened(linked, carries, pending, link));
     }
-    return unite(states);
+    return unite(states, link);
   }
 
   private State opened(int rows, List<Integer> carries, List<Guard> pending, Link link) {
@@ -181,24 +218,32 @@ final class Lowering {
         rows, outer.stream().map(carry -> ops.shared(carry, rows)).toList(), state.pending());
   }
 
-  /** Branches inside two ALL WITHINs stay apart, as each may be the better for one of them. */
-  private List<State> unite(List<State> states) {
-    if (states.getFirst().carries().size() > 1) {
-      return states;
+  /**
+   * Makes one of the states that have the same guards pending. Branches stay apart if two ALL
+   * WITHINs are or will be open together, as each may be the better for one of them.
+   */
+  private List<State> unite(List<State> states, Link link) {
+    boolean staysApart = states.getFirst().carries().size() > (link.limitedLater() ? 0 : 1);
+    Map<List<?>, List<State>> alike = new LinkedHashMap<>();
+    for (State state : states) {
+      // Guards are told apart by identity, since equal ones in two places may be read differently.
+      List<?> pending = state.pending().stream().map(Equivalence.identity()::wrap).toList();
+      alike
+          .computeIfAbsent(
+              List.of(pending, staysApart ? state.carries() : List.of()), _ -> new ArrayList<>())
+          .add(state);
     }
-    // Guards are told apart by identity, since equal ones in two places may be read differently.
-    List<State> united =
-        new ArrayList<>(states.stream().filter(s -> !s.pending().isEmpty()).toList());
-    List<State> free = states.stream().filter(state -> state.pending().isEmpty()).toList();
-    if (!free.isEmpty()) {
-      List<Integer> carries = free.stream().flatMap(state -> state.carries().stream()).toList();
-      united.add(
-          new State(
-              ops.union(free.stream().map(State::rows).toList()),
-              carries.isEmpty() ? carries : List.of(ops.union(carries)),
-              List.of()));
-    }
-    return united;
+    return alike.values().stream().map(this::union).toList();
+  }
+
+  private State union(List<State> states) {
+    State first = states.getFirst();
+    return new State(
+        ops.union(states.stream().map(State::rows).toList()),
+        IntStream.range(0, first.carries().size())
+            .mapToObj(at -> ops.union(states.stream().map(each -> each.carries().get(at)).toList()))
+            .toList(),
+        first.pending());
   }
 
   /** Those of a step's rows that one of the next step's can follow. */

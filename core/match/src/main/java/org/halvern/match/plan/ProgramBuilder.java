@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import org.halvern.model.Cancellation;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
 import org.halvern.model.query.Anchor;
@@ -50,10 +51,11 @@ final class ProgramBuilder {
   }
 
   int add(Op op) {
+    Cancellation.check();
     if (ops.items.size() > MOST_OPS) {
       throw new Refusal(
           ErrorCode.TOO_COSTLY,
-          "the query has too many ways to match: it has ORs of sequences inside one ALL WITHIN inside another. Split it into several queries");
+          "the query has too many ways to match: it has ORs of sequences, and one ALL WITHIN inside another. Split it into several queries");
     }
     return ops.number(op);
   }

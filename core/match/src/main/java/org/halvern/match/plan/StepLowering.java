@@ -3,7 +3,10 @@ package org.halvern.match.plan;
 import static org.halvern.model.Times.FOREVER;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import org.halvern.model.Timelines;
@@ -24,6 +27,9 @@ final class StepLowering {
   private final Lowering.Reads reads;
   private final PeriodLowering periods;
 
+  /** A FIRST and a period each read their operand twice, which would double with every level. */
+  private final IdentityHashMap<Pattern, Map<Need, Integer>> lowered = new IdentityHashMap<>();
+
   StepLowering(ProgramBuilder ops, boolean byDay, Lowering.Reads reads, Lowering sequences) {
     this.ops = ops;
     this.byDay = byDay;
@@ -33,6 +39,16 @@ final class StepLowering {
 
   /** The step's matches. If nothing is needed they are distinct instants. */
   int rows(Pattern step, Need need) {
+    Map<Need, Integer> known = lowered.computeIfAbsent(step, _ -> new HashMap<>());
+    Integer rows = known.get(need);
+    if (rows == null) {
+      rows = lower(step, need);
+      known.put(need, rows);
+    }
+    return rows;
+  }
+
+  private int lower(Pattern step, Need need) {
     return switch (step) {
       case Pattern.Each each ->
           reads.rows(leaf(each.selector(), Timelines.Extent.ALL, need), each, false);

@@ -1,6 +1,8 @@
 package org.halvern.model.query;
 
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Something that matches in a timeline, from a start to an end. A <em>step</em> is a pattern with
@@ -29,7 +31,23 @@ public sealed interface Pattern {
   record Spanned(Pattern pattern, long maxSeconds) implements Pattern {}
 
   /** An {@link Edge} of any step. Every match at that instant stays. */
-  record Picked(boolean first, Pattern of, Pattern kept) implements Pattern {}
+  record Picked(boolean first, Pattern of, Pattern kept) implements Pattern {
+    /** Mostly the two patterns are one, and comparing it twice would double with every level. */
+    @Override
+    @SuppressWarnings("ReferenceEquality")
+    public boolean equals(@Nullable Object object) {
+      return this == object
+          || (object instanceof Picked other
+              && first == other.first
+              && of.equals(other.of)
+              && ((kept == of && other.kept == other.of) || kept.equals(other.kept)));
+    }
+
+    @Override
+    public int hashCode() {
+      return Objects.hash(first, of);
+    }
+  }
 
   /** The selector's births, less a year or month alone that has a more exact birth inside it. */
   record Births(Selector selector) implements Pattern {}

@@ -1,0 +1,122 @@
+package org.halvern.match;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.halvern.model.Times.SECONDS_PER_DAY;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import org.halvern.language.ParsedQuery;
+import org.halvern.match.plan.Planner;
+import org.halvern.model.Cancellation;
+import org.halvern.model.Event;
+import org.halvern.testkit.SiteEvent;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Deep and branching queries give one answer whatever is asked for, and are planned at once. */
+class NestingTest {
+  /** Work that doubles with each level would take weeks. */
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  private static final List<Planner.Output> OUTPUTS = List.of(Planner.Output.values());
+
+  /** One patient, with the nth letter as the code of day n. A dot is a day with no event. */
+  private static List<SiteEvent> days(String codes) {
+    List<SiteEvent> events = new ArrayList<>();
+    for (int day = 0; day < codes.length(); day++) {
+      String code = codes.substring(day, day + 1);
+      events.add(
+          new SiteEvent(
+              "site" + day % 2,
+              new Event("e" + day, 1, false, "p", code, day * SECONDS_PER_DAY, Double.NaN, "")));
+    }
+    return events;
+  }
+
+  private static void assertCount(
+      String text, String codes, long count, List<Planner.Output> outputs) {
+    assertTimeoutPreemptively(
+        PATIENCE,
+        () -> {
+          ParsedQuery query = ParsedQuery.parse(text.replace('\'', '"'));
+          assertThat(query.reading()).isNotEmpty();
+          assertThat(query.outline()).isNotNull();
+          for (Planner.Output output : outputs) {
+            for (boolean attrition : List.of(false, true)) {
+              assertThat(
+                      new MemoryNetwork(days(codes))
+                          .run(MemoryNetwork.plan(query, attrition, output), Set.of())
+                          .count())
+                  .as("%s, attrition %s", output, attrition)
+                  .isEqualTo(count);
+            }
+          }
+        });
+  }
+
+  /** The way through a breaks the inner limit, and that through c and d the outer. */
+  @Test
+  void twoLimitsBoundOneAndTheSameMatch() {
+    String forwards =
+        "('a' OR ('c' THEN 'd')) THEN WITHIN 2 DAYS ('x' THEN 'y' ALL WITHIN 5 DAYS) ALL WITHIN %d DAYS";
+    assertCount(forwards.formatted(17), "c......ax......dx...y", 0, OUTPUTS);
+    assertCount(forwards.formatted(20), "c......ax......dx...y", 1, OUTPUTS);
+    String backwards =
+        "('y' THEN 'x' ALL WITHIN 5 DAYS) THEN WITHIN 2 DAYS ('a' OR ('d' THEN 'c')) ALL WITHIN %d DAYS LASTING UNTIL 1 DAY AFTER IT CLIPPED FROM '1960-01-01'";
+    assertCount(backwards.formatted(17), "y...xd......xa......c", 0, OUTPUTS);
+    assertCount(backwards.formatted(20), "y...xd......xa......c", 1, OUTPUTS);
+  }
+
+  @Test
+  void orsThatCountBetweenStepsDoNotMultiply() {
+    String step = " THEN (('b' AND NOT 'x' BEFORE IT) OR ('c' AND NOT 'x' BEFORE IT))";
+    assertCount("'a'" + step.repeat(30), "xa" + "bc".repeat(15), 1, OUTPUTS);
+    assertCount("'a'" + step.repeat(30), "abcx" + "bc".repeat(15), 0, OUTPUTS);
+  }
+
+  @Test
+  void equalBranchesInsideTwoLimitsDoNotMultiply() {
+    String step = " THEN (('b' THEN 'b') OR ('b' THEN 'b'))";
+    assertCount(
+        "('a'" + step.repeat(30) + " ALL WITHIN 70 DAYS) THEN 'c' ALL WITHIN 80 DAYS",
+        "a" + "b".repeat(60) + "c",
+        1,
+        OUTPUTS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(FIRST %s)",
+        "(LAST %s AND 'b' EVER AFTER IT)",
+        "(%s THEN 'b' JOINED WITHIN 1 DAY)",
+        "('a' AND DURING (%s JOINED WITHIN 1 DAY))"
+      })
+  void planningDoesNotDoubleWithEachLevel(String level) {
+    String text = "('a' AND 'b' EVER AFTER IT)";
+    for (int depth = 0; depth < (level.contains("DURING") ? 30 : 60); depth++) {
+      text = level.formatted(text);
+    }
+    List<Planner.Output> outputs = List.of(Planner.Output.NONE, Planner.Output.INDEX);
+    assertCount(text + " THEN 'c'", "abc", 1, outputs);
+    if (level.contains("FIRST")) {
+      assertCount(text + " SINCE '1970-01-01'", "abc", 1, outputs);
+    }
+  }
+
+  @Test
+  void planningStopsOnceItIsCancelled() {
+    ParsedQuery query = ParsedQuery.parse("\"a\" THEN \"b\"");
+    assertThatThrownBy(
+            () ->
+                Cancellation.run(
+                    () -> true, () -> MemoryNetwork.plan(query, false, Planner.Output.NONE)))
+        .isInstanceOf(CancellationException.class);
+  }
+}

@@ -10,6 +10,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -215,7 +216,10 @@ final class HttpCalls implements AutoCloseable {
         .method(method, HttpRequest.BodyPublishers.ofString(tree.toString()));
   }
 
+  /** Every attempt that is made from one builder has the same key, so a node can tell a repeat. */
   private HttpRequest.Builder authorized() {
-    return HttpRequest.newBuilder().header("Authorization", "Bearer " + token);
+    return HttpRequest.newBuilder()
+        .header("Authorization", "Bearer " + token)
+        .header("Idempotency-Key", UUID.randomUUID().toString());
   }
 }

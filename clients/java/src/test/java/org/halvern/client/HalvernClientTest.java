@@ -70,6 +70,22 @@ class HalvernClientTest {
   }
 
   @Test
+  void allAttemptsOfACallHaveOneKeyAndTheNextCallAnother() throws IOException {
+    var keys = new CopyOnWriteArrayList<String>();
+    HttpHandler losesTheFirstReply =
+        exchange -> {
+          keys.add(exchange.getRequestHeaders().getFirst("Idempotency-Key"));
+          reply(exchange, keys.size() == 1 ? 503 : 200, "{}");
+        };
+    try (var client = client(node(losesTheFirstReply), node(losesTheFirstReply))) {
+      client.callSite("a", "POST", "/v1/any", null);
+      client.callSite("a", "POST", "/v1/any", null);
+    }
+    assertThat(keys).hasSize(3);
+    assertThat(keys.get(0)).isNotNull().isEqualTo(keys.get(1)).isNotEqualTo(keys.get(2));
+  }
+
+  @Test
   void aClientErrorIsFinalAndKeepsItsPlace() throws IOException {
     URI node = node(answering(400, "{\"error\":\"no unit\",\"line\":2,\"column\":7}"));
     try (var client = client(node, node)) {

@@ -66,10 +66,12 @@ public final class Blobs {
 
   /**
    * Makes a blob the vocabulary, and returns the {@code vocabularyVersion} that snapshots have from
-   * now on. Setting the current one again changes nothing.
+   * now on. Setting the current one again changes nothing, and a repeat of a request gets its first
+   * version.
    */
-  public long setVocabulary(String id) {
-    return ledger.callOnce(Command.newBuilder().setSetVocabulary(id)).getNumber();
+  public long setVocabulary(String id, RequestKey key) {
+    Act act = Act.onNetwork("", Act.VOCABULARY, id);
+    return ledger.call(key.putOn(Command.newBuilder().setSetVocabulary(id), act)).getNumber();
   }
 
   /** The id of the blob that holds a version of the vocabulary. It never changes. */

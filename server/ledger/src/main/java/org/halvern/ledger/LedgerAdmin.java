@@ -1,6 +1,7 @@
 package org.halvern.ledger;
 
 import java.time.Duration;
+import java.util.function.Supplier;
 import org.halvern.ledger.wire.AcceptLoss;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Holdings;
@@ -19,10 +20,21 @@ public final class LedgerAdmin {
 
   private final Ledger ledger;
   private final AuditTrail trail;
+  private final Supplier<RequestKey> keys;
 
   LedgerAdmin(Ledger ledger, AuditTrail trail) {
+    this(ledger, trail, RequestKey::fresh);
+  }
+
+  private LedgerAdmin(Ledger ledger, AuditTrail trail, Supplier<RequestKey> keys) {
     this.ledger = ledger;
     this.trail = trail;
+    this.keys = keys;
+  }
+
+  /** For one request, whose act takes effect once however many copies of it arrive. */
+  public LedgerAdmin under(RequestKey key) {
+    return new LedgerAdmin(ledger, trail, () -> key);
   }
 
   public Overview overview() {
@@ -86,7 +98,7 @@ public final class LedgerAdmin {
         command.getSite().isEmpty()
             ? Act.onNetwork(who, kind, subject)
             : Act.onSite(who, kind, subject);
-    return ledger.callOnce(command.addAudit(trail.entryFor(act)));
+    return ledger.call(keys.get().putOn(command.addAudit(trail.entryFor(act)), act));
   }
 
   private static Command.Builder about(String site) {

@@ -24,9 +24,13 @@ class BlobsTest extends ThreeSites {
     new Random(1).nextBytes(large);
     String first = blobs.put(ByteSource.wrap(large));
     assertThat(ledger.newest().vocabularyVersion()).isZero();
-    assertThat(List.of(blobs.setVocabulary(first), blobs.setVocabulary(first))).containsOnly(1L);
+    assertThat(
+            List.of(
+                blobs.setVocabulary(first, RequestKey.fresh()),
+                blobs.setVocabulary(first, RequestKey.fresh())))
+        .containsOnly(1L);
     Snapshot old = ledger.newest();
-    blobs.setVocabulary(blobs.put(ByteSource.empty()));
+    blobs.setVocabulary(blobs.put(ByteSource.empty()), RequestKey.fresh());
     ledger.restartFromCheckpoint();
 
     assertThat(ledger.newest().vocabularyVersion()).isEqualTo(2);
@@ -48,7 +52,7 @@ class BlobsTest extends ThreeSites {
     ledger.call(Command.newBuilder().setWriteChunk(start));
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     assertRefused(NOT_FOUND, () -> blobs.copyTo(id, out));
-    assertRefused(NOT_FOUND, () -> blobs.setVocabulary(id));
+    assertRefused(NOT_FOUND, () -> blobs.setVocabulary(id, RequestKey.fresh()));
 
     blobs.copyTo(blobs.put(whole), out);
     assertThat(out.toByteArray()).isEqualTo(content);

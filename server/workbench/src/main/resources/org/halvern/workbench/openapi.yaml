@@ -188,6 +188,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: loadVocabulary
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       summary: Replace the vocabulary with a file that `halvern vocabulary` makes.
       tags: [gateway]
       requestBody: {required: true, content: {application/vnd.halvern.vocabulary+gzip: {}}}
@@ -582,6 +583,7 @@ paths:
   /v1/admin/rebuild:
     post:
       operationId: rebuildLedger
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       summary: Start a new epoch, in which every site reports again and every issued token is void. Only the leader takes it.
       tags: [ledger]
       requestBody:
@@ -596,6 +598,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/Site"}]
     put:
       operationId: addSite
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       summary: Add a site whose replicas are in the configuration.
       tags: [ledger]
       responses:
@@ -605,6 +608,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/Site"}]
     post:
       operationId: retireSite
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       summary: Take a site out for good.
       tags: [ledger]
       responses:
@@ -614,6 +618,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/Site"}]
     post:
       operationId: acceptLoss
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       summary: Give up the writes that a site restored from an older backup has lost.
       tags: [ledger]
       responses:
@@ -623,6 +628,7 @@ paths:
     parameters: [{name: snapshot, in: path, required: true, schema: {type: string}}]
     put:
       operationId: pinSnapshot
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       summary: Keep a snapshot past its 7 days.
       tags: [ledger]
       requestBody:
@@ -637,6 +643,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: releaseSnapshot
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       summary: Undo a pin.
       tags: [ledger]
       responses:
@@ -649,6 +656,7 @@ paths:
   /v1/admin/expire:
     post:
       operationId: expireSnapshots
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       summary: Expire old snapshots now.
       tags: [ledger]
       requestBody:
@@ -736,6 +744,7 @@ paths:
     parameters: [{name: name, in: path, required: true, schema: {type: string, maxLength: 100}}]
     put:
       operationId: createToken
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       summary: Issue a token. Its maker sends the hash, never the token.
       tags: [ledger]
       requestBody:
@@ -759,6 +768,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: revokeToken
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
       summary: Revoke a token. The answer comes once no node accepts it.
       tags: [ledger]
       responses:
@@ -855,6 +865,11 @@ components:
   securitySchemes:
     token: {type: http, scheme: bearer}
   parameters:
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: New for each request, and the same for its retries, which then get the first result and change nothing.
+      schema: {type: string}
     Site: {name: site, in: path, required: true, schema: {type: string}}
   responses:
     Error:

@@ -20,6 +20,7 @@ import org.halvern.gateway.privacy.Disclosure;
 import org.halvern.ledger.Act;
 import org.halvern.ledger.AuditTrail;
 import org.halvern.ledger.BlurKeys;
+import org.halvern.ledger.RequestKey;
 import org.halvern.ledger.Snapshots;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
@@ -207,7 +208,10 @@ public final class CodeRoutes {
     try {
       audit.record(Act.onNetwork(who.name(), Act.VOCABULARY, ""));
       Json.send(
-          request, 200, vocabularies.load(RequestBody.open(request, VocabularyFile.MAX_BYTES)));
+          request,
+          200,
+          vocabularies.load(
+              RequestBody.open(request, VocabularyFile.MAX_BYTES), RequestKey.of(request)));
     } finally {
       loading.release();
     }

@@ -17,6 +17,7 @@ import java.util.concurrent.Executor;
 import org.halvern.formats.vocabulary.VocabularyFile;
 import org.halvern.language.ParsedQuery;
 import org.halvern.ledger.Blobs;
+import org.halvern.ledger.RequestKey;
 import org.halvern.model.Draft;
 import org.halvern.model.Refusal;
 import org.halvern.model.Snapshot;
@@ -101,7 +102,7 @@ public final class VocabularyStore implements Vocabularies {
   }
 
   /** Checks a gzipped vocabulary file, and makes it the vocabulary of all later snapshots. */
-  Loaded load(InputStream gzipped) throws IOException {
+  Loaded load(InputStream gzipped, RequestKey key) throws IOException {
     try (Draft packed = Draft.in(drafts);
         Draft unpacked = Draft.in(drafts)) {
       Files.copy(gzipped, packed.path(), StandardCopyOption.REPLACE_EXISTING);
@@ -114,7 +115,7 @@ public final class VocabularyStore implements Vocabularies {
       }
       String id = blobs.put(MoreFiles.asByteSource(packed.path()));
       keep(unpacked, id);
-      return new Loaded(blobs.setVocabulary(id), vocabulary.size(), vocabulary.links());
+      return new Loaded(blobs.setVocabulary(id, key), vocabulary.size(), vocabulary.links());
     }
   }
 

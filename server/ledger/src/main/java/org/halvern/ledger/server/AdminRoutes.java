@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import org.halvern.ledger.LedgerAdmin;
+import org.halvern.ledger.RequestKey;
 import org.halvern.ledger.wire.Holdings;
 import org.halvern.ledger.wire.Outcome;
 import org.halvern.ledger.wire.Overview;
@@ -89,13 +90,13 @@ final class AdminRoutes {
               + site
               + "; add its replicas there first");
     }
-    admin.addSite(who.name(), site);
+    admin.under(RequestKey.of(request)).addSite(who.name(), site);
     Json.send(request, 200, describe(admin.standing(site)));
   }
 
   private void retireSite(Context request, Principal who) {
     String site = request.pathParam("site");
-    admin.retireSite(who.name(), site);
+    admin.under(RequestKey.of(request)).retireSite(who.name(), site);
     Json.send(request, 200, describe(admin.standing(site)));
   }
 
@@ -110,7 +111,8 @@ final class AdminRoutes {
     }
     Standing now;
     try {
-      now = admin.acceptLoss(who.name(), site, lostVersion, left.get());
+      now =
+          admin.under(RequestKey.of(request)).acceptLoss(who.name(), site, lostVersion, left.get());
     } catch (Refusal refusal) {
       // A command that was sent twice takes effect once, and the second is refused.
       now = admin.standing(site);
@@ -135,12 +137,14 @@ final class AdminRoutes {
     if (!note.isMissingNode() && !note.isTextual()) {
       throw new Refusal(Refusal.Kind.BAD_INPUT, "\"note\" must be text");
     }
-    admin.pin(who.name(), request.pathParam("snapshot"), note.asText(""));
+    admin
+        .under(RequestKey.of(request))
+        .pin(who.name(), request.pathParam("snapshot"), note.asText(""));
     Json.send(request, 200, Map.of("pinned", request.pathParam("snapshot")));
   }
 
   private void release(Context request, Principal who) {
-    admin.release(who.name(), request.pathParam("snapshot"));
+    admin.under(RequestKey.of(request)).release(who.name(), request.pathParam("snapshot"));
     Json.send(request, 200, Map.of("released", request.pathParam("snapshot")));
   }
 
@@ -166,7 +170,10 @@ final class AdminRoutes {
                   + " same, give \"force\": true (--force)")
               .formatted(retention.toDays()));
     }
-    Json.send(request, 200, Map.of("expired", admin.expire(who.name(), olderThan)));
+    Json.send(
+        request,
+        200,
+        Map.of("expired", admin.under(RequestKey.of(request)).expire(who.name(), olderThan)));
   }
 
   private static ObjectNode describe(Standing site) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.halvern.ledger.Act;
 import org.halvern.ledger.AuditTrail;
+import org.halvern.ledger.RequestKey;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.Rebuild;
@@ -87,7 +88,8 @@ record RebuildRoutes(
             sites);
     Result result =
         reviewer.commit(
-            Command.newBuilder()
+            RequestKey.of(request)
+                .putOn(Command.newBuilder(), act)
                 .setRebuild(Rebuild.newBuilder().setHighestEpoch(highestEpoch).addAllSites(sites))
                 .addAudit(trail.entryFor(act)));
     if (result.hasRefused()) {

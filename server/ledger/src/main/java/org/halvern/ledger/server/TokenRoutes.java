@@ -13,6 +13,7 @@ import java.util.Map;
 import org.halvern.ledger.BlurKeys;
 import org.halvern.ledger.IssuedTokens;
 import org.halvern.ledger.LedgerAdmin;
+import org.halvern.ledger.RequestKey;
 import org.halvern.ledger.wire.StoredToken;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
@@ -66,14 +67,14 @@ record TokenRoutes(NodeContext node, LedgerAdmin admin) {
                 number(body, "requestsPerMinute", Principal.DEFAULT_REQUESTS_PER_MINUTE))
             .setQueriesPerDay(number(body, "queriesPerDay", 0))
             .build();
-    admin.createToken(who.name(), token);
+    admin.under(RequestKey.of(request)).createToken(who.name(), token);
     Json.send(request, 200, describe(token));
   }
 
   /** Answers only once every node's lease on the earlier list has run out. */
   private void revoke(Context request, Principal who) throws InterruptedException {
     String name = name(request);
-    admin.revokeToken(who.name(), name);
+    admin.under(RequestKey.of(request)).revokeToken(who.name(), name);
     Deadline leasesEnd = Deadline.after(IssuedTokens.LEASE.plus(LEASE_MARGIN));
     // Any node can then tell if the ledger loses the revocation.
     SiteWitness.tellAllNodes(node, IssuedTokens.LEASE);

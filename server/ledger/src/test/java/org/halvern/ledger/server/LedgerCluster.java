@@ -22,6 +22,7 @@ import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import org.halvern.ledger.LedgerClient;
+import org.halvern.ledger.RequestKey;
 import org.halvern.ledger.SiteLog;
 import org.halvern.model.Snapshot;
 import org.halvern.node.LoopbackLayout;
@@ -145,9 +146,15 @@ public final class LedgerCluster implements AutoCloseable {
 
   public HttpResponse<String> http(String node, String method, String path, String body)
       throws IOException {
+    return http(node, method, path, body, RequestKey.fresh());
+  }
+
+  HttpResponse<String> http(String node, String method, String path, String body, RequestKey key)
+      throws IOException {
     HttpRequest request =
         HttpRequest.newBuilder(config.url(config.node(node).orElseThrow()).resolve(path))
             .header("Authorization", "Bearer " + shared.readAdminToken())
+            .header(RequestKey.HEADER, key.text())
             .method(method, HttpRequest.BodyPublishers.ofString(body))
             .build();
     return HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();

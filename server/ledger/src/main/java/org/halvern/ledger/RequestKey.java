@@ -1,0 +1,38 @@
+package org.halvern.ledger;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import io.javalin.http.Context;
+import java.util.List;
+import java.util.UUID;
+import org.halvern.ledger.wire.Command;
+
+/**
+ * What all copies of one HTTP request share, at whichever node they arrive. The ledger carries out
+ * the first, and gives the others its result.
+ */
+public record RequestKey(String text) {
+  public static final String HEADER = "Idempotency-Key";
+
+  /** The request's own, or a new one if its client sent none. */
+  public static RequestKey of(Context request) {
+    String sent = request.header(HEADER);
+    return sent == null || sent.isEmpty() ? fresh() : new RequestKey(sent);
+  }
+
+  public static RequestKey fresh() {
+    return new RequestKey(UUID.randomUUID().toString());
+  }
+
+  /** The act is part of the id, so that a key used again for another is not taken for a repeat. */
+  public Command.Builder putOn(Command.Builder command, Act act) {
+    Hasher id = Hashing.sha256().newHasher();
+    for (String part : List.of(text, act.who(), act.kind(), act.subject())) {
+      id.putInt(part.length()).putString(part, UTF_8);
+    }
+    return command.setRequestId(ByteString.copyFrom(id.hash().asBytes()));
+  }
+}

@@ -11,9 +11,12 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.halvern.ledger.state.LedgerDigest;
 import org.halvern.ledger.state.LedgerState;
+import org.halvern.ledger.state.StoreCheck;
+import org.halvern.ledger.state.StoreDamage;
 import org.halvern.ledger.wire.Batch;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Doubts;
@@ -45,9 +48,17 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
   private volatile long ageMillis;
   private volatile int epoch;
 
+  private volatile StoreCheck check = new StoreCheck();
+  private volatile Consumer<String> onDamage = _ -> {};
+
   LedgerMachine(Path scratch) throws IOException {
     this.scratch = scratch;
     delete(scratch);
+  }
+
+  /** Sets whom to tell when a checkpoint or a digest meets a damaged file. */
+  void onDamage(Consumer<String> listener) {
+    onDamage = listener;
   }
 
   @Override
@@ -58,6 +69,7 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
       Path working = scratch.resolve("working");
       delete(working);
       copyStore(checkpoint, Files.createDirectories(working));
+      check = new StoreCheck();
       state = new LedgerState(working);
       publish(state);
     } finally {
@@ -104,20 +116,35 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
         () -> {
           Path folder = scratch.resolve("capture-" + captures++);
           open().checkpoint(folder);
-          return new FrozenLedger(folder);
+          return new FrozenLedger(folder, check, onDamage);
         });
   }
 
   /** A copy of the store, in a folder of its own. */
-  private record FrozenLedger(Path folder) implements Capture, Digest {
+  private record FrozenLedger(Path folder, StoreCheck check, Consumer<String> onDamage)
+      implements Capture, Digest {
     @Override
     public void writeTo(Path checkpoint) throws IOException {
       copyStore(folder, checkpoint);
+      try {
+        check.verify(folder);
+      } catch (StoreDamage damage) {
+        throw reported(damage);
+      }
     }
 
     @Override
     public long compute() throws IOException {
-      return LedgerDigest.of(folder);
+      try {
+        return LedgerDigest.of(folder);
+      } catch (StoreDamage damage) {
+        throw reported(damage);
+      }
+    }
+
+    private IOException reported(StoreDamage damage) {
+      onDamage.accept(String.valueOf(damage.getMessage()));
+      return new IOException(damage.getMessage(), damage);
     }
 
     @Override
@@ -237,7 +264,7 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
     try (DirectoryStream<Path> files = Files.newDirectoryStream(from)) {
       for (Path file : files) {
         Path target = to.resolve(from.relativize(file));
-        if (file.toString().endsWith(".sst") || file.toString().endsWith(".blob")) {
+        if (StoreCheck.isImmutable(file)) {
           Files.createLink(target, file);
         } else {
           Files.copy(file, target);

@@ -45,6 +45,7 @@ public final class LedgerNode {
     Continuity continuity = new Continuity(node);
     SiteWitness witness = new SiteWitness(node, machine, continuity);
     Replica replica = Replicas.create(node, machine, witness, space);
+    machine.onDamage(replica::reportDamage);
     CommandQueue commands = new CommandQueue(replica::propose);
     LedgerClient client = new LedgerClient(node);
     client.testify(() -> Testimony.newBuilder().setCounts(continuity.isUnbroken()));

@@ -217,7 +217,7 @@ final class Store implements AutoCloseable {
     try {
       return call.run();
     } catch (RocksDBException e) {
-      throw new UncheckedIOException(new IOException("the ledger's store failed", e));
+      throw StoreDamage.orFailure(e);
     }
   }
 }

@@ -2,19 +2,24 @@ package org.halvern.ledger;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.LongHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PrimitiveIterator;
+import org.halvern.ledger.wire.Blanking;
 import org.halvern.ledger.wire.DirectoryPage;
+import org.halvern.ledger.wire.DirectoryPages;
 import org.halvern.ledger.wire.DirectoryPlace;
 import org.halvern.ledger.wire.PackedNames;
 import org.halvern.model.Directory;
 import org.halvern.model.DirectoryBuilder;
 import org.halvern.model.RangeLists;
+import org.halvern.model.Ranges;
 import org.halvern.model.SiteVersion;
 import org.halvern.model.Snapshot;
 
@@ -22,7 +27,14 @@ import org.halvern.model.Snapshot;
 final class DirectoryCopy {
   private record History(String site, int number) {}
 
-  private final long erasures;
+  private long erasures;
+
+  /** Every value that {@link #erasures} has had. A later erasure takes nothing from a snapshot. */
+  private final LongHashSet erasuresPassed = new LongHashSet();
+
+  /** How many patients there were after the last blanking, which gives each a new number. */
+  private int patientsAtBlanking;
+
   private final DirectoryBuilder patients = new DirectoryBuilder();
   private final Map<History, RangeLists> sites = new HashMap<>();
 
@@ -33,6 +45,7 @@ final class DirectoryCopy {
 
   DirectoryCopy(long erasures) {
     this.erasures = erasures;
+    erasuresPassed.add(erasures);
   }
 
   synchronized DirectoryPlace place() {
@@ -44,8 +57,12 @@ final class DirectoryCopy {
         .build();
   }
 
-  /** Adds the pages that follow its {@link #place}. Only one thread may. */
-  void add(List<DirectoryPage> pages) {
+  /** Takes in what follows its {@link #place}. Only one thread may. */
+  void add(DirectoryPages reply) {
+    if (reply.hasBlanking()) {
+      blank(reply.getBlanking());
+    }
+    List<DirectoryPage> pages = reply.getPagesList();
     List<byte[]> names = new ArrayList<>();
     pages.forEach(page -> names.addAll(PackedNames.unpack(page.getNames())));
     PrimitiveIterator.OfLong identified = Arrays.stream(patients.identify(names)).iterator();
@@ -65,10 +82,52 @@ final class DirectoryCopy {
     patientCounts.add(patients.patientCount());
   }
 
+  private void blank(Blanking blanking) {
+    Map<History, RangeLists> changed = new HashMap<>();
+    for (Blanking.Ordinals list : blanking.getListsList()) {
+      History history = new History(blanking.getSite(), list.getHistory());
+      RangeLists before = listsOf(history);
+      BitSet ordinals = new BitSet();
+      list.getOrdinalsList().stream().filter(n -> n < before.size()).forEach(ordinals::set);
+      if (!ordinals.isEmpty()) {
+        changed.put(history, withNobodyAt(ordinals, before));
+      }
+    }
+    synchronized (this) {
+      sites.putAll(changed);
+      patientsAtBlanking = changed.isEmpty() ? patientsAtBlanking : patients.patientCount();
+      erasures = blanking.getErasures();
+      erasuresPassed.add(erasures);
+    }
+  }
+
+  /** Whether erased names are still in its memory, though no site's list leads to them. */
+  synchronized boolean remembersErasedNames() {
+    return patientsAtBlanking > 0;
+  }
+
+  /** New lists, since running queries read the old ones. */
+  private RangeLists withNobodyAt(BitSet ordinals, RangeLists before) {
+    Directory names = patients.build(Map.of(), 0);
+    RangeLists.View view = before.view(before.size());
+    RangeLists after = new RangeLists();
+    int[] ranks = new int[Ranges.COUNT];
+    for (int ordinal = 0; ordinal < view.patientCount(); ordinal++) {
+      int range = view.ranges()[ordinal] & 0xff;
+      int patient = view.lists()[range][ranks[range]++];
+      if (ordinals.get(ordinal) && !names.isNobody(range, patient)) {
+        patients.add(after, Ranges.erased(names.name(range, patient)));
+      } else {
+        after.add(range, patient);
+      }
+    }
+    return after;
+  }
+
   /** Empty unless this copy has the very pages that the ledger had for the snapshot. */
   synchronized Optional<Directory> of(Snapshot snapshot) {
     Directory.Place place = snapshot.directory();
-    if (place.erasures() != erasures
+    if (!erasuresPassed.contains(place.erasures())
         || place.pages() >= hashes.size()
         || hashes.get((int) place.pages()) != place.hash()) {
       return Optional.empty();
@@ -84,7 +143,9 @@ final class DirectoryCopy {
                     listsOf(new History(site, version.history())).view(version.patientCount()));
               }
             });
-    return Optional.of(patients.build(views, patientCounts.get((int) place.pages())));
+    return Optional.of(
+        patients.build(
+            views, Math.max(patientsAtBlanking, patientCounts.get((int) place.pages()))));
   }
 
   /** About how many of the snapshot's names it has yet to get. */

@@ -2,6 +2,7 @@ package org.halvern.ledger;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -16,11 +17,13 @@ import org.halvern.model.Directory;
 import org.halvern.model.Refusal;
 import org.halvern.model.Snapshot;
 import org.halvern.node.Deadline;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a copy of the directory close behind the ledger's, so that a query seldom waits for more
- * than the last few patients.
+ * than the last few patients. An erasure is applied to the copy at once. Since that leaves the
+ * names in memory, a new copy is then made beside it, and takes its place when it is whole.
  */
 final class DirectoryFollower implements Directories, AutoCloseable {
   private static final long IDLE_POLL_MILLIS = 500;
@@ -42,10 +45,13 @@ final class DirectoryFollower implements Directories, AutoCloseable {
   private final Thread follower;
   private volatile DirectoryCopy copy = new DirectoryCopy(0);
 
-  /** Serves the snapshots that were handed out just before the copy had to start over. */
+  /** Serves the snapshots that were handed out just before the copy was replaced. */
   private volatile DirectoryCopy previous = copy;
 
   private Deadline previousEnds = Deadline.now();
+
+  /** The copy that is being made after an erasure. Only the follower's thread uses it. */
+  private @Nullable DirectoryCopy successor;
 
   DirectoryFollower(Ledger ledger) {
     this.ledger = ledger;
@@ -86,7 +92,10 @@ final class DirectoryFollower implements Directories, AutoCloseable {
     try {
       while (true) {
         demand.drainPermits();
-        catchUp();
+        boolean reached = catchUp();
+        if (reached && extendSuccessor()) {
+          continue;
+        }
         long pauseMillis = waiting.isEmpty() ? IDLE_POLL_MILLIS : RETRY_MILLIS;
         var _ = demand.tryAcquire(pauseMillis, TimeUnit.MILLISECONDS);
       }
@@ -95,48 +104,86 @@ final class DirectoryFollower implements Directories, AutoCloseable {
     }
   }
 
-  /** The ledger reads the next pages while these are added. */
-  private void catchUp() throws InterruptedException {
-    DirectoryPages reply = fetch(copy.place());
-    while (reply.getMore() && reply.getPagesCount() > 0) {
+  /** Returns whether the ledger answered. It reads the next pages while these are added. */
+  private boolean catchUp() throws InterruptedException {
+    if (previousEnds.passed()) {
+      previous = copy;
+    }
+    Optional<DirectoryPages> fetched = fetch(copy.place());
+    while (fetched.isPresent()) {
       if (Thread.interrupted()) {
         throw new InterruptedException();
       }
-      DirectoryPlace next =
-          DirectoryPlace.newBuilder()
-              .setPages(
-                  (reply.getStartOver() ? 0 : copy.place().getPages()) + reply.getPagesCount())
-              .setHash(reply.getPagesList().getLast().getHash())
-              .setErasures(reply.getErasures())
-              .build();
-      CompletableFuture<DirectoryPages> ahead = Ledger.inBackground(() -> fetch(next));
+      DirectoryPages reply = fetched.get();
+      if (!reply.getMore()) {
+        add(reply);
+        return true;
+      }
+      DirectoryPlace next = placeAfter(copy.place(), reply);
+      CompletableFuture<Optional<DirectoryPages>> ahead = Ledger.inBackground(() -> fetch(next));
       add(reply);
-      reply = ahead.join();
+      fetched = ahead.join();
     }
-    add(reply);
+    return false;
   }
 
-  private DirectoryPages fetch(DirectoryPlace after) {
+  private static DirectoryPlace placeAfter(DirectoryPlace before, DirectoryPages reply) {
+    DirectoryPlace.Builder next =
+        reply.getStartOver() ? DirectoryPlace.newBuilder() : before.toBuilder();
+    reply
+        .getPagesList()
+        .forEach(page -> next.setPages(next.getPages() + 1).setHash(page.getHash()));
+    return next.setErasures(reply.getErasures()).build();
+  }
+
+  /**
+   * Copies one reply's worth, so that queries never wait for more, and returns whether to go on. It
+   * does not begin while there are two copies already.
+   */
+  private boolean extendSuccessor() {
+    if (successor == null && (!copy.remembersErasedNames() || !previous.equals(copy))) {
+      return false;
+    }
+    DirectoryCopy begun = Objects.requireNonNullElseGet(successor, () -> new DirectoryCopy(0));
+    DirectoryPages reply = fetch(begun.place()).orElse(null);
+    if (reply == null) {
+      return false;
+    }
+    DirectoryCopy extended = reply.getStartOver() ? new DirectoryCopy(reply.getErasures()) : begun;
+    extended.add(reply);
+    successor = extended;
+    if (!reply.getMore()) {
+      replaceCopy(extended);
+    }
+    return true;
+  }
+
+  private Optional<DirectoryPages> fetch(DirectoryPlace after) {
     try {
-      return ledger
-          .call(Command.newBuilder().setReadDirectory(ReadDirectory.newBuilder().setAfter(after)))
-          .getDirectoryPages();
+      return Optional.of(
+          ledger
+              .call(
+                  Command.newBuilder().setReadDirectory(ReadDirectory.newBuilder().setAfter(after)))
+              .getDirectoryPages());
     } catch (Refusal ledgerIsAway) {
       // Waiting callers are refused at their own deadlines.
-      return DirectoryPages.getDefaultInstance();
+      return Optional.empty();
     }
   }
 
   private void add(DirectoryPages reply) {
     if (reply.getStartOver()) {
-      previous = copy;
-      previousEnds = Deadline.after(PREVIOUS_LIFE);
-      copy = new DirectoryCopy(reply.getErasures());
-    } else if (previousEnds.passed()) {
-      previous = copy;
+      replaceCopy(new DirectoryCopy(reply.getErasures()));
     }
-    copy.add(reply.getPagesList());
+    copy.add(reply);
     serveWaiting();
+  }
+
+  private void replaceCopy(DirectoryCopy next) {
+    previous = copy;
+    previousEnds = Deadline.after(PREVIOUS_LIFE);
+    copy = next;
+    successor = null;
   }
 
   private Optional<Directory> directoryOf(Snapshot snapshot) {

@@ -7,7 +7,9 @@ import static org.halvern.model.Refusal.Kind.BAD_INPUT;
 import static org.halvern.model.Refusal.Kind.UNAVAILABLE;
 
 import com.google.common.collect.Lists;
+import com.sun.management.ThreadMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,13 +18,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.halvern.ledger.server.LedgerCluster;
 import org.halvern.ledger.state.LedgerDigest;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Holdings;
 import org.halvern.ledger.wire.Names;
 import org.halvern.ledger.wire.PackedNames;
 import org.halvern.ledger.wire.Report;
+import org.halvern.ledger.wire.Result;
 import org.halvern.model.Directory;
 import org.halvern.model.RangeLists;
 import org.halvern.model.Ranges;
@@ -178,6 +183,91 @@ class DirectoryTest extends ThreeSites {
 
     assertThat(streamed("a", 0))
         .containsExactly(new String(Ranges.erased("secret".getBytes(UTF_8)), UTF_8), "secret");
+  }
+
+  @Test
+  void anErasureAllocatesAboutWhatItsNamesTake() {
+    a.appendPatients(IntStream.range(0, 100_000).mapToObj(n -> "patient-" + n).toList());
+    a.report();
+    a.erase(IntStream.range(0, 50_000).map(n -> 2 * n).toArray());
+    Report.Builder report = a.now().pageAfter(a.ledger.standing().join());
+    // Counts the work of the applying thread, which a clock on a busy machine would not.
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+
+    ledger.call(Command.newBuilder().setSite("a").setReport(report));
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(50_000 * 2000L);
+    assertThat(streamed("a", 0).stream().filter(name -> name.startsWith("patient-")))
+        .hasSize(50_000)
+        .startsWith("patient-1", "patient-3");
+  }
+
+  @Test
+  void afterAnErasureAFollowerServesWithoutCopyingAgainAndThenDropsTheName() {
+    name(a, "p", "secret", "shared");
+    name(b, "shared");
+    AtomicBoolean mayCopyAgain = new AtomicBoolean(true);
+    Ledger guarded =
+        (command, timeout) -> {
+          Result result = ledger.send(command, timeout);
+          boolean fromTheStart =
+              result.getDirectoryPages().getStartOver()
+                  || command.getReadDirectory().getAfter().getPages() == 0;
+          if (fromTheStart && !mayCopyAgain.get()) {
+            throw Messages.noAnswer(timeout, "");
+          }
+          return result;
+        };
+    try (DirectoryFollower watched = new DirectoryFollower(guarded)) {
+      Directory earlier = watched.covering(ledger.newest(), Ledger.TIMEOUT).join();
+      mayCopyAgain.set(false);
+      a.erase(1, 2);
+      name(a, "shared");
+      Snapshot snapshot = ledger.newest();
+
+      Directory patched = watched.covering(snapshot, Ledger.TIMEOUT).join();
+
+      assertThat(namesIn(patched, "a"))
+          .hasSize(4)
+          .containsOnlyOnce("p", "shared")
+          .endsWith("shared")
+          .doesNotContain("secret");
+      assertThat(namesIn(patched, "b")).containsExactly("shared");
+      assertThat(patched.everyone().patientCount()).isEqualTo(5);
+      assertThat(namesIn(earlier, "a")).containsExactly("p", "secret", "shared");
+      mayCopyAgain.set(true);
+      LedgerCluster.await(
+          () -> watched.covering(snapshot, Ledger.TIMEOUT).join().everyone().patientCount() == 4);
+    }
+  }
+
+  @Test
+  void anErasureReachesTheListsOfEarlierHistories() {
+    name(a, "kept", "secret");
+    SiteLog restored = a.fork(new RemoteSiteLedger(ledger, "a"));
+    name(a, "lost");
+    String before = ledger.newest().id();
+    ledger.admin.acceptLoss(
+        "admin",
+        "a",
+        newest(a).version(),
+        Holdings.newBuilder().setPoint(restored.now().point()).build());
+    name(restored, "new");
+    directoryOf(ledger.newest());
+
+    restored.erase(1);
+    restored.report();
+
+    Snapshot earlier = ledger.snapshots.find(before, Ledger.TIMEOUT).join().snapshot();
+    try (DirectoryFollower late = new DirectoryFollower(ledger)) {
+      for (DirectoryFollower each : List.of(follower, late)) {
+        assertThat(namesIn(each.covering(earlier, Ledger.TIMEOUT).join(), "a"))
+            .hasSize(3)
+            .contains("kept", "lost")
+            .doesNotContain("secret");
+      }
+    }
   }
 
   @Test

@@ -2,6 +2,7 @@ package org.halvern.ledger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -61,9 +62,11 @@ public final class SiteLog implements SiteLedger.Lineage, SiteReport.Facts {
     names.addAll(patients);
   }
 
-  public synchronized void erase(int ordinal) {
-    names.set(ordinal, new String(Ranges.erased(name(ordinal)), UTF_8));
-    note(Note.newBuilder().setPosition(append()).addErasedPatients(ordinal));
+  public synchronized void erase(int... ordinals) {
+    for (int ordinal : ordinals) {
+      names.set(ordinal, new String(Ranges.erased(name(ordinal)), UTF_8));
+    }
+    note(Note.newBuilder().setPosition(append()).addAllErasedPatients(Ints.asList(ordinals)));
   }
 
   public synchronized long appendPart(String correction, long content, String... sites) {

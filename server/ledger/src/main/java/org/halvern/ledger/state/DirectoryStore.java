@@ -7,11 +7,13 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
+import org.halvern.ledger.wire.Blanking;
 import org.halvern.ledger.wire.Cut;
 import org.halvern.ledger.wire.DirectoryPage;
 import org.halvern.ledger.wire.DirectoryPages;
@@ -127,56 +129,89 @@ final class DirectoryStore {
    * patient who has come back since has a later ordinal in this history, and keeps the name there.
    */
   void erase(Site site, List<Integer> ordinals) {
+    BitSet given = new BitSet();
+    ordinals.forEach(given::set);
     Set<ByteBuffer> erased = new HashSet<>();
-    for (int ordinal : ordinals) {
-      PackedNames.unpack(namesFrom(site, ordinal, 1)).stream()
-          .limit(1)
-          .filter(name -> name.length > 0 && !Ranges.isErased(name))
-          .map(ByteBuffer::wrap)
-          .forEach(erased::add);
-    }
+    BitSet kept = given.get(0, site.keptPatients);
+    blank(site, site.history, given, erased::add);
+    blank(site, site.history - 1, kept, erased::add);
     if (erased.isEmpty()) {
       return;
     }
-    Set<Integer> erasedOrdinals = Set.copyOf(ordinals);
-    byte[] from = key(site.name, 0, 0);
-    byte[] thisHistory = key(site.name, site.history, 0);
-    byte[] until = key(site.name, site.history + 1, 0);
-    store.scan(
-        from,
-        until,
-        (key, value) -> {
-          Names names = Store.parse(value, Names.parser());
-          PackedNames kept = new PackedNames();
-          boolean earlier = Arrays.compareUnsigned(key, thisHistory) < 0;
-          int first = endOf(key) - names.getLengthsCount();
-          for (byte[] name : PackedNames.unpack(names)) {
-            boolean blank =
-                erased.contains(ByteBuffer.wrap(name))
-                    && (earlier || erasedOrdinals.contains(first + kept.count()));
-            kept.add(blank ? Ranges.erased(name) : name);
-          }
-          if (!kept.build().equals(names)) {
-            store.put(key, kept.build());
-          }
-          return true;
-        });
-    store.reclaim(from, until);
+    Blanking.Builder blanking = Blanking.newBuilder().setSite(site.name);
+    blanking.addListsBuilder().setHistory(site.history).addAllOrdinals(ordinals);
+    for (int history = 0; history < site.history; history++) {
+      BitSet same = ordinalsOf(site, history, erased);
+      blank(site, history, same, _ -> {});
+      if (history == site.history - 1) {
+        same.or(kept);
+      }
+      blanking.addListsBuilder().setHistory(history).addAllOrdinals(same.stream().boxed().toList());
+    }
+    store.reclaim(key(site.name, 0, 0), key(site.name, site.history + 1, 0));
     Hasher erasures =
         Hashing.farmHashFingerprint64()
             .newHasher()
             .putLong(place.getErasures())
             .putString(site.name, UTF_8);
     ordinals.forEach(erasures::putInt);
-    moveTo(place.toBuilder().setErasures(erasures.hash().asLong()));
+    blanking.setErasures(erasures.hash().asLong());
+    store.put(KeySpace.BLANKINGS.key(place.getErasures()), blanking.build());
+    moveTo(place.toBuilder().setErasures(blanking.getErasures()));
+  }
+
+  /** Rewrites the pages that have these ordinals, each once, and passes on the names that go. */
+  private void blank(Site site, int history, BitSet ordinals, Consumer<ByteBuffer> gone) {
+    int[] next = {ordinals.nextSetBit(0)};
+    if (next[0] < 0) {
+      return;
+    }
+    store.scan(
+        key(site.name, history, next[0] + 1),
+        key(site.name, history + 1, 0),
+        (key, value) -> {
+          if (next[0] < endOf(key)) {
+            Names names = Store.parse(value, Names.parser());
+            int first = endOf(key) - names.getLengthsCount();
+            PackedNames left = new PackedNames();
+            for (byte[] name : PackedNames.unpack(names)) {
+              boolean goes =
+                  ordinals.get(first + left.count()) && name.length > 0 && !Ranges.isErased(name);
+              if (goes) {
+                gone.accept(ByteBuffer.wrap(name));
+              }
+              left.add(goes ? Ranges.erased(name) : name);
+            }
+            store.put(key, left.build());
+            next[0] = ordinals.nextSetBit(endOf(key));
+          }
+          return next[0] >= 0;
+        });
+  }
+
+  private BitSet ordinalsOf(Site site, int history, Set<ByteBuffer> wanted) {
+    BitSet found = new BitSet();
+    store.scan(
+        key(site.name, history, 0),
+        key(site.name, history + 1, 0),
+        (key, value) -> {
+          Names names = Store.parse(value, Names.parser());
+          int[] ordinal = {endOf(key) - names.getLengthsCount()};
+          PackedNames.forEach(
+              names,
+              (utf8, offset, length) -> {
+                if (wanted.contains(ByteBuffer.wrap(utf8, offset, length))) {
+                  found.set(ordinal[0]);
+                }
+                ordinal[0]++;
+              });
+          return true;
+        });
+    return found;
   }
 
   /** Some of the site's names, in order from an ordinal; none past the last. */
   Names namesFrom(Site site, int first) {
-    return namesFrom(site, first, REPLY_BYTES);
-  }
-
-  private Names namesFrom(Site site, int first, int enoughBytes) {
     boolean kept = first < site.keptPatients;
     int history = kept ? site.history - 1 : site.history;
     int end = kept ? site.keptPatients : site.patientCount;
@@ -190,18 +225,31 @@ final class DirectoryStore {
           for (int next = first + found.count(); next < Math.min(pageEnd, end); next++) {
             found.add(page.get(page.size() - (pageEnd - next)));
           }
-          return pageEnd < end && found.byteCount() + found.count() < enoughBytes;
+          return pageEnd < end && found.byteCount() + found.count() < REPLY_BYTES;
         });
     return found.build();
   }
 
-  /** Some of the pages that follow a place, or the first if the place is not in this directory. */
+  /**
+   * What follows a place: the next erasure if it has missed one, or else some pages. Those are the
+   * first if the place is not in this directory.
+   */
   DirectoryPages after(DirectoryPlace known) {
     DirectoryPage last =
         store.get(KeySpace.PAGES.key(known.getPages() - 1), DirectoryPage.parser());
-    boolean held =
-        known.getErasures() == place.getErasures()
-            && (known.getPages() == 0 || (last != null && last.getHash() == known.getHash()));
+    boolean hasPages = last != null && last.getHash() == known.getHash();
+    boolean hasErasures = known.getErasures() == place.getErasures();
+    if (hasPages && !hasErasures) {
+      Blanking missed = store.get(KeySpace.BLANKINGS.key(known.getErasures()), Blanking.parser());
+      if (missed != null) {
+        return DirectoryPages.newBuilder()
+            .setBlanking(missed)
+            .setErasures(missed.getErasures())
+            .setMore(true)
+            .build();
+      }
+    }
+    boolean held = hasErasures && (known.getPages() == 0 || hasPages);
     long first = held ? known.getPages() : 0;
     DirectoryPages.Builder reply =
         DirectoryPages.newBuilder().setStartOver(!held).setErasures(place.getErasures());

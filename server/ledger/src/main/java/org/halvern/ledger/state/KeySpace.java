@@ -19,6 +19,8 @@ enum KeySpace {
   PAGES('g'),
   /** Site name, a zero, history and the ordinal after the page's last, to its {@code Names}. */
   NAMES('m'),
+  /** The erasures of a place in the directory to the {@code Blanking} that came next. */
+  BLANKINGS('e'),
   /** First to last sequence of snapshots that were made from a state with entries missing. */
   VOID_SNAPSHOTS('x'),
   /** Sequence to {@code Cut}. */

@@ -39,6 +39,10 @@
           <artifactId>commons-compress</artifactId>
         </exclusion>
         <exclusion>
+          <groupId>org.apache.arrow</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+        <exclusion>
           <groupId>dev.hardwood</groupId>
           <artifactId>*</artifactId>
         </exclusion>

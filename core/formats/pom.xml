@@ -40,6 +40,11 @@
       <artifactId>hardwood-core</artifactId>
       <version>1.0.1.Final</version>
     </dependency>
+    <dependency>
+      <groupId>org.apache.arrow</groupId>
+      <artifactId>arrow-format</artifactId>
+      <version>18.3.0</version>
+    </dependency>
     <!-- The codecs that Parquet writers commonly use. -->
     <dependency>
       <groupId>org.xerial.snappy</groupId>

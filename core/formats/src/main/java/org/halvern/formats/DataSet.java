@@ -1,12 +1,17 @@
 package org.halvern.formats;
 
+import static java.util.stream.Collectors.partitioningBy;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.halvern.formats.dataset.Intake;
 import org.halvern.formats.fhir.FhirFiles;
 import org.halvern.formats.fhir.FhirImport;
@@ -15,6 +20,8 @@ import org.halvern.formats.meds.MedsImport;
 import org.halvern.formats.omop.OmopImport;
 import org.halvern.formats.synthea.SyntheaImport;
 import org.halvern.formats.table.Table;
+import org.halvern.formats.table.TableFolder;
+import org.halvern.formats.table.TablePart;
 import org.halvern.model.Refusal;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +42,22 @@ public record DataSet(String format, List<Path> files, Importer importer) implem
    * @param conceptFolder has OMOP's {@code concept} table, if the folder itself lacks some or all
    */
   public static DataSet inFolder(Path folder, @Nullable Path conceptFolder) throws IOException {
-    List<FoundFile> found = FoundFile.under(folder);
+    Map<Boolean, List<FoundFile>> bySetAside =
+        FoundFile.under(folder).stream()
+            .collect(partitioningBy(file -> isInFolderSetAside(folder.relativize(file.path()))));
+    DataSet data = of(folder, bySetAside.getOrDefault(false, List.of()), conceptFolder);
+    UnreadFiles.refuseAnyWithEvents(
+        data.format, bySetAside.getOrDefault(true, List.of()), _ -> false);
+    return data;
+  }
+
+  private static boolean isInFolderSetAside(Path inner) {
+    return Stream.iterate(inner.getParent(), Objects::nonNull, Path::getParent)
+        .anyMatch(Table::isSetAside);
+  }
+
+  private static DataSet of(Path folder, List<FoundFile> found, @Nullable Path conceptFolder)
+      throws IOException {
     if (found.stream().anyMatch(file -> file.kind() == FoundFile.Kind.FHIR)) {
       return ofFhir(found);
     } else if (OmopImport.recognizes(folder)) {
@@ -79,8 +101,9 @@ public record DataSet(String format, List<Path> files, Importer importer) implem
   static DataSet ofMeds(List<FoundFile> found, Predicate<Path> counts) throws IOException {
     List<Path> shards = MedsImport.shardsAmong(found).stream().filter(counts).toList();
     UnreadFiles.refuseAnyWithEvents("MEDS", found, Set.copyOf(shards)::contains);
+    List<TablePart> parts = TableFolder.among(shards);
     return new DataSet(
-        "MEDS", paths(found), (notation, intake) -> MedsImport.read(shards, notation, intake));
+        "MEDS", paths(found), (notation, intake) -> MedsImport.read(parts, notation, intake));
   }
 
   /** Which files the tables take is known only once they have been read. */

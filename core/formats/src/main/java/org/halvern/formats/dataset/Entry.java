@@ -25,7 +25,7 @@ public final class Entry {
 
   final String table;
   final String rowKey;
-  final String patient;
+  String patient;
   final List<Fact> facts = new ArrayList<>(1);
   final List<String> notes = new ArrayList<>(0);
 
@@ -52,6 +52,9 @@ public final class Entry {
   /** Null unless later versions of the row replace its events. Empty if the version is unknown. */
   @Nullable String version;
 
+  /** The row as release 0.2 read it, if this or another row of the patient was read otherwise. */
+  @Nullable Entry previous;
+
   /** Where the row was read, for the report. */
   int file;
 
@@ -70,7 +73,7 @@ public final class Entry {
   public Entry(String table, String rowKey, String patient, String whyNoPatient) {
     this.table = table;
     this.rowKey = rowKey;
-    this.patient = patient;
+    this.patient = Fact.normal(patient);
     if (patient.isEmpty()) {
       skip(whyNoPatient);
     }
@@ -149,7 +152,7 @@ public final class Entry {
       throw new BadField(
           Field.ID, "of the visit is longer than " + EventFields.MAX_TEXT_CHARS + " characters");
     }
-    visit = id;
+    visit = Fact.normal(id);
     return this;
   }
 

@@ -25,6 +25,7 @@ final class EntryCodec {
   private static final int MAX_LISTS = 1 << 15;
   private static final Fact.Role[] ROLES = Fact.Role.values();
   private static final When.Precision[] PRECISIONS = When.Precision.values();
+  private static final StayRows.Edge[] EDGES = StayRows.Edge.values();
   private static final Bound.Kind[] BOUNDS = Bound.Kind.values();
   private static final int OPEN = 1;
   private static final int INTENSIVE_CARE = 2;
@@ -101,6 +102,10 @@ final class EntryCodec {
     for (Fact fact : entry.facts) {
       write(fact, out);
     }
+    out.writeBoolNoTag(entry.previous != null);
+    if (entry.previous != null) {
+      write(entry.previous, out);
+    }
   }
 
   /** Reads only as far as the patient. */
@@ -111,6 +116,7 @@ final class EntryCodec {
   Entry read(CodedInputStream in) throws IOException {
     String patient = patient(in);
     var entry = new Entry(readWord(in), in.readString(), patient);
+    entry.patient = patient; // That of a previous reading may not be normalized.
     entry.visit = in.readString();
     entry.site = in.readSInt32();
 
@@ -123,6 +129,7 @@ final class EntryCodec {
     for (int left = in.readUInt32(); left > 0; left--) {
       readFact(in, entry);
     }
+    entry.previous = in.readBool() ? read(in) : null;
     return entry;
   }
 
@@ -132,6 +139,7 @@ final class EntryCodec {
     writeWhen(fact.end, out);
     writeWhen(fact.fallback, out);
     out.writeStringNoTag(fact.partOf);
+    out.writeUInt32NoTag(fact.edge.ordinal());
     writeWords(fact.tags, out);
     out.writeUInt32NoTag(fact.codes.size());
     for (Fact.Code code : fact.codes) {
@@ -173,6 +181,7 @@ final class EntryCodec {
     fact.end = readWhen(in);
     fact.fallback = readWhen(in);
     fact.partOf = in.readString();
+    fact.edge = EDGES[in.readUInt32()];
     fact.tags = readWords(in);
     for (int left = in.readUInt32(); left > 0; left--) {
       String code = readWord(in);

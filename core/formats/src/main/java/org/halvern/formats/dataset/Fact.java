@@ -5,6 +5,7 @@ import static org.halvern.formats.table.When.fullTime;
 import java.util.ArrayList;
 import java.util.List;
 import org.halvern.formats.EventFields;
+import org.halvern.formats.table.Mended;
 import org.halvern.formats.table.When;
 import org.halvern.model.Bound;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,7 @@ public final class Fact {
   boolean open;
   boolean intensiveCare;
   String partOf = "";
+  StayRows.Edge edge = StayRows.Edge.NONE;
   double value = Double.NaN;
   Bound bound = Bound.EXACT;
   String unit = "";
@@ -69,8 +71,9 @@ public final class Fact {
    * @param formerCode how release 0.1 spelled it; empty if it gave no such event
    */
   public Fact code(String code, String column, String formerCode) {
-    if (!code.isEmpty() && !has(code)) {
-      codes.add(new Code(code, column, formerCode));
+    String text = normal(code);
+    if (!text.isEmpty() && !has(text)) {
+      codes.add(new Code(text, column, formerCode));
       intensiveCare |= code.equals(Codes.SNOMED_ICU_ADMISSION);
     }
     return this;
@@ -108,7 +111,7 @@ public final class Fact {
     if (!Double.isNaN(number)) {
       value = number;
       bound = allowed;
-      unit = unitText;
+      unit = normal(unitText);
     }
     return this;
   }
@@ -136,7 +139,7 @@ public final class Fact {
 
   /** Names the visit of which this visit is a part. */
   public Fact partOf(String visit) {
-    partOf = visit;
+    partOf = normal(visit);
     return this;
   }
 
@@ -146,6 +149,17 @@ public final class Fact {
       role = Role.VISIT;
       codes.removeIf(code -> code.text.equals(Codes.ADMISSION));
     }
+    return this;
+  }
+
+  /** Says that this admission ends with a row that is marked {@link #endsStay}. */
+  public Fact awaitsDischarge() {
+    edge = Mended.or(StayRows.Edge.START, StayRows.Edge.START_IN_FILE_ORDER);
+    return this;
+  }
+
+  public Fact endsStay() {
+    edge = StayRows.Edge.END;
     return this;
   }
 
@@ -190,10 +204,16 @@ public final class Fact {
     return former != null ? former : new Former(fullTime(start), fullTime(end), value, unit);
   }
 
-  static List<String> withTag(List<String> tags, String key, String text) {
-    if (text.isEmpty()) {
+  /** All text of a data set's events passes through here. */
+  static String normal(String text) {
+    return Mended.or(EventFields.composed(text), text);
+  }
+
+  static List<String> withTag(List<String> tags, String key, String written) {
+    if (written.isEmpty()) {
       return tags;
     }
+    String text = normal(written);
     List<String> own = tags;
     if (!(tags instanceof ArrayList)) {
       own = new ArrayList<>(USUAL_TAG_WORDS);

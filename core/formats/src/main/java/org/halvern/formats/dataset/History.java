@@ -25,6 +25,7 @@ record History(EventMaker maker, SiteChooser siteChooser, boolean isDelta) {
     if (!isDelta && entries.stream().noneMatch(entry -> entry.skippedIfAlone.isEmpty())) {
       entries.forEach(entry -> entry.skip(entry.skippedIfAlone));
     }
+    StayRows.pair(entries);
     List<Happening> happenings = SoundDates.of(entries);
     Stays.settle(happenings);
     endPeriods(happenings);

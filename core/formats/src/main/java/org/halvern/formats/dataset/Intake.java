@@ -17,6 +17,7 @@ import org.halvern.formats.EventSink;
 import org.halvern.formats.Pipeline;
 import org.halvern.formats.dataset.History.Outcome;
 import org.halvern.formats.source.Declared;
+import org.halvern.formats.table.Mended;
 import org.halvern.formats.table.Table;
 import org.halvern.model.Event;
 import org.jspecify.annotations.Nullable;
@@ -119,7 +120,7 @@ public final class Intake {
         requiredColumns,
         row -> {
           try {
-            return ready(conversion.convert(row));
+            return ready(Mended.convert(row, conversion));
           } catch (BadField e) {
             throw row.bad(0, String.valueOf(e.getMessage()));
           }
@@ -132,12 +133,28 @@ public final class Intake {
     return tallies.computeIfAbsent(file, _ -> new RowCounts(tallies.size()));
   }
 
-  /** Any thread may call it. */
-  public Ready ready(Entry entry) {
+  private Ready ready(Mended.Readings<Entry> readings) {
+    Entry previous = readings.previous();
+    if (previous != null) {
+      dropEmptyFacts(previous);
+      if (!previous.skipped.isEmpty()) {
+        previous.facts.clear();
+      }
+      readings.current().previous = previous;
+    }
+    return ready(readings.current());
+  }
+
+  private static void dropEmptyFacts(Entry entry) {
     entry.facts.removeIf(fact -> fact.codes.isEmpty() && !fact.intensiveCare);
     if (entry.facts.isEmpty()) {
       entry.skip("it has no code");
     }
+  }
+
+  /** Any thread may call it. */
+  public Ready ready(Entry entry) {
+    dropEmptyFacts(entry);
     if (!entry.skipped.isEmpty()) {
       return new Ready(entry, null);
     }
@@ -225,7 +242,7 @@ public final class Intake {
 
     PatientPiles.PatientSink sink =
         patient -> {
-          List<Outcome> outcomes = history.settle(patient);
+          List<Outcome> outcomes = PreviousIds.settle(patient, history::settle);
           outlet.write(outcomes);
           for (Outcome outcome : outcomes) {
             accounts

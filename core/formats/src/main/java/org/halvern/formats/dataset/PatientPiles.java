@@ -120,16 +120,30 @@ final class PatientPiles implements Closeable {
     for (IntArrayList ofPatient : starts.values()) {
       List<Entry> rows = new ArrayList<>(ofPatient.size());
       for (var start : ofPatient) {
-        var in = CodedInputStream.newInstance(pile, start.value, pile.length - start.value);
-        int fileNumber = in.readUInt32();
-        long line = in.readUInt64();
-        in.readUInt32();
-        rows.add(codec.read(in));
-        rows.getLast().file = fileNumber;
-        rows.getLast().line = line;
+        rows.add(decode(pile, start.value));
+      }
+      // A row's events depend on the patient's other rows, so those are needed a second time too.
+      if (rows.stream().anyMatch(row -> row.previous != null)) {
+        for (int i = 0; i < rows.size(); i++) {
+          Entry copy = decode(pile, ofPatient.get(i));
+          rows.get(i).previous = copy.previous == null ? copy : copy.previous;
+        }
       }
       sink.accept(rows);
     }
+  }
+
+  private Entry decode(byte[] pile, int start) throws IOException {
+    var in = CodedInputStream.newInstance(pile, start, pile.length - start);
+    int fileNumber = in.readUInt32();
+    long line = in.readUInt64();
+    in.readUInt32();
+    Entry entry = codec.read(in);
+    for (Entry reading = entry; reading != null; reading = reading.previous) {
+      reading.file = fileNumber;
+      reading.line = line;
+    }
+    return entry;
   }
 
   /** One pile: full blocks in the file, and the last on the heap. */

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.Notation;
+import org.halvern.formats.table.Mended;
 import org.halvern.formats.table.Table;
 import org.halvern.formats.table.When;
 import org.halvern.model.Times;
@@ -128,6 +129,9 @@ public final class VisitMap {
   }
 
   private synchronized void count(String shown, boolean isUnclassed, boolean isLong) {
+    if (Mended.isSecondConversion()) {
+      return;
+    }
     visits++;
     if (isUnclassed || isLong) {
       Multiset<String> counts = isUnclassed ? unclassed : longVisits;

@@ -9,10 +9,11 @@ import dev.hardwood.reader.RowReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.halvern.formats.dataset.CodeSystems;
@@ -48,10 +49,14 @@ final class MedsCodes {
   private static final Pattern WITH_UNIT = Pattern.compile("LAB//(?:RESULT//)?\\d+//(?!UNK$)(.+)");
 
   private final ListMultimap<String, String> parents = ArrayListMultimap.create();
-  private final Map<String, Meaning> meanings = new HashMap<>();
+  private final Map<String, Meaning> meanings = new ConcurrentHashMap<>();
+
+  MedsCodes(Collection<Path> metadata) {
+    metadata.forEach(this::readMetadata);
+  }
 
   /** Reads {@code metadata/codes.parquet}, whose parent codes tie codes to OMOP's vocabularies. */
-  void readMetadata(Path file) {
+  private void readMetadata(Path file) {
     try (ParquetFileReader reader = ParquetFileReader.open(InputFile.of(file));
         RowReader rows = reader.rowReader()) {
       boolean hasParents =
@@ -74,6 +79,7 @@ final class MedsCodes {
     }
   }
 
+  /** Any thread may call it. */
   Meaning of(String code) {
     if (meanings.size() > MAX_REMEMBERED) {
       meanings.clear();

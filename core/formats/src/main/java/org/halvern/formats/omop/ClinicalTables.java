@@ -157,7 +157,7 @@ record ClinicalTables(
     if (written != null) {
       return written;
     }
-    When inferred = OmopTimes.cell(row, "verbatim_end_date");
+    When inferred = OmopTimes.dateCell(row, "verbatim_end_date");
     if (inferred == null
         && first != null
         && !first.isPartial()

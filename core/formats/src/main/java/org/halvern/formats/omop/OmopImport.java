@@ -163,7 +163,7 @@ public final class OmopImport {
           if (!specialties.contains(specialty)) {
             specialties.add(specialty);
           }
-          String id = row.key("provider_id");
+          String id = row.reference("provider_id");
           if (!id.isEmpty()) {
             if (!specialty.isEmpty() && providers.get(id) == ScratchIndex.ABSENT) {
               intake.toEverySite(Memos.of("provider", id, "", Memos.PRESENT));
@@ -181,10 +181,10 @@ public final class OmopImport {
         List.of(codes.concept()),
         (row, entry) -> {
           start.require(row);
-          String visit = row.key("visit_occurrence_id");
+          String visit = row.reference("visit_occurrence_id");
           // Where a row of another table refers to visit 0, it means none.
           entry.inVisit(visit.equals("0") && !name.equals("visit_occurrence") ? "" : visit);
-          String provider = row.key("provider_id");
+          String provider = row.reference("provider_id");
           int specialty = providers.get(provider);
           if (specialty == ScratchIndex.ABSENT && !provider.isEmpty()) {
             lackingProviders.add(provider);
@@ -229,7 +229,7 @@ public final class OmopImport {
   }
 
   private static String careSite(Row row) {
-    String id = row.key("care_site_id");
+    String id = row.reference("care_site_id");
     return id.equals("0") ? "" : id;
   }
 }

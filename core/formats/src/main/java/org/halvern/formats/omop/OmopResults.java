@@ -5,6 +5,7 @@ import org.halvern.formats.BoundedValue;
 import org.halvern.formats.dataset.Fact;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.dataset.TextResults;
+import org.halvern.formats.table.Mended;
 import org.halvern.formats.table.Row;
 import org.halvern.model.AsWritten;
 import org.halvern.model.Bound;
@@ -30,9 +31,8 @@ final class OmopResults {
     long concept = row.whole("value_as_concept_id");
     if (!Double.isNaN(number)) {
       // Many sites leave the operator empty, and the sign in the source's text.
-      BoundedValue inText = hasSign(text) ? TextResults.number(text.replace(',', '.')) : null;
-      if (inText != null && inText.value() == number && bound.equals(Bound.EXACT)) {
-        bound = inText.bound();
+      if (hasSign(text) && bound.equals(Bound.EXACT)) {
+        bound = Mended.or(TextResults.boundOf(number, text), previousBoundOf(number, text));
       }
       fact.value(number, bound, concepts.unit(row));
     } else if (hasSign(text) && TextResults.number(text) != null) {
@@ -42,6 +42,11 @@ final class OmopResults {
       TextResults.add(text, "", fact);
     }
     fact.tag(Tags.RESULT, concepts.code(concept));
+  }
+
+  private static Bound previousBoundOf(double number, String text) {
+    BoundedValue read = TextResults.number(text.replace(',', '.'));
+    return read != null && read.value() == number ? read.bound() : Bound.EXACT;
   }
 
   static void addDose(Fact fact, Row row, Concepts concepts) {

@@ -9,6 +9,7 @@ import java.util.regex.Pattern;
 import org.halvern.formats.BadField;
 import org.halvern.formats.EventTimes;
 import org.halvern.formats.Notation;
+import org.halvern.formats.table.Mended;
 import org.halvern.formats.table.Row;
 import org.halvern.formats.table.When;
 import org.halvern.model.Times;
@@ -34,8 +35,8 @@ public record OmopTimes(String date, String datetime) {
   }
 
   @Nullable When of(Row row) {
-    When day = cell(row, date);
-    When time = cell(row, datetime);
+    When day = dateCell(row, date);
+    When time = row.position(date) < 0 ? cell(row, datetime) : cell(row, datetime, day);
     if (day == null || time == null) {
       return day == null ? time : day;
     }
@@ -57,7 +58,8 @@ public record OmopTimes(String date, String datetime) {
     }
     try {
       String joined = EventTimes.formatDate(when.date()) + " " + text.substring(clock.start());
-      return on(when, dateIfMidnight(When.parse(joined, row.notation()), joined, row.notation()));
+      return on(
+          when, dateIfMidnight(When.parse(joined, row.notation()), joined, when, row.notation()));
     } catch (BadField e) {
       throw row.bad(clockColumn, clockColumn + " is no time of day; write it like 09:15:00");
     }
@@ -74,29 +76,75 @@ public record OmopTimes(String date, String datetime) {
     return isNear && time.isTimed() ? new When(time.time(), day.date(), time.precision()) : day;
   }
 
-  /** A time, or a date alone if it is midnight. */
+  /** A time that has no date column beside it, or a date alone if it is midnight as written. */
   public static @Nullable When cell(Row row, String column) {
     When when = row.when(column);
-    return when == null || !when.isTimed() || when.time() % QUARTER_HOUR != 0
-        ? when
-        : dateIfMidnight(when, row.literal(column), row.notation());
+    if (when == null || !mayBeMidnight(when)) {
+      return when;
+    }
+    String text = row.literal(column);
+    When written = midnightAsWritten(when, text, row.notation());
+    return Mended.or(written == null ? when : written, anyMidnight(when, text, row.notation()));
   }
 
-  /** Midnight, as written or in the load's zone, is how the CDM writes an unknown time of day. */
-  private static When dateIfMidnight(When when, String text, Notation notation) {
+  /**
+   * @param day what the row's date column says, if anything
+   */
+  static @Nullable When cell(Row row, String column, @Nullable When day) {
+    When when = row.when(column);
+    return when == null || !mayBeMidnight(when)
+        ? when
+        : dateIfMidnight(when, row.literal(column), day, row.notation());
+  }
+
+  /** A column that is meant to hold dates, though it may have the type of a time. */
+  static @Nullable When dateCell(Row row, String column) {
+    return cell(row, column, null);
+  }
+
+  private static boolean mayBeMidnight(When when) {
+    return when.isTimed() && when.time() % QUARTER_HOUR == 0;
+  }
+
+  /** Midnight is how the CDM writes an unknown time of day, but only the midnight of that date. */
+  private static When dateIfMidnight(
+      When when, String text, @Nullable When day, Notation notation) {
+    When any = anyMidnight(when, text, notation);
+    if (day == null || day.isPartial()) {
+      return any;
+    }
+    When alone = When.day(day.date());
+    boolean isOnDay =
+        alone.equals(any) || when.time() == day.date() || inZone(when, notation) == day.date();
+    return Mended.or(isOnDay ? alone : when, any);
+  }
+
+  /** A date alone if it is midnight as written or in the load's zone. */
+  private static When anyMidnight(When when, String text, Notation notation) {
+    When written = midnightAsWritten(when, text, notation);
+    if (written != null) {
+      return written;
+    }
+    // With no zone given, 19:00-05:00 is an evening, not midnight in Greenwich.
+    long inZone = inZone(when, notation);
+    return !notation.zone().equals(ZoneOffset.UTC) && inZone == Times.startOfDay(inZone)
+        ? When.day(inZone)
+        : when;
+  }
+
+  private static @Nullable When midnightAsWritten(When when, String text, Notation notation) {
     if (text.length() == "2024-01-10 00:00:00".length() && text.endsWith(" 00:00:00")) {
       return When.day(when.date());
     }
     Matcher clock = CLOCK.matcher(text);
-    if (clock.find() && MIDNIGHT.matcher(clock.group()).matches()) {
-      return When.day(When.parse(text, notation.inUtc()).date());
-    }
-    // With no zone given, 19:00-05:00 is an evening, not midnight in Greenwich.
-    ZoneOffset offset = notation.zone().getRules().getOffset(Instant.ofEpochSecond(when.time()));
-    long inZone = when.time() + offset.getTotalSeconds();
-    return !notation.zone().equals(ZoneOffset.UTC) && inZone == Times.startOfDay(inZone)
-        ? When.day(inZone)
-        : when;
+    return clock.find() && MIDNIGHT.matcher(clock.group()).matches()
+        ? When.day(When.parse(text, notation.inUtc()).date())
+        : null;
+  }
+
+  private static long inZone(When when, Notation notation) {
+    Instant instant = Instant.ofEpochSecond(when.time());
+    return when.time() + notation.zone().getRules().getOffset(instant).getTotalSeconds();
   }
 
   /** The time that release 0.1 read, given what {@link #of} reads. */

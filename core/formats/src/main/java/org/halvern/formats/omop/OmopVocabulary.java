@@ -3,11 +3,11 @@ package org.halvern.formats.omop;
 import com.carrotsearch.hppc.LongIntHashMap;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.text.Normalizer;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import org.halvern.formats.EventFields;
 import org.halvern.formats.Notation;
 import org.halvern.formats.table.Row;
 import org.halvern.formats.table.Table;
@@ -135,7 +135,8 @@ public final class OmopVocabulary {
   private void addConcept(Row row) {
     long id = id(row, "concept_id");
     String listed = OmopCodes.of(row);
-    String code = sharedCodes.contains(listed) ? OmopCodes.unlisted(id) : listed;
+    String code =
+        sharedCodes.contains(listed) ? OmopCodes.unlisted(id) : EventFields.composed(listed);
     int known = numbersByConceptId.getOrDefault(id, -1);
     if (known < 0) {
       numbersByConceptId.put(
@@ -148,7 +149,7 @@ public final class OmopVocabulary {
 
   /** As someone would type it: with composed accents and ordinary spaces. */
   private static String searchable(String name) {
-    return Normalizer.normalize(name, Normalizer.Form.NFC).replace('\u00A0', ' ');
+    return EventFields.composed(name).replace('\u00A0', ' ');
   }
 
   private int number(Concept concept) {

@@ -91,7 +91,7 @@ record People(Concepts concepts) {
 
   private static @Nullable When birth(Row row) {
     When date = fromParts(row);
-    When datetime = OmopTimes.cell(row, "birth_datetime");
+    When datetime = OmopTimes.cell(row, "birth_datetime", date);
     if (date == null || datetime == null) {
       return date == null ? datetime : date;
     }

@@ -4,7 +4,6 @@ import org.halvern.formats.dataset.CodeSystems;
 import org.halvern.formats.dataset.Entry;
 import org.halvern.formats.dataset.Fact;
 import org.halvern.formats.dataset.Tags;
-import org.halvern.formats.table.CellText;
 import org.halvern.formats.table.Row;
 
 /** The columns that say what a row is of: its standard concept, source concept and source value. */
@@ -23,7 +22,7 @@ record RowCodes(String domain, String concept, String sourceConcept, String sour
   String sourceText(Row row) {
     String text = row.literal(sourceValue);
     boolean isSodium = text.equals("NA") && !Double.isNaN(row.number("value_as_number"));
-    return isSodium || !CellText.isNullOrNotAvailable(text) ? text : "";
+    return isSodium ? text : row.text(sourceValue);
   }
 
   /**

@@ -9,6 +9,7 @@ import org.halvern.formats.dataset.Fact;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.dataset.VisitKind;
 import org.halvern.formats.dataset.VisitMap;
+import org.halvern.formats.table.Mended;
 import org.halvern.formats.table.Row;
 import org.halvern.formats.table.When;
 import org.halvern.model.Qualifiers;
@@ -23,7 +24,7 @@ record Visits(Concepts concepts, VisitKinds kinds, VisitMap siteKinds) {
   private static final OmopTimes END = new OmopTimes("visit_end");
   private static final OmopTimes DETAIL_END = new OmopTimes("visit_detail_end");
 
-  /** The type of a visit whose end is only the day of the extract. */
+  /** The type or destination of a visit whose end is only the day of the extract. */
   private static final long STILL_PATIENT = 32220;
 
   void visit(Row row, Entry entry) throws IOException {
@@ -42,14 +43,22 @@ record Visits(Concepts concepts, VisitKinds kinds, VisitMap siteKinds) {
             .formerKind(VisitKinds.formerCode(concept))
             .formerly(START.former(row, start), END.former(row, end), Double.NaN, "");
     VISIT.addTo(visit, "", /* withSource= */ true, row, entry, concepts);
-    if (row.whole("visit_type_concept_id") == STILL_PATIENT) {
+    long to = dischargedTo(row);
+    if (isStillPatient(row.whole("visit_type_concept_id"), to)) {
       visit.open();
     } else if (end == null && visit.has(Codes.ADMISSION)) {
       visit.open().tag(Tags.WRITTEN_END, Tags.NONE);
     }
-    // CDM 5.4 renamed it.
-    long to = row.whole("discharged_to_concept_id") | row.whole("discharge_to_concept_id");
     entry.tag("discharged_to", concepts.code(to));
+  }
+
+  /** CDM 5.4 renamed the column. */
+  private static long dischargedTo(Row row) {
+    return row.whole("discharged_to_concept_id") | row.whole("discharge_to_concept_id");
+  }
+
+  private static boolean isStillPatient(long type, long dischargedTo) {
+    return type == STILL_PATIENT || Mended.or(dischargedTo == STILL_PATIENT, false);
   }
 
   /** A detail is part of a visit, so its concept would count that visit again. */
@@ -57,7 +66,7 @@ record Visits(Concepts concepts, VisitKinds kinds, VisitMap siteKinds) {
     When start = DETAIL_START.of(row);
     When end = DETAIL_END.of(row);
     Long former = DETAIL_START.former(row, start);
-    boolean isOpen = row.whole("visit_detail_type_concept_id") == STILL_PATIENT;
+    boolean isOpen = isStillPatient(row.whole("visit_detail_type_concept_id"), dischargedTo(row));
     Fact detail = entry.add(start).until(end).formerly(former, Double.NaN, "");
     DETAIL.addTo(detail, Qualifiers.DETAIL, /* withSource= */ true, row, entry, concepts);
     if (isOpen) {

@@ -6,8 +6,12 @@ import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableSortedMap;
 import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import org.halvern.formats.EventFields;
 import org.halvern.model.Details;
@@ -19,8 +23,11 @@ import org.halvern.model.Event;
  * that in, and stores 14 characters.
  *
  * <pre>
- * id = ( "c" content:14 | "r" resource:13 ordinal ) [ " " formerId ]
+ * id = ( "c" content:14 | "r" resource:13 ordinal ) { " " formerId }
  * </pre>
+ *
+ * <p>A former id is one that release 0.1 stored, which starts with "h", or one of these that
+ * release 0.2 gave the same row.
  *
  * <p>Stored ids depend on these hashes. Changing one would undo corrections made by id.
  */
@@ -33,6 +40,8 @@ public final class RowIds {
 
   /** No minus, which would make a spreadsheet take an exported id for a formula. */
   static final String DIGITS = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789._";
+
+  static final Splitter WORDS = Splitter.on(BEFORE_FORMER);
 
   private static final Hasher128 HASH = Hashing.murmur3_128();
 
@@ -95,6 +104,26 @@ public final class RowIds {
   public static String withFormer(
       String id, String origin, String patient, String code, long time, double value, String unit) {
     return id + BEFORE_FORMER + EventFields.importedId(origin, patient, code, time, value, unit);
+  }
+
+  /** Adds the id that release 0.2 gave the same event, and the former ids of that one. */
+  public static String withPrevious(String id, String previousId) {
+    Set<String> words = new LinkedHashSet<>(WORDS.splitToList(id));
+    words.addAll(WORDS.splitToList(previousId));
+    return String.join(String.valueOf(BEFORE_FORMER), words);
+  }
+
+  /** Without its former ids. */
+  public static String own(String id) {
+    int space = id.indexOf(BEFORE_FORMER);
+    return space < 0 ? id : id.substring(0, space);
+  }
+
+  /** Tells a site that a table's row no longer gives this event, which release 0.2 made of it. */
+  public static Event superseding(Event previous) {
+    String table = previous.details().tags().getOrDefault(Declared.TABLE_TAG, "");
+    return Event.retraction(own(previous.id()), 1)
+        .with(Details.NONE.withTags(ImmutableSortedMap.of(Declared.TABLE_TAG, table)));
   }
 
   /** What all ids of one resource's events share. */

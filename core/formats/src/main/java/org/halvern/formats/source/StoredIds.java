@@ -1,5 +1,6 @@
 package org.halvern.formats.source;
 
+import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.halvern.formats.EventFields;
@@ -23,9 +24,9 @@ public final class StoredIds {
    * An event's ids.
    *
    * @param resource what the ids of its resource's events begin with; empty for a table's row
-   * @param former the one that the first release gave it, or empty
+   * @param former the stored ids that earlier releases gave it, where they differ
    */
-  public record Ids(String stored, String resource, String former) {
+  public record Ids(String stored, String resource, List<String> former) {
     public boolean isFirstOfResource() {
       return !resource.isEmpty() && stored.equals(ofResource(resource, 0));
     }
@@ -64,10 +65,17 @@ public final class StoredIds {
       mixed[i] = RowIds.DIGITS.charAt(digit ^ salt[i]);
     }
     String hash = new String(mixed);
-    String former = space < 0 ? "" : rowId.substring(space + 1);
+    List<String> former =
+        space < 0
+            ? List.of()
+            : RowIds.WORDS.splitToStream(rowId.substring(space + 1)).map(this::formerId).toList();
     return ofResource
         ? new Ids(hash + rowId.substring(hashed + 1, end), hash, former)
         : new Ids(hash, "", former);
+  }
+
+  private String formerId(String word) {
+    return !word.isEmpty() && word.charAt(0) == RowIds.OF_CONTENT ? of(word).stored() : word;
   }
 
   /**

@@ -100,9 +100,9 @@ public final class SyntheaImport {
   }
 
   private Entry encounter(Row row) {
-    String id = row.key("id");
+    String id = row.reference("id");
     Entry entry = new Entry("encounters", id, row.patient("patient")).inVisit(id);
-    entry.placeAt(intake.siteChooser().siteOf(row.key("organization")));
+    entry.placeAt(intake.siteChooser().siteOf(row.reference("organization")));
     String written = row.text("encounterclass");
     Set<VisitKind> usual =
         switch (Ascii.toLowerCase(written)) {
@@ -117,7 +117,7 @@ public final class SyntheaImport {
         intake.visitMap().add(entry, names, written, usual, row.when("start"), row.when("stop"));
     addCode(visit, "", "SNOMED", row.key("code"));
     openIfUnstopped(row, visit);
-    visit.tag(Tags.TYPE, written).tag(Tags.CARE_SITE, row.key("organization"));
+    visit.tag(Tags.TYPE, written).tag(Tags.CARE_SITE, row.reference("organization"));
     return entry;
   }
 
@@ -174,7 +174,7 @@ public final class SyntheaImport {
   }
 
   private static Entry inEncounter(String table, Row row) {
-    String encounter = row.key("encounter");
+    String encounter = row.reference("encounter");
     return new Entry(table, encounter, row.patient("patient")).inVisit(encounter);
   }
 }

@@ -50,6 +50,11 @@ public final class CellText {
         && (isNull(text) || text.equals("NA") || text.equals("N/A") || text.equals("#N/A"));
   }
 
+  /** Whether it is how a data frame writes a gap, in a column of any type. */
+  public static boolean isNaN(String text) {
+    return text.equals("NaN") || text.equals("nan") || text.equals("<NA>");
+  }
+
   /** Where a number belongs, more words can only mean that there is none. */
   public static boolean meansNothing(String text) {
     if (text.length() > LONGEST_WORD) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.carrotsearch.hppc.ObjectIntHashMap;
 import com.google.common.base.Throwables;
 import dev.hardwood.InputFile;
+import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
@@ -16,12 +17,14 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDateTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -29,6 +32,7 @@ import org.halvern.formats.EventTimes;
 import org.halvern.formats.Notation;
 import org.halvern.formats.Notation.DecimalMark;
 import org.halvern.model.Refusal;
+import org.halvern.model.Times;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a Parquet file. Cells are spelled as text, so that one set of rules reads them. */
@@ -41,6 +45,7 @@ final class ParquetRows extends FileRows {
   }
 
   private static final int USUAL_CELL_CHARS = 8;
+  private static final int SECONDS_PER_MINUTE = 60;
 
   private final Path file;
   private final RowReader rows;
@@ -48,14 +53,16 @@ final class ParquetRows extends FileRows {
   private final Set<String> nested = new HashSet<>();
   private final List<ColumnSchema> columns;
   private final WrittenNumbers numbers = new WrittenNumbers(DecimalMark.POINT, DecimalMark.POINT);
+  private final Map<String, ZoneId> zones;
   private final long claimedRows;
   private long number;
   private boolean ended;
 
   private ParquetRows(
-      Path file, Notation notation, RowReader rows, FileSchema schema, long claimedRows) {
+      Path file, Notation notation, RowReader rows, FileSchema schema, FileMetaData footer) {
     super(notation);
-    this.claimedRows = claimedRows;
+    claimedRows = footer.numRows();
+    zones = decode(file, () -> ArrowZones.in(footer.keyValueMetadata()));
     this.file = file;
     this.rows = rows;
     columns = flatColumns(schema);
@@ -91,8 +98,7 @@ final class ParquetRows extends FileRows {
     try (ParquetFileReader reader = decode(file, () -> ParquetFileReader.open(InputFile.of(file)));
         RowReader rows = decode(file, () -> flatRows(reader))) {
       var row =
-          new ParquetRows(
-              file, notation, rows, reader.getFileSchema(), reader.getFileMetaData().numRows());
+          new ParquetRows(file, notation, rows, reader.getFileSchema(), reader.getFileMetaData());
       row.require(required);
       reading.read(row);
     }
@@ -198,7 +204,7 @@ final class ParquetRows extends FileRows {
   private String text(Object value, int position) {
     return switch (value) {
       case Refusal damage -> throw damage;
-      case Instant time -> EventTimes.format(time.getEpochSecond());
+      case Instant time -> inOwnZone(time, position);
       case LocalDateTime time -> withoutZone(EventTimes.format(time.toEpochSecond(ZoneOffset.UTC)));
       case BigDecimal decimal -> decimal.stripTrailingZeros().toPlainString();
       case Double real when Double.isFinite(real) -> real(real.toString(), Math.abs(real) < 0x1p53);
@@ -235,6 +241,22 @@ final class ParquetRows extends FileRows {
    */
   private static String real(String text, boolean canBeId) {
     return canBeId ? new BigDecimal(text).toPlainString() : text.replace("E", "E+");
+  }
+
+  /** With the offset of its column's zone, as a text file would have it. */
+  private String inOwnZone(Instant time, int position) {
+    String utc = EventTimes.format(time.getEpochSecond());
+    ZoneId zone = zones.get(columns.get(position).name());
+    ZoneOffset offset = zone == null ? null : zone.getRules().getOffset(time);
+    // ISO 8601 cannot write the mean solar times that came before zones.
+    if (offset == null || offset.getTotalSeconds() % SECONDS_PER_MINUTE != 0) {
+      return utc;
+    }
+    long wall = time.getEpochSecond() + offset.getTotalSeconds();
+    return wall < Times.EARLIEST || wall > Times.LATEST
+        ? utc
+        : Mended.or(
+            withoutZone(EventTimes.format(wall)) + offset.getId().replace("Z", "+00:00"), utc);
   }
 
   private static String withoutZone(String utcTime) {

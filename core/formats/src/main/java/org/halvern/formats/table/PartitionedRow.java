@@ -1,7 +1,6 @@
 package org.halvern.formats.table;
 
 import java.util.List;
-import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.halvern.model.Refusal;
 
@@ -12,19 +11,18 @@ final class PartitionedRow extends Row {
 
   private final Row row;
   private final List<String> names;
-  private final List<String> values;
+  private final TablePart part;
 
-  private PartitionedRow(Row row, List<String> names, List<String> values) {
+  private PartitionedRow(Row row, List<String> names, TablePart part) {
     super(row.notation());
     this.row = row;
     this.names = names;
-    this.values = values;
+    this.part = part;
   }
 
-  static UnaryOperator<Row> adding(Map<String, String> partitions) {
-    List<String> names = List.copyOf(partitions.keySet());
-    List<String> values = List.copyOf(partitions.values());
-    return row -> names.isEmpty() ? row : new PartitionedRow(row, names, values);
+  static UnaryOperator<Row> adding(TablePart part) {
+    List<String> names = List.copyOf(part.partitions().keySet());
+    return row -> names.isEmpty() ? row : new PartitionedRow(row, names, part);
   }
 
   @Override
@@ -40,7 +38,12 @@ final class PartitionedRow extends Row {
 
   @Override
   public String cell(int position) {
-    return position < FIRST ? row.cell(position) : values.get(position - FIRST);
+    if (position < FIRST) {
+      return row.cell(position);
+    }
+    String name = names.get(position - FIRST);
+    return Mended.or(
+        part.partitions().getOrDefault(name, ""), part.previousPartitions().getOrDefault(name, ""));
   }
 
   @Override

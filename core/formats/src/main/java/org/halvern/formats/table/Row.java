@@ -55,7 +55,9 @@ public abstract class Row {
   /** Empty for no value. */
   public final String text(String column) {
     String text = literal(column);
-    return CellText.isNullOrNotAvailable(text) ? "" : text;
+    return CellText.isNullOrNotAvailable(text)
+        ? ""
+        : CellText.isNaN(text) ? Mended.or("", text) : text;
   }
 
   /** An identifier or code, which need not be a number, but may have been taken for one. */
@@ -78,6 +80,12 @@ public abstract class Row {
   public final String patient(String column) {
     String id = key(column);
     return CellText.meansNothing(id) ? "" : id;
+  }
+
+  /** The id of a visit, care site or provider. A word for "missing" would join many rows. */
+  public final String reference(String column) {
+    String id = key(column);
+    return CellText.meansNothing(id) ? Mended.or("", id) : id;
   }
 
   /** A whole number, or 0 for none. */

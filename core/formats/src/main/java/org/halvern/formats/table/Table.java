@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -17,14 +16,16 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.halvern.formats.Notation;
 import org.halvern.model.Refusal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One table of a folder, named in any case: a file of delimited text or Parquet, numbered shards of
  * one, or a folder of parts, as Spark and BigQuery write them.
  *
  * @param paths its file or folder, and any shards
+ * @param part null unless it is this one file of a larger table
  */
-public record Table(String name, List<Path> paths, Notation notation) {
+public record Table(String name, List<Path> paths, @Nullable TablePart part, Notation notation) {
   private static final String ENDINGS =
       "(\\.((csv|tsv|txt)(\\.gz)?|gz|((snappy|zstd|gz|lz4)\\.)?(parquet|parq|pq)))?";
 
@@ -64,7 +65,11 @@ public record Table(String name, List<Path> paths, Notation notation) {
   }
 
   public Table(String name, Path path, Notation notation) {
-    this(name, List.of(path), notation);
+    this(name, List.of(path), null, notation);
+  }
+
+  public Table(String name, TablePart part, Notation notation) {
+    this(name, List.of(part.file()), part, notation);
   }
 
   public static Optional<Table> find(Path folder, String name, Notation notation)
@@ -80,7 +85,7 @@ public record Table(String name, List<Path> paths, Notation notation) {
       throw new Refusal(
           Refusal.Kind.BAD_INPUT, wholes + " are both the table " + name + "; keep one");
     }
-    return found.isEmpty() ? Optional.empty() : Optional.of(new Table(name, found, notation));
+    return found.isEmpty() ? Optional.empty() : Optional.of(new Table(name, found, null, notation));
   }
 
   /** A folder's entries in order, without hidden files and markers such as _SUCCESS. */
@@ -136,28 +141,29 @@ public record Table(String name, List<Path> paths, Notation notation) {
   private void readParts(List<String> requiredColumns, PartReading reading) throws IOException {
     for (Path path : paths) {
       if (!Files.isDirectory(path)) {
-        readFile(path, Map.of(), requiredColumns, reading);
+        readFile(part == null ? TablePart.alone(path) : part, requiredColumns, reading);
         continue;
       }
-      for (Path part : TableFolder.parts(path)) {
+      for (TablePart each : TableFolder.parts(path)) {
+        String fileName = lowerName(each.file());
         // Spark writes nothing at all, not even a header, for a part with no rows.
         boolean isEmptyPart =
-            lowerName(part).startsWith("part-")
-                && lowerName(part).endsWith(".csv")
-                && Files.size(part) == 0;
-        if (!isEmptyPart && !SIDE_FILE.matcher(lowerName(part)).matches()) {
-          readFile(part, TableFolder.partitions(path, part), requiredColumns, reading);
+            fileName.startsWith("part-")
+                && fileName.endsWith(".csv")
+                && Files.size(each.file()) == 0;
+        if (!isEmptyPart && !SIDE_FILE.matcher(fileName).matches()) {
+          readFile(each, requiredColumns, reading);
         }
       }
     }
   }
 
-  private void readFile(
-      Path file, Map<String, String> partitions, List<String> columns, PartReading part)
+  private void readFile(TablePart source, List<String> columns, PartReading ofPart)
       throws IOException {
+    Path file = source.file();
     List<String> required =
-        columns.stream().filter(column -> !partitions.containsKey(column)).toList();
-    Reading reading = rows -> part.read(rows, PartitionedRow.adding(partitions));
+        columns.stream().filter(column -> !source.partitions().containsKey(column)).toList();
+    Reading reading = rows -> ofPart.read(rows, PartitionedRow.adding(source));
     if (isParquet(file)) {
       ParquetRows.read(file, notation, required, reading);
       return;

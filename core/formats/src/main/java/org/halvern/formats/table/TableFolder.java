@@ -1,6 +1,7 @@
 package org.halvern.formats.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,39 +12,108 @@ import java.net.URLDecoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import org.halvern.model.Refusal;
 
 /** A table that is a folder: which files are its parts, and which columns its sub-folders give. */
-final class TableFolder {
+public final class TableFolder {
   private static final String DELTA_LOG = "_delta_log";
   private static final String NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__";
 
   private TableFolder() {}
 
-  /** Table formats with a log keep old files beside the current ones, so the log must decide. */
-  static List<Path> parts(Path folder) throws IOException {
-    if (Files.isDirectory(folder.resolve(DELTA_LOG))) {
-      return currentDeltaParts(folder);
-    } else if (Files.isDirectory(folder.resolve(".hoodie"))) {
-      throw unreadable(folder, "a Hudi table");
-    } else if (Files.isDirectory(folder.resolve("metadata"))
-        && Files.isDirectory(folder.resolve("data"))) {
-      throw unreadable(folder, "an Iceberg table");
-    }
-    List<Path> parts = new ArrayList<>();
-    for (Path entry : Table.list(folder)) {
-      parts.addAll(Files.isDirectory(entry) ? parts(entry) : List.of(entry));
+  static List<TablePart> parts(Path table) throws IOException {
+    return parts(table, table);
+  }
+
+  /**
+   * Those of these files that hold rows, in a format whose files are known by their content. A file
+   * is read as a part of any table with a log that it lies in, however it was named.
+   */
+  public static List<TablePart> among(List<Path> files) throws IOException {
+    Map<Path, Map<Path, Map<String, String>>> logs = new HashMap<>();
+    List<TablePart> parts = new ArrayList<>();
+    for (Path file : files) {
+      Path real = inRealFolder(file);
+      Path table = real.getParent();
+      while (table != null && !hasLog(table)) {
+        table = table.getParent();
+      }
+      if (table != null && !logs.containsKey(table)) {
+        logs.put(table, currentDeltaParts(table));
+      }
+      Map<String, String> partitions =
+          table == null
+              ? partitions(abovePartitions(real), real)
+              : requireNonNull(logs.get(table)).get(real);
+      if (partitions != null) {
+        parts.add(new TablePart(file, partitions, Map.of()));
+      }
     }
     return parts;
   }
 
+  /**
+   * The whole path, through no link but perhaps the file itself, as caches of downloads have it.
+   */
+  public static Path inRealFolder(Path file) throws IOException {
+    return file.toAbsolutePath().resolveSibling("").toRealPath().resolve(file.getFileName());
+  }
+
+  private static Path abovePartitions(Path file) {
+    Path folder = file.resolveSibling("");
+    return Table.lowerName(folder).contains("=") ? abovePartitions(folder) : folder;
+  }
+
+  private static List<TablePart> parts(Path table, Path folder) throws IOException {
+    List<TablePart> parts = new ArrayList<>();
+    if (hasLog(folder)) {
+      currentDeltaParts(folder)
+          .forEach(
+              (file, logged) -> {
+                Map<String, String> named = partitions(table, file);
+                Map<String, String> all = new LinkedHashMap<>(named);
+                all.putAll(logged);
+                parts.add(new TablePart(file, all, named));
+              });
+      return parts;
+    }
+    for (Path entry : Table.list(folder)) {
+      if (Files.isDirectory(entry)) {
+        parts.addAll(parts(table, entry));
+      } else {
+        parts.add(new TablePart(entry, partitions(table, entry), partitions(table, entry)));
+      }
+    }
+    return parts;
+  }
+
+  /**
+   * Table formats with a log keep old files beside the current ones, so the log must decide. Only
+   * Delta's can be read, and the others are refused.
+   */
+  private static boolean hasLog(Path folder) throws IOException {
+    if (Files.isDirectory(folder.resolve(DELTA_LOG))) {
+      return true;
+    } else if (Files.isDirectory(folder.resolve(".hoodie"))) {
+      throw unreadable(folder, "a Hudi table");
+    }
+    Path metadata = folder.resolve("metadata");
+    if (Files.isDirectory(metadata)
+        && Files.isReadable(metadata)
+        && Table.list(metadata).stream()
+            .anyMatch(file -> Table.lowerName(file).contains(".metadata.json"))) {
+      throw unreadable(folder, "an Iceberg table");
+    }
+    return false;
+  }
+
   /** The columns that Hive's layout puts in the names of folders, as in {@code unit=mg}. */
-  static Map<String, String> partitions(Path folder, Path part) {
+  private static Map<String, String> partitions(Path folder, Path part) {
     Map<String, String> columns = new LinkedHashMap<>();
     Path inner = folder.relativize(part);
     for (int level = 0; level < inner.getNameCount() - 1; level++) {
@@ -59,7 +129,8 @@ final class TableFolder {
     return columns;
   }
 
-  private static List<Path> currentDeltaParts(Path folder) throws IOException {
+  /** Each file with its partition values. */
+  private static Map<Path, Map<String, String>> currentDeltaParts(Path folder) throws IOException {
     List<Path> log = Table.list(folder.resolve(DELTA_LOG));
     List<Path> commits =
         log.stream().filter(file -> Table.lowerName(file).matches("\\d{20}\\.json")).toList();
@@ -74,21 +145,22 @@ final class TableFolder {
         throw unreadable(folder, "a Delta table whose log lacks commit " + version);
       }
     }
-    Set<Path> parts = new TreeSet<>();
+    Map<Path, Map<String, String>> parts = new TreeMap<>();
     for (Path commit : commits) {
       replay(commit, folder, parts);
     }
-    for (Path part : parts) {
+    for (Path part : parts.keySet()) {
       if (!part.startsWith(folder.normalize()) || !Files.isRegularFile(part)) {
         throw new Refusal(
             Refusal.Kind.BAD_INPUT, folder + " lacks " + part + ", which its Delta log lists");
       }
     }
-    return List.copyOf(parts);
+    return parts;
   }
 
-  private static void replay(Path commit, Path folder, Set<Path> parts) throws IOException {
-    List<Path> added = new ArrayList<>();
+  private static void replay(Path commit, Path folder, Map<Path, Map<String, String>> parts)
+      throws IOException {
+    Map<Path, Map<String, String>> added = new HashMap<>();
     try (MappingIterator<JsonNode> actions =
         new ObjectMapper().readerFor(JsonNode.class).readValues(commit.toFile())) {
       while (actions.hasNextValue()) {
@@ -98,7 +170,11 @@ final class TableFolder {
             || !(mapping.isEmpty() || mapping.equals("none"))) {
           throw unreadable(folder, "a Delta table with deletion vectors or mapped columns");
         } else if (action.has("add")) {
-          added.add(folder.resolve(unescape(action.at("/add/path").asText())).normalize());
+          Map<String, String> values = new LinkedHashMap<>();
+          for (var value : action.at("/add/partitionValues").properties()) {
+            values.put(CellText.columnName(value.getKey()), value.getValue().asText(""));
+          }
+          added.put(folder.resolve(unescape(action.at("/add/path").asText())).normalize(), values);
         } else if (action.has("remove")) {
           parts.remove(folder.resolve(unescape(action.at("/remove/path").asText())).normalize());
         }
@@ -106,7 +182,7 @@ final class TableFolder {
     } catch (JsonProcessingException e) {
       throw new Refusal(Refusal.Kind.BAD_INPUT, commit + " is damaged: it is not JSON");
     }
-    parts.addAll(added);
+    parts.putAll(added);
   }
 
   /** Unlike in a web form, a plus is itself, and so is a percent sign that starts no escape. */

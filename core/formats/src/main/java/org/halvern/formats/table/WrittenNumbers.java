@@ -113,7 +113,8 @@ public final class WrittenNumbers {
     return last;
   }
 
-  private static double read(String text, DecimalMark mark) {
+  /** NaN if the text is no number with that decimal mark. */
+  public static double read(String text, DecimalMark mark) {
     boolean point = mark == DecimalMark.POINT;
     String plain = point ? text : text.replace(',', '.');
     if (!EventFields.hasOnlyNumberChars(plain) || (!point && text.indexOf('.') >= 0)) {

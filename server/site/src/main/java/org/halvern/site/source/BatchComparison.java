@@ -1,4 +1,5 @@
 package org.halvern.site.source;
+import org.halvern.model.End;
 
 import com.google.common.collect.ImmutableSortedMap;
 import java.util.ArrayList;
@@ -101,9 +102,12 @@ final class BatchComparison {
           .filter(old -> ids.isFirstOfResource() && changesMeaning(old, event))
           .ifPresent(findings.dependents::noteChanged);
       compare(event);
+    } else if (event.deleted() && ids.resource().isEmpty()) {
+      // Release 0.2 made this event of a row that the load gives under other ids.
+      findOwnId(event.id()).filter(this::isOwn).ifPresent(shared.overtaken::add);
     } else if (event.deleted()) {
       takeResourceWithoutEvents(event, ids);
-    } else if (isCorrected(ids.former())) {
+    } else if (ids.former().stream().anyMatch(this::isCorrected)) {
       noteStanding(event);
       findings.outranked++;
       finder.find(event.id()).filter(this::isOwn).ifPresent(shared.overtaken::add);
@@ -198,7 +202,17 @@ final class BatchComparison {
   private boolean onlyMoved(Event event, Event stored) {
     return request.order().kind() == LoadOrder.Kind.TABLES
         && !request.replaces()
-        && event.patient().equals(stored.patient());
+        && event.patient().equals(stored.patient())
+        && isDatedAlike(event, stored);
+  }
+
+  /** Only a date alone moves. An id does not show whether midnight was read as one. */
+  private static boolean isDatedAlike(Event event, Event stored) {
+    End end = event.details().end();
+    End storedEnd = stored.details().end();
+    return event.details().dateAlone() == stored.details().dateAlone()
+        && (event.details().dateAlone() || event.localDate() == stored.localDate())
+        && (end == null || storedEnd == null || end.equals(storedEnd) || (end.dateAlone() && storedEnd.dateAlone()));
   }
 
   private void compareByRevision(Event event, Event stored) {

@@ -1,0 +1,111 @@
+package org.halvern.formats.dataset;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Ends one patient's admissions, in a format that has each discharge as a row of its own. */
+final class StayRows {
+  /** What a fact is to a stay. */
+  enum Edge {
+    NONE,
+    START,
+    /** As release 0.2 paired it. */
+    START_IN_FILE_ORDER,
+    END
+  }
+
+  private record Mark(Entry entry, Fact fact) {
+    long time() {
+      return fact.start == null ? Long.MIN_VALUE : fact.start.time();
+    }
+
+    String visit() {
+      return entry.visit;
+    }
+
+    boolean ends() {
+      return fact.edge == Edge.END;
+    }
+  }
+
+  private StayRows() {}
+
+  static void pair(List<Entry> entries) {
+    List<Mark> marks = new ArrayList<>(0);
+    for (Entry entry : entries) {
+      for (Fact fact : entry.facts) {
+        if (fact.edge == Edge.START || (fact.edge == Edge.END && fact.start != null)) {
+          marks.add(new Mark(entry, fact));
+        }
+      }
+    }
+    if (!marks.isEmpty()) {
+      marks.sort(Comparator.comparingLong(Mark::time));
+      pairById(marks);
+      pairByTime(marks, entries);
+      pairInFileOrder(entries);
+    }
+  }
+
+  private static void pairById(List<Mark> marks) {
+    Map<String, List<Mark>> ends =
+        marks.stream().filter(Mark::ends).collect(groupingBy(Mark::visit));
+    for (Mark start : marks) {
+      List<Mark> own = start.ends() || start.visit().isEmpty() ? null : ends.get(start.visit());
+      if (own != null) {
+        Mark end =
+            own.stream()
+                .filter(mark -> mark.time() >= start.time())
+                .findFirst()
+                .orElse(own.getLast());
+        start.fact.until(end.fact.start);
+      }
+    }
+  }
+
+  /** Where either has no id, a discharge ends the latest admission. */
+  private static void pairByTime(List<Mark> marks, List<Entry> entries) {
+    Set<String> admitted =
+        entries.stream()
+            .filter(entry -> entry.facts.stream().anyMatch(fact -> fact.has(Codes.ADMISSION)))
+            .map(entry -> entry.visit)
+            .collect(toSet());
+    Mark waiting = null;
+    for (Mark mark : marks) {
+      if (!mark.ends()) {
+        waiting = mark.fact.end == null ? mark : null;
+      } else if (waiting != null
+          && (mark.visit().isEmpty()
+              || (waiting.visit().isEmpty() && !admitted.contains(mark.visit())))) {
+        waiting.fact.until(mark.fact.start);
+        waiting = null;
+      }
+    }
+  }
+
+  /** The next discharge in an unbroken run of the patient's rows, whatever its id. */
+  private static void pairInFileOrder(List<Entry> entries) {
+    Fact waiting = null;
+    Entry last = entries.getFirst();
+    for (Entry entry : entries) {
+      if (entry.file != last.file || entry.line != last.line + 1) {
+        waiting = null;
+      }
+      last = entry;
+      for (Fact fact : entry.facts) {
+        if (fact.edge == Edge.START_IN_FILE_ORDER) {
+          waiting = fact;
+        } else if (fact.edge == Edge.END && fact.start != null && waiting != null) {
+          waiting.until(fact.start);
+          waiting = null;
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package org.halvern.formats.table;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.arrow.flatbuf.Field;
+import org.apache.arrow.flatbuf.Message;
+import org.apache.arrow.flatbuf.Schema;
+import org.apache.arrow.flatbuf.Timestamp;
+import org.apache.arrow.flatbuf.Type;
+
+/** Parquet has no place for a column's zone, so Arrow's writers put their schema in its footer. */
+final class ArrowZones {
+  private static final String KEY = "ARROW:schema";
+
+  /** Stands before a message's length, from Arrow 0.15 on. */
+  private static final int CONTINUATION = -1;
+
+  private ArrowZones() {}
+
+  /** By column, the zones other than UTC. */
+  static Map<String, ZoneId> in(Map<String, String> footer) {
+    Map<String, ZoneId> zones = new HashMap<>();
+    String encoded = footer.get(KEY);
+    if (encoded == null) {
+      return zones;
+    }
+    var bytes = ByteBuffer.wrap(Base64.getDecoder().decode(encoded)).order(ByteOrder.LITTLE_ENDIAN);
+    bytes.position(bytes.getInt(0) == CONTINUATION ? 2 * Integer.BYTES : Integer.BYTES);
+    var schema = (Schema) Message.getRootAsMessage(bytes).header(new Schema());
+    for (int i = 0; i < schema.fieldsLength(); i++) {
+      Field field = schema.fields(i);
+      String zone =
+          field.typeType() == Type.Timestamp
+              ? ((Timestamp) field.type(new Timestamp())).timezone()
+              : null;
+      if (zone != null && !zone.isEmpty() && !ZoneId.of(zone).normalized().equals(ZoneOffset.UTC)) {
+        zones.put(field.name(), ZoneId.of(zone));
+      }
+    }
+    return zones;
+  }
+}

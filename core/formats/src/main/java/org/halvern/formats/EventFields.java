@@ -7,7 +7,6 @@ import com.google.common.base.CharMatcher;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.text.Normalizer;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Base64;
@@ -16,6 +15,7 @@ import java.util.function.ToDoubleFunction;
 import org.halvern.formats.table.CellText;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
+import org.halvern.model.Texts;
 import org.halvern.model.Times;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +42,6 @@ public final class EventFields {
       CharMatcher.anyOf("0123456789+-.eE").precomputed();
 
   /** Normalizing changes no text of lower characters, and is slow to find that out. */
-  private static final char FIRST_COMBINING_MARK = 0x300;
-
   private EventFields() {}
 
   /** Parses fields whose times are ISO 8601, in UTC unless they have an offset. */
@@ -109,12 +107,7 @@ public final class EventFields {
 
   /** One spelling for accented letters, which some systems save as a letter and a mark. */
   public static String composed(String text) {
-    for (int i = 0; i < text.length(); i++) {
-      if (text.charAt(i) >= FIRST_COMBINING_MARK) {
-        return Normalizer.normalize(text, Normalizer.Form.NFC);
-      }
-    }
-    return text;
+    return Texts.composed(text);
   }
 
   /** Refuses a word for "missing", which would join everyone who lacks a pseudonym. */

@@ -20,6 +20,7 @@ import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Patterns;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Selectors;
+import org.halvern.model.query.Timing;
 
 /** Gives each phrase of one parsed query its meaning, or refuses it at the offending token. */
 final class Analyzer {
@@ -38,11 +39,17 @@ final class Analyzer {
     this.ambiguity = new Ambiguity(source);
     this.roles = new Roles(source);
     this.query = source.parse();
-    this.filters = new Filters(origins, query.BY() != null, query.AS_WRITTEN() != null, rules == 0);
+    this.filters =
+        new Filters(origins, query.BY() != null, query.AS_WRITTEN() != null, new Rules(rules));
   }
 
   /** The stages' trees are as written: a name shares its definition, and nothing is flattened. */
-  record Analysis(List<Stage> stages, boolean byDay, boolean asWritten, Origins origins) {
+  record Analysis(
+      List<Stage> stages, Timing timing, boolean asWritten, Rules rules, Origins origins) {
+    boolean byDay() {
+      return timing == Timing.BY_DAY;
+    }
+
     Cohort cohort() {
       return stages.getLast().cohort();
     }
@@ -63,7 +70,8 @@ final class Analyzer {
       }
     }
     chain(query.cohort(), attrition);
-    return new Analysis(attrition.stages(), filters.byDay(), filters.asWritten(), origins);
+    return new Analysis(
+        attrition.stages(), filters.timing(), filters.asWritten(), filters.rules(), origins);
   }
 
   /** Adds to {@code rows} each phrase that narrows the chain, with the meaning up to there. */
@@ -71,7 +79,7 @@ final class Analyzer {
     Meaning entries = links(chain, rows);
     ParserRuleContext clause = Exits.firstOf(chain);
     if (clause != null) {
-      Meaning periods = new Exits(this, filters.byDay()).apply(entries, chain, clause.getStart());
+      Meaning periods = new Exits(this, filters.timing()).apply(entries, chain, clause.getStart());
       if (periods.asCohort().periods().filter(Exits::canRemove).isPresent()) {
         rows.add(() -> source.excerpt(clause.getStart(), chain.getStop()), periods);
       } else {

@@ -19,10 +19,11 @@ import org.halvern.model.query.Cohort;
 import org.halvern.model.query.Exit;
 import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Range;
+import org.halvern.model.query.Timing;
 import org.jspecify.annotations.Nullable;
 
 /** Gives LASTING UNTIL, JOINED WITHIN and CLIPPED their meaning. */
-record Exits(Analyzer analyzer, boolean byDay) {
+record Exits(Analyzer analyzer, Timing timing) {
   /** The first of those clauses, if the chain has any. */
   static @Nullable ParserRuleContext firstOf(CohortContext chain) {
     return chain.lasting() != null
@@ -32,7 +33,7 @@ record Exits(Analyzer analyzer, boolean byDay) {
 
   /** Whether a member may be left with no period. */
   static boolean canRemove(Pattern.Periods periods) {
-    return !periods.clip().equals(Range.ALWAYS)
+    return periods.isClipped()
         || periods.exits().stream()
             .anyMatch(exit -> exit instanceof Exit.Offset offset && offset.seconds() < 0);
   }
@@ -57,9 +58,11 @@ record Exits(Analyzer analyzer, boolean byDay) {
     }
     List<Exit> all = exits.isEmpty() ? List.of(new Exit.Offset(Anchor.END, 0)) : List.copyOf(exits);
     long gap = chain.joined() == null ? 0 : Literals.seconds(chain.joined().duration());
-    Range clip = chain.clipped() == null ? Range.ALWAYS : clip(chain.clipped());
+    Range clip = chain.clipped() == null ? Range.ALWAYS : clip(chain.clipped(), false);
+    Range dates = chain.clipped() == null ? Range.ALWAYS : clip(chain.clipped(), true);
     Cohort cohort =
-        onLeftmost(entries.asCohort(), pattern -> new Pattern.Periods(pattern, all, gap, clip), at);
+        onLeftmost(
+            entries.asCohort(), pattern -> new Pattern.Periods(pattern, all, gap, clip, dates), at);
     return cohort instanceof Cohort.Matching(Pattern periods)
         ? new Matches(periods, false, null, size)
         : new Patients(cohort, size);
@@ -80,18 +83,25 @@ record Exits(Analyzer analyzer, boolean byDay) {
     };
   }
 
-  /** A date alone is that whole UTC day. */
-  private Range clip(ClippedContext clipped) {
+  /** The limits that are local dates, or else the others. A date alone is that whole day. */
+  private Range clip(ClippedContext clipped, boolean ofDates) {
     long first = clipped.first == null ? -FOREVER : onClock(Literals.time(clipped.first));
     long last = FOREVER;
     if (clipped.last != null) {
       long rest = Literals.isDateAlone(clipped.last) ? SECONDS_PER_DAY - 1 : 0;
       last = onClock(Literals.time(clipped.last) + rest);
     }
-    return Literals.ordered(clipped.getStart(), first, last);
+    Range both = Literals.ordered(clipped.getStart(), first, last);
+    return new Range(
+        isLocalDate(clipped.first) == ofDates ? both.min() : -FOREVER,
+        isLocalDate(clipped.last) == ofDates ? both.max() : FOREVER);
+  }
+
+  private boolean isLocalDate(@Nullable Token limit) {
+    return timing == Timing.LOCAL_DATES && limit != null && Literals.isDateAlone(limit);
   }
 
   private long onClock(long time) {
-    return byDay ? Times.startOfDay(time) : time;
+    return timing == Timing.BY_DAY ? Times.startOfDay(time) : time;
   }
 }

@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.halvern.model.Qualifiers;
 import org.halvern.model.Vocabulary;
 import org.halvern.model.query.Cohort;
 import org.halvern.model.query.Selector;
@@ -17,21 +16,24 @@ final class Expansions {
 
   private final Origins origins;
   private final Vocabulary vocabulary;
+  private final Rules rules;
   private final Map<Selector.Under, Integer> counts = new HashMap<>();
   private int total;
 
-  private Expansions(Origins origins, Vocabulary vocabulary) {
+  private Expansions(Origins origins, Vocabulary vocabulary, Rules rules) {
+    this.rules = rules;
     this.origins = origins;
     this.vocabulary = vocabulary;
   }
 
   /** A vocabulary finds a code quickest just after it has listed it, so they are not gathered. */
-  static Stream<String> of(Selector.Under under, Vocabulary vocabulary) {
-    String qualifier = Qualifiers.of(under.code());
-    String code = concept(under, vocabulary);
-    Stream<String> codes = Stream.of(code);
+  static Stream<String> of(Selector.Under under, Vocabulary vocabulary, Rules rules) {
+    String qualifier = rules.qualifierOf(under.code());
+    Stream<String> codes = rules.spellings(concept(under, vocabulary, rules));
     if (under.reach() != Selector.Under.Reach.MAPPED) {
-      codes = Stream.concat(codes, vocabulary.descendants(code).stream());
+      codes =
+          codes.flatMap(
+              code -> Stream.concat(Stream.of(code), vocabulary.descendants(code).stream()));
     }
     if (under.reach() != Selector.Under.Reach.BELOW) {
       codes = codes.flatMap(each -> vocabulary.mappedTo(each).stream());
@@ -43,23 +45,15 @@ final class Expansions {
    * Counts them before they are built. Refuses an UNDER that passes the limit on codes, or that
    * would quietly miss its own.
    */
-  static int total(Cohort written, Origins origins, Vocabulary vocabulary) {
-    Expansions expansions = new Expansions(origins, vocabulary);
+  static int total(Cohort written, Origins origins, Vocabulary vocabulary, Rules rules) {
+    Expansions expansions = new Expansions(origins, vocabulary, rules);
     expansions.addAll(Selectors.of(written));
     return expansions.total;
   }
 
-  /** The code, and the others of its concept. */
-  static Stream<String> spellings(String code, Vocabulary vocabulary) {
-    String qualifier = Qualifiers.of(code);
-    return Stream.concat(
-        Stream.of(code),
-        vocabulary.synonyms(code.substring(qualifier.length())).stream().map(qualifier::concat));
-  }
-
   /** The code by which the hierarchy knows it. */
-  private static String concept(Selector.Under under, Vocabulary vocabulary) {
-    String code = under.code().substring(Qualifiers.of(under.code()).length());
+  private static String concept(Selector.Under under, Vocabulary vocabulary, Rules rules) {
+    String code = under.code().substring(rules.qualifierOf(under.code()).length());
     return code.startsWith("OMOP:")
         ? vocabulary.synonyms(code).stream().findFirst().orElse(code)
         : code;
@@ -75,7 +69,7 @@ final class Expansions {
   }
 
   private void add(Selector.Under under) {
-    String code = concept(under, vocabulary);
+    String code = concept(under, vocabulary, rules);
     if (under.reach() != Selector.Under.Reach.MAPPED
         && NESTS_BY_PREFIX.matcher(code).matches()
         && !vocabulary.isInHierarchy(code)) {
@@ -98,9 +92,12 @@ final class Expansions {
     int below =
         under.reach() == Selector.Under.Reach.MAPPED
             ? 0
-            : vocabulary.countDescendants(concept(under, vocabulary), room);
+            : rules
+                .spellings(concept(under, vocabulary, rules))
+                .mapToInt(code -> vocabulary.countDescendants(code, room))
+                .sum();
     return under.reach() == Selector.Under.Reach.BELOW || below > room
         ? below
-        : (int) of(under, vocabulary).count();
+        : (int) of(under, vocabulary, rules).count();
   }
 }

@@ -16,10 +16,15 @@ import org.halvern.model.query.Measure;
 import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Range;
 import org.halvern.model.query.Selector;
+import org.halvern.model.query.Timing;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the filters of one query their meaning. */
-record Filters(Origins origins, boolean byDay, boolean asWritten, boolean firstRules) {
+record Filters(Origins origins, boolean byDay, boolean asWritten, Rules rules) {
+  Timing timing() {
+    return rules.timing(byDay);
+  }
+
   /**
    * @param codes what follows its IN, if it has one
    */
@@ -33,7 +38,8 @@ record Filters(Origins origins, boolean byDay, boolean asWritten, boolean firstR
       return tagged(of, filter.tag);
     }
     if (codes != null) {
-      return new Selector.TagIn(of, Literals.text(filter.key), codes, filter.NOT() != null);
+      return new Selector.TagIn(
+          of, rules.composed(Literals.text(filter.key)), codes, filter.NOT() != null);
     }
     Comparison comparison = Literals.comparison(filter.comparison());
     double number = Literals.threshold(filter.comparison());
@@ -81,21 +87,21 @@ record Filters(Origins origins, boolean byDay, boolean asWritten, boolean firstR
     if (filter.unit == null) {
       return filter.ANY() != null ? new Selector.Unit.Any() : new Selector.Unit.Unstated();
     }
-    String text = Literals.text(filter.unit);
-    return firstRules || asWritten
+    String text = rules.composed(Literals.text(filter.unit));
+    return rules.areFirst() || asWritten
         ? new Selector.Unit.Exactly(text)
         : new Selector.Unit.Stated(text);
   }
 
-  private static String key(Token quoted) {
-    String key = Literals.text(quoted);
+  private String key(Token quoted) {
+    String key = rules.composed(Literals.text(quoted));
     if (key.isEmpty()) {
       throw QueryTokens.error(quoted, "This tag has no name. Write one such as \"range_high\".");
     }
     return key;
   }
 
-  private static Selector tagged(Selector of, Token quoted) {
+  private Selector tagged(Selector of, Token quoted) {
     String pair = Literals.text(quoted);
     int sign = pair.indexOf('=');
     if (sign < 1 || sign == pair.length() - 1) {
@@ -103,6 +109,8 @@ record Filters(Origins origins, boolean byDay, boolean asWritten, boolean firstR
           quoted, "A tag is a key, = and a value. Write one such as \"result=SNOMED:10828004\".");
     }
     return new Selector.Tagged(
-        of, pair.substring(0, sign).strip(), Set.of(pair.substring(sign + 1).strip()));
+        of,
+        rules.composed(pair.substring(0, sign).strip()),
+        Set.of(pair.substring(sign + 1).strip()));
   }
 }

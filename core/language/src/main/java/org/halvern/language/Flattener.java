@@ -1,5 +1,7 @@
 package org.halvern.language;
 
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -11,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.halvern.model.AsWritten;
 import org.halvern.model.Vocabulary;
 import org.halvern.model.query.Measure;
@@ -28,6 +31,7 @@ final class Flattener {
 
   private final @Nullable Vocabulary vocabulary;
   private final boolean asWritten;
+  private final Rules rules;
   private final Map<List<String>, IdentityHashMap<Selector, Selector>> flattened = new HashMap<>();
   private final IdentityHashMap<Selector, Selector> roots = new IdentityHashMap<>();
   private final IdentityHashMap<Selector, Selector> writtenFilters = new IdentityHashMap<>();
@@ -36,7 +40,8 @@ final class Flattener {
   private final IdentityHashMap<Selector, Set<String>> qualifiersSeen = new IdentityHashMap<>();
   private final List<Selector> ofTables = new ArrayList<>();
 
-  Flattener(@Nullable Vocabulary vocabulary, boolean asWritten) {
+  Flattener(@Nullable Vocabulary vocabulary, boolean asWritten, Rules rules) {
+    this.rules = rules;
     this.vocabulary = vocabulary;
     this.asWritten = asWritten;
   }
@@ -103,6 +108,11 @@ final class Flattener {
         }
         yield tagged.on(rows);
       }
+      case Selector.Tagged(Selector of, String key, Set<String> values) ->
+          new Selector.Tagged(
+              flatten(of, qualifiers),
+              key,
+              values.stream().flatMap(rules::spellings).collect(toUnmodifiableSet()));
       case Selector.Filtered filtered -> {
         Selector flat = filtered.on(flatten(filtered.of(), qualifiers));
         writtenFilters.put(flat, filtered);
@@ -126,11 +136,13 @@ final class Flattener {
           any.branches().forEach(each -> splice(each, qualifiers, branches, seen));
       case Selector.Prefix(String text) -> {
         note(written, qualifiers);
-        (text.isEmpty() ? UNQUALIFIED : qualifiers)
-            .forEach(
-                qualifier ->
-                    branches.add(
-                        qualifier.isEmpty() ? written : new Selector.Prefix(qualifier + text)));
+        for (String qualifier : text.isEmpty() ? UNQUALIFIED : qualifiers) {
+          rules
+              .spellings(qualifier + text)
+              .forEach(
+                  prefix ->
+                      branches.add(prefix.equals(text) ? written : new Selector.Prefix(prefix)));
+        }
       }
       case Selector.Under _ when vocabulary == null -> {
         note(written, qualifiers);
@@ -165,17 +177,13 @@ final class Flattener {
   /** Of a selector with no prefix and no filter. */
   private Collection<String> textsOf(Selector set) {
     return switch (set) {
-      case Selector.Code(String text) ->
-          vocabulary == null ? List.of(text) : Expansions.spellings(text, vocabulary).toList();
+      case Selector.Code(String text) -> spellings(text).toList();
       case Selector.Under under ->
           vocabulary == null
               ? List.of(under.code())
               : expansions.computeIfAbsent(
                   under,
-                  _ ->
-                      Expansions.of(under, vocabulary)
-                          .flatMap(code -> Expansions.spellings(code, vocabulary))
-                          .toList());
+                  _ -> Expansions.of(under, vocabulary, rules).flatMap(this::spellings).toList());
       case Selector.AnyOf any ->
           any.branches().stream().flatMap(each -> textsOf(each).stream()).toList();
       case Selector.Except except -> {
@@ -186,5 +194,19 @@ final class Flattener {
       case Selector.Prefix _, Selector.Filtered _ ->
           throw new IllegalArgumentException("no set of codes");
     };
+  }
+
+  /** The code, and the others of its concept, each as it may be stored. */
+  private Stream<String> spellings(String code) {
+    String qualifier = rules.qualifierOf(code);
+    Vocabulary known = vocabulary;
+    Stream<String> synonyms =
+        known == null
+            ? Stream.empty()
+            : rules
+                .spellings(code.substring(qualifier.length()))
+                .flatMap(each -> known.synonyms(each).stream());
+    return Stream.concat(Stream.of(code), synonyms.map(qualifier::concat))
+        .flatMap(rules::spellings);
   }
 }

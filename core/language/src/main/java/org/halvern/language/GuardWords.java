@@ -31,7 +31,7 @@ record GuardWords(Sentence sentence, Function<Outliner, Condition> band) {
   static GuardWords of(Guard guard, TimeWords times) {
     return switch (guard) {
       case Guard.Around(Selector term, Count count, Range offsets) -> {
-        var windows = List.of(new Guard.Window(Anchor.START, Anchor.START, offsets));
+        var windows = List.of(new Guard.Window(Anchor.START, Anchor.START, offsets, false));
         yield counted(
             new Guard.Counted(
                 new Pattern.Each(term), count, Tally.INSTANTS, windows, false, List.of()),
@@ -92,7 +92,7 @@ record GuardWords(Sentence sentence, Function<Outliner, Condition> band) {
     boolean byYear = age.turns() == Guard.Age.Turns.AT_NEW_YEAR;
     return new GuardWords(
         (reading, depth, lead) -> {
-          reading.note(Note.AGE);
+          reading.noteAge();
           String what =
               byYear
                   ? "its year minus the year of birth is "

@@ -61,7 +61,7 @@ record Guards(Analyzer analyzer, Filters filters) {
     Guard.Age.Turns turns =
         age.YEAR() != null
             ? Guard.Age.Turns.AT_NEW_YEAR
-            : filters.firstRules() && !filters.byDay()
+            : filters.rules().areFirst() && !filters.byDay()
                 ? Guard.Age.Turns.AT_TIME_OF_BIRTH
                 : Guard.Age.Turns.ON_BIRTHDAY;
     return steps(
@@ -189,7 +189,11 @@ record Guards(Analyzer analyzer, Filters filters) {
       if (place.window() != null) {
         Anchor edge = place.ENDING() == null ? Anchor.START : Anchor.END;
         windows.add(
-            new Guard.Window(edge, anchorOf(place.window()), Literals.offsets(place.window())));
+            new Guard.Window(
+                edge,
+                anchorOf(place.window()),
+                Literals.offsets(place.window()),
+                Literals.isStrict(place.window())));
       } else if (place.atom() != null) {
         Matches spans = analyzer.spans(place.atom());
         clips.add(new Guard.Clip(spans.pattern(), place.IN_THE_SAME_SPAN_OF() == null));

@@ -162,6 +162,12 @@ final class Literals {
     return window.last.BEFORE() == null ? distance : new Range(-distance.max(), -distance.min());
   }
 
+  /** Whether the window leaves out its limit that is nearer to the step. */
+  static boolean isStrict(WindowContext window) {
+    int first = window.getStart().getType();
+    return first == QueryParser.EVER || first == QueryParser.WITHIN || first == QueryParser.BEYOND;
+  }
+
   static Anchor anchor(AnchorContext anchor) {
     return anchor.IT() != null ? Anchor.START : Anchor.END;
   }

@@ -46,13 +46,13 @@ record Outliner(Origins origins, TimeWords times) {
       case Pattern.Picked(boolean first, Pattern of, Pattern kept) ->
           new Outline.Picked(
               first ? Pick.FIRST : Pick.LAST, of(of), kept.equals(of) ? "" : "if " + label(kept));
-      case Pattern.Periods(Pattern entries, List<Exit> exits, long gap, Range clip) ->
+      case Pattern.Periods(Pattern entries, List<Exit> exits, long gap, Range clip, Range dates) ->
           new Outline.Periods(
               of(entries),
               exits.stream().map(this::label).toList(),
               ((gap == 0 ? "" : "joined within " + TimeWords.duration(gap))
                       + " "
-                      + TimeWords.times(clip))
+                      + TimeWords.times(clip.intersection(dates)))
                   .strip());
       case Pattern.Spanned(Pattern inner, long maxSeconds) ->
           new Outline.Spanned(of(inner), "all within " + TimeWords.duration(maxSeconds));

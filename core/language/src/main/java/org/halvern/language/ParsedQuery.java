@@ -30,7 +30,7 @@ public final class ParsedQuery {
   }
 
   private ParsedQuery(String text, Analysis analysis, @Nullable Vocabulary vocabulary) {
-    Flattener flattener = new Flattener(vocabulary, analysis.asWritten());
+    Flattener flattener = new Flattener(vocabulary, analysis.asWritten(), analysis.rules());
     this.text = text;
     this.analysis = analysis;
     this.stages =
@@ -77,7 +77,7 @@ public final class ParsedQuery {
 
   /** It holds {@link Selector.Under} until {@link #expand} has been called. */
   public Query query() {
-    return new Query(stages.getLast().cohort(), analysis.byDay());
+    return new Query(stages.getLast().cohort(), analysis.timing());
   }
 
   /** The query in plain words, with every boundary and what happens on a tie. */
@@ -102,7 +102,8 @@ public final class ParsedQuery {
 
   /** How many codes {@link #expand} would build. It refuses what that would. */
   public int countExpansion(Vocabulary vocabulary) {
-    return Expansions.total(analysis.cohort(), analysis.origins(), asRead(vocabulary));
+    return Expansions.total(
+        analysis.cohort(), analysis.origins(), asRead(vocabulary), analysis.rules());
   }
 
   /** The same query with each UNDER replaced by its codes, and each code joined by its synonyms. */

@@ -12,6 +12,7 @@ import org.halvern.model.query.Guard;
 import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Range;
 import org.halvern.model.query.Selector;
+import org.halvern.model.query.Timing;
 
 /**
  * A query in plain words, as indented lines. It is made from the tree and not from the text, so it
@@ -29,7 +30,13 @@ final class Reading {
         "A year or month of birth alone counts only if no site has a more exact birth inside it."),
     SPANS(
         "A span holds both its ends, and all of a date on which it ends with no time of day. Spans that overlap are one, at whatever sites; an event with no end is no span."),
-    OWN_END("An event with no end ends where it starts."),
+    LOCAL_AGE("An age is that on the event's local date, and is never negative from the birth on."),
+    UTC_AGE("An age is that at the event's time in UTC."),
+    OWN_END(
+        "An event with no end ends where it starts, and an open end stays open under any offset."),
+    LOCAL_END(
+        "An end with no time of day is whole days from another date alone. Against a time, it holds its whole local date."),
+    UTC_END("An end with no time of day is the last second of that date in UTC."),
     EVENTS(
         "Events are stored rows: a row with two codes is one, and a copy at a second site is another."),
     VISIT("A visit belongs to one site, and an event with no visit shares none.");
@@ -46,9 +53,11 @@ final class Reading {
   private final SelectorWords selectors;
   private final TimeWords times;
   private final Origins origins;
+  private final Timing timing;
 
   private Reading(Analysis analysis) {
     origins = analysis.origins();
+    timing = analysis.timing();
     selectors = new SelectorWords(analysis.origins());
     times = new TimeWords(analysis.byDay());
   }
@@ -186,10 +195,17 @@ final class Reading {
           depth + 1,
           "and then cut to the time %s (ends count)".formatted(TimeWords.times(periods.clip())));
     }
+    if (!periods.clipDates().equals(Range.ALWAYS)) {
+      add(
+          depth + 1,
+          "and then cut to the local dates %s (ends count)"
+              .formatted(TimeWords.dates(periods.clipDates())));
+    }
   }
 
   void spans(Pattern spans, int depth, String lead) {
     notes.add(Note.SPANS);
+    noteByTiming(Note.LOCAL_END, Note.UTC_END);
     if (spans instanceof Pattern.Each(Selector selector)) {
       add(depth, lead + "among the spans " + selectors.of(selector));
     } else {
@@ -200,6 +216,7 @@ final class Reading {
   String edgeWords(Anchor edge) {
     if (edge == Anchor.END) {
       notes.add(Note.OWN_END);
+      noteByTiming(Note.LOCAL_END, Note.UTC_END);
     }
     return edge == Anchor.END ? "its end" : "it";
   }
@@ -221,6 +238,18 @@ final class Reading {
 
   String of(Selector selector) {
     return selectors.of(selector);
+  }
+
+  void noteAge() {
+    notes.add(Note.AGE);
+    notes.add(Note.BIRTH);
+    noteByTiming(Note.LOCAL_AGE, Note.UTC_AGE);
+  }
+
+  private void noteByTiming(Note local, Note utc) {
+    if (timing != Timing.BY_DAY) {
+      notes.add(timing == Timing.LOCAL_DATES ? local : utc);
+    }
   }
 
   void note(Note note) {

@@ -60,6 +60,13 @@ final class TimeWords {
     return String.join(" ", ends);
   }
 
+  /** The same of whole days. */
+  static String dates(Range days) {
+    return times(
+        new Range(
+            days.min(), days.max() < Times.FOREVER ? Times.startOfDay(days.max()) : days.max()));
+  }
+
   static String time(long seconds) {
     return Instant.ofEpochSecond(seconds).toString().replace("T00:00:00Z", "");
   }

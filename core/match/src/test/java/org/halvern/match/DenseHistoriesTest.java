@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Patients and queries that are too large for the usual batch. */
 class DenseHistoriesTest {
@@ -89,7 +90,9 @@ class DenseHistoriesTest {
     "'\"A\" AND AT MOST 2 CODES OF \"B*\" EVER BEFORE IT', 1",
     "'\"A\" AND AT MOST 1 CODES OF \"B*\" EVER BEFORE IT', 0",
     "'\"A\" AND NOT \"B*\" ON OR BEFORE IT ENDING ON OR AFTER IT', 0",
-    "'\"A\" AND \"B*\" IN THE SAME VISIT', 0"
+    "'\"A\" AND \"B*\" IN THE SAME VISIT', 0",
+    "'\"A\" AND AT LEAST 2 \"B*\" ENDING WITHIN 9 SECONDS BEFORE IT', 0",
+    "'\"A\" AND AT LEAST 3 CODES OF \"B*\" ENDING EVER BEFORE IT', 0"
   })
   void aLongWindowIsNotSearchedWholeForEveryStep(String query, long count) {
     addSpan("B2", 0, End.OPEN);
@@ -100,6 +103,33 @@ class DenseHistoriesTest {
     MemoryNetwork network = new MemoryNetwork(events);
     assertTimeout(
         Duration.ofSeconds(30), () -> assertThat(network.run(query).count()).isEqualTo(count));
+  }
+
+  /** Spans that are over and spans that are open alternate, so neither kind can be jumped. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "AT LEAST 2 CODES OF \"B\" IN THE SAME VISIT",
+        "AT LEAST 30 DATES OF \"B\" IN THE SAME VISIT",
+        "\"B\" ENDING WITHIN 2 SECONDS BEFORE IT"
+      })
+  void oneLongVisitIsNotSearchedWholeForEveryStep(String guard) {
+    for (long time = 0; time < 2_000_000; time += 10) {
+      Details details = Details.NONE.withVisit("stay");
+      End end = time % 20 == 0 ? End.OPEN : new End(time + 1, 0, false);
+      events.add(
+          new SiteEvent(
+              "a",
+              new Event(
+                  "b" + time, 1, false, "p", "B", time, Double.NaN, "", details.withEnd(end))));
+      events.add(
+          new SiteEvent(
+              "a", new Event("a" + time, 1, false, "p", "A", time + 5, Double.NaN, "", details)));
+    }
+    MemoryNetwork network = new MemoryNetwork(events);
+    assertTimeout(
+        Duration.ofSeconds(30),
+        () -> assertThat(network.run("\"A\" AND " + guard).count()).isZero());
   }
 
   private void addSpan(String code, long time, End end) {

@@ -111,7 +111,7 @@ public final class MemoryNetwork {
     return PreparedPlan.of(
         Planner.plan(
             stages,
-            query.query().byDay(),
+            query.query().timing(),
             output,
             query.dataChecks().probes(),
             Planner::guessEventsPerPatient));

@@ -24,8 +24,6 @@ class NestingTest {
   /** Work that doubles with each level would take weeks. */
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
-  private static final List<Planner.Output> OUTPUTS = List.of(Planner.Output.values());
-
   /** One patient, with the nth letter as the code of day n. A dot is a day with no event. */
   private static List<SiteEvent> days(String codes) {
     List<SiteEvent> events = new ArrayList<>();
@@ -39,15 +37,14 @@ class NestingTest {
     return events;
   }
 
-  private static void assertCount(
-      String text, String codes, long count, List<Planner.Output> outputs) {
+  private static void assertCount(String text, String codes, long count) {
     assertTimeoutPreemptively(
         PATIENCE,
         () -> {
           ParsedQuery query = ParsedQuery.parse(text.replace('\'', '"'));
           assertThat(query.reading()).isNotEmpty();
           assertThat(query.outline()).isNotNull();
-          for (Planner.Output output : outputs) {
+          for (Planner.Output output : Planner.Output.values()) {
             for (boolean attrition : List.of(false, true)) {
               assertThat(
                       new MemoryNetwork(days(codes))
@@ -65,19 +62,19 @@ class NestingTest {
   void twoLimitsBoundOneAndTheSameMatch() {
     String forwards =
         "('a' OR ('c' THEN 'd')) THEN WITHIN 2 DAYS ('x' THEN 'y' ALL WITHIN 5 DAYS) ALL WITHIN %d DAYS";
-    assertCount(forwards.formatted(17), "c......ax......dx...y", 0, OUTPUTS);
-    assertCount(forwards.formatted(20), "c......ax......dx...y", 1, OUTPUTS);
+    assertCount(forwards.formatted(17), "c......ax......dx...y", 0);
+    assertCount(forwards.formatted(20), "c......ax......dx...y", 1);
     String backwards =
         "('y' THEN 'x' ALL WITHIN 5 DAYS) THEN WITHIN 2 DAYS ('a' OR ('d' THEN 'c')) ALL WITHIN %d DAYS LASTING UNTIL 1 DAY AFTER IT CLIPPED FROM '1960-01-01'";
-    assertCount(backwards.formatted(17), "y...xd......xa......c", 0, OUTPUTS);
-    assertCount(backwards.formatted(20), "y...xd......xa......c", 1, OUTPUTS);
+    assertCount(backwards.formatted(17), "y...xd......xa......c", 0);
+    assertCount(backwards.formatted(20), "y...xd......xa......c", 1);
   }
 
   @Test
   void orsThatCountBetweenStepsDoNotMultiply() {
     String step = " THEN (('b' AND NOT 'x' BEFORE IT) OR ('c' AND NOT 'x' BEFORE IT))";
-    assertCount("'a'" + step.repeat(30), "xa" + "bc".repeat(15), 1, OUTPUTS);
-    assertCount("'a'" + step.repeat(30), "abcx" + "bc".repeat(15), 0, OUTPUTS);
+    assertCount("'a'" + step.repeat(30), "xa" + "bc".repeat(15), 1);
+    assertCount("'a'" + step.repeat(30), "abcx" + "bc".repeat(15), 0);
   }
 
   @Test
@@ -86,8 +83,7 @@ class NestingTest {
     assertCount(
         "('a'" + step.repeat(30) + " ALL WITHIN 70 DAYS) THEN 'c' ALL WITHIN 80 DAYS",
         "a" + "b".repeat(60) + "c",
-        1,
-        OUTPUTS);
+        1);
   }
 
   @ParameterizedTest
@@ -103,11 +99,22 @@ class NestingTest {
     for (int depth = 0; depth < (level.contains("DURING") ? 30 : 60); depth++) {
       text = level.formatted(text);
     }
-    List<Planner.Output> outputs = List.of(Planner.Output.NONE, Planner.Output.INDEX);
-    assertCount(text + " THEN 'c'", "abc", 1, outputs);
+
+    assertCount(text + " THEN 'c'", "abc", 1);
     if (level.contains("FIRST")) {
-      assertCount(text + " SINCE '1970-01-01'", "abc", 1, outputs);
+      assertCount(text + " SINCE '1970-01-01'", "abc", 1);
     }
+  }
+
+  @Test
+  void anExportDoesNotListEveryWayThroughNestedExits() {
+    String text = "'a'";
+    for (int depth = 0; depth < 30; depth++) {
+      text =
+          "(%s LASTING UNTIL THE EARLIEST OF (1 DAY AFTER ITS END, 2 DAYS AFTER ITS END, 3 DAYS AFTER ITS END))"
+              .formatted(text);
+    }
+    assertCount(text, "a", 1);
   }
 
   @Test

@@ -236,7 +236,6 @@ class RandomQueriesTest {
     cases(2)
         .forEach(
             each -> {
-              boolean byDay = each.query.query().byDay();
               Map<String, Member> members =
                   MemoryNetwork.members(
                       each.run(each.seed % 4 == 0, Planner.Output.DATED_INDEX, Set.of()));
@@ -248,12 +247,9 @@ class RandomQueriesTest {
                       .collect(Collectors.groupingBy(Event::patient));
               members.forEach(
                   (patient, member) ->
-                      assertThat(own.get(patient))
+                      assertThat(new Reference(each.query.query()).indexDate(own.get(patient)))
                           .as("%s", each)
-                          .anyMatch(
-                              event ->
-                                  (byDay || event.time() == member.index())
-                                      && event.localDate() == member.indexDate(byDay)));
+                          .hasValue(member.indexDate()));
             });
   }
 

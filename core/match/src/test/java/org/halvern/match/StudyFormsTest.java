@@ -14,11 +14,14 @@ import org.halvern.language.ParsedQuery;
 import org.halvern.match.merge.Findings;
 import org.halvern.match.merge.Member;
 import org.halvern.match.plan.Planner;
+import org.halvern.model.End;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
+import org.halvern.model.Snapshot;
+import org.halvern.model.Times;
 import org.halvern.model.query.Cohort;
 import org.halvern.model.query.Query;
-import org.halvern.model.query.Range;
+import org.halvern.model.query.Timing;
 import org.halvern.reference.Reference;
 import org.halvern.testkit.SiteEvent;
 import org.halvern.testkit.StudyGenerator;
@@ -39,19 +42,20 @@ class StudyFormsTest {
           new StudyGenerator(seed, seed % 10 == 9 ? WIDEST_STRETCH : seed % 3 == 0 ? 1 : 20);
       String text = generator.query();
       try {
-        return Optional.of(new Case(seed, TinyDomain.parse(text), generator.patients(16, SITES)));
+        ParsedQuery query =
+            ParsedQuery.parse(text)
+                .underRules(seed % 7 == 6 ? 1 : Snapshot.CURRENT_RULES)
+                .expand(TinyDomain.VOCABULARY);
+        return Optional.of(new Case(seed, query, generator.patients(16, SITES)));
       } catch (Refusal refusal) {
         assertThat(refusal).as(text).hasMessageContaining("steps and guards");
         return Optional.empty();
       }
     }
 
-    boolean byDay() {
-      return query.query().byDay();
-    }
-
     SortedMap<String, Long> expected(Cohort cohort) {
-      return new Reference(new Query(cohort, byDay())).members(SiteEvent.pooled(events));
+      return new Reference(new Query(cohort, query.query().timing()))
+          .members(SiteEvent.pooled(events));
     }
 
     SortedMap<String, Long> expected() {
@@ -129,6 +133,63 @@ class StudyFormsTest {
   }
 
   @Test
+  void theIndexDateIsThatOfAnEventThatMatches() {
+    cases(2)
+        .forEach(
+            each -> {
+              Reference reference = new Reference(each.query.query());
+              Map<String, Member> members =
+                  MemoryNetwork.members(each.run(false, Planner.Output.DATED_INDEX, Set.of()));
+              assertThat(members.keySet()).as("%s", each).isEqualTo(each.expected().keySet());
+              members.forEach(
+                  (patient, member) ->
+                      assertThat(reference.indexDate(each.eventsOf(patient)))
+                          .as("%s", each)
+                          .hasValue(member.indexDate()));
+            });
+  }
+
+  @Test
+  void byDayChangesNothingWhereEveryTimeIsADateAlone() {
+    cases(1)
+        .filter(
+            each ->
+                each.query.query().timing() == Timing.LOCAL_DATES
+                    && !each.query.text().contains("T12:00Z"))
+        .forEach(
+            each -> {
+              List<SiteEvent> dates =
+                  each.events.stream()
+                      .map(placed -> new SiteEvent(placed.site(), asDateAlone(placed.event())))
+                      .toList();
+              String text = each.query.text();
+              String byDay =
+                  text.startsWith("AS WRITTEN;")
+                      ? text.replaceFirst(";", "; BY DAY;")
+                      : "BY DAY; " + text;
+              assertThat(exported(new Case(each.seed, each.query, dates)))
+                  .as("%s", each)
+                  .isEqualTo(exported(new Case(each.seed, TinyDomain.parse(byDay), dates)));
+            });
+  }
+
+  private static Event asDateAlone(Event event) {
+    End end = event.details().end();
+    End date = end == null || end.isOpen() ? end : new End(Times.startOfDay(end.time()), 0, true);
+    return event.at(
+        Times.startOfDay(event.time()), event.details().withDating(0, true).withEnd(date));
+  }
+
+  private static Map<String, List<?>> exported(Case each) {
+    boolean hasExits = each.query.query().cohort().periods().isPresent();
+    return Map.copyOf(
+        Maps.transformValues(
+            MemoryNetwork.members(each.run(false, Planner.Output.BREAKDOWN, Set.of())),
+            member ->
+                List.of(member.index(), member.age(), hasExits ? member.periods() : List.of())));
+  }
+
+  @Test
   void periodsAndSexAreExact() {
     cases(1)
         .filter(each -> each.query.query().cohort().periods().isPresent())
@@ -141,10 +202,7 @@ class StudyFormsTest {
               members.forEach(
                   (patient, member) -> {
                     List<Event> own = each.eventsOf(patient);
-                    assertThat(member.periods(each.byDay()))
-                        .map(period -> new Range(period.start(), period.end()))
-                        .as("%s", each)
-                        .isEqualTo(reference.periods(own));
+                    assertThat(member.periods()).as("%s", each).isEqualTo(reference.periods(own));
                     List<String> sexes =
                         own.stream()
                             .map(Event::code)

@@ -7,7 +7,8 @@ import com.google.common.collect.ImmutableSortedMap;
  *
  * @param sequence its place in the ledger's total order
  * @param vocabularyVersion 0 while no vocabulary has been loaded
- * @param rules the version of the query rules that it keeps: 0 if release 0.1.0 made it
+ * @param rules the version of the query rules that it keeps: 0 if release 0.1.0 made it, and 1 if
+ *     0.2.0 did
  * @param directory the state of the ledger's directory that names its patients
  */
 public record Snapshot(
@@ -18,7 +19,7 @@ public record Snapshot(
     int rules,
     Directory.Place directory) {
   /** The rules of every snapshot that this release makes. */
-  public static final int CURRENT_RULES = 1;
+  public static final int CURRENT_RULES = 2;
 
   public Snapshot(
       String id,

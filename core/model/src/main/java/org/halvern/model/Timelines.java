@@ -71,6 +71,11 @@ public interface Timelines {
 
     long localDate();
 
+    /** Whether its time is a date alone. */
+    default boolean isDateAlone() {
+      return event().details().dateAlone();
+    }
+
     @Nullable End end();
 
     String code();

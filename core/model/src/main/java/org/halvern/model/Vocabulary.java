@@ -15,7 +15,7 @@ public interface Vocabulary {
     return descendants(code).size();
   }
 
-  /** The codes that map to this one, with or without itself. */
+  /** The codes that map to this one, which may be itself. */
   default Collection<String> mappedTo(String code) {
     return List.of();
   }

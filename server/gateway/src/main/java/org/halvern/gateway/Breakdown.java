@@ -64,18 +64,17 @@ final class Breakdown {
   }
 
   private void add(Member member) {
-    boolean byDay = query.byDay();
-    int year = LocalDate.ofEpochDay(member.indexDate(byDay) / SECONDS_PER_DAY).getYear();
+    int year = LocalDate.ofEpochDay(member.indexDate() / SECONDS_PER_DAY).getYear();
     long fingerprint = Member.fingerprint(member.name().getBytes(UTF_8));
     for (Cell cell :
         List.of(
             requireNonNull(sexes.get(member.sex().orElse(UNKNOWN))),
-            requireNonNull(ages.get(band(member.age(byDay).orElse(-1)))),
+            requireNonNull(ages.get(band(member.age().orElse(-1)))),
             years.computeIfAbsent(year, _ -> new Cell()))) {
       cell.count++;
       cell.fingerprint += fingerprint;
     }
-    for (Period period : hasExits ? member.periods(byDay) : List.<Period>of()) {
+    for (Period period : hasExits ? member.periods() : List.<Period>of()) {
       periods++;
       openPeriods += period.isOpen() ? 1 : 0;
       seconds += period.isOpen() ? 0 : period.end() - period.start();

@@ -72,16 +72,16 @@ record CohortExport(QueryBody query, CohortTable table) {
     zip.setLevel(Deflater.BEST_SPEED);
     zip.putNextEntry(new ZipEntry(CohortTable.TABLE_ENTRY));
     HashingOutputStream hashed = new HashingOutputStream(Hashing.sha256(), zip);
-    boolean byDay = answer.query().query().byDay();
     boolean hasExits = answer.query().query().cohort().periods().isPresent();
     CohortTable.Writer rows = new CohortTable.Writer(table, hasExits, hashed);
     for (Member member : answer.findings().eachMember()) {
       if (hasExits) {
-        for (Period period : member.periods(byDay)) {
+        // OHDSI's tools refuse a person's rows that overlap, or count their time twice.
+ for (Period period : table instanceof CohortTable.Omop ? Period.joinedByDate(member.periods()) : member.periods()) {
           rows.write(member.name(), period);
         }
       } else {
-        rows.write(member.name(), member.index(), member.indexDate(byDay));
+        rows.write(member.name(), member.index(), member.indexDate());
       }
     }
     rows.flush();

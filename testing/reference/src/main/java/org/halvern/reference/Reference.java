@@ -5,15 +5,16 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.halvern.model.Event;
+import org.halvern.model.Period;
 import org.halvern.model.Refusal;
 import org.halvern.model.query.Cohort;
 import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Query;
-import org.halvern.model.query.Range;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.UnitRules;
 
@@ -46,16 +47,25 @@ public final class Reference {
    * pattern; for an OR, of any branch whose cohort holds the patient.
    */
   public OptionalLong indexInstant(Collection<Event> patientEvents) {
-    return index(query.cohort(), new Search(new Timeline(patientEvents, tests, query.byDay())));
+    return index(query.cohort(), search(patientEvents)).stream().mapToLong(Moment::time).findAny();
   }
 
-  /** A member's periods in order, as times. The query must have exits. */
-  public List<Range> periods(Collection<Event> patientEvents) {
-    Search search = new Search(new Timeline(patientEvents, tests, query.byDay()));
+  /** The local date of the event at which that match starts; of several, the earliest. */
+  public OptionalLong indexDate(Collection<Event> patientEvents) {
+    return index(query.cohort(), search(patientEvents)).stream().mapToLong(Moment::date).findAny();
+  }
+
+  private Search search(Collection<Event> patientEvents) {
+    return new Search(new Timeline(patientEvents, tests, query.timing()));
+  }
+
+  /** A member's periods in order. The query must have exits. */
+  public List<Period> periods(Collection<Event> patientEvents) {
+    Search search = search(patientEvents);
     return index(query.cohort(), search).isEmpty()
         ? List.of()
         : search.periods(query.cohort().periods().orElseThrow()).stream()
-            .map(row -> new Range(row.start(), row.end()))
+            .map(Spans::shown)
             .toList();
   }
 
@@ -89,18 +99,18 @@ public final class Reference {
     }
   }
 
-  private static OptionalLong index(Cohort cohort, Search search) {
+  private static Optional<Moment> index(Cohort cohort, Search search) {
     return switch (cohort) {
       case Cohort.Matching(Pattern pattern) -> search.earliestStart(pattern);
       case Cohort.Union(List<Cohort> branches) ->
-          branches.stream().flatMapToLong(branch -> index(branch, search).stream()).min();
+          branches.stream().flatMap(branch -> index(branch, search).stream()).min(Moment.ORDER);
       case Cohort.Intersection(List<Cohort> included, List<Cohort> excluded) -> {
-        OptionalLong leftmost = index(included.getFirst(), search);
+        Optional<Moment> leftmost = index(included.getFirst(), search);
         boolean member =
             leftmost.isPresent()
                 && included.stream().skip(1).allMatch(part -> index(part, search).isPresent())
                 && excluded.stream().noneMatch(part -> index(part, search).isPresent());
-        yield member ? leftmost : OptionalLong.empty();
+        yield member ? leftmost : Optional.empty();
       }
     };
   }

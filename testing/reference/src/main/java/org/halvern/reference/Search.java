@@ -1,7 +1,7 @@
 package org.halvern.reference;
 
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
@@ -36,8 +36,8 @@ final class Search {
     return steps.rows(periods, Guard.Tally.INSTANTS);
   }
 
-  OptionalLong earliestStart(Pattern pattern) {
-    return entries(pattern).mapToLong(StepMatch::start).min();
+  Optional<Moment> earliestStart(Pattern pattern) {
+    return entries(pattern).map(StepMatch::from).min(Moment.ORDER);
   }
 
   /**

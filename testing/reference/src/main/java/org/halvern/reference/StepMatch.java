@@ -3,34 +3,50 @@ package org.halvern.reference;
 import org.halvern.model.End;
 import org.halvern.model.Event;
 import org.halvern.model.query.Anchor;
+import org.halvern.model.query.Timing;
+import org.halvern.reference.Moment.Kind;
 
 /**
  * One match of a step: an event, or a period.
  *
- * @param end its last instant; its start if it has no end
+ * @param to the same as {@code from} if it has no end
  * @param visit empty for none
  */
-record StepMatch(long start, long end, boolean isSpan, String code, long date, String visit) {
-  static StepMatch of(Event event, boolean byDay) {
-    long start = byDay ? event.localDate() : event.time();
+record StepMatch(Moment from, Moment to, boolean isSpan, String code, long date, String visit) {
+  static StepMatch of(Event event, Timing timing) {
+    Moment from =
+        Moment.of(
+            event.time(),
+            event.localDate(),
+            event.details().dateAlone() ? Kind.DATE : Kind.TIMED,
+            timing);
     End end = event.details().end();
-    long last = end == null ? start : byDay ? end.localDate() : end.lastSecond();
-    // Only a row as written ends before it starts. Another may seem to, by its two zones.
-    boolean isReversed = end != null && end.time() < event.time();
+    Moment to = from;
+    if (end != null) {
+      Moment own =
+          end.isOpen()
+              ? Moment.OPEN
+              : Moment.of(
+                  end.lastSecond(),
+                  end.localDate(),
+                  end.dateAlone() ? Kind.DATE_END : Kind.TIMED,
+                  timing);
+      // Only a row as written ends before it starts. Another may seem to, by its two zones.
+      to = end.time() < event.time() || from.isAtOrBefore(own) ? own : from;
+    }
     return new StepMatch(
-        start,
-        isReversed ? last : Math.max(start, last),
-        end != null,
-        event.code(),
-        event.localDate(),
-        event.details().visit());
+        from, to, end != null, event.code(), event.localDate(), event.details().visit());
   }
 
-  static StepMatch period(long start, long end) {
-    return new StepMatch(start, end, true, "", start, "");
+  static StepMatch period(Moment from, Moment to) {
+    return new StepMatch(from, to, true, "", from.date(), "");
   }
 
-  long at(Anchor edge) {
-    return edge == Anchor.START ? start : end;
+  long start() {
+    return from.time();
+  }
+
+  Moment at(Anchor edge) {
+    return edge == Anchor.START ? from : to;
   }
 }

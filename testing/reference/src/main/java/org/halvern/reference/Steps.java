@@ -2,7 +2,6 @@ package org.halvern.reference;
 
 import static org.halvern.model.Times.FOREVER;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -39,7 +38,7 @@ final class Steps {
     Map<Pattern, List<StepMatch>> known = tally == Guard.Tally.INSTANTS ? matches : storedRows;
     List<StepMatch> rows = known.get(step);
     if (rows == null) {
-      rows = find(step, tally).sorted(Comparator.comparingLong(StepMatch::start)).toList();
+      rows = find(step, tally).sorted(Comparator.comparing(StepMatch::from, Moment.ORDER)).toList();
       known.put(step, rows);
     }
     return rows;
@@ -73,62 +72,49 @@ final class Steps {
 
   private Stream<StepMatch> periods(Pattern.Periods periods) {
     Stream<StepMatch> lasting =
-        entries
-            .apply(periods.entries())
-            .map(entry -> StepMatch.period(entry.start(), earliestExit(periods.exits(), entry)));
-    Range clip = periods.clip();
-    return join(lasting, periods.gap()).stream()
-        .map(
-            row ->
-                StepMatch.period(
-                    Math.max(row.start(), clip.min()), Math.min(row.end(), clip.max())))
-        .filter(row -> row.start() <= row.end());
+        entries.apply(periods.entries()).flatMap(entry -> lasting(entry, periods.exits()).stream());
+    return Spans.joined(lasting, periods.gap())
+        .flatMap(
+            period ->
+                periods.isClipped()
+                    ? Spans.clipped(period, periods.clip(), periods.clipDates()).stream()
+                    : Stream.of(period));
   }
 
-  private long earliestExit(List<Exit> exits, StepMatch entry) {
-    long earliest = FOREVER;
-    for (Exit exit : exits) {
-      long time =
-          switch (exit) {
-            case Exit.Offset(Anchor from, long seconds) -> entry.at(from) + seconds;
-            case Exit.SpanEnd(Pattern spans) ->
-                holding(spans, entry.start()).map(StepMatch::end).orElse(FOREVER);
-            case Exit.Next(Pattern term) ->
-                rows(term, Guard.Tally.INSTANTS).stream()
-                    .map(StepMatch::start)
-                    .filter(start -> start >= entry.start())
-                    .findFirst()
-                    .orElse(FOREVER);
-          };
-      earliest = Math.min(earliest, time);
-    }
-    return earliest;
+  private Optional<StepMatch> lasting(StepMatch entry, List<Exit> exits) {
+    List<Moment> ends =
+        Stream.concat(
+                Stream.of(Moment.OPEN), exits.stream().flatMap(exit -> end(entry, exit).stream()))
+            .toList();
+    return ends.stream().allMatch(entry.from()::isAtOrBefore)
+        ? Moment.extreme(ends, end -> end, false).map(end -> StepMatch.period(entry.from(), end))
+        : Optional.empty();
   }
 
-  private static List<StepMatch> join(Stream<StepMatch> spans, long gap) {
-    List<StepMatch> joined = new ArrayList<>();
-    for (StepMatch next :
-        spans
-            .filter(row -> row.isSpan() && row.start() <= row.end())
-            .sorted(Comparator.comparingLong(StepMatch::start))
-            .toList()) {
-      if (joined.isEmpty() || next.start() - joined.getLast().end() > gap) {
-        joined.add(next);
-      } else {
-        StepMatch last = joined.removeLast();
-        joined.add(StepMatch.period(last.start(), Math.max(last.end(), next.end())));
-      }
-    }
-    return joined;
+  private Optional<Moment> end(StepMatch entry, Exit exit) {
+    return switch (exit) {
+      case Exit.Offset(Anchor from, long seconds) -> Optional.of(entry.at(from).plus(seconds));
+      case Exit.SpanEnd(Pattern spans) -> holding(spans, entry.from()).map(StepMatch::to);
+      case Exit.Next(Pattern term) ->
+          rows(term, Guard.Tally.INSTANTS).stream()
+              .map(StepMatch::from)
+              .filter(next -> next.time() >= entry.start())
+              .findFirst();
+    };
   }
 
-  private Optional<StepMatch> holding(Pattern spans, long time) {
-    List<StepMatch> joined = united.get(spans);
-    if (joined == null) {
-      joined = join(rows(spans, Guard.Tally.INSTANTS).stream(), 0);
-      united.put(spans, joined);
+  private Optional<StepMatch> holding(Pattern spans, Moment moment) {
+    return Moment.extreme(holding(spans, moment, moment).toList(), StepMatch::to, true);
+  }
+
+  private Stream<StepMatch> holding(Pattern spans, Moment from, Moment to) {
+    List<StepMatch> all = united.get(spans);
+    if (all == null) {
+      all = Spans.united(rows(spans, Guard.Tally.INSTANTS).stream());
+      united.put(spans, all);
     }
-    return joined.stream().filter(span -> span.start() <= time && time <= span.end()).findAny();
+    return all.stream()
+        .filter(span -> span.from().isAtOrBefore(from) && to.isAtOrBefore(span.to()));
   }
 
   boolean allows(List<Guard> guards, StepMatch row) {
@@ -147,14 +133,14 @@ final class Steps {
       case Guard.Between _, Guard.Intervening _ -> true;
       case Guard.Around(Selector term, Guard.Count count, Range offsets) ->
           count.admits(timeline.instants(term).count(time + offsets.min(), time + offsets.max()));
-      case Guard.Age age -> timeline.hasAge(age, time);
+      case Guard.Age age -> timeline.hasAge(age, row.from());
       case Guard.Counted counted -> counted.count().admits(count(counted, row));
       case Guard.During(Pattern spans, Anchor from, Range offsets) ->
-          holding(spans, row.at(from) + offsets.min())
-              .filter(span -> row.at(from) + offsets.max() <= span.end())
+          holding(spans, row.at(from).plus(offsets.min()), row.at(from).plus(offsets.max()))
+              .findAny()
               .isPresent();
       case Guard.Timed(Anchor edge, Range range, boolean relative) ->
-          lies(row.at(edge), relative ? time : 0, range);
+          lies(row.at(edge), relative ? row.from() : Moment.utc(0), range, false);
       case Guard.Some(Guard.Count count, List<Guard> guards) ->
           count.admits(guards.stream().filter(each -> allows(each, row)).count());
     };
@@ -165,20 +151,25 @@ final class Steps {
     for (Guard.Window window : guard.windows()) {
       found =
           found.filter(
-              row -> lies(row.at(window.edge()), step.at(window.from()), window.offsets()));
+              row ->
+                  lies(
+                      row.at(window.edge()),
+                      step.at(window.from()),
+                      window.offsets(),
+                      window.strict()));
     }
     if (guard.sameVisit()) {
       found = found.filter(row -> !row.visit().isEmpty() && row.visit().equals(step.visit()));
     }
     for (Guard.Clip clip : guard.clips()) {
-      StepMatch span = holding(clip.spans(), step.start()).orElse(null);
+      StepMatch span = holding(clip.spans(), step.from()).orElse(null);
       found =
           found.filter(
               row ->
                   span != null
                       && span.start() <= row.start()
-                      && row.start() <= span.end()
-                      && (!clip.wholly() || row.end() <= span.end()));
+                      && row.from().isAtOrBefore(span.to())
+                      && (!clip.wholly() || row.to().isAtOrBefore(span.to())));
     }
     return switch (guard.tally()) {
       case EVENTS -> found.count();
@@ -188,8 +179,11 @@ final class Steps {
     };
   }
 
-  private static boolean lies(long time, long from, Range offsets) {
-    return (offsets.min() <= -FOREVER || time >= from + offsets.min())
-        && (offsets.max() >= FOREVER || time <= from + offsets.max());
+  private static boolean lies(Moment moment, Moment from, Range offsets, boolean strict) {
+    if (strict && moment.equals(Moment.OPEN) && from.equals(Moment.OPEN)) {
+      return false;
+    }
+    return (offsets.min() <= -FOREVER || from.plus(offsets.min()).isAtOrBefore(moment))
+        && (offsets.max() >= FOREVER || moment.isAtOrBefore(from.plus(offsets.max())));
   }
 }

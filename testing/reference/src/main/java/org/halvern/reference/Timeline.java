@@ -9,25 +9,27 @@ import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.halvern.model.Event;
 import org.halvern.model.query.Guard;
 import org.halvern.model.query.Selector;
+import org.halvern.model.query.Timing;
 
 /** One patient's events, as the selectors of a query see them. */
 final class Timeline {
   private final List<Event> events;
   private final EventTests tests;
-  private final boolean byDay;
+  private final Timing timing;
   private final IdentityHashMap<Selector, Instants> instants = new IdentityHashMap<>();
 
   private final Supplier<Optional<Event>> birth = Suppliers.memoize(this::findBirth);
 
-  Timeline(Collection<Event> events, EventTests tests, boolean byDay) {
+  Timeline(Collection<Event> events, EventTests tests, Timing timing) {
     this.events = events.stream().filter(event -> !event.deleted()).toList();
     this.tests = tests;
-    this.byDay = byDay;
+    this.timing = timing;
   }
 
   Instants instants(Selector selector) {
@@ -55,7 +57,7 @@ final class Timeline {
   private Stream<StepMatch> rows(List<Event> seen, boolean once) {
     return seen.stream()
         .filter(event -> !once || standsForItsRow(event, seen))
-        .map(event -> StepMatch.of(event, byDay));
+        .map(event -> StepMatch.of(event, timing));
   }
 
   private static boolean standsForItsRow(Event event, List<Event> seen) {
@@ -69,9 +71,23 @@ final class Timeline {
             .equals(event.code());
   }
 
-  boolean hasAge(Guard.Age age, long time) {
+  boolean hasAge(Guard.Age age, Moment at) {
     Event born = birth.get().orElse(null);
-    return born != null && age.comparison().holds(years(born, time, age.turns()), age.years());
+    if (born == null) {
+      return false;
+    }
+    int years = years(born, timing == Timing.LOCAL_DATES ? at.date() : at.time(), age.turns());
+    boolean isBorn =
+        years < 0
+            && timing == Timing.LOCAL_DATES
+            && births(Guard.Age.BIRTH).stream()
+                .anyMatch(each -> isExact(each) && each.time() <= at.time());
+    return age.comparison().holds(isBorn ? 0 : years, age.years());
+  }
+
+  private static boolean isExact(Event birth) {
+    return !Set.of("year", "month")
+        .contains(birth.details().tags().getOrDefault(Guard.Age.PRECISION, ""));
   }
 
   private Optional<Event> findBirth() {

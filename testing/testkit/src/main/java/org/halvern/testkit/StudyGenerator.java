@@ -64,7 +64,7 @@ public final class StudyGenerator {
   private @Nullable End end(long start) {
     long later = start + DAY * random.nextInt(4) * stretch;
     return switch (random.nextInt(16)) {
-      case 0 -> End.OPEN;
+      case 0, 15 -> End.OPEN;
       case 1, 2, 3, 4 -> null;
       case 5, 6, 7, 8, 9 -> new End(Math.max(start, Times.startOfDay(later)), 0, true);
       default -> new End(later + pick(0L, 0L, 1L, DAY / 2), pick(-1, 0, 0, 1), false);
@@ -122,7 +122,7 @@ public final class StudyGenerator {
       case 0, 1 -> pick("", "", "NOT ") + "DURING " + spans(depth) + pick("", "", " " + between());
       case 2 ->
           pick(
-              "AGE >= 1",
+              "AGE " + pick(">= 1", "= 0", "< 0", "< 2"),
               "AGE BY YEAR > 0 < 3",
               "ITS END NO EARLIER THAN " + offset() + " IT",
               "ITS END ON OR AFTER IT",
@@ -164,7 +164,7 @@ public final class StudyGenerator {
     return switch (random.nextInt(8)) {
       case 0 -> pick("IN THE SAME VISIT", "AT ANY TIME");
       case 1, 2 -> pick("", "WHOLLY ") + "IN THE SAME SPAN OF " + spans(depth);
-      case 3 -> "ENDING " + window();
+      case 3, 4 -> "ENDING " + window();
       default -> window();
     };
   }

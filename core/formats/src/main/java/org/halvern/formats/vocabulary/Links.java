@@ -22,11 +22,12 @@ final class Links {
   }
 
   /**
-   * Renumbers and sorts the links, and drops repeats and those from a code to itself.
+   * Renumbers and sorts the links, and drops repeats.
    *
+   * @param reflexive whether a link from a code to itself says something, and stays
    * @return the places that any link named
    */
-  BitSet sort(int[] places) {
+  BitSet sort(int[] places, boolean reflexive) {
     long[] all = pairs.buffer;
     BitSet named = new BitSet();
     for (int i = 0; i < pairs.size(); i++) {
@@ -37,7 +38,7 @@ final class Links {
     Arrays.parallelSort(all, 0, pairs.size());
     int kept = 0;
     for (int i = 0; i < pairs.size(); i++) {
-      if (from(all[i]) != (int) all[i] && (kept == 0 || all[kept - 1] != all[i])) {
+      if ((reflexive || from(all[i]) != (int) all[i]) && (kept == 0 || all[kept - 1] != all[i])) {
         all[kept++] = all[i];
       }
     }

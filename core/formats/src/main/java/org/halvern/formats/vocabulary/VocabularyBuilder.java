@@ -57,7 +57,8 @@ public final class VocabularyBuilder {
     List<Entry> distinct = sortEntries(places);
     BitSet inHierarchy = new BitSet();
     for (Relation relation : Relation.values()) {
-      BitSet named = requireNonNull(links.get(relation)).sort(places);
+      BitSet named =
+          requireNonNull(links.get(relation)).sort(places, relation == Relation.MAPPED_FROM);
       if (relation != Relation.MAPPED_FROM) {
         inHierarchy.or(named);
       }

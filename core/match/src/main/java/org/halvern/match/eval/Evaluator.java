@@ -10,6 +10,7 @@ import org.halvern.match.plan.Op;
 import org.halvern.match.plan.Program;
 import org.halvern.model.Cancellation;
 import org.halvern.model.Keys;
+import org.halvern.model.Times;
 import org.jspecify.annotations.Nullable;
 
 /** Works out operators for one batch of patients after another. For one thread. */
@@ -94,6 +95,9 @@ public final class Evaluator {
       case Op.Keep keep -> keep(keep, isNeeded);
       case Op.Span span -> span(rows(span.of(), isNeeded), span);
       case Op.Join join -> SpanSweeps.joined(rows(join.of(), isNeeded), join.gap(), scratch);
+      case Op.United united -> SpanSweeps.united(rows(united.of(), isNeeded), scratch);
+      case Op.Clip clip ->
+          Clipping.clipped(rows(clip.of(), isNeeded), clip.times(), clip.dates(), scratch);
       case Op.Instants instants -> Sweeps.distinctStarts(rows(instants.of(), isNeeded), scratch);
     };
   }
@@ -148,8 +152,15 @@ public final class Evaluator {
 
   private Rows span(Rows rows, Op.Span span) {
     Frame frame = new Frame(rows);
+    Column start = frame.time(span.start());
+    Column end = frame.time(span.end());
+    long[] datings =
+        start.datings() == null && end.datings() == null ? null : scratch.longs(rows.size);
+    for (int row = 0; datings != null && row < rows.size; row++) {
+      datings[row] = Dating.ofRow(start.dating(row), end.dating(row));
+    }
     return new Rows(
-        frame.values(span.start()), rows.size, frame.values(span.end()), rows.keys, rows.visits);
+        frame.values(start), rows.size, frame.values(end), rows.keys, rows.visits, datings);
   }
 
   /** Times and tests for one set of rows. */
@@ -175,8 +186,7 @@ public final class Evaluator {
       return column;
     }
 
-    long[] values(int op) {
-      Column column = time(op);
+    long[] values(Column column) {
       long[] values = scratch.longs(size);
       for (int row = 0; row < size; row++) {
         values[row] = column.get(row);
@@ -188,11 +198,16 @@ public final class Evaluator {
       return switch (op) {
         case Op.Own own ->
             new Column(
-                own.end() ? rows.endsOrStarts() : rows.starts, 0, !own.end() || rows.ends == null);
+                own.end() ? rows.endsOrStarts() : rows.starts,
+                0,
+                !own.end() || rows.ends == null,
+                datings(own.end()));
+        case Op.AfterEnd after -> afterEnds(after.seconds());
+        case Op.OwnDate _ -> localDates();
         case Op.Fixed fixed -> new Column(origins(), fixed.time(), true);
         case Op.Plus plus -> {
           Column of = time(plus.time());
-          yield new Column(of.values(), of.offset() + plus.seconds(), of.sorted());
+          yield new Column(of.values(), of.offset() + plus.seconds(), of.sorted(), of.datings());
         }
         case Op.Extreme extreme -> extreme(extreme);
         case Op.Find find -> find(operand(find.among()), time(find.from()), find.n());
@@ -202,8 +217,8 @@ public final class Evaluator {
                     rows, operand(among), time(low), time(high), greatest, scratch),
                 0,
                 false);
-        case Op.Cover(int joined, int at, boolean end) ->
-            new Column(SpanSweeps.cover(rows, operand(joined), time(at), end, scratch), 0, false);
+        case Op.Cover cover ->
+            SpanSweeps.cover(rows, operand(cover.joined()), time(cover.at()), cover, scratch);
         case Op.Birthday birthday -> birthdays(time(birthday.birth()), birthday);
       };
     }
@@ -216,12 +231,50 @@ public final class Evaluator {
       return origins;
     }
 
+    private long @Nullable [] datings(boolean ofEnds) {
+      if (rows.datings == null) {
+        return null;
+      }
+      long[] datings = scratch.longs(size);
+      for (int row = 0; row < size; row++) {
+        datings[row] = ofEnds ? rows.endDating(row) : rows.startDating(row);
+      }
+      return datings;
+    }
+
+    private Column afterEnds(long seconds) {
+      long[] ends = rows.endsOrStarts();
+      long[] times = scratch.longs(size);
+      for (int row = 0; row < size; row++) {
+        times[row] = ends[row] + (Keys.time(ends[row]) < FOREVER ? seconds : 0);
+      }
+      return new Column(times, 0, rows.ends == null, datings(true));
+    }
+
+    private Column localDates() {
+      long[] dates = scratch.longs(size);
+      for (int row = 0; row < size; row++) {
+        long origin = Keys.origin(rows.starts[row]);
+        dates[row] =
+            origin
+                + Times.startOfDay(Dating.local(rows.starts[row] - origin, rows.startDating(row)));
+      }
+      return new Column(dates, 0, false);
+    }
+
     private Column extreme(Op.Extreme op) {
-      long[] extremes = values(op.of().getFirst());
-      boolean sorted = time(op.of().getFirst()).sorted();
+      Column first = time(op.of().getFirst());
+      if (first.datings() != null) {
+        return Utmost.ofColumns(op, this::time, size, scratch);
+      }
+      long[] extremes = values(first);
+      boolean sorted = first.sorted();
       long flip = op.greatest() ? -1 : 0;
       for (int operand : op.of().subList(1, op.of().size())) {
         Column other = time(operand);
+        if (other.datings() != null) {
+          return Utmost.ofColumns(op, this::time, size, scratch);
+        }
         long[] values = other.values();
         long offset = other.offset();
         sorted &= other.sorted();
@@ -237,6 +290,12 @@ public final class Evaluator {
       long[] found = scratch.longs(size);
       long[] keys = among.starts;
       Sweeps.ranks(among, from, n > 0 ? 0 : 1, size, found);
+      long[] datings = among.datings == null || n < 0 ? null : scratch.longs(size);
+      for (int row = 0; datings != null && row < size; row++) {
+        int at = (int) Math.min(found[row] + n - 1, among.size);
+        datings[row] =
+            Keys.lane(keys[at]) == Keys.lane(rows.starts[row]) ? among.startDating(at) : 0;
+      }
       for (int row = 0; n > 0 && row < size; row++) {
         long beyond = Keys.origin(rows.starts[row]) + Keys.NEVER;
         long ahead = keys[Math.min((int) found[row] + n - 1, among.size)] - beyond;
@@ -248,7 +307,7 @@ public final class Evaluator {
         long ahead = keys[Math.max(at, 0)] - beyond;
         found[row] = beyond + (ahead & ~((ahead | at) >> 63));
       }
-      return new Column(found, 0, from.sorted());
+      return new Column(found, 0, from.sorted(), datings);
     }
 
     private Column birthdays(Column births, Op.Birthday op) {
@@ -271,19 +330,11 @@ public final class Evaluator {
     /** 1 for each row that passes, and 0 for the others, in an array that the caller may change. */
     long[] test(int op) {
       return switch ((Op.Test) program.op(op)) {
-        case Op.InOrder order -> {
-          long[] passes = values(order.earlier());
-          Column later = time(order.later());
-          for (int row = 0; row < size; row++) {
-            passes[row] = (passes[row] - later.get(row) - 1) >>> 63;
-          }
-          yield passes;
-        }
+        case Op.InOrder order -> inOrder(time(order.earlier()), time(order.later()));
         case Op.Count count ->
             count(operand(count.among()), time(count.low()), time(count.high()), count.atLeast());
         case Op.NarrowCount narrow ->
-            new NarrowCounts(operand(narrow.count().among()), narrow, program, scratch)
-                .test(rows, this::time);
+            new NarrowCounts(operand(narrow.among()), narrow, scratch).test(rows, this::time);
         case Op.Not not -> {
           long[] passes = test(not.test());
           for (int row = 0; row < size; row++) {
@@ -293,6 +344,21 @@ public final class Evaluator {
         }
         case Op.Some some -> some(some);
       };
+    }
+
+    private long[] inOrder(Column earlier, Column later) {
+      long[] passes = values(earlier);
+      boolean isDated = earlier.datings() != null || later.datings() != null;
+      for (int row = 0; isDated && row < size; row++) {
+        passes[row] =
+            Dating.inOrder(passes[row], earlier.dating(row), later.get(row), later.dating(row))
+                ? 1
+                : 0;
+      }
+      for (int row = 0; !isDated && row < size; row++) {
+        passes[row] = (passes[row] - later.get(row) - 1) >>> 63;
+      }
+      return passes;
     }
 
     private long[] count(Rows among, Column low, Column high, int atLeast) {

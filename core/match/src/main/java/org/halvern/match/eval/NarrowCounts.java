@@ -1,130 +1,164 @@
 package org.halvern.match.eval;
 
-import static java.util.Objects.requireNonNull;
-
-import com.carrotsearch.hppc.LongHashSet;
-import com.carrotsearch.hppc.LongIntHashMap;
+import com.carrotsearch.hppc.sorting.IndirectSort;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntFunction;
 import org.halvern.match.plan.Leaf;
 import org.halvern.match.plan.Op;
-import org.halvern.match.plan.Program;
 import org.halvern.model.Cancellation;
 import org.halvern.model.Keys;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Works out an {@link Op.NarrowCount}. Each window is searched from its end. The search jumps over
- * rows that end too early or whose key comes again, and keeps to the rows that its visit spans, so
- * that a long window does not cost its length for every step.
+ * Works out an {@link Op.NarrowCount}. The counted rows are put in groups by patient, visit and
+ * kind of end, and each step searches its groups for the box that its limits make. So a long window
+ * does not cost its length for every step.
  */
 final class NarrowCounts {
-  private static final int ROWS_BETWEEN_CHECKS = 1 << 10;
-  private static final int LONGS_PER_HASHED_ROW = 4;
+  private static final int ROWS_BETWEEN_CHECKS = 1 << 6;
+
+  /** Its place in the order and in a sort, and a group of its own at worst. */
+  private static final int LONGS_PER_ROW = 8;
 
   private final Rows among;
   private final Op.NarrowCount test;
   private final Scratch scratch;
-  private final long[] keys;
+  private final List<long[]> coordinates = new ArrayList<>();
 
-  /** Whether every row of a window counts, unless a later one there has its key. */
-  private final boolean onlyKeysMatter;
+  /** The dimensions of the starts' and the ends' instants. Those of their clocks follow each. */
+  private final int[] dimensions = new int[2];
 
-  private final LongIntHashMap firstOfVisit = new LongIntHashMap();
-  private final LongIntHashMap pastVisit = new LongIntHashMap();
+  private boolean hasClocks;
 
-  NarrowCounts(Rows among, Op.NarrowCount test, Program program, Scratch scratch) {
+  NarrowCounts(Rows among, Op.NarrowCount test, Scratch scratch) {
     this.among = among;
     this.test = test;
     this.scratch = scratch;
-    keys = test.key() == Leaf.Key.NONE || among.keys == null ? among.starts : among.keys;
-    onlyKeysMatter =
-        test.key() != Leaf.Key.EVENT
-            && !test.sameVisit()
-            && program.op(test.endLow()) instanceof Op.Fixed
-            && program.op(test.endHigh()) instanceof Op.Fixed;
-    scratch.charge(
-        onlyKeysMatter || test.sameVisit() ? (long) LONGS_PER_HASHED_ROW * among.size : 0);
-    for (int row = 0; test.sameVisit() && row < among.size; row++) {
-      long visit = visitInLane(among, row);
-      firstOfVisit.putIfAbsent(visit, row);
-      pastVisit.put(visit, row + 1);
-    }
   }
 
   /** 1 for each row that passes, and 0 for the others. */
   long[] test(Rows rows, IntFunction<Column> times) {
+    List<Column> limits = test.limits().stream().map(limit -> times.apply(limit.time())).toList();
+    hasClocks = among.datings != null || limits.stream().anyMatch(each -> each.datings() != null);
+    addDimensions(false);
+    addDimensions(true);
+    scratch.charge((long) LONGS_PER_ROW * among.size);
+    int[] order =
+        IndirectSort.mergesort(0, among.size, (a, b) -> compare(a, among, b, hasDateEnd(b)));
+    RowTree tree =
+        new RowTree(coordinates.toArray(long[][]::new), keys(), test.atLeast(), order, scratch);
+    List<Group> groups = new ArrayList<>();
+    for (int from = 0, to = 1; from < among.size; to++) {
+      if (to == among.size || compare(order[from], among, order[to], hasDateEnd(order[to])) != 0) {
+        groups.add(new Group(order[from], tree.root(from, to)));
+        from = to;
+      }
+    }
+
     long[] passes = scratch.longs(rows.size);
-    long[] past = scratch.longs(rows.size);
-    Sweeps.ranks(among, times.apply(test.count().low()), 0, rows.size, passes);
-    Sweeps.ranks(among, times.apply(test.count().high()), 1, rows.size, past);
-    Column endLow = times.apply(test.endLow());
-    Column endHigh = times.apply(test.endHigh());
-    long[] ends = among.endsOrStarts();
-    // A row can count only if this is high enough.
-    long[] reaches = onlyKeysMatter ? nextOfSameKey() : ends;
-    long[] higher = previousHigher(reaches);
-    LongHashSet counted = new LongHashSet();
+    long[] box = new long[2 * coordinates.size()];
     for (int row = 0; row < rows.size; row++) {
       if (row % ROWS_BETWEEN_CHECKS == 0) {
         Cancellation.check();
       }
-      long visit = rows.visits == null ? 0 : rows.visits[row];
-      long first = passes[row];
-      int other = (int) past[row] - 1;
-      if (test.sameVisit()) {
-        first = Math.max(first, firstOfVisit.get(visitInLane(rows, row)));
-        other =
-            visit == 0 || among.visits == null
-                ? -1
-                : Math.min(other, pastVisit.get(visitInLane(rows, row)) - 1);
+      tree.startCount();
+      boolean mayShare = !test.sameVisit() || visit(rows, row) != 0;
+      for (int at = firstGroup(groups, rows, row);
+          mayShare
+              && at < groups.size()
+              && !tree.hasEnough()
+              && compare(groups.get(at).member, rows, row, true) <= 0;
+          at++) {
+        fill(box, limits, row, hasDateEnd(groups.get(at).member));
+        tree.count(groups.get(at).root, box);
       }
-      long least = onlyKeysMatter ? past[row] : endLow.get(row);
-      int wanted = test.count().atLeast();
-      while (wanted > 0 && other >= first) {
-        if (reaches[other] < least) {
-          other = (int) higher[other];
-          continue;
-        }
-        if (onlyKeysMatter
-            || (ends[other] <= endHigh.get(row)
-                && (!test.sameVisit() || requireNonNull(among.visits)[other] == visit)
-                && (test.key() == Leaf.Key.EVENT || counted.add(keys[other])))) {
-          wanted--;
-        }
-        other--;
-      }
-      passes[row] = wanted == 0 ? 1 : 0;
-      if (!counted.isEmpty()) {
-        counted.clear();
-      }
+      passes[row] = tree.hasEnough() ? 1 : 0;
     }
     return passes;
   }
 
-  /** Two visits may share one, which only lengthens a search. */
-  private static long visitInLane(Rows rows, int row) {
-    return Keys.origin(rows.starts[row]) + (rows.visits == null ? 0 : rows.visits[row]);
-  }
+  /** Rows of one patient, visit and kind of end, and one of them. */
+  private record Group(int member, RowTree.Node root) {}
 
-  private long[] nextOfSameKey() {
-    long[] next = scratch.longs(among.size);
-    LongIntHashMap seen = new LongIntHashMap();
-    for (int row = among.size - 1; row >= 0; row--) {
-      next[row] = seen.getOrDefault(keys[row], among.size);
-      seen.put(keys[row], row);
-    }
-    return next;
-  }
-
-  /** For each row, the nearest before it with a higher value, or -1. */
-  private long[] previousHigher(long[] values) {
-    long[] higher = scratch.longs(among.size);
-    for (int row = 0; row < among.size; row++) {
-      int before = row - 1;
-      while (before >= 0 && values[before] <= values[row]) {
-        before = (int) higher[before];
+  private int firstGroup(List<Group> groups, Rows rows, int row) {
+    int low = 0;
+    for (int high = groups.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (compare(groups.get(middle).member, rows, row, false) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
       }
-      higher[row] = before;
     }
-    return higher;
+    return low;
+  }
+
+  /** Compares the group of a counted row with that of any row's patient and visit. */
+  private int compare(int counted, Rows rows, int row, boolean dateEnd) {
+    int order = Integer.compare(Keys.lane(among.starts[counted]), Keys.lane(rows.starts[row]));
+    order = order != 0 ? order : Long.compare(visit(among, counted), visit(rows, row));
+    return order != 0 ? order : Boolean.compare(hasDateEnd(counted), dateEnd);
+  }
+
+  private long visit(Rows rows, int row) {
+    return test.sameVisit() && rows.visits != null ? rows.visits[row] : 0;
+  }
+
+  private boolean hasDateEnd(int counted) {
+    return Dating.isDateEnd(among.endDating(counted));
+  }
+
+  private void addDimensions(boolean ofEnds) {
+    dimensions[ofEnds ? 1 : 0] = coordinates.size();
+    if (test.limits().stream().noneMatch(limit -> limit.ofEnd() == ofEnds)) {
+      return;
+    }
+    long[] instants = ofEnds ? among.endsOrStarts() : among.starts;
+    coordinates.add(instants);
+    if (hasClocks) {
+      long[] clocks = scratch.longs(among.size);
+      for (int row = 0; row < among.size; row++) {
+        clocks[row] =
+            Dating.clock(instants[row], ofEnds ? among.endDating(row) : among.startDating(row));
+      }
+      coordinates.add(clocks);
+    }
+  }
+
+  private void fill(long[] box, List<Column> times, int row, boolean ofDateEnds) {
+    Arrays.setAll(box, at -> at % 2 == 0 ? Long.MIN_VALUE : Long.MAX_VALUE);
+    for (int i = 0; i < times.size(); i++) {
+      Op.Limit limit = test.limits().get(i);
+      long time = times.get(i).get(row);
+      long dating = times.get(i).dating(row);
+      int low = 2 * dimensions[limit.ofEnd() ? 1 : 0];
+      if (Dating.isDateEnd(dating) || (limit.ofEnd() && ofDateEnds)) {
+        time = Dating.clock(time, dating);
+        low += 2;
+      }
+      if (limit.high()) {
+        box[low + 1] = Math.min(box[low + 1], time);
+      } else {
+        box[low] = Math.max(box[low], time);
+      }
+    }
+  }
+
+  /** Null if no two rows count as one. */
+  private long @Nullable [] keys() {
+    if (test.key() == Leaf.Key.EVENT) {
+      return null;
+    }
+    if (test.key() != Leaf.Key.NONE && among.keys != null) {
+      return among.keys;
+    }
+    for (int row = 1; row < among.size; row++) {
+      if (among.starts[row] == among.starts[row - 1]) {
+        return among.starts;
+      }
+    }
+    return null;
   }
 }

@@ -26,9 +26,14 @@ public final class Rows {
   /** 0 stands for none. */
   public final long @Nullable [] visits;
 
+  /**
+   * Null if every {@link Dating} is 0. Rows that start together are sorted by that of the start.
+   */
+  public final long @Nullable [] datings;
+
   /** The array must have room for the sentinel. */
   public Rows(long[] starts, int size) {
-    this(starts, size, null, null, null);
+    this(starts, size, null, null, null, null);
   }
 
   public Rows(
@@ -36,13 +41,27 @@ public final class Rows {
       int size,
       long @Nullable [] ends,
       long @Nullable [] keys,
-      long @Nullable [] visits) {
+      long @Nullable [] visits,
+      long @Nullable [] datings) {
     starts[size] = Keys.SENTINEL;
     this.starts = starts;
     this.size = size;
     this.ends = ends;
     this.keys = keys;
     this.visits = visits;
+    this.datings = datings;
+  }
+
+  public long dating(int row) {
+    return datings == null ? 0 : datings[row];
+  }
+
+  long startDating(int row) {
+    return Dating.ofStart(dating(row));
+  }
+
+  long endDating(int row) {
+    return Dating.ofEnd(dating(row));
   }
 
   public long[] endsOrStarts() {
@@ -50,7 +69,7 @@ public final class Rows {
   }
 
   public boolean isPlain() {
-    return ends == null && keys == null && visits == null;
+    return ends == null && keys == null && visits == null && datings == null;
   }
 
   /** Whether each of the times, plus {@code more}, is its own row's start or the second after. */
@@ -62,7 +81,11 @@ public final class Rows {
   /** About what its arrays take. */
   long heldLongs() {
     return starts.length
-        * (1L + (ends == null ? 0 : 1) + (keys == null ? 0 : 1) + (visits == null ? 0 : 1));
+        * (1L
+            + (ends == null ? 0 : 1)
+            + (keys == null ? 0 : 1)
+            + (visits == null ? 0 : 1)
+            + (datings == null ? 0 : 1));
   }
 
   /** The first row after the lane of the given one. */

@@ -7,7 +7,7 @@ import com.carrotsearch.hppc.sorting.IndirectSort;
 public final class RowsBuilder {
 
   /** The lists, their room to grow, and their sorted copies. */
-  private static final int LONGS_PER_ROW = 3 * Rows.COLUMNS;
+  private static final int LONGS_PER_ROW = 3 * (Rows.COLUMNS + 1);
 
   private final Scratch scratch;
   private final LongArrayList starts = new LongArrayList();
@@ -15,13 +15,20 @@ public final class RowsBuilder {
   private final LongArrayList keys = new LongArrayList();
   private final LongArrayList visits = new LongArrayList();
 
+  /** It stops at the last that is not 0. */
+  private final LongArrayList datings = new LongArrayList();
+
   public RowsBuilder(Scratch scratch) {
     this.scratch = scratch;
   }
 
-  public void add(long start, long end, long key, long visit) {
+  public void add(long start, long end, long key, long visit, long dating) {
     Scratch.checkFits((long) Rows.COLUMNS * size());
     scratch.charge(LONGS_PER_ROW);
+    if (dating != 0) {
+      datings.resize(size());
+      datings.add(dating);
+    }
     starts.add(start);
     ends.add(end);
     keys.add(key);
@@ -34,7 +41,8 @@ public final class RowsBuilder {
           rows.starts[row],
           rows.endsOrStarts()[row],
           rows.keys == null ? 0 : rows.keys[row],
-          rows.visits == null ? 0 : rows.visits[row]);
+          rows.visits == null ? 0 : rows.visits[row],
+          rows.dating(row));
     }
   }
 
@@ -44,14 +52,23 @@ public final class RowsBuilder {
 
   public Rows build() {
     long[] unsorted = starts.buffer;
+    boolean isDated = !datings.isEmpty();
+    datings.resize(isDated ? size() : 0);
     int[] order =
-        IndirectSort.mergesort(0, size(), (a, b) -> Long.compare(unsorted[a], unsorted[b]));
+        IndirectSort.mergesort(
+            0,
+            size(),
+            (a, b) ->
+                isDated && unsorted[a] == unsorted[b]
+                    ? Long.compare(Dating.ofStart(datings.get(a)), Dating.ofStart(datings.get(b)))
+                    : Long.compare(unsorted[a], unsorted[b]));
     return new Rows(
         sorted(starts, order),
         size(),
         sorted(ends, order),
         sorted(keys, order),
-        sorted(visits, order));
+        sorted(visits, order),
+        isDated ? sorted(datings, order) : null);
   }
 
   private static long[] sorted(LongArrayList column, int[] order) {

@@ -1,5 +1,6 @@
 package org.halvern.match.eval;
 
+import java.util.Arrays;
 import org.halvern.match.plan.Op;
 import org.halvern.model.Keys;
 
@@ -8,35 +9,143 @@ public final class SpanSweeps {
 
   private SpanSweeps() {}
 
+  /** Takes the rows from one to before another, which are one span or period. */
+  private interface Run {
+    void accept(int from, int to);
+  }
+
   /** See {@link Op.Join}. */
   public static Rows joined(Rows rows, long gap, Scratch scratch) {
     long[] starts = scratch.longs(rows.size);
     long[] ends = scratch.longs(rows.size);
+    long[] datings = rows.datings == null ? null : scratch.longs(rows.size);
     long[] ownEnds = rows.endsOrStarts();
-    int count = 0;
-    long latest = -Keys.SENTINEL;
-    for (int row = 0; row < rows.size; row++) {
-      long isNew = (latest + gap - rows.starts[row]) >> 63;
-      starts[count] = rows.starts[row];
-      count -= (int) isNew;
-      ends[count - 1] = latest = Math.max((latest & ~isNew) | (ownEnds[row] & isNew), ownEnds[row]);
+    Utmost end = new Utmost(true);
+    int[] count = {0};
+    forEachRun(
+        rows,
+        gap,
+        scratch,
+        (from, to) -> {
+          end.clear();
+          for (int row = from; row < to; row++) {
+            end.add(ownEnds[row], rows.endDating(row));
+          }
+          int at = count[0]++;
+          starts[at] = rows.starts[from];
+          ends[at] = end.time();
+          if (datings != null) {
+            datings[at] = Dating.ofRow(rows.startDating(from), end.dating());
+          }
+        });
+    return new Rows(starts, count[0], ends, null, null, datings);
+  }
+
+  /** See {@link Op.United}. */
+  static Rows united(Rows rows, Scratch scratch) {
+    long[] starts = scratch.longs(rows.size);
+    long[] datings = rows.datings == null ? null : scratch.longs(rows.size);
+    forEachRun(
+        rows,
+        0,
+        scratch,
+        (from, to) -> {
+          Arrays.fill(starts, from, to, rows.starts[from]);
+          if (datings != null) {
+            long clock = Keys.SENTINEL;
+            for (int row = from; row < to; row++) {
+              clock = Math.min(clock, startClock(rows, row));
+            }
+            long ofStart = Dating.of(Dating.TIMED, starts[from], clock);
+            for (int row = from; row < to; row++) {
+              datings[row] = Dating.ofRow(ofStart, rows.endDating(row));
+            }
+          }
+        });
+    return new Rows(
+        starts, rows.size, rows.ends == null ? rows.starts : rows.ends, null, null, datings);
+  }
+
+  /** Cuts the rows between two starts wherever none before ends within the gap of any after. */
+  private static void forEachRun(Rows rows, long gap, Scratch scratch, Run run) {
+    long[] leastClocks = rows.starts;
+    if (rows.datings != null) {
+      leastClocks = scratch.longs(rows.size);
+      leastClocks[rows.size] = Keys.SENTINEL;
+      for (int row = rows.size - 1; row >= 0; row--) {
+        leastClocks[row] = Math.min(leastClocks[row + 1], startClock(rows, row));
+      }
     }
-    return new Rows(starts, count, ends, null, null);
+    long[] ends = rows.endsOrStarts();
+    long latest = -Keys.SENTINEL;
+    long latestClock = -Keys.SENTINEL;
+    for (int row = 0, from = 0; row < rows.size; row++) {
+      latest = Math.max(latest, rows.starts[row] - gap);
+      if (Dating.isDateEnd(rows.endDating(row))) {
+        latestClock = Math.max(latestClock, Dating.clock(ends[row], rows.endDating(row)));
+      } else {
+        latest = Math.max(latest, ends[row]);
+      }
+      if (latest + gap < rows.starts[row + 1] && latestClock + gap < leastClocks[row + 1]) {
+        run.accept(from, row + 1);
+        from = row + 1;
+      }
+    }
+  }
+
+  private static long startClock(Rows rows, int row) {
+    return Dating.clock(rows.starts[row], rows.startDating(row));
   }
 
   /** See {@link Op.Cover}. */
-  static long[] cover(Rows rows, Rows spans, Column at, boolean end, Scratch scratch) {
+  static Column cover(Rows rows, Rows spans, Column at, Op.Cover cover, Scratch scratch) {
+    boolean end = cover.end();
     long[] edges = scratch.longs(rows.size);
+    long[] datings = spans.datings == null || !end ? null : scratch.longs(rows.size);
     Sweeps.ranks(spans, at, 1, rows.size, edges);
     long[] ends = spans.endsOrStarts();
+    long[] timed = latestEnds(spans, false, scratch);
+    long[] dated = latestEnds(spans, true, scratch);
     for (int row = 0; row < rows.size; row++) {
-      int span = (int) edges[row] - 1;
+      int one = ifHolds(spans, (int) timed[(int) edges[row]], at, row);
+      int other = ifHolds(spans, (int) dated[(int) edges[row]], at, row);
+      int span = one < 0 || (other >= 0 && endsBefore(spans, one, other)) ? other : one;
       edges[row] =
-          span >= 0 && ends[span] >= at.get(row)
+          span >= 0
               ? (end ? ends : spans.starts)[span]
-              : Keys.origin(rows.starts[row]) + (end ? -Keys.NEVER : Keys.NEVER);
+              : Keys.origin(rows.starts[row]) + cover.orElse();
+      if (datings != null) {
+        datings[row] = span < 0 ? 0 : spans.endDating(span);
+      }
     }
-    return edges;
+    return new Column(edges, 0, false, datings);
+  }
+
+  /** For each n, the one of the first n spans that ends last with that kind of end, or -1. */
+  private static long[] latestEnds(Rows spans, boolean ofDateEnds, Scratch scratch) {
+    long[] latest = scratch.longs(spans.size);
+    latest[0] = -1;
+    for (int span = 0; span < spans.size; span++) {
+      int best = (int) latest[span];
+      boolean isBetter =
+          Dating.isDateEnd(spans.endDating(span)) == ofDateEnds
+              && (best < 0 || endsBefore(spans, best, span));
+      latest[span + 1] = isBetter ? span : best;
+    }
+    return latest;
+  }
+
+  private static boolean endsBefore(Rows spans, int one, int other) {
+    long[] ends = spans.endsOrStarts();
+    return Dating.isBefore(ends[one], spans.endDating(one), ends[other], spans.endDating(other));
+  }
+
+  private static int ifHolds(Rows spans, int span, Column at, int row) {
+    return span >= 0
+            && Dating.inOrder(
+                at.get(row), at.dating(row), spans.endsOrStarts()[span], spans.endDating(span))
+        ? span
+        : -1;
   }
 
   /** See {@link Op.FindEnd}. It is linear while the windows only move forwards. */

@@ -99,7 +99,8 @@ public final class Sweeps {
         size,
         rows.ends == null ? null : kept(rows.ends, passes, rows.size, scratch.longs(size)),
         rows.keys == null ? null : kept(rows.keys, passes, rows.size, scratch.longs(size)),
-        rows.visits == null ? null : kept(rows.visits, passes, rows.size, scratch.longs(size)));
+        rows.visits == null ? null : kept(rows.visits, passes, rows.size, scratch.longs(size)),
+        rows.datings == null ? null : kept(rows.datings, passes, rows.size, scratch.longs(size)));
   }
 
   private static long[] kept(long[] values, long[] passes, int size, long[] kept) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import org.halvern.match.eval.Dating;
 import org.halvern.match.plan.Births;
 import org.halvern.match.plan.Planner;
 import org.halvern.match.wire.ByteSource;
@@ -20,54 +21,58 @@ import org.jspecify.annotations.Nullable;
 /**
  * A patient of a cohort.
  *
- * @param outputs the rows, as start and end in turn, of each output of the unit that gave the
- *     index. First come its matches or periods. Unless the query is BY DAY, those whose start has a
- *     local date a day behind or ahead may follow, and then the same of their ends. A breakdown's
- *     four come last.
+ * @param outputs the rows of each output of the unit that gave the index, each as its start, end
+ *     and {@link Dating}. First come its matches or periods, and then what a breakdown needs.
  */
 public record Member(String name, List<long[]> outputs) {
+  private static final int COLUMNS = 3;
+
   /** The earliest start. The plan must have an index. */
   public long index() {
     return outputs.getFirst()[0];
   }
 
   /** Its local date, as 00:00 UTC, if the plan is of {@link Planner.Output#DATED_INDEX}. */
-  public long indexDate(boolean byDay) {
-    return Times.localDate(index(), byDay ? 0 : startsAtIndex(1) ? -1 : startsAtIndex(2) ? 1 : 0);
+  public long indexDate() {
+    return Times.startOfDay(Dating.local(index(), Dating.ofStart(outputs.getFirst()[2])));
   }
 
   /** In order. The query must have exits, and the plan more than {@link Planner.Output#INDEX}. */
-  public List<Period> periods(boolean byDay) {
+  public List<Period> periods() {
     long[] rows = outputs.getFirst();
-    List<Period> periods = new ArrayList<>(rows.length / 2);
-    int[] next = new int[byDay ? 0 : 5];
-    for (int at = 0; at < rows.length; at += 2) {
-      long start = Times.localDate(rows[at], byDay ? 0 : shift(rows[at], 1, next));
-      long end = Times.localDate(rows[at + 1], byDay ? 0 : shift(rows[at], 3, next));
-      periods.add(new Period(rows[at], start, rows[at + 1], Math.max(start, end)));
+    List<Period> periods = new ArrayList<>(rows.length / COLUMNS);
+    for (int at = 0; at < rows.length; at += COLUMNS) {
+      periods.add(
+          period(rows[at], Dating.ofStart(rows[at + 2]), rows[at + 1], Dating.ofEnd(rows[at + 2])));
     }
     return periods;
   }
 
-  /** -1 if the next row of an output starts here, and otherwise 1 if that of the one after does. */
-  private int shift(long start, int behind, int[] next) {
-    int shift = 0;
-    for (int output = behind + 1; output >= behind; output--) {
-      long[] rows = outputs.get(output);
-      if (next[output] < rows.length && rows[next[output]] == start) {
-        next[output] += 2;
-        shift = output == behind ? -1 : 1;
-      }
+  private static Period period(long start, long ofStart, long end, long ofEnd) {
+    long localStart = Dating.local(start, ofStart);
+    long localEnd = Dating.local(end, ofEnd);
+    long last = end;
+    if (Dating.isDateEnd(ofEnd) && Dating.kind(ofStart) == Dating.DATE) {
+      last = start + localEnd - localStart;
+    } else if (Dating.isDateEnd(ofEnd)) {
+      localEnd = Dating.clock(end, ofEnd);
     }
-    return shift;
+    return new Period(
+        start,
+        Times.startOfDay(localStart),
+        Math.max(start, last),
+        Times.startOfDay(Math.max(localStart, localEnd)));
   }
 
   /** The completed years at the index date, if there is a birth. The plan must be a breakdown's. */
-  public OptionalInt age(boolean byDay) {
-    long[] births = outputs.get(outputs.size() - SEXES.size() - 1);
-    return births.length == 0
-        ? OptionalInt.empty()
-        : OptionalInt.of(Births.age(births[0], indexDate(byDay)));
+  public OptionalInt age() {
+    long[] ranks = outputs.get(1);
+    long[] exact = outputs.get(2);
+    if (ranks.length == 0) {
+      return OptionalInt.empty();
+    }
+    int age = Births.age(ranks[0], indexDate());
+    return OptionalInt.of(exact.length > 0 && exact[0] <= index() ? Math.max(0, age) : age);
   }
 
   /** Empty if no site knows it, or if they disagree. The plan must be a breakdown's. */
@@ -79,10 +84,6 @@ public record Member(String name, List<long[]> outputs) {
       }
     }
     return known.size() == 1 ? Optional.of(known.getFirst()) : Optional.empty();
-  }
-
-  private boolean startsAtIndex(int output) {
-    return outputs.get(output).length > 0 && outputs.get(output)[0] == index();
   }
 
   /** Reads what {@link RangeMerge} wrote. */
@@ -102,10 +103,11 @@ public record Member(String name, List<long[]> outputs) {
     Slice name = in.readSized();
     List<long[]> outputs = new ArrayList<>();
     for (int left = in.readCount(); left > 0; left--) {
-      long[] rows = new long[2 * in.readCount()];
-      for (int at = 0; at < rows.length; at += 2) {
+      long[] rows = new long[COLUMNS * in.readCount()];
+      for (int at = 0; at < rows.length; at += COLUMNS) {
         rows[at] = in.readSigned();
         rows[at + 1] = rows[at] + in.readSigned();
+        rows[at + 2] = Dating.ofRow(in.readSigned(), in.readSigned());
       }
       outputs.add(rows);
     }

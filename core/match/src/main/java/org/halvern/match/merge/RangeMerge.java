@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -269,14 +270,19 @@ final class RangeMerge {
           any.branches().stream()
               .map(branch -> earliest(branch, patient, holders))
               .filter(Objects::nonNull)
-              .min(Comparator.comparingLong(verdicts -> firstStart(verdicts.outputsOf(patient))))
+              .min(
+                  Comparator.comparing(
+                      verdicts -> firstStart(verdicts.outputsOf(patient)), Arrays::compare))
               .orElse(null);
     };
   }
 
-  private static long firstStart(Slice outputs) {
+  /** With its dating, so that of two at one instant the earlier local date comes first. */
+  private static long[] firstStart(Slice outputs) {
     ByteSource in = outputs.reader();
     checkState(in.readInt() > 0, "a member has no match");
-    return in.readSigned();
+    long start = in.readSigned();
+    var _ = in.readSigned();
+    return new long[] {start, in.readSigned()};
   }
 }

@@ -13,12 +13,11 @@ import org.halvern.model.query.Selector;
  * one of the last two seconds of it, so that any more exact birth inside it comes first.
  */
 public final class Births {
+  /** The births that have a full date. */
+  static final Selector EXACT = new Selector.Except(Guard.Age.BIRTH, vague("month", "year"));
+
   /** The selectors of full dates, months and years. */
-  public static final List<Selector> BY_PRECISION =
-      List.of(
-          new Selector.Except(Guard.Age.BIRTH, vague("month", "year")),
-          vague("month"),
-          vague("year"));
+  public static final List<Selector> BY_PRECISION = List.of(EXACT, vague("month"), vague("year"));
 
   private static final long DAY = Times.SECONDS_PER_DAY;
 

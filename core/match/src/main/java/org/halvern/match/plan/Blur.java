@@ -179,6 +179,10 @@ public final class Blur {
       case Op.Not not -> new Op.Not(bound(not.test(), !upper));
       case Op.Union _,
           Op.Join _,
+          Op.United _,
+          Op.Clip _,
+          Op.AfterEnd _,
+          Op.OwnDate _,
           Op.FindEnd _,
           Op.Cover _,
           Op.Birthday _,

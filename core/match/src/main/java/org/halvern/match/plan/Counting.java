@@ -28,7 +28,7 @@ final class Counting {
 
   /** One that also has the same earliest start. */
   static Pattern forStarts(Pattern pattern) {
-    if (!(pattern instanceof Pattern.Periods periods) || !periods.clip().equals(Range.ALWAYS)) {
+    if (!(pattern instanceof Pattern.Periods periods) || periods.isClipped()) {
       return pattern;
     }
     Pattern entries = periods.entries();

@@ -9,7 +9,13 @@ import org.halvern.model.Timelines;
  * @param extent which of a patient's rows are enough
  */
 public record Leaf(
-    int selector, Clock clock, Timelines.Extent extent, Ends ends, Key key, boolean visits) {
+    int selector,
+    Clock clock,
+    Timelines.Extent extent,
+    Ends ends,
+    Key key,
+    boolean visits,
+    Dates dates) {
   /** Which time of an event its row starts at. */
   public enum Clock {
     TIME,
@@ -43,12 +49,21 @@ public record Leaf(
     DATE
   }
 
+  /** What a row's {@link org.halvern.match.eval.Dating} says. */
+  public enum Dates {
+    NONE,
+    /** Its local dates, by which nothing is compared. */
+    SHOWN,
+    /** Also which of its edges are dates alone. */
+    COMPARED
+  }
+
   public static Leaf instants(int selector, Clock clock, Timelines.Extent extent) {
-    return new Leaf(selector, clock, extent, Ends.NONE, Key.NONE, false);
+    return new Leaf(selector, clock, extent, Ends.NONE, Key.NONE, false, Dates.NONE);
   }
 
   /** Whether its rows are distinct starts and nothing more. */
   public boolean isPlain() {
-    return ends == Ends.NONE && key == Key.NONE && !visits;
+    return ends == Ends.NONE && key == Key.NONE && !visits && dates == Dates.NONE;
   }
 }

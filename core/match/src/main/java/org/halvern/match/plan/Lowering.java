@@ -16,6 +16,7 @@ import org.halvern.model.query.Guard;
 import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Range;
 import org.halvern.model.query.Selector;
+import org.halvern.model.query.Timing;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,9 +70,9 @@ final class Lowering {
   private final StepLowering steps;
   private final Reads reads;
 
-  Lowering(ProgramBuilder ops, boolean byDay, Reads reads) {
+  Lowering(ProgramBuilder ops, Timing timing, Reads reads) {
     this.ops = ops;
-    this.steps = new StepLowering(ops, byDay, reads, this);
+    this.steps = new StepLowering(ops, timing, reads, this);
     this.reads = reads;
   }
 
@@ -85,9 +86,14 @@ final class Lowering {
     return matches(pattern, false);
   }
 
+  /** The same, if {@code dated} with each event's local date. */
+  int starts(Pattern pattern, boolean dated) {
+    return steps.entries(pattern, Need.NOTHING.datedIf(dated));
+  }
+
   /** With their ends. */
-  int periods(Pattern.Periods periods) {
-    return steps.rows(periods, Need.ENDS);
+  int periods(Pattern.Periods periods, boolean dated) {
+    return steps.rows(periods, Need.NOTHING.withEnds(Leaf.Ends.OWN).datedIf(dated));
   }
 
   private int matches(Pattern pattern, boolean forward) {
@@ -168,7 +174,7 @@ final class Lowering {
   }
 
   private List<State> step(List<Pattern> branches, List<Guard> guards, Link link) {
-    int rows = steps.rows(new Pattern.Alternatives(branches), Need.NOTHING.and(guards));
+    int rows = steps.rows(new Pattern.Alternatives(branches), steps.with(Need.NOTHING, guards));
     if (link.states().size() == 1 && !guards.isEmpty() && link.gap().max() <= TIGHT_SECONDS) {
       Range offsets = link.forward() ? Chain.mirrored(link.gap()) : link.gap();
       rows = ops.keep(rows, ops.count(link.states().getFirst().rows(), offsets, 1));
@@ -265,7 +271,7 @@ final class Lowering {
       Guard.Count count = requireNonNull(countBetween(between));
       int term =
           between instanceof Guard.Intervening(Pattern step, Guard.Count _, Guard.Tally tally)
-              ? steps.rows(step, new Need(Leaf.Ends.NONE, Need.keyOf(tally), false))
+              ? steps.rows(step, new Need(Leaf.Ends.NONE, Need.keyOf(tally), false, false))
               : reads.rows(
                   leaf(((Guard.Between) between).term(), Timelines.Extent.ALL), between, false);
       int nth = ops.add(new Op.Find(term, ops.plus(time, sign), sign * tally(count)));

@@ -8,23 +8,49 @@ import org.halvern.model.query.Anchor;
 import org.halvern.model.query.Guard;
 import org.halvern.model.query.Range;
 
-/** What is read of a step's matches besides their starts. */
-record Need(Leaf.Ends ends, Leaf.Key key, boolean visits) {
-  static final Need NOTHING = new Need(Leaf.Ends.NONE, Leaf.Key.NONE, false);
-  static final Need ENDS = new Need(Leaf.Ends.OWN, Leaf.Key.NONE, false);
+/**
+ * What is read of a step's matches besides their starts.
+ *
+ * @param dated whether their local dates are
+ */
+record Need(Leaf.Ends ends, Leaf.Key key, boolean visits, boolean dated) {
+  static final Need NOTHING = new Need(Leaf.Ends.NONE, Leaf.Key.NONE, false, false);
 
-  /** What a guard reads of its own step. */
-  static Need of(Guard guard) {
+  Need withEnds(Leaf.Ends newEnds) {
+    return new Need(newEnds, key, visits, dated);
+  }
+
+  Need datedIf(boolean isDated) {
+    return new Need(ends, key, visits, dated || isDated);
+  }
+
+  /** Whether the guard compares by local dates, where the query's timing does. */
+  static boolean readsDates(Guard guard) {
     return switch (guard) {
-      case Guard.Some some -> NOTHING.and(some.guards());
+      case Guard.Around _, Guard.Between _, Guard.Intervening _ -> false;
+      case Guard.Age _, Guard.During _ -> true;
+      case Guard.Timed timed -> timed.readsEnd();
+      case Guard.Counted counted ->
+          !counted.clips().isEmpty()
+              || counted.readsEnd()
+              || counted.windows().stream().anyMatch(window -> window.edge() == Anchor.END);
+      case Guard.Some some -> some.guards().stream().anyMatch(Need::readsDates);
+    };
+  }
+
+  /** What a guard reads of its own step, but for dates. */
+  private static Need of(Guard guard) {
+    return switch (guard) {
+      case Guard.Some some -> NOTHING.and(some.guards(), false);
       case Guard.Timed(Anchor edge, Range range, boolean relative)
           when edge == Anchor.END && relative && range.min() <= 0 && range.max() >= FOREVER ->
-          new Need(Leaf.Ends.IF_EARLY, Leaf.Key.NONE, false);
+          NOTHING.withEnds(Leaf.Ends.IF_EARLY);
       default ->
           new Need(
               guard.readsEnd() ? Leaf.Ends.OWN : Leaf.Ends.NONE,
               Leaf.Key.NONE,
-              guard instanceof Guard.Counted counted && counted.sameVisit());
+              guard instanceof Guard.Counted counted && counted.sameVisit(),
+              false);
     };
   }
 
@@ -38,11 +64,16 @@ record Need(Leaf.Ends ends, Leaf.Key key, boolean visits) {
   }
 
   /** With what the guards read too. No guard reads its step's key. */
-  Need and(List<Guard> guards) {
+  Need and(List<Guard> guards, boolean byLocalDates) {
     Need all = this;
     for (Guard guard : guards) {
       Need more = of(guard);
-      all = new Need(Collections.max(List.of(all.ends, more.ends)), key, all.visits || more.visits);
+      all =
+          new Need(
+              Collections.max(List.of(all.ends, more.ends)),
+              key,
+              all.visits || more.visits,
+              all.dated || (byLocalDates && readsDates(guard)));
     }
     return all;
   }

@@ -1,8 +1,10 @@
 package org.halvern.match.plan;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.halvern.model.Keys;
 import org.halvern.model.query.Guard;
+import org.halvern.model.query.Range;
 
 /**
  * One operator of a {@link Program}. Its operands are the numbers of earlier operators. Each works
@@ -39,11 +41,28 @@ public sealed interface Op {
   /** Rows become one where the next starts at most {@code gap} after the last ended. */
   record Join(int of, long gap) implements Rows {}
 
+  /**
+   * Each span, now from the start of all that it is joined with. They keep their own ends, since of
+   * a date alone and a time on that date, each may hold what the other does not.
+   *
+   * @param hasDateEnds whether an end may be a date alone
+   */
+  record United(int of, boolean hasDateEnds) implements Rows {}
+
+  /** Periods cut to some times, and then to some local dates. */
+  record Clip(int of, Range times, Range dates) implements Rows {}
+
   /** The distinct starts, and nothing else of the rows. */
   record Instants(int of) implements Rows {}
 
   /** The row's own start or end. */
   record Own(boolean end) implements Time {}
+
+  /** An offset from the row's own end, under which an open one stays open. */
+  record AfterEnd(long seconds) implements Time {}
+
+  /** The local date of the row's start. */
+  record OwnDate() implements Time {}
 
   record Fixed(long time) implements Time {}
 
@@ -57,8 +76,8 @@ public sealed interface Op {
   /** The least end of the rows that start from low to high, or the greatest, or minus NEVER. */
   record FindEnd(int among, int low, int high, boolean greatest) implements Time {}
 
-  /** The start of the joined span that holds {@code at}, or its end, or minus NEVER for that. */
-  record Cover(int joined, int at, boolean end) implements Time {}
+  /** The start or end of the {@link United} span that holds {@code at}, if one does. */
+  record Cover(int joined, int at, boolean end, long orElse) implements Time {}
 
   /**
    * When someone born at a time of the clock that {@code turns} needs becomes so many years old.
@@ -68,16 +87,19 @@ public sealed interface Op {
   /** Whether one time is at or before another. */
   record InOrder(int earlier, int later) implements Test {}
 
-  /** Whether at least so many rows, one or more, start from low to high. */
+  /** Whether at least so many rows, one or more, start from low to high, as instants. */
   record Count(int among, int low, int high, int atLeast) implements Test {}
 
   /**
-   * A count of the rows that also end from {@code endLow} to {@code endHigh}.
+   * Whether at least so many rows, one or more, lie within all the limits.
    *
    * @param key what makes rows count once
    */
-  record NarrowCount(Count count, int endLow, int endHigh, boolean sameVisit, Leaf.Key key)
+  record NarrowCount(int among, List<Limit> limits, int atLeast, boolean sameVisit, Leaf.Key key)
       implements Test {}
+
+  /** The least or the greatest start or end of the rows that count. */
+  record Limit(int time, boolean ofEnd, boolean high) {}
 
   record Not(int test) implements Test {}
 
@@ -86,7 +108,9 @@ public sealed interface Op {
 
   default List<Integer> operands() {
     return switch (this) {
-      case Select _, Own _, Fixed _ -> List.of();
+      case Select _, Own _, AfterEnd _, OwnDate _, Fixed _ -> List.of();
+      case United united -> List.of(united.of());
+      case Clip clip -> List.of(clip.of());
       case Union union -> union.of();
       case Keep keep -> List.of(keep.of(), keep.test());
       case Span span -> List.of(span.of(), span.start(), span.end());
@@ -100,8 +124,9 @@ public sealed interface Op {
       case Birthday birthday -> List.of(birthday.birth());
       case InOrder order -> List.of(order.earlier(), order.later());
       case Count count -> List.of(count.among(), count.low(), count.high());
-      case NarrowCount(Count count, int endLow, int endHigh, boolean _, Leaf.Key _) ->
-          List.of(count.among(), count.low(), count.high(), endLow, endHigh);
+      case NarrowCount count ->
+          Stream.concat(Stream.of(count.among()), count.limits().stream().map(Limit::time))
+              .toList();
       case Not not -> List.of(not.test());
       case Some some -> some.tests();
     };

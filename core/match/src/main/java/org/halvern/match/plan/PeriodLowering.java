@@ -1,5 +1,6 @@
 package org.halvern.match.plan;
 
+import static org.halvern.model.Keys.NEVER;
 import static org.halvern.model.Times.FOREVER;
 
 import java.util.ArrayList;
@@ -20,51 +21,51 @@ record PeriodLowering(ProgramBuilder ops, StepLowering steps, Lowering sequences
     }
   }
 
-  int rows(Pattern.Periods periods) {
-    List<Integer> exits = new ArrayList<>(List.of(ops.fixed(FOREVER)));
-    periods.exits().forEach(exit -> exits.add(time(exit)));
+  /**
+   * @param dated whether their edges need their local dates
+   */
+  int rows(Pattern.Periods periods, boolean dated) {
     boolean readsEnds =
         periods.exits().stream()
             .anyMatch(exit -> exit instanceof Exit.Offset offset && offset.from() == Anchor.END);
     int entries =
-        readsEnds ? entriesWithEnds(periods.entries()) : sequences.starts(periods.entries());
-    int joined =
-        ops.add(new Op.Join(spans(entries, ops.start(), ops.extreme(false, exits)), periods.gap()));
-    Range clip = periods.clip();
-    return clip.equals(Range.ALWAYS)
-        ? joined
-        : spans(
-            joined,
-            ops.extreme(true, List.of(ops.start(), ops.fixed(clip.min()))),
-            ops.extreme(false, List.of(ops.end(), ops.fixed(clip.max()))));
-  }
-
-  private int spans(int rows, int start, int end) {
-    return ops.keep(ops.add(new Op.Span(rows, start, end)), ops.inOrder(ops.start(), ops.end()));
-  }
-
-  private int time(Exit exit) {
-    return switch (exit) {
-      case Exit.Offset(Anchor from, long seconds) -> ops.plus(ops.edge(from), seconds);
-      case Exit.Next(Pattern term) ->
-          ops.add(new Op.Find(steps.rows(term, Need.NOTHING), ops.start(), 1));
-      case Exit.SpanEnd(Pattern spans) -> {
-        // Where no span holds the entry, the start that is found is later than any time.
-        int united = steps.united(spans);
-        yield ops.extreme(
-            true,
-            List.of(
-                ops.add(new Op.Cover(united, ops.start(), true)),
-                ops.add(new Op.Cover(united, ops.start(), false))));
+        entries(
+            periods.entries(),
+            Need.NOTHING.withEnds(readsEnds ? Leaf.Ends.OWN : Leaf.Ends.NONE).datedIf(dated));
+    List<Integer> exits = new ArrayList<>(List.of(ops.fixed(FOREVER)));
+    List<Integer> inTime = new ArrayList<>();
+    for (Exit exit : periods.exits()) {
+      exits.add(time(exit, dated));
+      if (exit instanceof Exit.Offset) {
+        inTime.add(ops.inOrder(ops.start(), exits.getLast()));
       }
+    }
+    int lasting = ops.keep(entries, ops.add(new Op.Some(inTime.size(), List.copyOf(inTime))));
+    int spans = ops.add(new Op.Span(lasting, ops.start(), ops.extreme(false, exits)));
+    int joined = ops.add(new Op.Join(spans, periods.gap()));
+    return periods.isClipped()
+        ? ops.add(new Op.Clip(joined, periods.clip(), periods.clipDates()))
+        : joined;
+  }
+
+  private int time(Exit exit, boolean dated) {
+    return switch (exit) {
+      case Exit.Offset(Anchor from, long seconds) -> ops.after(from, seconds);
+      case Exit.Next(Pattern term) ->
+          ops.add(new Op.Find(steps.rows(term, Need.NOTHING.datedIf(dated)), ops.start(), 1));
+      case Exit.SpanEnd(Pattern spans) ->
+          ops.add(new Op.Cover(steps.united(spans, dated), ops.start(), true, NEVER));
     };
   }
 
-  /** A sequence keeps only instants, so each first step is read again for its ends. */
-  private int entriesWithEnds(Pattern entries) {
+  /** The first steps of matches. A sequence keeps only instants, so each is read again for more. */
+  int entries(Pattern entries, Need need) {
+    if (need.equals(Need.NOTHING)) {
+      return sequences.starts(entries);
+    }
     List<Integer> parts = new ArrayList<>();
     for (Headed each : byHead(entries)) {
-      int heads = steps.rows(each.head(), Need.ENDS);
+      int heads = steps.rows(each.head(), need);
       parts.add(
           each.head().equals(each.whole())
               ? heads

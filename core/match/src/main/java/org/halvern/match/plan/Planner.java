@@ -11,6 +11,7 @@ import org.halvern.model.query.Cohort;
 import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Probes;
 import org.halvern.model.query.Selector;
+import org.halvern.model.query.Timing;
 
 /** Turns a query into a {@link Plan}. */
 public final class Planner {
@@ -35,8 +36,8 @@ public final class Planner {
 
   private boolean listsPeriods;
 
-  private Planner(boolean byDay, ToDoubleFunction<Selector> eventsPerPatient) {
-    unitPlanner = new UnitPlanner(ops, byDay, eventsPerPatient);
+  private Planner(Timing timing, ToDoubleFunction<Selector> eventsPerPatient) {
+    unitPlanner = new UnitPlanner(ops, timing, eventsPerPatient);
   }
 
   /**
@@ -45,11 +46,11 @@ public final class Planner {
    */
   public static Plan plan(
       List<Cohort> stages,
-      boolean byDay,
+      Timing timing,
       Output output,
       Probes probes,
       ToDoubleFunction<Selector> eventsPerPatient) {
-    return new Planner(byDay, eventsPerPatient).plan(stages, output, probes);
+    return new Planner(timing, eventsPerPatient).plan(stages, output, probes);
   }
 
   private Plan plan(List<Cohort> stages, Output output, Probes probes) {

@@ -63,7 +63,8 @@ final class Polarity {
         undoing.set(selector, undoing.get(selector) || (direction & LESS_HELPS) != 0);
         yield 0;
       }
-      case Op.Fixed _ -> 0;
+      case Op.Fixed _, Op.OwnDate _ -> 0;
+      case Op.AfterEnd _ -> direction;
       case Op.Own own -> own.end() ? direction : 0;
       case Op.Union _, Op.Plus _, Op.Extreme _, Op.Some _ ->
           op.operands().stream()
@@ -73,6 +74,9 @@ final class Polarity {
       case Op.Span span ->
           rows(span.of(), direction, visit(span.start(), either, 0) | visit(span.end(), ofEnds, 0));
       case Op.Join join -> rows(join.of(), either, either);
+      case Op.Clip clip -> rows(clip.of(), either, either);
+      // They are only asked what they hold, and that grows as rows are added.
+      case Op.United united -> rows(united.of(), direction, direction);
       case Op.Instants instants -> rows(instants.of(), direction, 0);
       case Op.Find find ->
           rows(find.among(), find.n() > 0 ? flip(direction) : direction, 0)
@@ -82,19 +86,20 @@ final class Polarity {
         yield rows(find.among(), more, direction) | window(find.low(), find.high(), more);
       }
       case Op.Cover cover -> {
-        // Joined rows change in any way as rows are added, but the time that they cover only grows.
-        int more = cover.end() ? direction : flip(direction);
-        int spans = program.op(cover.joined()) instanceof Op.Join join ? join.of() : cover.joined();
-        yield rows(spans, more, more) | visit(cover.at(), either, 0);
+        // A date alone can replace a time as the end, and hold less of another zone's day.
+        boolean mayShrink =
+            program.op(cover.joined()) instanceof Op.United united && united.hasDateEnds();
+        int more = mayShrink ? either : cover.end() ? direction : flip(direction);
+        yield rows(cover.joined(), more, more) | visit(cover.at(), either, 0);
       }
       case Op.Birthday birthday -> visit(birthday.birth(), either, 0);
       case Op.InOrder order -> window(order.earlier(), order.later(), direction);
       case Op.Count count ->
           rows(count.among(), direction, 0) | window(count.low(), count.high(), direction);
       case Op.NarrowCount narrow ->
-          rows(narrow.count().among(), direction, either)
-              | window(narrow.count().low(), narrow.count().high(), direction)
-              | window(narrow.endLow(), narrow.endHigh(), direction);
+          narrow.limits().stream()
+              .mapToInt(limit -> visit(limit.time(), limit.high() ? direction : flip(direction), 0))
+              .reduce(rows(narrow.among(), direction, either), (a, b) -> a | b);
       case Op.Not not -> visit(not.test(), flip(direction), 0);
     };
   }
@@ -135,7 +140,13 @@ final class Polarity {
         }
       }
       case Op.Keep _ -> op.operands().stream().map(ofOperand::apply).forEach(required::or);
-      case Op.Span _, Op.Join _, Op.Instants _, Op.Count _, Op.NarrowCount _ ->
+      case Op.Span _,
+          Op.Join _,
+          Op.United _,
+          Op.Clip _,
+          Op.Instants _,
+          Op.Count _,
+          Op.NarrowCount _ ->
           required.or(ofOperand.apply(op.operands().getFirst()));
       case Op.Time _, Op.InOrder _, Op.Not _ -> {}
     }

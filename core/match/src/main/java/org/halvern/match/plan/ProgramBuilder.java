@@ -102,6 +102,13 @@ final class ProgramBuilder {
     return seconds == 0 ? time : add(new Op.Plus(time, seconds));
   }
 
+  /** An offset from an edge of the row at hand, under which an open end stays open. */
+  int after(Anchor edge, long seconds) {
+    return edge == Anchor.END && seconds != 0 && Math.abs(seconds) < FOREVER
+        ? add(new Op.AfterEnd(seconds))
+        : plus(edge(edge), seconds);
+  }
+
   int extreme(boolean greatest, List<Integer> times) {
     List<Integer> distinct = times.stream().distinct().toList();
     return distinct.size() == 1 ? distinct.getFirst() : add(new Op.Extreme(greatest, distinct));

@@ -1,10 +1,12 @@
 package org.halvern.match.plan;
 
+import static org.halvern.model.Keys.NEVER;
 import static org.halvern.model.Times.FOREVER;
 
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,6 +18,7 @@ import org.halvern.model.query.Measure;
 import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Range;
 import org.halvern.model.query.Selector;
+import org.halvern.model.query.Timing;
 
 /** What one step and its guards mean, as operators. See {@link Pattern} for steps and spans. */
 final class StepLowering {
@@ -23,16 +26,18 @@ final class StepLowering {
   private static final int ANY_AGE = 10_001;
 
   private final ProgramBuilder ops;
-  private final boolean byDay;
+  private final Timing timing;
+  private final boolean byLocalDates;
   private final Lowering.Reads reads;
   private final PeriodLowering periods;
 
   /** A FIRST and a period each read their operand twice, which would double with every level. */
   private final IdentityHashMap<Pattern, Map<Need, Integer>> lowered = new IdentityHashMap<>();
 
-  StepLowering(ProgramBuilder ops, boolean byDay, Lowering.Reads reads, Lowering sequences) {
+  StepLowering(ProgramBuilder ops, Timing timing, Lowering.Reads reads, Lowering sequences) {
     this.ops = ops;
-    this.byDay = byDay;
+    this.timing = timing;
+    this.byLocalDates = timing == Timing.LOCAL_DATES;
     this.reads = reads;
     this.periods = new PeriodLowering(ops, this, sequences);
   }
@@ -62,12 +67,12 @@ final class StepLowering {
       case Pattern.Picked(boolean first, Pattern of, Pattern kept) ->
           picked(first, rows(of, need), rows(kept, need));
       case Pattern.Guarded(Pattern operand, List<Guard> guards) ->
-          guarded(rows(operand, need.and(guards)), guards, need);
+          guarded(rows(operand, with(need, guards)), guards, need);
       case Pattern.Alternatives any ->
           ops.union(any.branches().stream().map(branch -> rows(branch, need)).toList());
       case Pattern.Spanned spanned -> rows(spanned.pattern(), need);
       case Pattern.Births births -> births(births, need);
-      case Pattern.Periods each -> lessened(periods.rows(each), need);
+      case Pattern.Periods each -> lessened(periods.rows(each, need.dated() || byLocalDates), need);
       case Pattern.Sequence _ -> throw new IllegalArgumentException("a sequence is no step");
     };
   }
@@ -82,7 +87,17 @@ final class StepLowering {
         kept = ops.keep(kept, test(guard));
       }
     }
-    return need.and(guards).equals(need) ? kept : lessened(kept, need);
+    return with(need, guards).equals(need) ? kept : lessened(kept, need);
+  }
+
+  /** With what the guards read of their step too. */
+  Need with(Need need, List<Guard> guards) {
+    return need.and(guards, byLocalDates);
+  }
+
+  /** The first steps of any pattern's matches. */
+  int entries(Pattern pattern, Need need) {
+    return periods.entries(pattern, need);
   }
 
   private int lessened(int rows, Need need) {
@@ -102,8 +117,7 @@ final class StepLowering {
     for (boolean ofYear : List.of(false, true)) {
       Selector vague =
           new Selector.Tagged(all, Guard.Age.PRECISION, Set.of(ofYear ? "year" : "month"));
-      Need calendar =
-          new Need(ofYear ? Leaf.Ends.YEAR : Leaf.Ends.MONTH, need.key(), need.visits());
+      Need calendar = need.withEnds(ofYear ? Leaf.Ends.YEAR : Leaf.Ends.MONTH);
       Leaf finer =
           Leaf.instants(
               ops.selector(
@@ -136,10 +150,7 @@ final class StepLowering {
                       n));
       case Guard.Age age -> age(age);
       case Guard.Counted counted -> counted(counted.count(), n -> placed(counted, n));
-      case Guard.During(Pattern spans, Anchor from, Range offsets) ->
-          ops.inOrder(
-              ops.plus(ops.edge(from), offsets.max()),
-              ops.add(new Op.Cover(united(spans), ops.plus(ops.edge(from), offsets.min()), true)));
+      case Guard.During during -> during(during);
       case Guard.Timed timed -> timed(timed);
       case Guard.Some(Guard.Count count, List<Guard> guards) ->
           counted(count, n -> ops.add(new Op.Some(n, guards.stream().map(this::test).toList())));
@@ -155,6 +166,17 @@ final class StepLowering {
     return count.atLeast() ? found : ops.not(found);
   }
 
+  private int during(Guard.During guard) {
+    int spans = united(guard.spans(), byLocalDates);
+    int from = ops.after(guard.from(), guard.offsets().min());
+    int to = ops.after(guard.from(), guard.offsets().max());
+    if (!byLocalDates) {
+      return ops.inOrder(to, ops.add(new Op.Cover(spans, from, true, -NEVER)));
+    }
+    List<Op.Limit> limits = List.of(new Op.Limit(from, false, true), new Op.Limit(to, true, false));
+    return ops.add(new Op.NarrowCount(spans, limits, 1, false, Leaf.Key.EVENT));
+  }
+
   private int timed(Guard.Timed guard) {
     int from = guard.relative() ? ops.start() : ops.fixed(0);
     int edge = ops.edge(guard.edge());
@@ -166,61 +188,67 @@ final class StepLowering {
                 ops.inOrder(edge, ops.plus(from, guard.range().max())))));
   }
 
-  /** The limits that a guard's places put on one edge of what it counts. */
-  private final class Limits {
-    private final List<Integer> lows = new ArrayList<>();
-    private final List<Integer> highs = new ArrayList<>();
-
-    void add(int from, Range offsets) {
-      if (offsets.min() > -FOREVER) {
-        lows.add(ops.plus(from, offsets.min()));
-      }
-      if (offsets.max() < FOREVER) {
-        highs.add(ops.plus(from, offsets.max()));
-      }
-    }
-
-    boolean isOpen() {
-      return lows.isEmpty() && highs.isEmpty();
-    }
-
-    int low() {
-      return lows.isEmpty() ? ops.fixed(-FOREVER) : ops.extreme(true, lows);
-    }
-
-    int high() {
-      return highs.isEmpty() ? ops.fixed(FOREVER) : ops.extreme(false, highs);
-    }
-  }
-
   private int placed(Guard.Counted guard, int atLeast) {
-    Limits starts = new Limits();
-    Limits ends = new Limits();
-    for (Guard.Window window : guard.windows()) {
-      (window.edge() == Anchor.START ? starts : ends)
-          .add(ops.edge(window.from()), window.offsets());
-    }
-    for (Guard.Clip clip : guard.clips()) {
-      int spans = united(clip.spans());
-      int last = ops.add(new Op.Cover(spans, ops.start(), true));
-      starts.lows.add(ops.add(new Op.Cover(spans, ops.start(), false)));
-      starts.highs.add(last);
-      if (clip.wholly()) {
-        ends.highs.add(last);
-      }
-    }
+    List<Op.Limit> limits = limits(guard);
+    boolean readsEnds = limits.stream().anyMatch(Op.Limit::ofEnd);
     Leaf.Key key = Need.keyOf(guard.tally());
-    Need need = new Need(ends.isOpen() ? Leaf.Ends.NONE : Leaf.Ends.OWN, key, guard.sameVisit());
+    Need need =
+        new Need(
+            readsEnds ? Leaf.Ends.OWN : Leaf.Ends.NONE,
+            key,
+            guard.sameVisit(),
+            byLocalDates && Need.readsDates(guard));
     int term =
         guard.term() instanceof Pattern.Each(Selector selector)
             ? reads.rows(leaf(selector, extent(guard, atLeast), need), guard, false)
             : rows(guard.term(), need);
-    Op.Count count = new Op.Count(term, starts.low(), starts.high(), atLeast);
     boolean countsRows = key == Leaf.Key.NONE || key == Leaf.Key.EVENT;
     return ops.add(
-        countsRows && ends.isOpen() && !guard.sameVisit()
-            ? count
-            : new Op.NarrowCount(count, ends.low(), ends.high(), guard.sameVisit(), key));
+        countsRows && !readsEnds && !need.visits() && !need.dated()
+            ? new Op.Count(term, tightest(limits, false), tightest(limits, true), atLeast)
+            : new Op.NarrowCount(term, limits, atLeast, guard.sameVisit(), key));
+  }
+
+  /** Those that a guard's places put on what it counts. Windows of one kind give one pair. */
+  private List<Op.Limit> limits(Guard.Counted guard) {
+    Map<Guard.Window, Range> windows = new LinkedHashMap<>();
+    for (Guard.Window each : guard.windows()) {
+      windows.merge(
+          new Guard.Window(each.edge(), each.from(), Range.ALWAYS, each.strict()),
+          each.offsets(),
+          Range::intersection);
+    }
+    List<Op.Limit> limits = new ArrayList<>();
+    windows.forEach(
+        (kind, offsets) -> {
+          for (boolean high : List.of(false, true)) {
+            long offset = high ? offsets.max() : offsets.min();
+            if (Math.abs(offset) < FOREVER) {
+              int time =
+                  kind.strict()
+                      ? ops.plus(ops.edge(kind.from()), offset)
+                      : ops.after(kind.from(), offset);
+              limits.add(new Op.Limit(time, kind.edge() == Anchor.END, high));
+            }
+          }
+        });
+    for (Guard.Clip clip : guard.clips()) {
+      int spans = united(clip.spans(), byLocalDates);
+      int last = ops.add(new Op.Cover(spans, ops.start(), true, -NEVER));
+      limits.add(
+          new Op.Limit(ops.add(new Op.Cover(spans, ops.start(), false, NEVER)), false, false));
+      limits.add(new Op.Limit(last, false, true));
+      if (clip.wholly()) {
+        limits.add(new Op.Limit(last, true, true));
+      }
+    }
+    return limits.stream().distinct().toList();
+  }
+
+  private int tightest(List<Op.Limit> limits, boolean high) {
+    List<Integer> times =
+        limits.stream().filter(limit -> limit.high() == high).map(Op.Limit::time).toList();
+    return times.isEmpty() ? ops.fixed(high ? FOREVER : -FOREVER) : ops.extreme(!high, times);
   }
 
   private static Timelines.Extent extent(Guard.Counted guard, int atLeast) {
@@ -236,8 +264,9 @@ final class StepLowering {
   }
 
   /** The spans, with those that overlap as one. */
-  int united(Pattern spans) {
-    return ops.add(new Op.Join(rows(spans, new Need(Leaf.Ends.OF_SPANS, Leaf.Key.NONE, false)), 0));
+  int united(Pattern spans, boolean dated) {
+    int all = rows(spans, Need.NOTHING.withEnds(Leaf.Ends.OF_SPANS).datedIf(dated));
+    return ops.add(new Op.United(ops.keep(all, ops.inOrder(ops.start(), ops.end())), byLocalDates));
   }
 
   private int age(Guard.Age age) {
@@ -260,18 +289,32 @@ final class StepLowering {
         age.turns() == Guard.Age.Turns.AT_TIME_OF_BIRTH ? Leaf.Clock.TIME : Leaf.Clock.BIRTH_RANK;
     Leaf births = Leaf.instants(ops.selector(Guard.Age.BIRTH), clock, Timelines.Extent.EARLIEST);
     int birth = ops.add(new Op.Find(reads.rows(births, age, false), ops.fixed(-FOREVER), 1));
-    return ops.add(
-        new Op.Some(
-            2,
-            List.of(
-                ops.inOrder(ops.add(new Op.Birthday(birth, least, age.turns())), ops.start()),
-                ops.inOrder(
-                    ops.plus(ops.start(), 1),
-                    ops.add(new Op.Birthday(birth, most + 1, age.turns()))))));
+    int now = byLocalDates ? ops.add(new Op.OwnDate()) : ops.start();
+    int oldEnough = ops.inOrder(ops.add(new Op.Birthday(birth, least, age.turns())), now);
+    int youngEnough =
+        ops.inOrder(ops.plus(now, 1), ops.add(new Op.Birthday(birth, most + 1, age.turns())));
+    List<Integer> tests = new ArrayList<>(List.of(oldEnough, youngEnough));
+    // In another zone, an event after the birth can have an earlier date. Its age is 0.
+    if (byLocalDates && least <= 0 && least > -ANY_AGE) {
+      tests.set(0, ops.either(oldEnough, isBorn(age)));
+    }
+    if (byLocalDates && most < 0) {
+      tests.add(ops.not(isBorn(age)));
+    }
+    return ops.add(new Op.Some(tests.size(), List.copyOf(tests)));
+  }
+
+  private int isBorn(Guard.Age age) {
+    int births =
+        reads.rows(leaf(Births.EXACT, Timelines.Extent.EARLIEST, Need.NOTHING), age, false);
+    return ops.count(births, new Range(-FOREVER, 0), 1);
   }
 
   Leaf leaf(Selector selector, Timelines.Extent extent, Need need) {
-    Leaf.Clock clock = byDay ? Leaf.Clock.DATE : Leaf.Clock.TIME;
-    return new Leaf(ops.selector(selector), clock, extent, need.ends(), need.key(), need.visits());
+    Leaf.Clock clock = timing == Timing.BY_DAY ? Leaf.Clock.DATE : Leaf.Clock.TIME;
+    Leaf.Dates dates =
+        !need.dated() ? Leaf.Dates.NONE : byLocalDates ? Leaf.Dates.COMPARED : Leaf.Dates.SHOWN;
+    return new Leaf(
+        ops.selector(selector), clock, extent, need.ends(), need.key(), need.visits(), dates);
   }
 }

@@ -12,10 +12,13 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.halvern.model.AsWritten;
+import org.halvern.model.Timelines;
+import org.halvern.model.query.Guard;
 import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Patterns;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Selectors;
+import org.halvern.model.query.Timing;
 import org.jspecify.annotations.Nullable;
 
 /** Works out the {@link Unit} of one pattern. */
@@ -34,15 +37,15 @@ final class UnitPlanner {
   private static final int MOST_ANCHORS = 3;
 
   private final ProgramBuilder ops;
-  private final boolean byDay;
+  private final Timing timing;
   private final Lowering home;
   private final ToDoubleFunction<Selector> eventsPerPatient;
   private final Map<Integer, Double> densities = new HashMap<>();
 
-  UnitPlanner(ProgramBuilder ops, boolean byDay, ToDoubleFunction<Selector> eventsPerPatient) {
+  UnitPlanner(ProgramBuilder ops, Timing timing, ToDoubleFunction<Selector> eventsPerPatient) {
     this.ops = ops;
-    this.byDay = byDay;
-    this.home = new Lowering(ops, byDay, (leaf, _, _) -> ops.home(leaf));
+    this.timing = timing;
+    this.home = new Lowering(ops, timing, (leaf, _, _) -> ops.home(leaf));
     this.eventsPerPatient = eventsPerPatient;
   }
 
@@ -63,14 +66,14 @@ final class UnitPlanner {
       reductions.add(new Reductions(ops, home, chain, anchorSteps, false));
       goals.add(
           goal(
-              new Lowering(ops, byDay, reductions.getLast()).ends(chain.pattern()),
+              new Lowering(ops, timing, reductions.getLast()).ends(chain.pattern()),
               chain.pattern()));
     }
     if (open.isEmpty()) {
       return unit(goals, List.of(), false, List.of(), Unit.NONE, Unit.NONE, reductions, null, 0);
     }
     Chain whole = open.getLast();
-    Shortcuts shortcuts = new Shortcuts(ops, byDay, home, anchorSteps);
+    Shortcuts shortcuts = new Shortcuts(ops, timing, home, anchorSteps);
     boolean alone = open.size() == 1;
     // One stage's thinned instants say nothing of where a later stage can match.
     Reductions leading =
@@ -117,28 +120,22 @@ final class UnitPlanner {
         !listsPeriods && chain.step(0).operand() instanceof Pattern.Each
             ? reductions.wantEarliestOnly(goal(home.starts(chain.pattern()), pattern).monotone())
             : Unit.NONE;
-    Lowering lowering = new Lowering(ops, byDay, reductions);
+    Lowering lowering = new Lowering(ops, timing, reductions);
+    boolean dated = output != Planner.Output.INDEX && timing != Timing.BY_DAY;
     int starts =
         listsPeriods
-            ? lowering.periods((Pattern.Periods) pattern)
-            : lowering.starts(chain.pattern());
+            ? lowering.periods((Pattern.Periods) pattern, dated)
+            : lowering.starts(chain.pattern(), dated);
     List<Integer> outputs = new ArrayList<>(List.of(starts));
-    Outputs more = new Outputs(ops, lowering);
-    if (output != Planner.Output.INDEX && !byDay) {
-      outputs.addAll(more.shiftedStarts(starts, pattern));
-      if (listsPeriods) {
-        outputs.addAll(more.shiftedEnds(starts, (Pattern.Periods) pattern));
-      }
-    }
     if (output == Planner.Output.BREAKDOWN) {
-      outputs.addAll(more.person());
+      outputs.addAll(person(lowering));
     }
     Unit.Goal goal = goal(starts, pattern);
     if (presence(chain) != Unit.NONE) {
       goal = new Unit.Goal(starts, presence(chain), true, goal.required());
     }
     List<Unit.Anchor> anchors =
-        anchors(new Shortcuts(ops, byDay, home, anchorSteps), chain, reductions, false);
+        anchors(new Shortcuts(ops, timing, home, anchorSteps), chain, reductions, false);
     return unit(
         List.of(goal),
         outputs,
@@ -149,6 +146,19 @@ final class UnitPlanner {
         List.of(reductions),
         null,
         0);
+  }
+
+  /**
+   * The least {@link Births rank} of a birth, the earliest exact one, and the events of each sex.
+   */
+  private List<Integer> person(Lowering lowering) {
+    Timelines.Extent earliest = Timelines.Extent.EARLIEST;
+    List<Leaf> leaves = new ArrayList<>();
+    leaves.add(Leaf.instants(ops.selector(Guard.Age.BIRTH), Leaf.Clock.BIRTH_RANK, earliest));
+    leaves.add(lowering.leaf(Births.EXACT, earliest));
+    Planner.SEXES.forEach(
+        sex -> leaves.add(lowering.leaf(new Selector.Code("PERSON:sex:" + sex), earliest)));
+    return leaves.stream().map(lowering::read).toList();
   }
 
   private List<Unit.Anchor> anchors(
@@ -172,7 +182,8 @@ final class UnitPlanner {
     BitSet required = Polarity.required(ops.view(), rows);
     if (Patterns.heads(pattern).noneMatch(head -> required.get(ops.selector(head)))) {
       // No one branch of an OR is required, but one of them is.
-      required.set(ops.selector(Outputs.heads(pattern)));
+      List<Selector> heads = Patterns.heads(pattern).toList();
+      required.set(ops.selector(heads.size() == 1 ? heads.getFirst() : new Selector.AnyOf(heads)));
     }
     boolean monotone = new Polarity(ops.view(), rows).undoing.isEmpty();
     return new Unit.Goal(rows, Unit.NONE, monotone, rarestFirst(required));

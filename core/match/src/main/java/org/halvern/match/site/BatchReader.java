@@ -17,6 +17,7 @@ import org.halvern.match.plan.Thinning;
 import org.halvern.match.wire.Entries;
 import org.halvern.model.Keys;
 import org.halvern.model.Timelines;
+import org.halvern.model.query.Range;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a site's patients in batches that fit the processor's cache, for an evaluator. */
@@ -123,7 +124,10 @@ final class BatchReader implements Evaluator.Inputs, AutoCloseable {
   }
 
   private boolean needsEvents(Leaf leaf, Timelines.Batch batch) {
-    if (leaf.ends() == Leaf.Ends.IF_EARLY && leaf.key() == Leaf.Key.NONE && !leaf.visits()) {
+    if (leaf.ends() == Leaf.Ends.IF_EARLY
+        && leaf.key() == Leaf.Key.NONE
+        && !leaf.visits()
+        && leaf.dates() == Leaf.Dates.NONE) {
       return selections.of(leaf.selector(), leaf.clock() == Leaf.Clock.DATE)
               instanceof DerivedSelection derived
           && derived.isAmendedIn(batch);
@@ -150,15 +154,21 @@ final class BatchReader implements Evaluator.Inputs, AutoCloseable {
 
   /** A store may give more than the extent asks for. */
   private Rows confined(Rows rows, Leaf leaf) {
-    return leaf.extent() == Timelines.Extent.ALL || !rows.isPlain()
-        ? rows
-        : Sweeps.thinned(
+    if (leaf.extent() == Timelines.Extent.ALL) {
+      return rows;
+    }
+    Thinning edge =
+        new Thinning(
+            1,
+            0,
+            leaf.extent() == Timelines.Extent.EARLIEST,
+            leaf.extent() == Timelines.Extent.LATEST);
+    return rows.isPlain()
+        ? Sweeps.thinned(rows, edge, scratch)
+        : Sweeps.near(
             rows,
-            new Thinning(
-                1,
-                0,
-                leaf.extent() == Timelines.Extent.EARLIEST,
-                leaf.extent() == Timelines.Extent.LATEST),
+            Sweeps.thinned(Sweeps.distinctStarts(rows, scratch), edge, scratch),
+            Range.AT,
             scratch);
   }
 

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.halvern.match.eval.Dating;
 import org.halvern.match.eval.Rows;
 import org.halvern.match.eval.RowsBuilder;
 import org.halvern.match.eval.Scratch;
@@ -99,30 +100,56 @@ final class EventRows implements Timelines.EventSink {
           case MONTH -> firstDay(date, ChronoField.DAY_OF_MONTH);
           case YEAR -> firstDay(date, ChronoField.DAY_OF_YEAR);
         };
-    long last =
-        switch (leaf.ends()) {
-          case NONE -> start;
-          case IF_EARLY, OWN, OF_SPANS -> last(event, start);
-          case MONTH -> firstDay(date, ChronoField.DAY_OF_MONTH);
-          case YEAR -> firstDay(date, ChronoField.DAY_OF_YEAR);
-        };
+    long ofStart =
+        dating(
+            start,
+            date,
+            leaf.dates() == Leaf.Dates.COMPARED && event.isDateAlone()
+                ? Dating.DATE
+                : Dating.TIMED);
+    long last = start;
+    long ofLast = ofStart;
+    switch (leaf.ends()) {
+      case NONE -> {}
+      case MONTH -> last = firstDay(date, ChronoField.DAY_OF_MONTH);
+      case YEAR -> last = firstDay(date, ChronoField.DAY_OF_YEAR);
+      case IF_EARLY, OWN, OF_SPANS -> {
+        End end = event.end();
+        if (end != null) {
+          long own = leaf.clock() == Leaf.Clock.DATE ? end.localDate() : end.lastSecond();
+          long ofOwn =
+              end.isOpen()
+                  ? 0
+                  : dating(own, end.localDate(), end.dateAlone() ? Dating.DATE_END : Dating.TIMED);
+          // Only a row as written ends before it starts. Another may seem to, by its two zones.
+          if (end.time() < event.time() || Dating.inOrder(start, ofStart, own, ofOwn)) {
+            last = own;
+            ofLast = ofOwn;
+          }
+        }
+      }
+    }
     long key =
         switch (leaf.key()) {
           case NONE, EVENT -> 0;
           case CODE -> keyOf(event.code());
           case DATE -> date / Times.SECONDS_PER_DAY;
         };
-    rows.add(Keys.of(lane, start), Keys.of(lane, last), key, leaf.visits() ? event.visit() : 0);
+    rows.add(
+        Keys.of(lane, start),
+        Keys.of(lane, last),
+        key,
+        leaf.visits() ? event.visit() : 0,
+        Dating.ofRow(ofStart, ofLast));
   }
 
-  private long last(Timelines.Row event, long start) {
-    End end = event.end();
-    if (end == null) {
-      return start;
-    }
-    long last = leaf.clock() == Leaf.Clock.DATE ? end.localDate() : end.lastSecond();
-    // Only a row as written ends before it starts. Another may seem to, by its two zones.
-    return end.time() < event.time() ? last : Math.max(start, last);
+  private long dating(long time, long date, int kind) {
+    return switch (leaf.dates()) {
+      case NONE -> 0;
+      case SHOWN -> Dating.of(Dating.TIMED, Times.startOfDay(time), date);
+      case COMPARED ->
+          kind == Dating.TIMED ? Dating.ofTimed(time, date) : Dating.of(kind, time, date);
+    };
   }
 
   private static long firstDay(long date, ChronoField ofPeriod) {

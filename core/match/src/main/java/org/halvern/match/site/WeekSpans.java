@@ -36,6 +36,6 @@ final class WeekSpans {
 
   Rows rows() {
     starts.ensureCapacity(starts.size() + 1);
-    return new Rows(starts.buffer, starts.size(), ends.buffer, null, null);
+    return new Rows(starts.buffer, starts.size(), ends.buffer, null, null, null);
   }
 }

@@ -1,12 +1,16 @@
 package org.halvern.match.wire;
 
 import java.util.List;
+import org.halvern.match.eval.Dating;
 import org.halvern.match.eval.Evaluator;
 import org.halvern.match.eval.Rows;
 import org.halvern.match.plan.Unit;
 import org.halvern.model.Keys;
 
-/** Writes a unit's outputs for a batch: for each a count of rows, and their starts and lengths. */
+/**
+ * Writes a unit's outputs for a batch: for each a count of rows, and their starts, lengths and
+ * datings.
+ */
 public final class OutputWriter {
   private final boolean everyRow;
   private final List<Rows> outputs;
@@ -32,7 +36,9 @@ public final class OutputWriter {
       out.writeUnsigned(to - from);
       for (int row = from; row < to; row++) {
         out.writeSigned(Keys.time(rows.starts[row]))
-            .writeSigned(rows.endsOrStarts()[row] - rows.starts[row]);
+            .writeSigned(rows.endsOrStarts()[row] - rows.starts[row])
+            .writeSigned(Dating.ofStart(rows.dating(row)))
+            .writeSigned(Dating.ofEnd(rows.dating(row)));
       }
       written += to - from;
     }

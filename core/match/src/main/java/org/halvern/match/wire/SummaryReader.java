@@ -8,6 +8,7 @@ import com.google.common.base.Suppliers;
 import java.util.Arrays;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.halvern.match.eval.Dating;
 import org.halvern.match.eval.Evaluator;
 import org.halvern.match.eval.Rows;
 import org.halvern.match.eval.RowsBuilder;
@@ -76,7 +77,15 @@ public final class SummaryReader {
       long end = leaf.ends() == Leaf.Ends.NONE ? start : start + in.readSigned();
       long key = leaf.key() == Leaf.Key.CODE || leaf.key() == Leaf.Key.DATE ? in.readSigned() : 0;
       long visit = leaf.visits() ? in.readInt() : 0;
-      rows.add(start, end, key, visit == 0 ? 0 : ((long) site << Integer.SIZE) | visit);
+      boolean isDated = leaf.dates() != Leaf.Dates.NONE;
+      long ofStart = isDated ? in.readSigned() : 0;
+      long ofEnd = isDated && leaf.ends() != Leaf.Ends.NONE ? in.readSigned() : ofStart;
+      rows.add(
+          start,
+          end,
+          key,
+          visit == 0 ? 0 : ((long) site << Integer.SIZE) | visit,
+          Dating.ofRow(ofStart, ofEnd));
     }
   }
 

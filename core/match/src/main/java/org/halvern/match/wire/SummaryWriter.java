@@ -8,6 +8,7 @@ import com.carrotsearch.hppc.LongIntHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.halvern.match.eval.Dating;
 import org.halvern.match.eval.Merges;
 import org.halvern.match.eval.Rows;
 import org.halvern.match.eval.Scratch;
@@ -20,7 +21,7 @@ import org.halvern.model.Times;
  *
  * <pre>
  * record  = [ cells ] { count row* } ( exact* | blurred )    rows for each channel that is not plain
- * row     = zigzag(start - last) ends key visit              each only if its leaf has it
+ * row     = zigzag(start - last) ends key visit dating       each only if its leaf has it
  * exact   = (2 * distance + inDays) * 2^channelBits + channel
  * blurred = count firstCell channel { channel ( 00 | 01 | 1 cellsSkipped ) }
  * </pre>
@@ -157,6 +158,12 @@ public final class SummaryWriter {
           visitNumbers.put(visit, visitNumbers.size() + 1);
         }
         out.writeUnsigned(visitNumbers.get(visit));
+      }
+      if (leaf.dates() != Leaf.Dates.NONE) {
+        out.writeSigned(Dating.ofStart(rows.dating(row)));
+        if (leaf.ends() != Leaf.Ends.NONE) {
+          out.writeSigned(Dating.ofEnd(rows.dating(row)));
+        }
       }
     }
     times += (to - from) * (leaf.ends() == Leaf.Ends.NONE ? 1L : 2L);

@@ -3,6 +3,9 @@ package org.halvern.model.query;
 /** An edge of an event or a period. One with no end ends where it starts. */
 public enum Anchor {
   START,
-  /** The last instant that it holds, or {@link org.halvern.model.Times#FOREVER} if it is open. */
+  /**
+   * Where it ends, as its {@link Timing} compares that, or {@link org.halvern.model.Times#FOREVER}
+   * if it is open.
+   */
   END
 }

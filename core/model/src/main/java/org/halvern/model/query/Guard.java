@@ -13,7 +13,7 @@ public sealed interface Guard {
   /**
    * Compares the age at t, from the earliest {@link #BIRTH} that counts; fails without one. A birth
    * whose tag {@link #PRECISION} is "year" or "month" counts only if no more exact one lies in that
-   * year or month. The age is negative before birth.
+   * year or month. The age is negative only before birth.
    */
   record Age(Comparison comparison, double years, Turns turns) implements Guard {
     public static final String BIRTH_CODE = "PERSON:birth";
@@ -22,7 +22,7 @@ public sealed interface Guard {
 
     /** When an age rises. A 29 February that is lacking becomes 1 March. */
     public enum Turns {
-      /** At 00:00 UTC of the birth's local date. */
+      /** On the anniversary of the birth's local date. */
       ON_BIRTHDAY,
       /** On 1 January, as in OHDSI. */
       AT_NEW_YEAR,
@@ -118,8 +118,14 @@ public sealed interface Guard {
     DATES
   }
 
-  /** An {@code edge} of what is counted lies at these offsets {@code from} an edge of the step. */
-  record Window(Anchor edge, Anchor from, Range offsets) {}
+  /**
+   * An {@code edge} of what is counted lies at these offsets {@code from} an edge of the step. An
+   * open end stays open under any offset.
+   *
+   * @param strict whether it lies strictly before or after, which one open end never does of
+   *     another
+   */
+  record Window(Anchor edge, Anchor from, Range offsets, boolean strict) {}
 
   /** What is counted starts, and if {@code wholly} also ends, in the united span that holds t. */
   record Clip(Pattern spans, boolean wholly) {}

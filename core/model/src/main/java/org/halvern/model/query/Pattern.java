@@ -55,7 +55,13 @@ public sealed interface Pattern {
   /**
    * Each match of {@code entries} lasts from its start to its earliest exit: for ever if there is
    * none, and not at all if that is before the start. These are joined where the next starts at
-   * most {@code gap} after the last ended, and then cut to the times in {@code clip}.
+   * most {@code gap} after the last ended, and then cut to the times in {@code clip} and to the
+   * local dates in {@code clipDates}, which runs from a day's first second to a day's last.
    */
-  record Periods(Pattern entries, List<Exit> exits, long gap, Range clip) implements Pattern {}
+  record Periods(Pattern entries, List<Exit> exits, long gap, Range clip, Range clipDates)
+      implements Pattern {
+    public boolean isClipped() {
+      return !clip.equals(Range.ALWAYS) || !clipDates.equals(Range.ALWAYS);
+    }
+  }
 }

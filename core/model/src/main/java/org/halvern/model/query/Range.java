@@ -14,4 +14,9 @@ public record Range(long min, long max) {
   public Range hull(Range other) {
     return new Range(Math.min(min, other.min), Math.max(max, other.max));
   }
+
+  /** What lies in both. It may be empty. */
+  public Range intersection(Range other) {
+    return new Range(Math.max(min, other.min), Math.min(max, other.max));
+  }
 }

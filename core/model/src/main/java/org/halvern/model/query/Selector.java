@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
+import org.halvern.model.Texts;
 import org.halvern.model.Units;
 
 /** A test of single events. It denotes the instants of the events that it accepts. */
@@ -136,7 +137,8 @@ public sealed interface Selector {
     default boolean admits(String stored) {
       return switch (this) {
         case Unstated _, Any _ -> true;
-        case Stated(String text) -> Units.areSame(text, stored);
+        case Stated(String text) ->
+            Units.areSame(text, stored) || Units.areSame(text, Texts.composed(stored));
         case Exactly(String text) -> text.equals(stored);
       };
     }

@@ -106,9 +106,13 @@ public final class Selectors {
         yield new Pattern.Picked(first, all, kept.equals(of) ? all : rewrite(kept, change));
       }
       case Pattern.Births(Selector selector) -> new Pattern.Births(change.apply(selector));
-      case Pattern.Periods(Pattern entries, List<Exit> exits, long gap, Range clip) ->
+      case Pattern.Periods(Pattern entries, List<Exit> exits, long gap, Range clip, Range dates) ->
           new Pattern.Periods(
-              rewrite(entries, change), map(exits, exit -> rewrite(exit, change)), gap, clip);
+              rewrite(entries, change),
+              map(exits, exit -> rewrite(exit, change)),
+              gap,
+              clip,
+              dates);
     };
   }
 

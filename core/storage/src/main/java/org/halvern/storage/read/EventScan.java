@@ -150,10 +150,19 @@ final class EventScan implements Timelines.Row {
   }
 
   @Override
+  public boolean isDateAlone() {
+    return segment.details != null && reader().isDateAlone(row);
+  }
+
+  @Override
   public Event event() {
+    return reader().content(row).toEvent("", 1, "");
+  }
+
+  private RowReader reader() {
     RowReader known = reader == null ? RowReader.withoutVisits(segment) : reader;
     reader = known;
-    return known.content(row).toEvent("", 1, "");
+    return known;
   }
 
   @Override

@@ -67,6 +67,14 @@ public final class RowReader {
     return new Content(patient, code, unit, time, segment.values.get(row), details);
   }
 
+  /** Of a row that is no retraction. It costs less than its content. */
+  public boolean isDateAlone(int row) {
+    if (row < firstRow || row >= endRow) {
+      moveTo(segment.series.seriesOf(row));
+    }
+    return variant(row).dateAlone();
+  }
+
   private void moveTo(int next) {
     series = next;
     firstRow = segment.series.firstRow(series);

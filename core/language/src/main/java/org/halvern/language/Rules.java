@@ -1,0 +1,34 @@
+package org.halvern.language;
+
+import java.util.stream.Stream;
+import org.halvern.model.Qualifiers;
+import org.halvern.model.Texts;
+import org.halvern.model.query.Timing;
+
+/**
+ * What depends on the release that made a snapshot: see {@link org.halvern.model.Snapshot#rules}.
+ */
+record Rules(int version) {
+  /** Those of release 0.1.0, which knew no units' spellings, local dates or qualifiers. */
+  boolean areFirst() {
+    return version == 0;
+  }
+
+  Timing timing(boolean byDay) {
+    return byDay ? Timing.BY_DAY : version < 2 ? Timing.INSTANTS : Timing.LOCAL_DATES;
+  }
+
+  /** A query's text as it is stored. */
+  String composed(String text) {
+    return version < 2 ? text : Texts.composed(text);
+  }
+
+  /** The stored texts that a query's text finds. */
+  Stream<String> spellings(String text) {
+    return version < 2 ? Stream.of(text) : Texts.spellings(text);
+  }
+
+  String qualifierOf(String code) {
+    return areFirst() ? "" : Qualifiers.of(code);
+  }
+}

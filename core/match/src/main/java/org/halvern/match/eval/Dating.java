@@ -1,0 +1,95 @@
+package org.halvern.match.eval;
+
+import static org.halvern.model.Times.SECONDS_PER_DAY;
+
+import org.halvern.model.Times;
+
+/**
+ * What a time needs beside its instant to be compared by local date, in one number: its kind, and
+ * how far its local time lies from the instant. So an offset leaves it as it is. 0 is a time in
+ * UTC. A row's dating holds that of its start and that of its end.
+ *
+ * <p>Two times are compared as instants, unless one is a {@link #DATE_END}. Then they are compared
+ * by their {@link #clock}s. Those orders can disagree, so not every set of times can be sorted.
+ */
+public final class Dating {
+  public static final int TIMED = 0;
+
+  /** A date alone that is no span's end. */
+  public static final int DATE = 1;
+
+  /** An end that is a date alone. Its instant is usually the last second of that day in UTC. */
+  public static final int DATE_END = 2;
+
+  private static final int KIND_BITS = 2;
+  private static final long REST_OF_DAY = SECONDS_PER_DAY - 1;
+
+  /** Offsets are not stored. These stand for the evening before a UTC date, and the night after. */
+  private static final long LOCAL_TIME_BEHIND = 21 * 3600;
+
+  private static final long LOCAL_TIME_AHEAD = 3 * 3600;
+
+  private Dating() {}
+
+  /** Of a time whose local time, or local date as its 00:00, is {@code local}. */
+  public static long of(int kind, long time, long local) {
+    return ((local - time + (kind == DATE_END ? REST_OF_DAY : 0)) << KIND_BITS) | kind;
+  }
+
+  /** Of a time of day with this local date. */
+  public static long ofTimed(long time, long date) {
+    long shift = date - Times.startOfDay(time);
+    return shift == 0
+        ? 0
+        : of(TIMED, time, date + (shift < 0 ? LOCAL_TIME_BEHIND : LOCAL_TIME_AHEAD));
+  }
+
+  public static long ofRow(long start, long end) {
+    return (end << Integer.SIZE) | Integer.toUnsignedLong((int) start);
+  }
+
+  public static long ofStart(long row) {
+    return (int) row;
+  }
+
+  public static long ofEnd(long row) {
+    return row >> Integer.SIZE;
+  }
+
+  public static int kind(long dating) {
+    return (int) dating & ((1 << KIND_BITS) - 1);
+  }
+
+  public static boolean isDateEnd(long dating) {
+    return kind(dating) == DATE_END;
+  }
+
+  /** The local time, with a date alone at its day's 00:00. */
+  public static long local(long time, long dating) {
+    return time + (dating >> KIND_BITS) - (isDateEnd(dating) ? REST_OF_DAY : 0);
+  }
+
+  /** The local time, with a date alone at its day's last second. */
+  public static long clock(long time, long dating) {
+    return time + (dating >> KIND_BITS) + (kind(dating) == DATE ? REST_OF_DAY : 0);
+  }
+
+  /** Whether one time is at or before another. */
+  public static boolean inOrder(long one, long ofOne, long other, long ofOther) {
+    return isDateEnd(ofOne) || isDateEnd(ofOther)
+        ? clock(one, ofOne) <= clock(other, ofOther)
+        : one <= other;
+  }
+
+  /**
+   * Breaks every tie. It is an order among date ends, and among the other times. To find an extreme
+   * whatever the order of the times, find that of each first.
+   */
+  static boolean isBefore(long one, long ofOne, long other, long ofOther) {
+    if (!isDateEnd(ofOne) && !isDateEnd(ofOther)) {
+      return one != other ? one < other : ofOne < ofOther;
+    }
+    long lead = clock(other, ofOther) - clock(one, ofOne);
+    return lead != 0 ? lead > 0 : isDateEnd(ofOther) && (!isDateEnd(ofOne) || one < other);
+  }
+}

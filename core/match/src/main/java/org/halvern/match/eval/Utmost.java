@@ -1,0 +1,81 @@
+package org.halvern.match.eval;
+
+import java.util.function.IntFunction;
+import org.halvern.match.plan.Op;
+
+/** The latest or earliest of some times with {@link Dating}s, in whatever order they come. */
+final class Utmost {
+  private final boolean latest;
+
+  /** Of the date ends at 1, and of the other times at 0. */
+  private final long[] times = new long[2];
+
+  private final long[] datings = new long[2];
+  private final boolean[] found = new boolean[2];
+
+  Utmost(boolean latest) {
+    this.latest = latest;
+  }
+
+  void clear() {
+    found[0] = found[1] = false;
+  }
+
+  void add(long time, long dating) {
+    int kind = Dating.isDateEnd(dating) ? 1 : 0;
+    if (!found[kind] || Dating.isBefore(times[kind], datings[kind], time, dating) == latest) {
+      found[kind] = true;
+      times[kind] = time;
+      datings[kind] = dating;
+    }
+  }
+
+  long time() {
+    return times[winner()];
+  }
+
+  long dating() {
+    return datings[winner()];
+  }
+
+  private int winner() {
+    return found[1]
+            && (!found[0] || Dating.isBefore(times[0], datings[0], times[1], datings[1]) == latest)
+        ? 1
+        : 0;
+  }
+
+  /** It holds one operand at a time, as thousands would not fit. */
+  static Column ofColumns(Op.Extreme op, IntFunction<Column> columns, int size, Scratch scratch) {
+    long[][] times = {scratch.longs(size), scratch.longs(size)};
+    long[][] datings = {scratch.longs(size), scratch.longs(size)};
+    Utmost utmost = new Utmost(op.greatest());
+    for (int i = 0; i < op.of().size(); i++) {
+      Column next = columns.apply(op.of().get(i));
+      for (int row = 0; row < size; row++) {
+        // Each half holds the extreme of one kind of end, or else any of the times.
+        for (int half = 0; half < 2; half++) {
+          boolean wanted = Dating.isDateEnd(next.dating(row)) == (half == 1);
+          boolean held = Dating.isDateEnd(datings[half][row]) == (half == 1);
+          if (i == 0
+              || (wanted
+                  && (!held
+                      || Dating.isBefore(
+                              times[half][row], datings[half][row], next.get(row), next.dating(row))
+                          == op.greatest()))) {
+            times[half][row] = next.get(row);
+            datings[half][row] = next.dating(row);
+          }
+        }
+      }
+    }
+    for (int row = 0; row < size; row++) {
+      utmost.clear();
+      utmost.add(times[0][row], datings[0][row]);
+      utmost.add(times[1][row], datings[1][row]);
+      times[0][row] = utmost.time();
+      datings[0][row] = utmost.dating();
+    }
+    return new Column(times[0], 0, false, datings[0]);
+  }
+}

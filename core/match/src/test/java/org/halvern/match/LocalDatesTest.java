@@ -1,0 +1,228 @@
+package org.halvern.match;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.halvern.model.Times.SECONDS_PER_DAY;
+
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.halvern.language.ParsedQuery;
+import org.halvern.match.merge.Member;
+import org.halvern.match.plan.Planner;
+import org.halvern.model.Details;
+import org.halvern.model.End;
+import org.halvern.model.Event;
+import org.halvern.model.Period;
+import org.halvern.model.Snapshot;
+import org.halvern.reference.Reference;
+import org.halvern.testkit.KnownBug;
+import org.halvern.testkit.SiteEvent;
+import org.junit.jupiter.api.Test;
+
+/** Worked cases of ends, ages and clips, which both the engine and the reference must give. */
+class LocalDatesTest {
+  private final List<SiteEvent> events = new ArrayList<>();
+  private int rules = Snapshot.CURRENT_RULES;
+
+  private static End point(String text) {
+    if (text.equals("open")) {
+      return End.OPEN;
+    }
+    if (!text.contains("T")) {
+      return new End(LocalDate.parse(text).toEpochDay() * SECONDS_PER_DAY, 0, true);
+    }
+    OffsetDateTime time = OffsetDateTime.parse(text);
+    long shift =
+        time.toLocalDate().toEpochDay() - Math.floorDiv(time.toEpochSecond(), SECONDS_PER_DAY);
+    return new End(time.toEpochSecond(), (int) shift, false);
+  }
+
+  /**
+   * Each event is "patient code time", and then perhaps an end. They alternate between two sites.
+   */
+  private void given(String... lines) {
+    for (String line : lines) {
+      String[] words = line.split(" ", -1);
+      End start = point(words[2]);
+      Details details =
+          Details.NONE
+              .withDating(start.dayShift(), start.dateAlone())
+              .withEnd(words.length > 3 ? point(words[3]) : null);
+      events.add(
+          new SiteEvent(
+              "site" + events.size() % 2,
+              new Event(
+                  "e" + events.size(),
+                  1,
+                  false,
+                  words[0],
+                  words[1],
+                  start.time(),
+                  Double.NaN,
+                  "",
+                  details)));
+    }
+  }
+
+  private Map<String, Member> answer(String text) {
+    ParsedQuery query = ParsedQuery.parse(text.replace('\'', '"')).underRules(rules);
+    Map<String, Member> members =
+        MemoryNetwork.members(
+            new MemoryNetwork(events)
+                .run(MemoryNetwork.plan(query, true, Planner.Output.BREAKDOWN), Set.of()));
+    assertThat(new Reference(query.query()).members(SiteEvent.pooled(events)).keySet())
+        .as("the reference")
+        .isEqualTo(members.keySet());
+    return members;
+  }
+
+  private void assertMembers(String text, String... expected) {
+    assertThat(answer(text).keySet()).as(text).containsExactlyInAnyOrder(expected);
+  }
+
+  private static String date(long time) {
+    return Instant.ofEpochSecond(time).toString().substring(0, "yyyy-mm-dd".length());
+  }
+
+  private static String dates(Period period) {
+    return date(period.startDate()) + " " + date(period.endDate());
+  }
+
+  @Test
+  void anOpenEndStaysOpenUnderAnyOffset() {
+    given(
+        "open drug 2020-02-01 open",
+        "open seen 2020-01-01 open",
+        "over drug 2020-02-01 2020-03-01",
+        "over seen 2020-01-01 open");
+    for (rules = 1; rules <= Snapshot.CURRENT_RULES; rules++) {
+      assertMembers(
+          "'drug' AND DURING 'seen' FROM 0 DAYS BEFORE TO 30 DAYS AFTER ITS END", "open", "over");
+      assertMembers(
+          "'drug' AND 'seen' ENDING NO EARLIER THAN 30 DAYS AFTER ITS END", "open", "over");
+      assertMembers(
+          "'drug' AND DURING ('seen' LASTING UNTIL 30 DAYS BEFORE ITS END) FROM 0 DAYS BEFORE TO 0 DAYS AFTER ITS END",
+          "open",
+          "over");
+      assertMembers("'seen' AND 'drug' ENDING EVER BEFORE ITS END", "over");
+    }
+  }
+
+  @Test
+  void twoDatesAloneAreWholeDaysApart() {
+    given("p stay 2024-03-01 2024-03-04", "p in 2024-03-05");
+    assertMembers("'stay' AND ITS END NO LATER THAN 3 DAYS AFTER IT", "p");
+    assertMembers("'stay' AND ITS END NO LATER THAN 2 DAYS AFTER IT");
+    assertMembers("'stay' AND 'in' FROM 1 DAYS TO 30 DAYS AFTER ITS END", "p");
+    assertMembers("'in' AND 'stay' ENDING FROM 1 DAYS TO 30 DAYS BEFORE IT", "p");
+    assertThat(answer("'stay' LASTING UNTIL ITS END").get("p").periods())
+        .map(period -> period.end() - period.start())
+        .containsExactly(3 * SECONDS_PER_DAY);
+  }
+
+  @Test
+  void anEndThatIsADateAloneHoldsItsWholeLocalDay() {
+    Map.of(
+            "noon", "2024-03-04T12:00Z",
+            "westEvening", "2024-03-04T17:00-08:00",
+            "eastMorning", "2024-03-04T09:00+11:00",
+            "eastNextDay", "2024-03-05T09:00+11:00",
+            "westNextDay", "2024-03-05T17:00-08:00")
+        .forEach(
+            (patient, time) ->
+                given(patient + " stay 2024-03-01 2024-03-04", patient + " test " + time));
+    for (String query :
+        List.of(
+            "'test' AND DURING 'stay'",
+            "'test' AND DURING ('stay' JOINED WITHIN 1 DAY)",
+            "'test' AND 'stay' ENDING ON OR AFTER IT",
+            "'stay' AND 'test' NO LATER THAN 0 DAYS AFTER ITS END",
+            "'stay' AND 'test' IN THE SAME SPAN OF 'stay'",
+            "'stay' AND NOT 'test' WITHIN 1 DAY AFTER ITS END")) {
+      assertMembers(query, "noon", "westEvening", "eastMorning");
+    }
+  }
+
+  @Test
+  void anAgeTurnsWithTheLocalDateAndIsNeverNegativeAfterBirth() {
+    given(
+        "eve PERSON:birth 1954-03-11", "eve dx 2024-03-10T17:00-07:00",
+        "birthday PERSON:birth 1954-03-11", "birthday dx 2024-03-11T08:00+09:00",
+        "newborn PERSON:birth 2020-06-02T05:00+09:00", "newborn dx 2020-06-02T05:05+09:00",
+        "inUtc PERSON:birth 2020-06-02T05:00+09:00", "inUtc dx 2020-06-01T20:05Z",
+        "unborn PERSON:birth 2020-06-02T05:00+09:00", "unborn dx 2020-06-01T05:00+09:00");
+    assertMembers("'dx' AND AGE >= 70", "birthday");
+    assertMembers("'dx' AND AGE = 0", "newborn", "inUtc");
+    assertMembers("'dx' AND AGE < 0", "unborn");
+    answer("'dx'")
+        .forEach(
+            (patient, member) ->
+                assertThat(answer("'dx' AND AGE = " + member.age().orElseThrow()))
+                    .containsKey(patient));
+  }
+
+  @Test
+  void aClipToDatesGoesByLocalDates() {
+    given(
+        "lastEvening a 2022-12-31T20:30-06:00",
+        "nextMorning a 2023-01-01T08:00+11:00",
+        "eve a 2021-12-31T20:30-06:00",
+        "firstMorning a 2022-01-01T08:00+11:00");
+    assertMembers(
+        "'a' LASTING UNTIL IT CLIPPED FROM '2022-01-01' TO '2022-12-31'",
+        "lastEvening",
+        "firstMorning");
+    Map<String, Member> members =
+        answer("'a' LASTING UNTIL 30 DAYS AFTER IT CLIPPED FROM '2022-01-01' TO '2022-12-31'");
+    assertThat(members.get("eve").periods())
+        .map(LocalDatesTest::dates)
+        .containsExactly("2022-01-01 2022-01-30");
+    assertThat(members.get("lastEvening").periods())
+        .map(LocalDatesTest::dates)
+        .containsExactly("2022-12-31 2022-12-31");
+  }
+
+  @Test
+  void theIndexDateIsNotThatOfAnotherEventAtThatInstant() {
+    given("p dx 2021-01-01 2021-01-09", "p dx 2020-12-31T19:00-05:00");
+    assertThat(date(answer("'dx' AND ITS END EVER AFTER IT").get("p").indexDate()))
+        .isEqualTo("2021-01-01");
+  }
+
+  @Test
+  void periodsThatShareADateAreOneRowOfOmopsTable() {
+    given(
+        "p er 2024-03-01T08:00Z 2024-03-01T10:00Z",
+        "p er 2024-03-01T20:00Z 2024-03-02T01:00Z",
+        "p er 2024-03-03T08:00Z 2024-03-03T09:00Z");
+    assertThat(Period.joinedByDate(answer("'er' LASTING UNTIL ITS END").get("p").periods()))
+        .map(LocalDatesTest::dates)
+        .containsExactly("2024-03-01 2024-03-02", "2024-03-03 2024-03-03");
+  }
+
+  @Test
+  void aSnapshotOfAnEarlierReleaseKeepsItsCohorts() {
+    given(
+        "p stay 2024-03-01 2024-03-04",
+        "p test 2024-03-04T17:00-08:00",
+        "p PERSON:birth 1954-03-05");
+    rules = 1;
+    assertMembers("'stay' AND ITS END NO LATER THAN 3 DAYS AFTER IT");
+    assertMembers("'test' AND DURING 'stay'");
+    assertMembers("'test' AND AGE >= 70", "p");
+    assertMembers("'test' LASTING UNTIL IT CLIPPED TO '2024-03-04'");
+  }
+
+  @Test
+  @KnownBug("2020-01-01 2020-01-03")
+  void anEndSomeHoursAfterAnEntryHasTheDateOfItsZone() {
+    given("p a 2020-01-01T10:00-05:00");
+    assertThat(answer("'a' LASTING UNTIL 36 HOURS AFTER IT").get("p").periods())
+        .map(LocalDatesTest::dates)
+        .containsExactly("2020-01-01 2020-01-02");
+  }
+}

@@ -1,0 +1,16 @@
+package org.halvern.model.query;
+
+/** How a query compares events' times. */
+public enum Timing {
+  /** Every event counts as being at its local date. Time filters then test that. */
+  BY_DAY,
+
+  /**
+   * As instants, but an age, a CLIPPED date and an end that is a date alone go by local dates. Such
+   * an end is whole days from another date alone, and against a time it holds its whole day.
+   */
+  LOCAL_DATES,
+
+  /** As instants only, as under the rules of releases 0.1.0 and 0.2.0. Every day is a UTC day. */
+  INSTANTS
+}

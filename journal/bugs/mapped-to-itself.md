@@ -1,0 +1,8 @@
+# MAPPED TO left out a code that maps to itself
+
+- **Found by** a model testing the exactness of the query path.
+- **How it showed.** `MAPPED TO "SNOMED:44054006"` found the ICD event, and not the one with that very code, though `concept_relationship` had that row.
+- **Cause.** The vocabulary's builder dropped every link from a code to itself.
+- **Fix.** It keeps those that are mappings.
+- **Cost.** A few bytes for each standard concept. A vocabulary that is already loaded lacks those links until it is loaded again.
+- **Test.** `mapped-to-itself.case`.

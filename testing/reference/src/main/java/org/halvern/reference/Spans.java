@@ -1,0 +1,92 @@
+package org.halvern.reference;
+
+import static java.util.Comparator.comparing;
+import static org.halvern.model.Times.FOREVER;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.halvern.model.Period;
+import org.halvern.model.Times;
+import org.halvern.model.query.Range;
+import org.halvern.reference.Moment.Kind;
+
+/** Joins and cuts spans and periods. */
+final class Spans {
+  private Spans() {}
+
+  static Stream<StepMatch> joined(Stream<StepMatch> periods, long gap) {
+    return runs(periods, gap).stream()
+        .map(
+            run ->
+                StepMatch.period(
+                    run.getFirst().from(),
+                    Moment.extreme(run, StepMatch::to, true).orElseThrow().to()));
+  }
+
+  /** Each span, from where those that it overlaps start. */
+  static List<StepMatch> united(Stream<StepMatch> spans) {
+    List<StepMatch> united = new ArrayList<>();
+    for (List<StepMatch> run :
+        runs(spans.filter(row -> row.isSpan() && row.from().isAtOrBefore(row.to())), 0)) {
+      long clock = run.stream().mapToLong(row -> row.from().clock()).min().orElseThrow();
+      Moment from = new Moment(run.getFirst().start(), clock, Kind.TIMED);
+      run.forEach(row -> united.add(StepMatch.period(from, row.to())));
+    }
+    return united;
+  }
+
+  /** In the order of their starts, a span takes along all up to the last one that it reaches. */
+  private static List<List<StepMatch>> runs(Stream<StepMatch> spans, long gap) {
+    List<StepMatch> all = spans.sorted(comparing(StepMatch::from, Moment.ORDER)).toList();
+    List<List<StepMatch>> runs = new ArrayList<>();
+    for (int first = 0, last = 0; first < all.size(); first = ++last) {
+      for (int at = first; at <= last; at++) {
+        StepMatch row = all.get(at);
+        // No local date is further than this from its instant.
+        long horizon = Math.max(row.start(), row.to().time() + gap) + 5 * Times.SECONDS_PER_DAY;
+        for (int next = last + 1; next < all.size() && all.get(next).start() <= horizon; next++) {
+          if (all.get(next).start() == row.start()
+              || row.to().secondsUntil(all.get(next).from()) <= gap) {
+            last = next;
+          } else if (!row.to().isDateEnd()) {
+            break;
+          }
+        }
+      }
+      runs.add(all.subList(first, last + 1));
+    }
+    return runs;
+  }
+
+  static Optional<StepMatch> clipped(StepMatch period, Range times, Range dates) {
+    Moment from = period.start() < times.min() ? Moment.utc(times.min()) : period.from();
+    Moment last = Moment.utc(times.max());
+    Moment to = period.to().isAtOrBefore(last) ? period.to() : last;
+    if (!from.isAtOrBefore(to)) {
+      return Optional.empty();
+    }
+    Moment lastDate = new Moment(dates.max(), Times.startOfDay(dates.max()), Kind.DATE_END);
+    to = dates.max() >= FOREVER || to.isAtOrBefore(lastDate) ? to : lastDate;
+    if (!from.isAtOrBefore(to) || to.local() < dates.min()) {
+      return Optional.empty();
+    }
+    if (from.local() < dates.min()) {
+      long time = Math.max(from.time(), dates.min());
+      from = new Moment(to.isDateEnd() ? time : Math.min(time, to.time()), dates.min(), Kind.DATE);
+    }
+    return Optional.of(StepMatch.period(from, to));
+  }
+
+  /** As it is exported. */
+  static Period shown(StepMatch period) {
+    Moment from = period.from();
+    Moment to = period.to();
+    boolean isOfDates = from.kind() == Kind.DATE && to.isDateEnd();
+    long end = isOfDates ? from.time() + from.secondsUntil(to) : to.time();
+    long endDate = to.isDateEnd() && !isOfDates ? Times.startOfDay(to.clock()) : to.date();
+    return new Period(
+        from.time(), from.date(), Math.max(from.time(), end), Math.max(from.date(), endDate));
+  }
+}

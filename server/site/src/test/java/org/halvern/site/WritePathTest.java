@@ -154,6 +154,17 @@ class WritePathTest {
   }
 
   @Test
+  void anUnescapedLastSlashWithdrawsNoOtherCorrection() {
+    a.part("c-slash", BOTH, event("slash", 1, "p1")).expect(202);
+
+    assertThat(a.withdraw("c-slash/").expect(400).error()).contains("%2F");
+
+    a.withdraw("c-slash%2F").expect(200);
+    b.part("c-slash", BOTH, event("slash", 1, "p1")).expect(200);
+    TestCluster.eventually("the part is settled", () -> unsettledParts(a) == 0);
+  }
+
+  @Test
   void aWriteThatMatchesAWaitingPartIsStoredInItsOwnRight() {
     a.part("c-twin", BOTH, event("twin", 1, "p1")).expect(202);
     a.write(event("twin", 1, "p1")).expect(200);

@@ -104,6 +104,11 @@ public final class WriteRoutes {
   }
 
   private void withdraw(Context request) {
+    // The router drops a last slash, which would name another correction.
+    if (request.path().endsWith("/")) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT, "write a slash at the end of a correction's id as %2F");
+    }
     String id = WriteRequest.checkCorrectionId(request.pathParam("id"));
     try {
       writer.withdraw(id);

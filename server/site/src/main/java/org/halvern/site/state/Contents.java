@@ -43,6 +43,7 @@ public final class Contents {
   private final WriteApplier writes;
   private volatile long expiredBefore;
   private volatile SiteReport progress;
+  private volatile SiteReport reportable;
   private volatile SiteVersion newestVersion;
   private volatile boolean replaced;
 
@@ -59,6 +60,11 @@ public final class Contents {
     this.loads = new StagedLoads(folder, store, sources, finished);
     this.writes = new WriteApplier(store, facts, finished, saved.getRefusedNoncesList());
     this.expiredBefore = saved.getExpiredBefore();
+    this.reportable =
+        facts.reportAt(
+            saved.hasReportablePosition()
+                ? new Mark(saved.getReportablePosition(), saved.getReportableHash())
+                : mark);
     publish(mark);
   }
 
@@ -110,6 +116,14 @@ public final class Contents {
   /** The last entry that is fully applied, and the site's totals after it. */
   public SiteReport progress() {
     return progress;
+  }
+
+  /**
+   * Likewise, short of entries that only expire versions. If the ledger covered those, a backup
+   * with every acknowledged write would still lack the site's floor.
+   */
+  public SiteReport reportable() {
+    return reportable;
   }
 
   public SiteNotes notes() {
@@ -202,6 +216,9 @@ public final class Contents {
           throw new UnknownFormatException("entry " + stamp + " is from a later release");
     }
     publish(entry.mark());
+    if (!command.hasExpireBefore()) {
+      reportable = progress;
+    }
     return verdicts;
   }
 
@@ -217,6 +234,8 @@ public final class Contents {
         SiteCheckpoint.newBuilder()
             .setFormat(Commands.FORMAT)
             .setExpiredBefore(expiredBefore)
+            .setReportablePosition(reportable.position())
+            .setReportableHash(reportable.hash())
             .setSources(sources.toSaved())
             .setFinished(finished.toSaved())
             .addAllRefusedNonces(writes.refusedNonces);

@@ -64,7 +64,7 @@ public final class LeaderChores {
    * Covers entries that no client waits for any more: a durable part must take effect by itself.
    */
   private void report(Contents contents, Deadline deadline) {
-    SiteReport progress = contents.progress();
+    SiteReport progress = contents.reportable();
     boolean idleReportDue = idleReport.passed();
     if (!idleReportDue
         && !reporter.isAhead(progress)

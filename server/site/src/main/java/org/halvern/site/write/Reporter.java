@@ -20,6 +20,7 @@ import org.halvern.replication.Mark;
 import org.halvern.replication.Replica;
 import org.halvern.site.proto.Command;
 import org.halvern.site.state.Commands;
+import org.halvern.site.state.Contents;
 import org.halvern.site.state.SiteState;
 import org.jspecify.annotations.Nullable;
 
@@ -134,7 +135,9 @@ public final class Reporter {
     if (inFlight.size() >= MAX_IN_FLIGHT) {
       return inFlight.getFirst().answer;
     }
-    SiteReport progress = state.contents().progress();
+    Contents contents = state.contents();
+    SiteReport reportable = contents.reportable();
+    SiteReport progress = position > reportable.position() ? contents.progress() : reportable;
     long number = ++sentReports;
     CompletableFuture<Standing> answer =
         ledger

@@ -1,5 +1,6 @@
 package org.halvern.cli.admin;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -51,9 +52,17 @@ public final class RetireSiteCommand extends LedgerCommand {
     if (config.sites().equals(List.of(site))) {
       throw new Refusal(Refusal.Kind.CONFLICT, "site " + site + " is the network's last site");
     }
-    admin("POST", null, "sites", site, "retire");
+    JsonNode retired = admin("POST", null, "sites", site, "retire");
     out().println("Site " + site + " is retired.");
     pins.forEach(pin -> out().println("This pinned snapshot now answers incomplete: " + pin));
+    List<String> unlogged = retired.path("unloggedAt").valueStream().map(JsonNode::asText).toList();
+    if (!unlogged.isEmpty()) {
+      throw new Refusal(
+          Refusal.Kind.UNAVAILABLE,
+          ("site %s stays in cluster.yaml for now. Only it and the ledger know that a correction"
+                  + " with the sites %s took effect. Start those, and run this again")
+              .formatted(site, unlogged));
+    }
     List<NodeConfig> replicas = config.replicas(site);
     if (replicas.isEmpty()) {
       return ExitCode.DONE;

@@ -2,15 +2,17 @@ package org.halvern.ledger;
 
 import java.io.IOException;
 import java.time.InstantSource;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.halvern.ledger.wire.Command;
+import org.halvern.ledger.wire.Floors;
 import org.halvern.ledger.wire.Holdings;
 import org.halvern.ledger.wire.LedgerMethods;
 import org.halvern.ledger.wire.Names;
 import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.Point;
 import org.halvern.ledger.wire.Seen;
-import org.halvern.ledger.wire.Standing;
 import org.halvern.ledger.wire.Testimony;
 import org.halvern.node.NodeContext;
 import org.halvern.node.config.Role;
@@ -95,8 +97,7 @@ public final class LedgerClient implements AutoCloseable {
 
   /** Whether the ledger knows of every write that the site has acknowledged. */
   public boolean isCurrentOn(String site) {
-    Standing standing = admin().standing(site);
-    return standing.getDoubt().isEmpty() && !standing.getVersion().getUnknown();
+    return Floors.isKnown(admin().standing(site));
   }
 
   public LateAudit lateAudit() {
@@ -116,15 +117,25 @@ public final class LedgerClient implements AutoCloseable {
   /**
    * Lets the ledger ask this site replica what it has applied, which it does before an admin may
    * accept a loss. It asks whether or not the replica leads.
+   *
+   * @param appliedIfFinal refuses while the replica may yet turn out to hold more, or the given
+   *     mark
    */
-  public void showHoldings(Supplier<Mark> applied, SiteLedger.Lineage lineage) {
+  public void showHoldings(
+      Function<Mark, Optional<SiteReport>> appliedIfFinal, SiteLedger.Lineage lineage) {
     node.rpcServer()
         .handleBlocking(
             LedgerMethods.HOLDINGS,
             (point, _) -> {
-              Mark mark = applied.get();
-              return Holdings.newBuilder()
-                  .setPoint(Point.newBuilder().setPosition(mark.position()).setHash(mark.hash()))
+              Holdings.Builder holdings = Holdings.newBuilder();
+              appliedIfFinal
+                  .apply(new Mark(point.getPosition(), point.getHash()))
+                  .ifPresent(
+                      applied ->
+                          holdings
+                              .setPoint(applied.point())
+                              .setLosses(applied.enrolment().getLosses()));
+              return holdings
                   .setHoldsAskedPoint(
                       point.getPosition() == 0
                           || lineage.holds(point.getPosition(), point.getHash()))

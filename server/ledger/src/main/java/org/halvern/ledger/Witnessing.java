@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.halvern.ledger.wire.Command;
+import org.halvern.ledger.wire.Floors;
 import org.halvern.ledger.wire.LedgerMethods;
 import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.Point;
@@ -75,8 +76,9 @@ final class Witnessing {
   void note(Command command, Reply reply) {
     Standing standing = reply.getResult().getStanding();
     boolean trusted = atSite && reply.getResult().hasStanding() && standing.getDoubt().isEmpty();
+    boolean hasFloor = trusted && Floors.isKnown(standing);
     Seen mark =
-        trusted
+        hasFloor
             ? reply.getSeen().toBuilder().setCovered(standing.getFloor()).build()
             : reply.getSeen();
     // A replica must be able to learn the floor without its siblings.
@@ -86,7 +88,7 @@ final class Witnessing {
     if (atSite) {
       seen.sync();
     }
-    if (trusted && !standing.getVersion().getUnknown()) {
+    if (hasFloor) {
       hasHeardFloor = true;
     }
     telling.ifPresent(Telling::awaitMajority);

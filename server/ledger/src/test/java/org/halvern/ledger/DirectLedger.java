@@ -74,9 +74,17 @@ final class DirectLedger implements Ledger, AutoCloseable {
   }
 
   /** Loses everything, and is founded anew. */
-  synchronized void refound(String... sites) {
-    rollBackTo(folder.resolve(String.valueOf(++restarts)));
+  void refound(String... sites) {
+    refoundInFormat(LedgerState.FORMAT, sites);
+  }
+
+  synchronized void upgrade() {
     state.upgrade();
+  }
+
+  synchronized void refoundInFormat(int format, String... sites) {
+    rollBackTo(folder.resolve(String.valueOf(++restarts)));
+    state.upgradeTo(format);
     call(
         Command.newBuilder()
             .setGenesis(Genesis.newBuilder().setKey0(restarts).addAllSites(List.of(sites))));

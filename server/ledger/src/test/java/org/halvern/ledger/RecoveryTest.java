@@ -7,12 +7,14 @@ import static org.halvern.model.Refusal.Kind.NOT_FOUND;
 import static org.halvern.model.Refusal.Kind.UNAVAILABLE;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.halvern.ledger.wire.AuditEntry;
 import org.halvern.ledger.wire.Holdings;
@@ -20,6 +22,7 @@ import org.halvern.ledger.wire.Outcome;
 import org.halvern.ledger.wire.ReadAudit;
 import org.halvern.ledger.wire.Review;
 import org.halvern.ledger.wire.StoredToken;
+import org.halvern.model.SiteVersion;
 import org.halvern.model.Snapshot;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -128,6 +131,99 @@ class RecoveryTest extends ThreeSites {
 
     assertThat(restored.write().patientCount()).isZero();
     assertThat(newest(a).hash()).isEqualTo(restored.now().hash());
+  }
+
+  @Test
+  void aForgottenLossDoesNotGiveALostVersionTheNewHistorysPatients() {
+    a.write();
+    SiteLog restored = a.fork(new RemoteSiteLedger(ledger, "a"));
+    a.appendPatients(List.of("lost"));
+    SiteVersion lost = a.write();
+    String id = ledger.newest().id();
+    Path copy = ledger.copy();
+    ledger.admin.acceptLoss(
+        "admin",
+        "a",
+        lost.version(),
+        Holdings.newBuilder().setPoint(restored.now().point()).build());
+    IntStream.range(0, 5).forEach(_ -> restored.write());
+
+    ledger.rollBackTo(copy);
+    ledger.rebuild(0, "a", "b", "c");
+    restored.write();
+
+    assertThat(ledger.snapshots.find(id, Ledger.TIMEOUT).join().snapshot().sites().get("a"))
+        .isEqualTo(lost);
+  }
+
+  @Test
+  void releasingALostSnapshotLeavesThePinOfTheOneThatHasItsSequence() {
+    Path copy = ledger.copy();
+    a.write();
+    Snapshot lost = ledger.newest();
+    ledger.rollBackTo(copy);
+    b.write();
+    Snapshot pinned = ledger.newest();
+    ledger.admin.pin("admin", pinned.id(), "");
+    assertThat(pinned.sequence()).isEqualTo(lost.sequence());
+
+    assertRefused(NOT_FOUND, () -> ledger.admin.release("admin", lost.id()));
+
+    assertThat(ledger.admin.overview().getPinsList()).hasSize(1);
+  }
+
+  @Test
+  void aRetiredSiteNamesThoseThatHaveYetToLogACorrectionWithIt() {
+    long atA = a.appendPart("c1", 1, "a", "c");
+    a.report();
+    c.settle(c.appendPart("c1", 2, "a", "c"));
+
+    ledger.admin.retireSite("admin", "c");
+
+    assertThat(ledger.admin.standing("c").getUnloggedAtList()).containsExactly("a");
+    a.settle(atA);
+    a.report();
+    assertThat(ledger.admin.standing("c").getUnloggedAtList()).isEmpty();
+  }
+
+  @Test
+  void retiringASiteAfterARebuildDropsNoCorrectionUntilItsOtherSitesAreHeard() {
+    long taken = a.appendPart("taken", 1, "a", "b", "c");
+    long waiting = a.appendPart("waiting", 1, "a", "b", "c");
+    a.report();
+    Path copy = ledger.copy();
+    c.appendPart("taken", 3, "a", "b", "c");
+    c.report();
+    b.settle(b.appendPart("taken", 2, "a", "b", "c"));
+    ledger.rollBackTo(copy);
+    ledger.rebuild(0, "a", "b", "c");
+
+    ledger.admin.retireSite("admin", "c");
+    a.report();
+    b.report();
+    ledger.pass(Duration.ofSeconds(10));
+
+    assertThat(shows(a, taken)).isTrue();
+    assertThat(a.outcome(waiting).getReason()).contains("site c was retired");
+  }
+
+  @Test
+  void aWithdrawalThatOnlyAnEarlierLedgerKnewIsLoggedAndOutlivesARebuild() {
+    ledger.refoundInFormat(2, "a", "b", "c");
+    Stream.of(a, b).forEach(SiteLog::report);
+    a.ledger.withdraw("early").join();
+
+    ledger.upgrade();
+    for (SiteLog site : List.of(a, b)) {
+      site.report().getOutcomesList().forEach(site::settle);
+      assertThat(site.report().getOutcomesList()).isEmpty();
+    }
+    ledger.refound("a", "b", "c");
+    ledger.rebuild(0, "a", "b", "c");
+    a.appendPart("early", 1, "a", "b");
+    a.report();
+
+    assertThat(b.outcome(b.appendPart("early", 2, "a", "b")).getReason()).contains("withdrawn");
   }
 
   /**

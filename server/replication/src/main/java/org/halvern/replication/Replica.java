@@ -64,6 +64,9 @@ public interface Replica extends AutoCloseable {
     return hashAt(mark.position()).equals(OptionalLong.of(mark.hash()));
   }
 
+  /** Whether its own log has {@code mark}, or is still being replayed. It need not be serving. */
+  boolean mayYetApply(Mark mark);
+
   /**
    * Whether this replica believes that it leads, has applied all earlier entries and holds the
    * witness's floor. For a moment two replicas may both believe so.

@@ -2,10 +2,13 @@ package org.halvern.site;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.function.IntSupplier;
+import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.halvern.ledger.SiteLedger;
 import org.halvern.ledger.Snapshots;
+import org.halvern.ledger.wire.Enrolment;
+import org.halvern.ledger.wire.Floors;
 import org.halvern.ledger.wire.Standing;
 import org.halvern.model.SiteVersion;
 import org.halvern.model.Snapshot;
@@ -23,7 +26,7 @@ record LedgerWitness(
     SiteLedger ledger,
     Snapshots snapshots,
     AddressCheck address,
-    IntSupplier loggedLosses)
+    Supplier<Enrolment> logged)
     implements Witness {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final String SILENT = "the ledger does not answer";
@@ -31,11 +34,34 @@ record LedgerWitness(
   /** Refused to a copy of a replica, which therefore never leads. */
   @Override
   public Mark floor() {
+    return floorOf(standing());
+  }
+
+  /** A ledger that has yet to hear the site cannot show that a replica was rolled back. */
+  @Override
+  public Optional<Witness> thorough() {
+    return Optional.of(
+        () -> {
+          Standing standing = standing();
+          if (!Floors.isKnown(standing) && logged.get().getLedgerId() != 0) {
+            throw new IOException(
+                "the ledger has restarted or was rebuilt, and so has this site; start all of the"
+                    + " site's replicas, since one may hold writes that the others lack");
+          }
+          return floorOf(standing);
+        });
+  }
+
+  private Standing standing() {
     Deadline deadline = Deadline.after(TIMEOUT);
     Standing standing = deadline.await(ledger.standing(), SILENT);
     address.require(deadline);
+    return standing;
+  }
+
+  private Mark floorOf(Standing standing) {
     // A ledger that has forgotten an accepted loss names a position that was given up.
-    return standing.getLosses() < loggedLosses.getAsInt()
+    return standing.getLosses() < logged.get().getLosses()
         ? Mark.START
         : new Mark(standing.getFloor().getPosition(), standing.getFloor().getHash());
   }

@@ -9,6 +9,7 @@ import org.halvern.ledger.AuditRoutes;
 import org.halvern.ledger.LedgerClient;
 import org.halvern.ledger.SiteLedger;
 import org.halvern.ledger.SiteReport;
+import org.halvern.ledger.wire.Enrolment;
 import org.halvern.ledger.wire.Testimony;
 import org.halvern.model.Refusal;
 import org.halvern.node.AddressCheck;
@@ -60,7 +61,7 @@ public final class SiteNode implements AutoCloseable {
     SiteLedger ledger = ledgerClient.site(node.self().requireSite());
     Witness witness =
         new LedgerWitness(
-            node, ledger, ledgerClient.snapshots(), new AddressCheck(node), this::loggedLosses);
+            node, ledger, ledgerClient.snapshots(), new AddressCheck(node), this::enrolment);
     Path scratch = node.dataDir().resolve(SCRATCH_FOLDER);
     Folders.discard(scratch);
     state = new SiteState(scratch, settings.store(), this::reportDamage);
@@ -136,12 +137,14 @@ public final class SiteNode implements AutoCloseable {
   }
 
   /** What the ledger asks before an admin may give up acknowledged writes as lost. */
-  private Mark holdings() {
+  private Optional<SiteReport> holdings(Mark floor) {
     ReplicaStatus.State phase = replica.status().state();
-    if (phase == ReplicaStatus.State.STARTING || phase == ReplicaStatus.State.CATCHING_UP) {
+    if (phase == ReplicaStatus.State.STARTING
+        || phase == ReplicaStatus.State.CATCHING_UP
+        || (!replica.holds(floor) && replica.mayYetApply(floor))) {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "this replica is still loading its state");
     }
-    return replica.applied();
+    return progress();
   }
 
   /**
@@ -168,8 +171,8 @@ public final class SiteNode implements AutoCloseable {
     }
   }
 
-  private int loggedLosses() {
-    return progress().map(applied -> applied.enrolment().getLosses()).orElse(0);
+  private Enrolment enrolment() {
+    return progress().map(SiteReport::enrolment).orElse(Enrolment.getDefaultInstance());
   }
 
   private void reportDamage(String what) {

@@ -1019,7 +1019,7 @@ components:
         id: {type: string}
         versions: {type: object, additionalProperties: {type: integer}}
         vocabularyVersion: {type: integer, description: 0 if no vocabulary is loaded.}
-        rules: {type: integer, description: "The version of the query rules: 0 if release 0.1.0 made the snapshot."}
+        rules: {type: integer, description: "The version of the query rules: 0 if release 0.1.0 made the snapshot, 1 if 0.2.0 did, and 2 since."}
     Stats:
       type: object
       description: Where counts are blurred, only the times are given.
@@ -1128,6 +1128,7 @@ components:
         retired: {type: boolean}
         waitingParts: {type: integer}
         waitingCorrections: {$ref: "#/components/schemas/Texts", description: The ids of the oldest 100.}
+        unloggedAt: {$ref: "#/components/schemas/Texts", description: "After retiring: the sites that have yet to log a correction with this one. Keep it in cluster.yaml, and ask again, until there is none."}
         reported: {type: boolean, description: "With lostVersion: whether the site has its new version yet."}
         lostVersion: {type: integer, description: Only in the answer to an accept-loss that is not a repeat.}
     AuditArchive:

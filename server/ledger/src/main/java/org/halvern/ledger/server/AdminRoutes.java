@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.halvern.ledger.LedgerAdmin;
 import org.halvern.ledger.RequestKey;
 import org.halvern.ledger.wire.Holdings;
@@ -94,10 +95,11 @@ final class AdminRoutes {
     Json.send(request, 200, describe(admin.standing(site)));
   }
 
-  private void retireSite(Context request, Principal who) {
+  private void retireSite(Context request, Principal who) throws InterruptedException {
     String site = request.pathParam("site");
     admin.under(RequestKey.of(request)).retireSite(who.name(), site);
-    Json.send(request, 200, describe(admin.standing(site)));
+    Standing now = standingOnce(site, standing -> standing.getUnloggedAtCount() == 0);
+    Json.send(request, 200, describe(now).putPOJO("unloggedAt", now.getUnloggedAtList()));
   }
 
   private void acceptLoss(Context request, Principal who) throws InterruptedException {
@@ -109,27 +111,33 @@ final class AdminRoutes {
       Json.send(request, 200, describe(lost));
       return;
     }
-    Standing now;
     try {
-      now =
+      var _ =
           admin.under(RequestKey.of(request)).acceptLoss(who.name(), site, lostVersion, left.get());
     } catch (Refusal refusal) {
       // A command that was sent twice takes effect once, and the second is refused.
-      now = admin.standing(site);
-      if (now.getLosses() == lost.getLosses()) {
+      if (admin.standing(site).getLosses() == lost.getLosses()) {
         throw refusal;
       }
     }
     // The site gets its new version once it has a leader and has reported what it holds.
-    for (Deadline giveUp = Deadline.after(MOST_WAIT_FOR_REPORT);
-        now.getBehind() && !giveUp.passed();
-        now = admin.standing(site)) {
-      Thread.sleep(POLL);
-    }
+    Standing now = standingOnce(site, standing -> !standing.getBehind());
     Json.send(
         request,
         200,
         describe(now).put("lostVersion", lostVersion).put("reported", !now.getBehind()));
+  }
+
+  /** The site's standing as soon as it passes the test, or as it is after some seconds. */
+  private Standing standingOnce(String site, Predicate<Standing> isFinal)
+      throws InterruptedException {
+    Deadline giveUp = Deadline.after(MOST_WAIT_FOR_REPORT);
+    Standing now = admin.standing(site);
+    while (!isFinal.test(now) && !giveUp.passed()) {
+      Thread.sleep(POLL);
+      now = admin.standing(site);
+    }
+    return now;
   }
 
   private void pin(Context request, Principal who) throws IOException {

@@ -10,6 +10,7 @@ import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.LedgerMethods;
 import org.halvern.ledger.wire.Result;
 import org.halvern.ledger.wire.Results;
+import org.halvern.model.Snapshot;
 import org.halvern.node.work.Batcher;
 import org.halvern.replication.Applied;
 import org.halvern.replication.Mark;
@@ -78,7 +79,11 @@ final class CommandQueue {
 
   private List<Committed> commit(List<Command> commands) {
     Batch entry =
-        Batch.newBuilder().setFormat(LedgerMachine.BATCH_FORMAT).addAllCommands(commands).build();
+        Batch.newBuilder()
+            .setFormat(LedgerMachine.BATCH_FORMAT)
+            .setRules(Snapshot.CURRENT_RULES)
+            .addAllCommands(commands)
+            .build();
     Applied applied = log.apply(entry.toByteArray(), PROPOSE_TIMEOUT);
     try {
       return Results.parseFrom(applied.result()).getResultsList().stream()

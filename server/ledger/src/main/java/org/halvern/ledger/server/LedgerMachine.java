@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
 
 /** Puts the ledger's state behind the replicated log, and lets other threads read it. */
 final class LedgerMachine implements ReplicatedState, AutoCloseable {
-  static final int BATCH_FORMAT = 2;
+  static final int BATCH_FORMAT = LedgerState.FORMAT;
 
   private final Path scratch;
 
@@ -86,9 +86,8 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
     Results.Builder results = Results.newBuilder();
     lock.lock();
     try {
-      if (batch.getFormat() == BATCH_FORMAT) {
-        open().upgrade();
-      }
+      open().upgradeTo(batch.getFormat());
+      open().adoptRules(batch.getRules());
       for (Command command : batch.getCommandsList()) {
         results.addResults(open().apply(command));
         if (command.hasGenesis() || command.hasTick() || command.hasRebuild()) {

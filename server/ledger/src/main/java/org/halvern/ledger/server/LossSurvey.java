@@ -1,6 +1,7 @@
 package org.halvern.ledger.server;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
@@ -15,6 +16,11 @@ import org.halvern.node.config.NodeConfig;
 /** Makes sure that a site's writes are really lost before they are given up. */
 final class LossSurvey {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  /** A history that an earlier accepted loss gave up may be the longer, and must not come back. */
+  private static final Comparator<Holdings> BY_HISTORY =
+      Comparator.comparingInt(Holdings::getLosses)
+          .thenComparingLong(holdings -> holdings.getPoint().getPosition());
 
   private LossSurvey() {}
 
@@ -37,7 +43,7 @@ final class LossSurvey {
             "site %s has lost nothing: %s holds all of version %d"
                 .formatted(site, replica.name(), standing.getVersion().getVersion()));
       }
-      if (holdings.getPoint().getPosition() > most.getPoint().getPosition()) {
+      if (BY_HISTORY.compare(holdings, most) > 0) {
         most = holdings;
       }
     }

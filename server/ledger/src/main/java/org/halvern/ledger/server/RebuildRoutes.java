@@ -73,7 +73,7 @@ record RebuildRoutes(
     node.config().refresh();
     List<String> sites = node.cluster().sites();
     int highestEpoch =
-        SiteWitness.poll(node, node.cluster().nodes()).values().stream()
+        SiteWitness.poll(node, node.cluster().nodes(), SiteWitness.LONG_TIMEOUT).values().stream()
             .flatMapToInt(
                 heard -> IntStream.of(heard.getSeen().getEpoch(), heard.getEnrolment().getEpoch()))
             .filter(epoch -> epoch < MAX_EPOCH)
@@ -95,7 +95,7 @@ record RebuildRoutes(
     if (result.hasRefused()) {
       throw new Refusal(Refusal.Kind.CONFLICT, result.getRefused().getMessage());
     }
-    SiteWitness.tellAllNodes(node, Duration.ofSeconds(1));
+    var _ = SiteWitness.tellAllNodes(node, Duration.ofSeconds(1));
     Json.send(request, 200, Map.of("epoch", result.getNumber()));
   }
 }

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import org.halvern.ledger.Act;
 import org.halvern.ledger.LedgerClient;
 import org.halvern.ledger.wire.Command;
@@ -22,6 +23,7 @@ import org.halvern.node.Deadline;
 import org.halvern.node.NodeContext;
 import org.halvern.node.config.ClusterConfig;
 import org.halvern.node.config.NodeConfig;
+import org.halvern.node.config.Role;
 import org.halvern.node.rpc.RpcException;
 import org.halvern.replication.Replica;
 import org.slf4j.Logger;
@@ -43,6 +45,7 @@ final class Reviewer implements AutoCloseable {
   private final Continuity continuity;
   private final LedgerClient client;
   private final Set<NodeConfig> suspects = ConcurrentHashMap.newKeySet();
+  private final Testimonies testimonies;
   private final Thread thread;
   private volatile Thread follower = Thread.ofVirtual().unstarted(() -> {});
 
@@ -59,6 +62,7 @@ final class Reviewer implements AutoCloseable {
     this.commands = commands;
     this.continuity = continuity;
     this.client = client;
+    testimonies = new Testimonies(node);
     thread = Thread.ofVirtual().unstarted(this::run);
   }
 
@@ -106,6 +110,9 @@ final class Reviewer implements AutoCloseable {
     }
     boolean leads = replica.isLeader();
     long breaks = continuity.openBreaks();
+    if (!leads || breaks > 0) {
+      testimonies.forget();
+    }
     if (leads) {
       review(breaks > 0);
       continuity.mend(breaks);
@@ -141,23 +148,26 @@ final class Reviewer implements AutoCloseable {
     Set<String> unconfirmed =
         Sets.difference(
             doubts.getDoubtedFromMap().keySet(), Set.copyOf(doubts.getForgottenSitesList()));
+    boolean tokensWait = doubts.getUnwitnessed() && doubts.getDoubtedFromCount() > 0;
     List<NodeConfig> asked =
         cluster.nodes().stream()
             .filter(
                 witness ->
                     suspects.remove(witness)
                         || afterRestart
+                        || (tokensWait && witness.role() == Role.GATEWAY)
                         || unconfirmed.stream().anyMatch(site -> site.equals(witness.site())))
             .toList();
-    Map<NodeConfig, Testimony> heard = SiteWitness.poll(node, asked);
-    Review review = judge(heard, cluster).setAfterRestart(afterRestart).build();
+    Map<NodeConfig, Testimony> heard = testimonies.gather(asked);
+    Review review = judge(heard, cluster, doubts, afterRestart);
     if (isNews(review, doubts)) {
       // The marks were heard before this entry, so a leader that was merely deposed now has them.
       commit(Command.newBuilder().setNote(Nothing.getDefaultInstance()));
-      review = judge(heard, cluster).setAfterRestart(afterRestart).build();
+      review = judge(heard, cluster, doubts, afterRestart);
     }
     if (!isNews(review, doubts)
         && !afterRestart
+        && !(tokensWait && review.getTokensWitnessed())
         && review.getConfirmedSitesList().stream().noneMatch(unconfirmed::contains)
         && unconfirmed.stream()
             .allMatch(site -> cluster.sites().contains(site) || machine.isKnown(site))) {
@@ -186,7 +196,11 @@ final class Reviewer implements AutoCloseable {
         || !doubts.getForgottenSitesList().containsAll(review.getForgottenSitesList());
   }
 
-  private Review.Builder judge(Map<NodeConfig, Testimony> heard, ClusterConfig cluster) {
+  private Review judge(
+      Map<NodeConfig, Testimony> heard,
+      ClusterConfig cluster,
+      Doubts doubts,
+      boolean afterRestart) {
     Review.Builder review =
         Review.newBuilder().setEpoch(machine.epoch()).addAllConfiguredSites(cluster.sites());
     Set<String> forgotten = new TreeSet<>();
@@ -207,11 +221,20 @@ final class Reviewer implements AutoCloseable {
             vouching.add(witness.name());
           }
         });
-    List<String> unheard = SiteWitness.unheardSites(cluster, vouching);
+    Set<String> confirmed = SiteWitness.heardSites(cluster, vouching);
+    Set<String> witnessing = new HashSet<>(confirmed);
+    cluster.sites().stream()
+        .filter(
+            site -> !afterRestart && !doubts.containsDoubtedFrom(site) && !machine.isRetired(site))
+        .forEach(witnessing::add);
+    Set<String> answered =
+        heard.keySet().stream().map(NodeConfig::name).collect(Collectors.toSet());
     return review
+        .setAfterRestart(afterRestart)
         .addAllForgottenSites(forgotten)
-        .addAllConfirmedSites(
-            cluster.sites().stream().filter(site -> !unheard.contains(site)).toList());
+        .addAllConfirmedSites(confirmed)
+        .setTokensWitnessed(new TokenWitnesses(cluster, witnessing, answered).sufficeToTrust())
+        .build();
   }
 
   /** Returns once this replica has applied the command. */

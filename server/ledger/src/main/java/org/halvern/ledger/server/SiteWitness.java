@@ -8,9 +8,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.halvern.ledger.wire.LedgerMethods;
 import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.Seen;
@@ -34,7 +36,11 @@ import org.halvern.replication.Witness;
  * replicas of every site that is not retired.
  */
 final class SiteWitness implements Witness {
-  private static final Duration TIMEOUT = Duration.ofMillis(700);
+  static final Duration TIMEOUT = Duration.ofMillis(700);
+
+  /** For the nodes that cannot be done without, which may be far away. */
+  static final Duration LONG_TIMEOUT = Duration.ofSeconds(3);
+
   private static final Duration WAIVER = Duration.ofMinutes(2);
 
   private final NodeContext node;
@@ -64,11 +70,15 @@ final class SiteWitness implements Witness {
         () -> {
           ClusterConfig cluster = node.cluster();
           Map<String, Seen> answers = poll(cluster);
-          Mark highest = highest(answers);
-          List<String> unheard =
-              unheardSites(cluster, answers.keySet()).stream()
-                  .filter(site -> !machine.isRetired(site))
+          List<NodeConfig> needed =
+              awaitedSites(cluster, answers).stream()
+                  .flatMap(site -> cluster.replicas(site).stream())
+                  .filter(_ -> !isWaived())
                   .toList();
+          poll(node, needed, LONG_TIMEOUT)
+              .forEach((witness, testimony) -> answers.put(witness.name(), testimony.getSeen()));
+          Mark highest = highest(answers);
+          List<String> unheard = awaitedSites(cluster, answers);
           if (!unheard.isEmpty() && !isWaived()) {
             throw new IOException(
                 "after a restart it needs every ledger node, or most replicas of the sites "
@@ -115,6 +125,19 @@ final class SiteWitness implements Witness {
             .anyMatch(seen -> seen.getEpoch() > machine.epoch());
   }
 
+  private List<String> awaitedSites(ClusterConfig cluster, Map<String, Seen> answers) {
+    return unheardSites(cluster, answers.keySet()).stream()
+        .filter(site -> !machine.isRetired(site))
+        .toList();
+  }
+
+  /** The sites of which a majority answered. */
+  static Set<String> heardSites(ClusterConfig cluster, Set<String> answered) {
+    Set<String> heard = new TreeSet<>(cluster.sites());
+    unheardSites(cluster, answered).forEach(heard::remove);
+    return heard;
+  }
+
   /** The sites of which no majority answered. */
   static List<String> unheardSites(ClusterConfig cluster, Set<String> answered) {
     return cluster.sites().stream()
@@ -142,20 +165,26 @@ final class SiteWitness implements Witness {
     CompletableFuture<Void> checked =
         CompletableFuture.runAsync(continuity::check, Thread::startVirtualThread);
     Map<String, Seen> answers = new HashMap<>();
-    poll(node, cluster.nodes().stream().filter(witness -> witness.role() != Role.LEDGER).toList())
+    poll(
+            node,
+            cluster.nodes().stream().filter(witness -> witness.role() != Role.LEDGER).toList(),
+            TIMEOUT)
         .forEach((witness, testimony) -> answers.put(witness.name(), testimony.getSeen()));
     checked.join();
     return answers;
   }
 
-  /** The testimony of those of the nodes that answer soon. */
-  static Map<NodeConfig, Testimony> poll(NodeContext node, List<NodeConfig> witnesses) {
-    return ask(node, witnesses, LedgerMethods.TESTIFY, TIMEOUT);
+  /** The testimony of those of the nodes that answer in time. */
+  static Map<NodeConfig, Testimony> poll(
+      NodeContext node, List<NodeConfig> witnesses, Duration timeout) {
+    return ask(node, witnesses, LedgerMethods.TESTIFY, timeout);
   }
 
-  /** Makes every node in reach a witness of all that the ledger has committed. */
-  static void tellAllNodes(NodeContext node, Duration timeout) {
-    var _ = ask(node, node.cluster().nodes(), LedgerMethods.CALL_BACK, timeout);
+  /** Makes every node in reach a witness of all that the ledger has committed, and names them. */
+  static Set<String> tellAllNodes(NodeContext node, Duration timeout) {
+    return ask(node, node.cluster().nodes(), LedgerMethods.CALL_BACK, timeout).keySet().stream()
+        .map(NodeConfig::name)
+        .collect(Collectors.toSet());
   }
 
   private static <R> Map<NodeConfig, R> ask(

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.halvern.ledger.wire.Outcome;
 import org.halvern.ledger.wire.StoredCorrection;
@@ -136,12 +137,40 @@ final class Corrections {
         .orElse(part);
   }
 
-  /** Drops every waiting correction that the retired site is part of. */
-  void abandon(Site retired) {
+  /** Drops the retired site's waiting corrections, each once its other sites have been heard. */
+  void abandonOnceHeard(Site retired) {
+    Predicate<String> isHeard = name -> !sites.isActive(name) || isCurrent.test(sites.named(name));
+    abandon(retired, correction -> correction.getSitesList().stream().allMatch(isHeard));
+    retired.abandoning = !sites.all().stream().map(site -> site.name).allMatch(isHeard);
+  }
+
+  /**
+   * The sites that would lose a correction with this retired one if the ledger were rebuilt now,
+   * since they have yet to log that it took effect.
+   */
+  List<String> unloggedAt(Site retired) {
+    if (!retired.retired) {
+      return List.of();
+    }
+    return sites.all().stream()
+        .filter(site -> !site.retired)
+        .filter(
+            site ->
+                site.parts.decided().stream()
+                    .filter(part -> part.getState() == RELEASED)
+                    .flatMap(part -> find(part.getCorrectionId()).stream())
+                    .anyMatch(correction -> correction.getSitesList().contains(retired.name)))
+        .map(site -> site.name)
+        .toList();
+  }
+
+  /** Drops the waiting corrections that the retired site is part of, if they pass the test. */
+  void abandon(Site retired, Predicate<StoredCorrection> mayDrop) {
     for (Site site : sites.all()) {
       for (Outcome part : List.copyOf(site.parts.waiting())) {
         waiting(part)
             .filter(correction -> correction.getSitesList().contains(retired.name))
+            .filter(mayDrop)
             .ifPresent(
                 correction ->
                     drop(
@@ -167,17 +196,42 @@ final class Corrections {
 
   /** Has every site log the outcomes that release 0.1.0 kept only here. */
   void tellSites() {
-    store.scan(
-        KeySpace.CORRECTIONS.start(),
-        KeySpace.CORRECTIONS.end(),
-        (key, value) -> {
-          String id = new String(key, 1, key.length - 1, UTF_8);
-          StoredCorrection correction = Store.parse(value, StoredCorrection.parser());
+    forEach(
+        (id, correction) -> {
           for (String name : correction.getSitesList()) {
             if (correction.getState() != WAITING && sites.isActive(name)) {
               sites.named(name).untold.put(id, outcome(id, correction, sites.named(name)));
             }
           }
+        });
+  }
+
+  /**
+   * Has every site log the withdrawals that came before any part. Release 0.1.0 kept those only
+   * here, and did not record whose they were.
+   */
+  void tellEarlyWithdrawals() {
+    forEach(
+        (id, correction) -> {
+          if (correction.getState() == DROPPED && correction.getSitesCount() == 0) {
+            for (Site site : sites.all()) {
+              if (!site.retired) {
+                site.untold.put(
+                    id, outcome(id, correction, site).toBuilder().setMustNote(true).build());
+              }
+            }
+          }
+        });
+  }
+
+  private void forEach(BiConsumer<String, StoredCorrection> visitor) {
+    store.scan(
+        KeySpace.CORRECTIONS.start(),
+        KeySpace.CORRECTIONS.end(),
+        (key, value) -> {
+          visitor.accept(
+              new String(key, 1, key.length - 1, UTF_8),
+              Store.parse(value, StoredCorrection.parser()));
           return true;
         });
   }
@@ -220,7 +274,7 @@ final class Corrections {
     }
     if (correction.getState() == WAITING) {
       for (String name : part.getSitesList()) {
-        if (!sites.isActive(name)) {
+        if (!sites.isActive(name) && !(sites.isKnown(name) && sites.named(name).abandoning)) {
           return "the correction names site " + name + ", which is not in the network";
         }
       }

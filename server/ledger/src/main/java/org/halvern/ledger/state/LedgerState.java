@@ -28,8 +28,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies the ledger's commands. It is not thread-safe. */
 public final class LedgerState implements AutoCloseable {
-  private static final long FORMAT = 2;
+  /** Of the store and of the log's entries. An entry is applied by the rules of its own. */
+  public static final int FORMAT = 3;
+
+  private static final int FIRST_FORMAT = 1;
   private static final byte[] FORMAT_KEY = KeySpace.HEAD.key("format");
+  private static final byte[] RULES_KEY = KeySpace.HEAD.key("rules");
   private static final byte[] GENESIS = KeySpace.HEAD.key("genesis");
 
   private static final Result DONE =
@@ -44,6 +48,7 @@ public final class LedgerState implements AutoCloseable {
   private final AuditLog audit;
   private final TokenTable tokens;
   private final RecentRequests recentRequests;
+  private long format;
   private SnapshotIds ids;
   private SnapshotChain chain;
 
@@ -54,7 +59,7 @@ public final class LedgerState implements AutoCloseable {
   public LedgerState(Path folder) throws IOException {
     store = new Store(folder);
     try {
-      long format = store.getLong(FORMAT_KEY);
+      format = Math.max(FIRST_FORMAT, store.getLong(FORMAT_KEY));
       if (format > FORMAT) {
         throw new UnknownFormatException(folder.toString(), format, FORMAT);
       }
@@ -62,7 +67,7 @@ public final class LedgerState implements AutoCloseable {
       directory = new DirectoryStore(store);
       recovery = new Recovery(store, sites);
       corrections = new Corrections(store, sites, this::isCurrent);
-      oldEntries = format == FORMAT ? null : new OldEntries(store, corrections);
+      oldEntries = format > FIRST_FORMAT ? null : new OldEntries(store, corrections);
       blobs = new BlobStore(store);
       audit = new AuditLog(store, blobs, () -> oldEntries == null);
       tokens = new TokenTable(store);
@@ -102,13 +107,42 @@ public final class LedgerState implements AutoCloseable {
     return command.hasReadDirectory() || command.hasReadNames() || command.hasReadChunk();
   }
 
-  /** Ends the replay of entries that release 0.1.0 logged. Every later entry calls it first. */
+  /** Ends the replay of entries that earlier releases logged. */
   public void upgrade() {
+    upgradeTo(FORMAT);
+  }
+
+  /** Every entry calls it first, with its format. */
+  public void upgradeTo(int entryFormat) {
+    if (entryFormat <= format) {
+      return;
+    }
     if (oldEntries != null) {
       oldEntries.handOver(sites, directory);
       oldEntries = null;
-      store.putLong(FORMAT_KEY, FORMAT);
     }
+    if (entryFormat == FORMAT) {
+      corrections.tellEarlyWithdrawals();
+    }
+    format = entryFormat;
+    store.putLong(FORMAT_KEY, format);
+  }
+
+  /**
+   * Snapshots take the newest rules that the log has named, so that a replay makes the same ones.
+   */
+  public void adoptRules(int rules) {
+    if (rules > Snapshot.CURRENT_RULES) {
+      throw new UnknownFormatException(
+          "the query rules of a ledger entry", rules, Snapshot.CURRENT_RULES);
+    }
+    if (rules > rules()) {
+      store.putLong(RULES_KEY, rules);
+    }
+  }
+
+  private int rules() {
+    return (int) Math.max(1, store.getLong(RULES_KEY));
   }
 
   public Doubts doubts() {
@@ -201,11 +235,15 @@ public final class LedgerState implements AutoCloseable {
         // Publishing lets the snapshot before it age, even if nobody asks for another.
         publish();
         retention().tick(command.getTick());
+        sites.all().stream().filter(each -> each.abandoning).forEach(corrections::abandonOnceHeard);
       }
       case REGISTER ->
           Objects.requireNonNull(oldEntries).register(sites.active(site), command.getRegister());
       case REPORT -> result.setStanding(report(sites.active(site), command.getReport()));
-      case FLOOR -> result.setStanding(standings().of(sites.named(site), List.of()));
+      case FLOOR ->
+          result.setStanding(
+              standings().of(sites.named(site), List.of()).toBuilder()
+                  .addAllUnloggedAt(corrections.unloggedAt(sites.named(site))));
       case FIND_PART -> {
         Site asking = recovery.undoubted(sites.active(site));
         result.setStanding(
@@ -234,7 +272,11 @@ public final class LedgerState implements AutoCloseable {
       case RETIRE_SITE -> {
         sites.named(site).retired = true;
         recovery.retire(site);
-        corrections.abandon(sites.named(site));
+        if (format == FORMAT) {
+          corrections.abandonOnceHeard(sites.named(site));
+        } else {
+          corrections.abandon(sites.named(site), _ -> true);
+        }
       }
       case ACCEPT_LOSS ->
           result.setStanding(acceptLoss(sites.active(site), command.getAcceptLoss()));
@@ -244,7 +286,12 @@ public final class LedgerState implements AutoCloseable {
               .forEach(reports()::resume);
       case REBUILD -> result.setNumber(rebuild(command.getRebuild()));
       case PIN -> chain.pin(command.getPin());
-      case UNPIN -> chain.unpin(command.getUnpin());
+      case UNPIN -> {
+        if (format == FORMAT) {
+          chain.requireNoOtherPin(command.getUnpin());
+        }
+        chain.unpin(command.getUnpin());
+      }
       case EXPIRE_OLDER_THAN_MILLIS -> result.setNumber(expire(command.getExpireOlderThanMillis()));
       case OVERVIEW -> result.setOverview(standings().overview(publish()));
       case WRITE_CHUNK -> {
@@ -293,7 +340,12 @@ public final class LedgerState implements AutoCloseable {
       oldEntries.report(site, report);
     } else if (logged.getLedgerId() == ids.ledgerId() && logged.getEpoch() == recovery.epoch()) {
       boolean wasUnheard = site.unheard;
+      int knownLosses = site.losses;
       reports().take(recovery.undoubted(site), report);
+      if (site.losses > knownLosses && format == FORMAT) {
+        // The ledger had forgotten this loss, and the report does not say how far back it went.
+        site.lossPosition = 0;
+      }
       if (wasUnheard && !site.unheard) {
         publish();
       }
@@ -345,7 +397,7 @@ public final class LedgerState implements AutoCloseable {
             .addAllVersions(recovery.versions(corrections))
             .setVocabularyVersion(vocabulary);
     if (oldEntries == null) {
-      draft.setRules(Snapshot.CURRENT_RULES).setDirectory(directory.place());
+      draft.setRules(rules()).setDirectory(directory.place());
     }
     return chain.publish(draft, vocabulary == 0 ? "" : blobs.vocabularyBlob(vocabulary));
   }

@@ -142,7 +142,7 @@ final class Recovery {
     } else if (doubts.getUnwitnessed() && doubts.getDoubtedFromCount() > 0) {
       throw new Refusal(
           Refusal.Kind.UNAVAILABLE,
-          "the ledger has restarted, and trusts issued tokens once it has heard from a site");
+          "the ledger has restarted, and trusts issued tokens once it has heard from most of the sites and gateways");
     }
   }
 
@@ -172,9 +172,11 @@ final class Recovery {
     List<Site> cleared = new ArrayList<>();
     for (String site : review.getConfirmedSitesList()) {
       if (!forgotten.contains(site) && doubted.remove(site) != null && sites.isKnown(site)) {
-        next.setUnwitnessed(false);
         cleared.add(sites.named(site));
       }
+    }
+    if (review.hasTokensWitnessed() ? review.getTokensWitnessed() : !cleared.isEmpty()) {
+      next.setUnwitnessed(false);
     }
     save(
         next.clearDoubtedFrom()

@@ -54,6 +54,10 @@ final class Site {
   boolean joining;
 
   boolean retired;
+
+  /** It is retired, but a site that may know an outcome of its corrections is yet to be heard. */
+  boolean abandoning;
+
   int losses;
 
   /** A loss was accepted, and the version is still the lost one. */
@@ -85,6 +89,7 @@ final class Site {
     upgraded = stored.getUpgraded();
     joining = standing.getJoining();
     retired = standing.getRetired();
+    abandoning = stored.getAbandoning();
     losses = standing.getLosses();
     lossPending = stored.getLossPending();
     lossPosition = stored.getLossPosition();
@@ -191,6 +196,7 @@ final class Site {
         .addAllUntold(untold.values())
         .setHistory(history)
         .setKeptPatients(keptPatients)
+        .setAbandoning(abandoning)
         .setUnheard(unheard)
         .setUpgraded(upgraded)
         .setLossPending(lossPending)

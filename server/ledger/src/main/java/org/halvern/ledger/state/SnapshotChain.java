@@ -161,6 +161,14 @@ final class SnapshotChain {
     oldestPositions = null;
   }
 
+  /** After a rebuild, a lost snapshot's sequence may be another's. */
+  void requireNoOtherPin(String id) {
+    StoredPin pin = pins.get(ids.sequenceOf(id));
+    if (pin != null && !ids.of(pin.getCut()).equals(id)) {
+      throw SnapshotIds.unknown();
+    }
+  }
+
   void unpin(String id) {
     long sequence = ids.sequenceOf(id);
     pins.remove(sequence);

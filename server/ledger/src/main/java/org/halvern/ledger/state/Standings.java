@@ -33,6 +33,7 @@ record Standings(KnownSites sites, SnapshotChain chain, Recovery recovery, long 
   private Standing.Builder describe(Site site) {
     return site.standing()
         .setOldestReadablePosition(chain.oldestReadablePosition(site))
+        .setLossPending(site.lossPending)
         .setLedgerId(ledgerId)
         .setEpoch(recovery.epoch())
         .setDoubt(recovery.doubtOf(site.name));

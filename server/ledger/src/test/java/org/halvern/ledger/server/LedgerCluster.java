@@ -74,7 +74,7 @@ public final class LedgerCluster implements AutoCloseable {
         writeViewOf(node);
         start(node.name(), true);
       }
-      await(() -> status(leader()).path("details").path("missingSites").isEmpty());
+      await(() -> status(leader()).path("missingSites").toString().equals("{}"));
     } catch (IOException | RuntimeException | AssertionError e) {
       close();
       throw e;

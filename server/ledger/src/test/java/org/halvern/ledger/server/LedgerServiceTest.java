@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -31,7 +32,6 @@ import org.halvern.ledger.wire.StoredToken;
 import org.halvern.model.Snapshot;
 import org.halvern.node.Node;
 import org.halvern.node.config.NodeConfig;
-import org.halvern.replication.Mark;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -153,7 +153,7 @@ class LedgerServiceTest {
     cluster
         .client("restored-1")
         .showHoldings(
-            () -> new Mark(running[0].now().position(), running[0].now().hash()),
+            _ -> Optional.of(running[0].now()),
             (position, hash) -> running[0].holds(position, hash));
     assertThat(admin("POST", "sites/restored/accept-loss", ""))
         .startsWith("409")

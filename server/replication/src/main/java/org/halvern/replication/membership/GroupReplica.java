@@ -101,6 +101,24 @@ public final class GroupReplica implements Replica {
   }
 
   @Override
+  public boolean mayYetApply(Mark mark) {
+    return supervisor
+        .member()
+        .map(own -> own.hasLogged(mark) || !own.hasReplayed())
+        .orElseGet(this::isBetweenMembers);
+  }
+
+  /** As when it forms its group again. It then has a log, which cannot be asked. */
+  private boolean isBetweenMembers() {
+    try {
+      return applied().position() > 0
+          || context.identity().memberId(context.peers().self()).isPresent();
+    } catch (IOException cannotTell) {
+      return true;
+    }
+  }
+
+  @Override
   public boolean isLeader() {
     return supervisor.member().filter(member -> member.leadership().isLeading()).isPresent();
   }

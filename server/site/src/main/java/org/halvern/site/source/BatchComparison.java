@@ -1,5 +1,4 @@
 package org.halvern.site.source;
-import org.halvern.model.End;
 
 import com.google.common.collect.ImmutableSortedMap;
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import org.halvern.formats.source.ResourceVersions;
 import org.halvern.formats.source.SourceNames;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.model.Details;
+import org.halvern.model.End;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 import org.halvern.storage.BatchOutcome;
@@ -212,7 +212,10 @@ final class BatchComparison {
     End storedEnd = stored.details().end();
     return event.details().dateAlone() == stored.details().dateAlone()
         && (event.details().dateAlone() || event.localDate() == stored.localDate())
-        && (end == null || storedEnd == null || end.equals(storedEnd) || (end.dateAlone() && storedEnd.dateAlone()));
+        && (end == null
+            || storedEnd == null
+            || end.equals(storedEnd)
+            || (end.dateAlone() && storedEnd.dateAlone()));
   }
 
   private void compareByRevision(Event event, Event stored) {

@@ -140,7 +140,8 @@ public final class SiteNotes {
               .setReason(decision.getReason())
               .setWhole(decision.getWhole());
       add(Note.newBuilder().setPosition(position).setOutcome(settled).setRows(arrival.getRows()));
-    } else if (decision.getStamp() == 0 && !dropped.containsKey(decision.getCorrectionId())) {
+    } else if (decision.getStamp() == 0
+        && (decision.getMustNote() || !dropped.containsKey(decision.getCorrectionId()))) {
       add(Note.newBuilder().setPosition(position).setOutcome(decision));
     }
     return arrival != null;

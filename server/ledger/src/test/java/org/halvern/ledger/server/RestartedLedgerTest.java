@@ -1,0 +1,108 @@
+package org.halvern.ledger.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.halvern.ledger.server.LedgerCluster.GATEWAY;
+import static org.halvern.ledger.server.LedgerCluster.LEDGERS;
+import static org.halvern.ledger.server.LedgerCluster.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Whom a ledger must hear once most of its nodes have restarted. */
+@Timeout(120)
+class RestartedLedgerTest {
+  @TempDir Path folder;
+
+  @Test
+  void aSiteThatIsASecondAwayIsHeard() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("near", "far"))) {
+      cluster.delay =
+          (from, to) -> Duration.ofMillis(from.equals("far-1") || to.equals("far-1") ? 500 : 0);
+      LEDGERS.forEach(cluster::stop);
+      // With the third node down, even the election needs every site.
+      cluster.restart(LEDGERS.get(0));
+      cluster.restart(LEDGERS.get(1));
+
+      await(() -> missingSites(cluster).toString().equals("{}"));
+
+      assertThat(cluster.newest().hasUnknownSites()).isFalse();
+    }
+  }
+
+  @Test
+  void aSiteThatMissedARevocationDoesNotVouchForTheTokens() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "b"))) {
+      createToken(cluster);
+      LEDGERS.forEach(cluster::stop);
+      Map<String, Map<Path, byte[]>> disks = new HashMap<>();
+      for (String node : LEDGERS) {
+        disks.put(node, Disks.read(cluster.dataDir(node)));
+      }
+      cluster.stop("b-1");
+      for (String node : LEDGERS) {
+        cluster.restart(node);
+      }
+      assertThat(revoke(cluster)).isEqualTo(200);
+      List.of("a-1", GATEWAY).forEach(cluster::stop);
+      LEDGERS.forEach(cluster::stop);
+      for (String node : LEDGERS) {
+        Disks.rollBack(cluster.dataDir(node), disks.get(node));
+        cluster.restart(node);
+      }
+      cluster.restart("b-1");
+      await(() -> missingSites(cluster).has("a") && !missingSites(cluster).has("b"));
+
+      assertThat(cluster.http(cluster.leader(), "GET", "/v1/admin/tokens", "").body())
+          .contains("once it has heard from most");
+    }
+  }
+
+  @Test
+  void aSiteAndAGatewayVouchForTheTokensAndMustKnowOfARevocation() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "b"))) {
+      createToken(cluster);
+      List.of("a-1", GATEWAY).forEach(cluster::stop);
+      assertThat(revoke(cluster)).isEqualTo(503);
+      LEDGERS.forEach(cluster::stop);
+      for (String node : LEDGERS) {
+        cluster.restart(node);
+      }
+      await(() -> missingSites(cluster).has("a") && !missingSites(cluster).has("b"));
+
+      cluster.restart(GATEWAY);
+
+      await(
+          () ->
+              CompletableFuture.supplyAsync(cluster.client(GATEWAY).admin()::tokens)
+                  .handle((_, refusal) -> refusal == null)
+                  .join());
+      assertThat(revoke(cluster)).isEqualTo(200);
+    }
+  }
+
+  private static JsonNode missingSites(LedgerCluster cluster) {
+    return cluster.status(cluster.leader()).path("missingSites");
+  }
+
+  private static void createToken(LedgerCluster cluster) throws IOException {
+    String token =
+        "{\"hash\": \"%s\", \"roles\": [\"counts\"], \"expires\": \"%s\"}"
+            .formatted("0".repeat(64), Instant.now().plus(Duration.ofDays(1)));
+    assertThat(cluster.http(cluster.leader(), "PUT", "/v1/admin/tokens/ada", token).statusCode())
+        .isEqualTo(200);
+  }
+
+  private static int revoke(LedgerCluster cluster) throws IOException {
+    return cluster.http(cluster.leader(), "DELETE", "/v1/admin/tokens/ada", "").statusCode();
+  }
+}

@@ -173,8 +173,7 @@ final class Analyzer {
       }
     }
     if (!selectors.isEmpty()) {
-      branches.add(
-          selectorsPlace, new Events(anyOf(selectors), selectorsSize, filters.asWritten()));
+      branches.add(selectorsPlace, new Events(anyOf(selectors), selectorsSize, filters));
     }
     return branches.size() == 1
         ? branches.getFirst()
@@ -294,7 +293,7 @@ final class Analyzer {
 
   private Meaning atom(AtomContext atom) {
     if (atom.QUOTED() != null) {
-      return new Events(code(atom), Size.CODE, filters.asWritten());
+      return new Events(code(atom), Size.CODE, filters);
     }
     Meaning inner =
         atom.name() != null

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.halvern.model.AsWritten;
 import org.halvern.model.Refusal;
 import org.halvern.model.query.Census;
@@ -36,7 +37,10 @@ public final class DataChecks {
   private final List<Selector> unitProbes = new ArrayList<>();
   private final Map<String, Integer> probesByCode = new LinkedHashMap<>();
   private final List<Compared> comparisons = new ArrayList<>();
-  private final List<Compared> boundSearches = new ArrayList<>();
+
+  /** By probe: the comparison, in words, that some bounds may not decide. */
+  private final Map<Integer, String> boundSearches = new LinkedHashMap<>();
+
   private final Map<Trait, Integer> probesByTrait = new HashMap<>();
   private final BiFunction<Selector.Valued, String, Refusal> refuse;
   private final Map<Integer, String> notesByProbe = new LinkedHashMap<>();
@@ -76,6 +80,12 @@ public final class DataChecks {
       for (Trait trait : List.of(Trait.DATE_ALONE, Trait.TIME_OF_DAY, Trait.MOVED_DATE)) {
         probesByTrait.put(trait, probe(new Selector.Having(all, trait)));
       }
+      for (Trait trait :
+          sensitivity.toEnds()
+              ? List.of(Trait.END_DATE_ALONE, Trait.END_TIME_OF_DAY)
+              : List.<Trait>of()) {
+        probesByTrait.put(trait, probe(new Selector.Having(all, trait)));
+      }
     }
   }
 
@@ -83,11 +93,11 @@ public final class DataChecks {
     Map<Selector, Integer> ofCodes = new HashMap<>();
     IdentityHashMap<Selector, Integer> ofLists = new IdentityHashMap<>();
     for (Selector part : Selectors.partsOf(query.cohort())) {
+      if (boundSearches.size() < MOST_COMPARISONS_SEARCHED) {
+        searchBounds(part);
+      }
       if (!(part instanceof Selector.Valued valued)) {
         continue;
-      }
-      if (boundSearches.size() < MOST_COMPARISONS_SEARCHED) {
-        boundSearches.add(new Compared(valued, probe(undecidedBounds(valued))));
       }
       if (!(valued.unit() instanceof Selector.Unit.Any)) {
         Selector compared = UnitRules.compared(valued);
@@ -100,27 +110,50 @@ public final class DataChecks {
     }
   }
 
-  /** The bounds that allow numbers on both sides of the comparison. */
-  private static Selector undecidedBounds(Selector.Valued valued) {
+  private void searchBounds(Selector part) {
+    Selector.Unit any = new Selector.Unit.Any();
+    Selector all = new Selector.Prefix("");
+    if (part instanceof Selector.Valued valued) {
+      boundSearches.put(
+          probe(
+              undecidedBounds(
+                  UnitRules.compared(valued),
+                  valued.comparison(),
+                  side -> new Selector.Valued(all, side, valued.threshold(), any))),
+          SelectorWords.compared(valued.comparison(), valued.threshold()));
+    } else if (part instanceof Selector.Measured(Selector of, Measure.Value value)
+        && !value.asWritten()) {
+      Selector tagged =
+          new Selector.Measured(
+              of,
+              new Measure.TagNumber(value.times(), Comparison.GREATER_OR_EQUAL, -Double.MAX_VALUE));
+      boundSearches.put(
+          probe(
+              undecidedBounds(
+                  tagged,
+                  value.comparison(),
+                  side ->
+                      new Selector.Measured(
+                          all,
+                          new Measure.Value(side, value.number(), value.times(), any, false)))),
+          SelectorWords.compared(value.comparison(), value.number())
+              + " times "
+              + Selectors.quote(value.times()));
+    }
+  }
+
+  /** The events whose bounds allow numbers on both sides of the comparison. */
+  private static Selector undecidedBounds(
+      Selector events, Comparison comparison, Function<Comparison, Selector> passing) {
     List<Comparison> decided =
-        switch (valued.comparison()) {
+        switch (comparison) {
           case LESS, GREATER_OR_EQUAL -> List.of(Comparison.LESS, Comparison.GREATER_OR_EQUAL);
           case LESS_OR_EQUAL, GREATER -> List.of(Comparison.LESS_OR_EQUAL, Comparison.GREATER);
           case EQUAL -> List.of(Comparison.LESS, Comparison.EQUAL, Comparison.GREATER);
         };
-    Selector bounds = new Selector.Having(UnitRules.compared(valued), Trait.BOUNDED);
     return new Selector.Except(
-        bounds,
-        new Selector.AnyOf(
-            decided.stream()
-                .<Selector>map(
-                    side ->
-                        new Selector.Valued(
-                            new Selector.Prefix(""),
-                            side,
-                            valued.threshold(),
-                            new Selector.Unit.Any()))
-                .toList()));
+        new Selector.Having(events, Trait.BOUNDED),
+        new Selector.AnyOf(decided.stream().map(passing).toList()));
   }
 
   private int probe(Selector selector) {
@@ -160,6 +193,10 @@ public final class DataChecks {
     } else if (has(census, Trait.DATE_ALONE) && has(census, Trait.TIME_OF_DAY)) {
       notes.add(
           "Some of these events have a date alone, which counts as 00:00 UTC, and others a time of day. That can turn the order within a day: start the query with BY DAY; to compare dates.");
+    } else if ((has(census, Trait.DATE_ALONE) || has(census, Trait.END_DATE_ALONE))
+        && (has(census, Trait.TIME_OF_DAY) || has(census, Trait.END_TIME_OF_DAY))) {
+      notes.add(
+          "Among the starts and ends of these events, some are a date alone and others have a time of day. That can matter at a window's edge: start the query with BY DAY; to compare dates.");
     }
     notesByProbe.forEach(
         (probe, note) -> {
@@ -170,14 +207,14 @@ public final class DataChecks {
     if (readsAbsence) {
       notes.addAll(LaggingSites.notes(census.latestTimes()));
     }
-    for (Compared search : boundSearches) {
-      if (census.hasEvents(search.probe())) {
-        Selector.Valued valued = search.comparison();
-        notes.add(
-            "Some values are bounds or ranges, such as <5, that may or may not be %s. They fail that comparison."
-                .formatted(SelectorWords.compared(valued.comparison(), valued.threshold())));
-      }
-    }
+    boundSearches.forEach(
+        (probe, comparison) -> {
+          if (census.hasEvents(probe)) {
+            notes.add(
+                "Some values are bounds or ranges, such as <5, that may or may not be %s. They fail that comparison."
+                    .formatted(comparison));
+          }
+        });
     for (Compared compared : comparisons) {
       notePassedUnits(compared.comparison(), census.units(compared.probe()), notes);
     }

@@ -14,27 +14,38 @@ sealed interface Meaning {
   Meaning withSize(Size size);
 
   /** A selector. */
-  record Events(Selector selector, Size size, boolean asWritten) implements Meaning {
+  record Events(Selector selector, Size size, Filters filters) implements Meaning {
     @Override
     public Events withSize(Size size) {
-      return new Events(selector, size, asWritten);
+      return new Events(selector, size, filters);
     }
 
     Events with(Selector other, Size otherSize) {
-      return new Events(other, otherSize, asWritten);
+      return new Events(other, otherSize, filters);
     }
 
-    /** Whether it takes births alone, so that a vague one yields to a more exact one. */
-    boolean isOfBirths() {
-      Selector codes = selector;
-      while (codes instanceof Selector.Filtered filtered && !(codes instanceof Selector.EndOf)) {
-        codes = filtered.of();
-      }
-      return !asWritten && codes.equals(Guard.Age.BIRTH);
+    /** Whether it may take a vague birth, which yields to a more exact one. */
+    private boolean takesBirths(Selector part) {
+      boolean inAnySpelling = filters.rules().findsBirthsInAnySpelling();
+      return switch (part) {
+        case Selector.Code code -> code.equals(Guard.Age.BIRTH);
+        case Selector.EndOf _ -> false;
+        case Selector.Filtered filtered -> takesBirths(filtered.of());
+        // "*" stays every stored event: with births to settle, sites would have to send all of
+        // them.
+        case Selector.Prefix(String text) ->
+            inAnySpelling && !text.isEmpty() && Guard.Age.BIRTH_CODE.startsWith(text);
+        case Selector.Under under -> inAnySpelling && under.code().equals(Guard.Age.BIRTH_CODE);
+        case Selector.AnyOf any ->
+            inAnySpelling && any.branches().stream().anyMatch(this::takesBirths);
+        case Selector.Except except -> inAnySpelling && takesBirths(except.accepted());
+      };
     }
 
     Pattern pattern() {
-      return isOfBirths() ? new Pattern.Births(selector) : new Pattern.Each(selector);
+      return !filters.asWritten() && takesBirths(selector)
+          ? new Pattern.Births(selector)
+          : new Pattern.Each(selector);
     }
   }
 

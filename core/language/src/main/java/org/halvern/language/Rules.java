@@ -28,6 +28,11 @@ record Rules(int version) {
     return version < 2 ? Stream.of(text) : Texts.spellings(text);
   }
 
+  /** Whether a prefix or an OR drops a vague birth too, and not only the code by itself. */
+  boolean findsBirthsInAnySpelling() {
+    return version >= 2;
+  }
+
   String qualifierOf(String code) {
     return areFirst() ? "" : Qualifiers.of(code);
   }

@@ -2,6 +2,7 @@ package org.halvern.language;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.halvern.model.query.Anchor;
 import org.halvern.model.query.Cohort;
 import org.halvern.model.query.Exit;
 import org.halvern.model.query.Guard;
@@ -9,20 +10,23 @@ import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Selectors;
 
-/** Which flaws of the data could change a cohort. */
-final class Sensitivity implements Guard.Parts {
+/**
+ * Which flaws of the data could change a cohort. Its switches have no default, so a new operator
+ * does not compile until it is decided here.
+ */
+final class Sensitivity {
   private boolean toTimes;
+  private boolean toEnds;
   private boolean toAbsence;
-
   private final List<Selector> spans = new ArrayList<>();
 
   Sensitivity(Cohort cohort) {
     visit(cohort);
     for (Selector root : Selectors.of(cohort)) {
-      if (!(root instanceof Selector.Written)
-          && Selectors.has(root, Selector.EndOf.class::isInstance)) {
+      if (Selectors.has(root, Selector.EndOf.class::isInstance)) {
+        toEnds = true;
         for (Selector part : Selectors.partsOf(List.of(root))) {
-          if (part instanceof Selector.EndOf(Selector of)) {
+          if (part instanceof Selector.EndOf(Selector of) && !(root instanceof Selector.Written)) {
             spans.add(of);
           }
         }
@@ -35,9 +39,14 @@ final class Sensitivity implements Guard.Parts {
     return spans;
   }
 
-  /** Whether it compares the times of two events. */
+  /** Whether it compares two times. */
   boolean toTimes() {
     return toTimes;
+  }
+
+  /** Whether it reads when an event ends. */
+  boolean toEnds() {
+    return toEnds;
   }
 
   /** Whether it has a negation or a LAST, so that an event which is lacking can add a member. */
@@ -60,18 +69,19 @@ final class Sensitivity implements Guard.Parts {
   private void visit(Pattern pattern) {
     switch (pattern) {
       case Pattern.Each _, Pattern.Births _ -> {}
+      case Pattern.Edge edge -> picks(edge.first());
       case Pattern.Picked picked -> {
-        toAbsence |= !picked.first();
+        picks(picked.first());
         visit(picked.of());
       }
       case Pattern.Periods periods -> {
+        toTimes = true;
         visit(periods.entries());
         periods.exits().forEach(this::visit);
       }
-      case Pattern.Edge edge -> toAbsence |= !edge.first();
       case Pattern.Guarded(Pattern operand, List<Guard> guards) -> {
         visit(operand);
-        guards.forEach(guard -> guard.map(this));
+        guards.forEach(this::visit);
       }
       case Pattern.Sequence sequence -> {
         toTimes = true;
@@ -84,44 +94,58 @@ final class Sensitivity implements Guard.Parts {
 
   private void visit(Exit exit) {
     switch (exit) {
-      case Exit.Offset _ -> {}
+      case Exit.Offset offset -> toEnds |= offset.from() == Anchor.END;
       case Exit.SpanEnd(Pattern of) -> visitSpans(of);
       case Exit.Next(Pattern term) -> visit(term);
     }
   }
 
-  private void visitSpans(Pattern pattern) {
-    toTimes = true;
-    switch (pattern) {
-      case Pattern.Each(Selector selector) when !(selector instanceof Selector.Written) ->
-          spans.add(selector);
-      case Pattern.Alternatives any -> any.branches().forEach(this::visitSpans);
-      default -> visit(pattern);
+  private void visit(Guard guard) {
+    toEnds |= guard.readsEnd();
+    switch (guard) {
+      case Guard.Age _ -> {}
+      case Guard.Timed timed -> toTimes |= timed.relative();
+      case Guard.Around around -> counts(around.count());
+      case Guard.Between between -> counts(between.count());
+      case Guard.Intervening between -> {
+        counts(between.count());
+        visit(between.term());
+      }
+      case Guard.Counted counted -> {
+        counts(counted.count());
+        visit(counted.term());
+        toEnds |= counted.windows().stream().anyMatch(window -> window.edge() == Anchor.END);
+        counted.clips().forEach(clip -> visitSpans(clip.spans()));
+      }
+      case Guard.During during -> visitSpans(during.spans());
+      case Guard.Some(Guard.Count count, List<Guard> guards) -> {
+        toAbsence |= !count.atLeast();
+        guards.forEach(this::visit);
+      }
     }
   }
 
-  @Override
-  public Selector selector(Selector term) {
+  private void visitSpans(Pattern pattern) {
     toTimes = true;
-    return term;
+    if (pattern instanceof Pattern.Each(Selector selector)) {
+      toEnds = true;
+      if (!(selector instanceof Selector.Written)) {
+        spans.add(selector);
+      }
+    } else if (pattern instanceof Pattern.Alternatives any) {
+      any.branches().forEach(this::visitSpans);
+    } else {
+      visit(pattern);
+    }
   }
 
-  @Override
-  public Pattern term(Pattern term) {
+  private void picks(boolean first) {
     toTimes = true;
-    visit(term);
-    return term;
+    toAbsence |= !first;
   }
 
-  @Override
-  public Pattern spans(Pattern spans) {
-    visitSpans(spans);
-    return spans;
-  }
-
-  @Override
-  public Guard.Count count(Guard.Count count) {
+  private void counts(Guard.Count count) {
+    toTimes = true;
     toAbsence |= !count.atLeast();
-    return count;
   }
 }

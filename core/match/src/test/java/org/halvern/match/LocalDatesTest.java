@@ -3,6 +3,7 @@ package org.halvern.match;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.halvern.model.Times.SECONDS_PER_DAY;
 
+import com.google.common.collect.ImmutableSortedMap;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
@@ -163,6 +164,51 @@ class LocalDatesTest {
             (patient, member) ->
                 assertThat(answer("'dx' AND AGE = " + member.age().orElseThrow()))
                     .containsKey(patient));
+  }
+
+  @Test
+  void aYearOfBirthYieldsToAFullDateHoweverTheSelectorIsSpelled() {
+    given("both PERSON:birth 2005-11-20", "both dx 2005-06-01", "year dx 2005-06-01");
+    givenYearAlone("both", "PERSON:birth");
+    givenYearAlone("year", "PERSON:birth");
+    givenYearAlone("both", "vague");
+    for (String births :
+        List.of(
+            "'PERSON:birth'", "'PERSON:*'", "('PERSON:birth' OR 'x')", "('P*' EXCEPT 'vague')")) {
+      assertMembers(births + " THEN 'dx'", "year");
+      assertMembers("'dx' AND " + births + " EVER BEFORE IT", "year");
+    }
+    assertMembers("('P*' OR 'vague') THEN 'dx'", "both", "year");
+    rules = 1;
+    assertMembers("'PERSON:*' THEN 'dx'", "both", "year");
+  }
+
+  @Test
+  @KnownBug("the year alone still counts")
+  void aYearOfBirthYieldsToAFullDateAmongAllEvents() {
+    given("both PERSON:birth 2005-11-20", "both dx 2005-06-01");
+    givenYearAlone("both", "PERSON:birth");
+    assertThat(answer("'*' THEN 'dx'").keySet())
+        .withFailMessage(() -> "the year alone still counts")
+        .isEmpty();
+  }
+
+  private void givenYearAlone(String patient, String code) {
+    Details year =
+        Details.NONE.withDating(0, true).withTags(ImmutableSortedMap.of("precision", "year"));
+    events.add(
+        new SiteEvent(
+            "site0",
+            new Event(
+                patient + code,
+                1,
+                false,
+                patient,
+                code,
+                point("2005-01-01").time(),
+                Double.NaN,
+                "",
+                year)));
   }
 
   @Test

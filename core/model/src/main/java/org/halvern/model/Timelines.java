@@ -28,7 +28,7 @@ public interface Timelines {
    */
   Map<String, String> units(Selector selector);
 
-  /** The latest time of any event, live or not, or minus {@link Times#FOREVER}. Cheap. */
+  /** The latest time of a live event that is not in the future, or minus {@link Times#FOREVER}. */
   long latestTime();
 
   /** The events that one selector accepts. Ranges of patients include from and exclude to. */

@@ -1,15 +1,14 @@
 package org.halvern.storage;
 
 import com.google.common.base.Suppliers;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 import org.halvern.model.Event;
 import org.halvern.model.Timelines;
-import org.halvern.model.Times;
 import org.halvern.model.query.Selector;
 import org.halvern.storage.codec.PackedColumn;
 import org.halvern.storage.read.CodeCatalog;
@@ -85,11 +84,7 @@ public final class StoreView implements Timelines, AutoCloseable {
 
   @Override
   public long latestTime() {
-    return LongStream.concat(
-            layers.segments.stream().mapToLong(view -> view.segment.moments.latestTime),
-            layers.tails.stream().mapToLong(tail -> tail.layer().tail().latestTime()))
-        .max()
-        .orElse(-Times.FOREVER);
+    return cache.latestEvents.latestTime(layers, Instant.now().getEpochSecond());
   }
 
   /** A single code is not worth a place in the cache. */

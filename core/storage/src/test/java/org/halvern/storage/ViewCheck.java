@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.carrotsearch.hppc.LongArrayList;
 import com.google.common.collect.HashMultiset;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -25,6 +26,7 @@ import org.halvern.model.Event;
 import org.halvern.model.Keys;
 import org.halvern.model.Timelines;
 import org.halvern.model.Timelines.Extent;
+import org.halvern.model.Times;
 import org.halvern.model.query.Selector;
 import org.halvern.storage.read.EventHash;
 import org.halvern.storage.segment.VisitColumns;
@@ -46,6 +48,14 @@ final class ViewCheck {
   static void check(StoreView view, List<Event> live, RandomData data) {
     assertThat(export(view)).isEqualTo(byId(live));
     assertThat(view.digest()).isEqualTo(live.stream().mapToLong(EventHash::of).sum());
+    long now = Instant.now().getEpochSecond();
+    assertThat(view.latestTime())
+        .isEqualTo(
+            live.stream()
+                .mapToLong(Event::time)
+                .filter(time -> time <= now)
+                .max()
+                .orElse(-Times.FOREVER));
     Map<String, Long> patientsByCode = new LinkedHashMap<>();
     view.forEachCode(
         usage -> assertThat(patientsByCode.put(usage.code(), usage.patients())).isNull());

@@ -41,17 +41,21 @@ final class Timeline {
    * @param once whether the events of one stored row give one between them
    */
   Stream<StepMatch> rows(Selector selector, boolean once) {
+    return rows(seen(selector), once);
+  }
+
+  private List<Event> seen(Selector selector) {
     EventTests.Test test = tests.of(selector);
     List<Event> seen = new ArrayList<>();
     for (Event event : events) {
       test.start(event).ifPresent(seen::add);
       test.end(event).ifPresent(seen::add);
     }
-    return rows(seen, once);
+    return seen;
   }
 
   Stream<StepMatch> births(Selector selector, boolean once) {
-    return rows(counting(births(selector)).toList(), once);
+    return rows(counting(seen(selector)).toList(), once);
   }
 
   private Stream<StepMatch> rows(List<Event> seen, boolean once) {
@@ -101,7 +105,11 @@ final class Timeline {
 
   private Stream<Event> counting(List<Event> some) {
     List<Event> all = births(Guard.Age.BIRTH);
-    return some.stream().filter(vague -> all.stream().noneMatch(other -> narrows(other, vague)));
+    return some.stream()
+        .filter(
+            vague ->
+                !vague.code().equals(Guard.Age.BIRTH_CODE)
+                    || all.stream().noneMatch(other -> narrows(other, vague)));
   }
 
   /** Whether a birth is more exact than another, and lies inside it. */

@@ -3,12 +3,14 @@ package org.halvern.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ImmutableSortedMap;
 import java.util.List;
 import java.util.Map;
 import org.halvern.language.DataChecks;
 import org.halvern.language.ParsedQuery;
 import org.halvern.model.Bound;
 import org.halvern.model.Details;
+import org.halvern.model.End;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 import org.halvern.model.Times;
@@ -70,6 +72,55 @@ class DataChecksTest {
     assertThat(notes("\"C\" THEN \"C\"", sites)).singleElement().asString().contains("moved");
     assertThat(List.of("BY DAY; \"A\" THEN \"B\"", "\"A\" AND \"B\"", "\"A\" THEN \"A\""))
         .allSatisfy(query -> assertThat(notes(query, sites)).isEmpty());
+  }
+
+  @Test
+  void notesAdviseByDayInExitsErasAndPicks() {
+    var sites =
+        Map.of("a", List.of(at("A", DAY).with(Details.NONE.withDating(0, true)), at("A", 5)));
+    assertThat(
+            List.of(
+                "\"A\" LASTING UNTIL THE NEXT \"A\"",
+                "\"A\" JOINED WITHIN 30 DAYS",
+                "(LAST \"A\") < 7",
+                "FIRST (\"A\" AND AGE > 1)"))
+        .allSatisfy(
+            query -> assertThat(notes(query, sites)).singleElement().asString().contains("BY DAY"));
+  }
+
+  @Test
+  void notesAdviseByDayWhereOnlyAnEndIsOfTheOtherKind() {
+    Event dateEnd = at("A", 5).with(Details.NONE.withEnd(new End(DAY, 0, true)));
+    Event timedEnd =
+        at("A", 0).with(Details.NONE.withDating(0, true).withEnd(new End(5, 0, false)));
+    for (Event span : List.of(dateEnd, timedEnd)) {
+      var sites = Map.of("a", List.of(span));
+      assertThat(
+              List.of(
+                  "\"A\" AND DURING \"A\"",
+                  "\"A\" AND ITS END EVER AFTER IT",
+                  "\"A\" AND \"A\" ENDING EVER AFTER IT",
+                  "\"A\" LASTING UNTIL ITS END"))
+          .allSatisfy(
+              query ->
+                  assertThat(notes(query, sites)).singleElement().asString().contains("BY DAY"));
+      assertThat(notes("\"A\" THEN \"A\"", sites)).isEmpty();
+    }
+  }
+
+  @Test
+  void notesNameBoundsThatCannotBeComparedWithATag() {
+    Details above = Details.NONE.withBound(new Bound(Bound.Kind.ABOVE, 0));
+    var sites =
+        Map.of(
+            "a",
+            List.of(valued("A", "mg").with(above.withTags(ImmutableSortedMap.of("high", "2")))));
+    assertThat(notes("\"A\" > 3 TIMES \"high\"", sites))
+        .singleElement()
+        .asString()
+        .contains("strictly above 3 times \"high\"");
+    assertThat(notes("\"A\" > 2 TIMES \"high\"", sites)).isEmpty();
+    assertThat(notes("\"A\" > 3 TIMES \"low\"", sites)).isEmpty();
   }
 
   @Test

@@ -54,7 +54,7 @@ final class CodeRecord {
     }
     nextRelation++;
     int count = in.readUInt32();
-    check(count >= 0 && count < codes, "a code has too many links");
+    check(count >= 0 && count <= codes, "a code has too many links");
     return count;
   }
 

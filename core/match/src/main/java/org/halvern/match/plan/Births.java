@@ -13,8 +13,11 @@ import org.halvern.model.query.Selector;
  * one of the last two seconds of it, so that any more exact birth inside it comes first.
  */
 public final class Births {
+  /** The births of a month or a year alone. */
+  static final Selector VAGUE = vague("month", "year");
+
   /** The births that have a full date. */
-  static final Selector EXACT = new Selector.Except(Guard.Age.BIRTH, vague("month", "year"));
+  static final Selector EXACT = new Selector.Except(Guard.Age.BIRTH, VAGUE);
 
   /** The selectors of full dates, months and years. */
   public static final List<Selector> BY_PRECISION = List.of(EXACT, vague("month"), vague("year"));

@@ -11,6 +11,7 @@ import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Patterns;
 import org.halvern.model.query.Range;
 import org.halvern.model.query.Selector;
+import org.halvern.model.query.Selectors;
 
 /** Leaves out of a pattern what cannot change who has it, so that a count does not pay for that. */
 final class Counting {
@@ -21,7 +22,10 @@ final class Counting {
     return switch (forStarts(pattern)) {
       case Pattern.Picked(boolean _, Pattern of, Pattern kept) when of.equals(kept) ->
           forMembers(of);
-      case Pattern.Births(Selector all) when all.equals(Guard.Age.BIRTH) -> new Pattern.Each(all);
+      // With no filter, it also takes the birth to which a vague one yields.
+      case Pattern.Births(Selector all)
+          when !Selectors.has(all, Selector.Filtered.class::isInstance) ->
+          new Pattern.Each(all);
       case Pattern other -> other;
     };
   }

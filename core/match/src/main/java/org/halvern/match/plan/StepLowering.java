@@ -113,10 +113,13 @@ final class StepLowering {
   private int births(Pattern.Births births, Need need) {
     Selector all = births.selector();
     List<Integer> parts = new ArrayList<>();
-    parts.add(rows(new Pattern.Each(finerThan(all, Set.of("month", "year"))), need));
+    Selector others = new Selector.Except(new Selector.Prefix(""), Guard.Age.BIRTH);
+    parts.add(rows(new Pattern.Each(new Selector.Except(all, Births.VAGUE)), need));
     for (boolean ofYear : List.of(false, true)) {
       Selector vague =
-          new Selector.Tagged(all, Guard.Age.PRECISION, Set.of(ofYear ? "year" : "month"));
+          new Selector.Except(
+              new Selector.Tagged(all, Guard.Age.PRECISION, Set.of(ofYear ? "year" : "month")),
+              others);
       Need calendar = need.withEnds(ofYear ? Leaf.Ends.YEAR : Leaf.Ends.MONTH);
       Leaf finer =
           Leaf.instants(

@@ -60,40 +60,31 @@ public sealed interface Guard {
     Selector selector(Selector term);
 
     Pattern term(Pattern term);
-
-    default Pattern spans(Pattern spans) {
-      return term(spans);
-    }
-
-    default Count count(Count count) {
-      return count;
-    }
   }
 
-  /** This guard with its parts replaced, from left to right. Every walk of a query uses this. */
+  /** This guard with its parts replaced, from left to right. */
   default Guard map(Parts parts) {
     return switch (this) {
       case Age _, Timed _ -> this;
       case Around(Selector term, Count count, Range offsets) ->
-          new Around(parts.selector(term), parts.count(count), offsets);
-      case Between(Selector term, Count count) ->
-          new Between(parts.selector(term), parts.count(count));
+          new Around(parts.selector(term), count, offsets);
+      case Between(Selector term, Count count) -> new Between(parts.selector(term), count);
       case Counted counted ->
           new Counted(
               parts.term(counted.term),
-              parts.count(counted.count),
+              counted.count,
               counted.tally,
               counted.windows,
               counted.sameVisit,
               counted.clips.stream()
-                  .map(clip -> new Clip(parts.spans(clip.spans), clip.wholly))
+                  .map(clip -> new Clip(parts.term(clip.spans), clip.wholly))
                   .toList());
       case Intervening(Pattern term, Count count, Tally tally) ->
-          new Intervening(parts.term(term), parts.count(count), tally);
+          new Intervening(parts.term(term), count, tally);
       case During(Pattern spans, Anchor from, Range offsets) ->
-          new During(parts.spans(spans), from, offsets);
+          new During(parts.term(spans), from, offsets);
       case Some(Count count, List<Guard> guards) ->
-          new Some(parts.count(count), guards.stream().map(each -> each.map(parts)).toList());
+          new Some(count, guards.stream().map(each -> each.map(parts)).toList());
     };
   }
 

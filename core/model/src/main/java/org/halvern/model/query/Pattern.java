@@ -49,7 +49,9 @@ public sealed interface Pattern {
     }
   }
 
-  /** The selector's births, less a year or month alone that has a more exact birth inside it. */
+  /**
+   * The selector's events, less a birth of a year or month alone with a more exact one inside it.
+   */
   record Births(Selector selector) implements Pattern {}
 
   /**

@@ -20,7 +20,13 @@ public enum Trait {
   DATE_BEHIND,
   /** Its local date is the day after. */
   DATE_AHEAD,
-  NO_END;
+  NO_END,
+
+  /** It has an end that is a date alone. */
+  END_DATE_ALONE,
+
+  /** It has an end with a time of day. */
+  END_TIME_OF_DAY;
 
   public boolean isOf(Event event) {
     Details details = event.details();
@@ -32,6 +38,9 @@ public enum Trait {
       case DATE_BEHIND -> details.dayShift() < 0;
       case DATE_AHEAD -> details.dayShift() > 0;
       case NO_END -> details.end() == null;
+      case END_DATE_ALONE -> details.end() != null && details.end().dateAlone();
+      case END_TIME_OF_DAY ->
+          details.end() != null && !details.end().isOpen() && !details.end().dateAlone();
       case SPAN -> details.end() != null;
       case ENDED -> details.end() != null && !details.end().isOpen();
     };

@@ -25,6 +25,8 @@ public final class ReadCache {
 
   private record Weighed(SharedSelection selection, long bytes) {}
 
+  public final LatestEvents latestEvents = new LatestEvents();
+
   private final CodeNumbers codes = new CodeNumbers();
   private final Cache<Selector, CodeFilter> selectors;
 

@@ -166,6 +166,21 @@ class NewLeaderTest {
     }
   }
 
+  @Test
+  void aLeaderWhoseFollowersAnswerButTakeNothingGivesUpTheLead() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      String stuck = group.leader();
+      group.network.lost =
+          packet ->
+              packet.from().equals(stuck)
+                  && (packet.request().hasRaftVote() || entriesIn(packet) > 0);
+
+      group.writeAt(stuck, TestGroup.PATIENCE);
+
+      assertThat(group.leader()).isNotEqualTo(stuck);
+    }
+  }
+
   /** A goes before B whenever both ask for votes, but A's requests are lost. */
   @Test
   void aCandidateThatNobodyHearsDoesNotKeepAnotherFromWinning() throws IOException {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -136,8 +137,17 @@ public final class TestGroup implements AutoCloseable {
     return running.get(node).notebook();
   }
 
-  String memberId(String node) {
+  public String memberId(String node) {
     return replica(node).status().memberId();
+  }
+
+  /** The members as the node knows them; none while it restarts. */
+  public List<String> knownMembers(String node) {
+    try {
+      return network.standingOf(node).getMembersList();
+    } catch (CompletionException restarting) {
+      return List.of();
+    }
   }
 
   public List<String> runningNodes() {
@@ -170,7 +180,7 @@ public final class TestGroup implements AutoCloseable {
     }
   }
 
-  void kill(String... killed) {
+  public void kill(String... killed) {
     kill(List.of(killed));
   }
 
@@ -213,7 +223,7 @@ public final class TestGroup implements AutoCloseable {
   }
 
   /** Writes notes of about 300 bytes through the leader. */
-  Mark write(int count) {
+  public Mark write(int count) {
     Mark last = Mark.START;
     for (int i = 0; i < count; i++) {
       last = writeAt(leader(), PATIENCE);

@@ -47,6 +47,9 @@ public final class Leadership {
   /** A leader's own sync is part of every commit, so a hung disk must not keep the lead. */
   private static final Duration HUNG_DISK = Duration.ofSeconds(2);
 
+  /** Longer than any exchange may take, so a slow follower alone does not cost the lead. */
+  private static final Duration NO_COMMIT = Duration.ofSeconds(10);
+
   private final RatisMember member;
   private final ReplicaContext context;
   private final RaftStateMachine machine;
@@ -59,6 +62,8 @@ public final class Leadership {
   private Deadline majorityDueAt = Deadline.now();
   private long flushedIndex = RaftLog.INVALID_LOG_INDEX;
   private Deadline diskHungAt = Deadline.after(HUNG_DISK);
+  private long progress;
+  private Deadline stuckAt = Deadline.after(NO_COMMIT);
 
   Leadership(RatisMember member, RaftStateMachine machine, long run) {
     this.member = member;
@@ -80,6 +85,7 @@ public final class Leadership {
     long term = member.term(); // Read first, or it could be that of an election yet to be won.
     if (!member.info().isLeader()) {
       diskHungAt = Deadline.after(HUNG_DISK);
+      stuckAt = Deadline.after(NO_COMMIT);
       return;
     }
     // The silence must outlast a heartbeat, or it may be this process that was paused.
@@ -95,6 +101,11 @@ public final class Leadership {
     }
     if (term != verifiedTerm) {
       verify(term);
+    }
+    if (isStuck()) {
+      LOG.warn("{} steps down, since its group answers but takes no entries from it", member.id());
+      resign();
+      return;
     }
     if (isLeading() && !context.space().isLow() && context.digests().takeDue()) {
       Command barrier = Command.newBuilder().setBarrier(true).setTakeDigest(true).build();
@@ -140,6 +151,21 @@ public final class Leadership {
     } else {
       resign();
     }
+  }
+
+  /** Whether it has long had entries to commit, and no follower with room has taken any. */
+  private boolean isStuck() {
+    Collection<Appender> followers = member.appenders().values();
+    long committed = member.log().getLastCommittedIndex();
+    long reached =
+        committed + followers.stream().mapToLong(each -> each.getFollower().getMatchIndex()).sum();
+    if (reached != progress
+        || committed >= member.log().getFlushIndex()
+        || followers.stream().noneMatch(Appender::isFit)) {
+      progress = reached;
+      stuckAt = Deadline.after(NO_COMMIT);
+    }
+    return stuckAt.passed();
   }
 
   /** Until then it takes no proposal and changes no follower's log. */

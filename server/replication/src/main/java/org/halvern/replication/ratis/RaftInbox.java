@@ -56,7 +56,7 @@ public final class RaftInbox {
     if (member.candidacy().goesBefore(caller, request)) {
       throw Waits.unavailable(context.peers().self() + " is a candidate too");
     }
-    RequestVoteReplyProto reply = member.server().requestVote(request);
+    RequestVoteReplyProto reply = member.calls().vote(request);
     if (!request.getPreVote()) {
       member.folder().sync(reply.getServerReply().getSuccess());
     }
@@ -69,7 +69,7 @@ public final class RaftInbox {
     admit(caller, request.getServerRequest());
     member.floorGate().noteCall();
     member.requireMayCampaign();
-    return reply(member.server().startLeaderElection(request).toByteArray()).build();
+    return reply(member.calls().campaign(request).toByteArray()).build();
   }
 
   public PeerReply append(String caller, Append append) throws IOException {
@@ -176,12 +176,15 @@ public final class RaftInbox {
     if (request.getEntriesCount() > 0) {
       machine.noteTakingEntries();
     }
-    AppendEntriesReplyProto raft = member.server().appendEntries(withCheckedCommit(request));
-    member.folder().syncIfChanged(raft.getTerm());
+    AppendEntriesReplyProto raft = member.calls().append(withCheckedCommit(request));
+    long term = member.term(); // The reply names the term before the request.
+    member.folder().syncIfChanged(term);
     Mark applied = context.applier().progress().history().mark();
     boolean checked =
         raft.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
-            && (request.hasPreviousLog() || request.getEntriesCount() > 0);
+            && (request.hasPreviousLog() || request.getEntriesCount() > 0)
+            && term == request.getLeaderTerm()
+            && !member.hasFailed();
     long match =
         request.getEntriesCount() > 0 ? raft.getMatchIndex() : request.getPreviousLog().getIndex();
     AppendState.Builder state =

@@ -81,13 +81,19 @@ public final class RaftTransport implements ServerFactory, RaftServerRpc {
   }
 
   @Override
-  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
-      throws IOException {
+  public StartLeaderElectionReplyProto startLeaderElection(
+      StartLeaderElectionRequestProto request) {
     ByteString message = UnsafeByteOperations.unsafeWrap(request.toByteArray());
-    ByteBuffer reply =
-        await(send(request.getServerRequest(), PeerRequest.newBuilder().setRaftCampaign(message)));
-    member.leadership().onSuccessorCalled();
-    return StartLeaderElectionReplyProto.parseFrom(reply);
+    try {
+      ByteBuffer reply =
+          await(
+              send(request.getServerRequest(), PeerRequest.newBuilder().setRaftCampaign(message)));
+      member.leadership().onSuccessorCalled();
+      return StartLeaderElectionReplyProto.parseFrom(reply);
+    } catch (IOException | RuntimeException e) {
+      // After a call that fails at once, Ratis would never end the hand-over, nor take a write.
+      return StartLeaderElectionReplyProto.getDefaultInstance();
+    }
   }
 
   @Override

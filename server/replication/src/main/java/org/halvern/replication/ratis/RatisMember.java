@@ -1,5 +1,6 @@
 package org.halvern.replication.ratis;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -7,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeer;
@@ -48,6 +51,7 @@ public final class RatisMember implements FloorGate.Candidate, AutoCloseable {
   private final RaftServer server;
   private final RaftServer.Division division;
   private final FloorGate floorGate;
+  private final RaftCalls calls = new RaftCalls(this);
   private final Votes votes = new Votes(this);
   private final Candidacy candidacy = new Candidacy(this);
   private final Map<String, Appender> appenders = new ConcurrentHashMap<>();
@@ -103,7 +107,7 @@ public final class RatisMember implements FloorGate.Candidate, AutoCloseable {
       this.replayIndex = log().getLastCommittedIndex();
       context.provenance().learn(LogHistory.read(this, 1, replayIndex).history());
     } catch (IOException | RuntimeException e) {
-      server.close();
+      closeServer();
       commitHint.close();
       throw e;
     }
@@ -124,6 +128,14 @@ public final class RatisMember implements FloorGate.Candidate, AutoCloseable {
 
   RaftServer server() {
     return server;
+  }
+
+  RaftServer.Division division() {
+    return division;
+  }
+
+  RaftCalls calls() {
+    return calls;
   }
 
   Votes votes() {
@@ -305,7 +317,23 @@ public final class RatisMember implements FloorGate.Candidate, AutoCloseable {
     machine.stop();
     CacheEviction.stop(division);
     try (commitHint) {
-      server.close();
+      closeServer();
+    }
+  }
+
+  /** On a thread of its own: an interrupt would let Ratis go on closing after this has returned. */
+  private void closeServer() throws IOException {
+    FutureTask<Boolean> closing =
+        new FutureTask<>(
+            () -> {
+              server.close();
+              return true;
+            });
+    Thread.ofPlatform().daemon().name("replica-closing").start(closing);
+    try {
+      Uninterruptibles.getUninterruptibly(closing);
+    } catch (ExecutionException e) {
+      throw new IOException("the log did not close", e.getCause());
     }
   }
 }

@@ -1,0 +1,136 @@
+package org.halvern.replication.ratis;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.exceptions.ServerNotReadyException;
+import org.apache.ratis.server.RaftServer;
+import org.halvern.node.rpc.Failures;
+import org.halvern.replication.peers.Timing;
+import org.halvern.replication.peers.Waits;
+
+/**
+ * Hands a peer's messages to Ratis so that votes and appends take turns. Ratis checks a leader's
+ * term under its lock, but appends outside it. A vote in between would go to a rival that lacks the
+ * entries, which this member would then acknowledge.
+ */
+final class RaftCalls {
+  private final RatisMember member;
+
+  /** Held from the check of the term until the vote is cast, or the entries are synced. */
+  private final ReentrantLock turn = new ReentrantLock(/* fair= */ true);
+
+  RaftCalls(RatisMember member) {
+    this.member = member;
+  }
+
+  RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
+    if (request.getPreVote()) {
+      return member.server().requestVote(request); // It changes nothing.
+    }
+    takeTurn(Votes.TIMEOUT);
+    try {
+      return member.server().requestVote(request);
+    } finally {
+      turn.unlock();
+    }
+  }
+
+  /** This member is about to vote for itself. */
+  StartLeaderElectionReplyProto campaign(StartLeaderElectionRequestProto request)
+      throws IOException {
+    takeTurn(Votes.TIMEOUT);
+    try {
+      return member.server().startLeaderElection(request);
+    } finally {
+      turn.unlock();
+    }
+  }
+
+  /**
+   * Any failure to store entries ends the run. Ratis reports only some, and after a failed
+   * truncation it takes entries for written that never were.
+   */
+  AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
+    if (request.getEntriesCount() == 0) {
+      return member.server().appendEntries(request);
+    }
+    takeTurn(Votes.TIMEOUT);
+    try {
+      requireRecordedTerm();
+      AppendEntriesReplyProto reply = await(member.server().appendEntriesAsync(request));
+      requireRecordedTerm();
+      if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+        requireMembersOf(request.getEntriesList());
+      }
+      return reply;
+    } catch (IOException | RuntimeException e) {
+      if (!(Failures.unwrap(e) instanceof ServerNotReadyException)) {
+        member.fail(Failures.unwrap(e));
+      }
+      throw new IOException("it cannot store entries: " + Failures.unwrap(e), e);
+    } finally {
+      turn.unlock();
+    }
+  }
+
+  private void takeTurn(Duration mostWait) {
+    try {
+      if (!turn.tryLock(mostWait.toNanos(), TimeUnit.NANOSECONDS)) {
+        throw Waits.unavailable(member.id() + " is still busy with a vote or an append");
+      }
+    } catch (InterruptedException e) {
+      throw Waits.interrupted();
+    }
+    if (member.hasFailed()) {
+      turn.unlock();
+      throw Waits.unavailable(member.id() + " is restarting");
+    }
+  }
+
+  /** Ratis never completes the writes that were waiting for a sync when its log failed. */
+  private AppendEntriesReplyProto await(CompletableFuture<AppendEntriesReplyProto> reply)
+      throws IOException {
+    while (!Waits.done(reply, Timing.HEARTBEAT)) {
+      if (member.hasFailed() || !member.info().isAlive()) {
+        throw new IOException("its log has failed or was closed");
+      }
+    }
+    return reply.join();
+  }
+
+  /** Ratis goes on in a term that it has failed to record, and does not try again. */
+  private void requireRecordedTerm() throws IOException {
+    RaftServer.Division division = member.division();
+    synchronized (division) {
+      if (division.getRaftStorage().getMetadataFile().getMetadata().getTerm() < member.term()) {
+        throw new IOException("its term is not on disk");
+      }
+    }
+  }
+
+  /**
+   * When a batch replaces entries, Ratis forgets the changes of members in that very batch. The
+   * next run reads them from the log.
+   */
+  private void requireMembersOf(List<LogEntryProto> entries) throws IOException {
+    for (LogEntryProto entry : entries.reversed()) {
+      if (entry.hasConfigurationEntry()) {
+        if (!RaftPeers.areSame(entry.getConfigurationEntry(), member.configuration())) {
+          throw new IOException("it has missed a change of members");
+        }
+        return;
+      }
+    }
+  }
+}

@@ -1,0 +1,188 @@
+package org.halvern.replication.ratis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.halvern.replication.TestGroup.await;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLogBase;
+import org.halvern.model.Refusal;
+import org.halvern.replication.TestGroup;
+import org.halvern.replication.files.Disk;
+import org.halvern.replication.peers.MemberIds;
+import org.halvern.replication.state.ReplicaContext;
+import org.halvern.replication.state.Tuning;
+import org.halvern.replication.wire.Append;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Replica "c" runs alone, and the test speaks for its peers, so it fixes the order of messages. */
+class FollowerTest {
+  private static final long REFUSED = -1;
+
+  private TestGroup group;
+  private RatisMember follower;
+  private TermIndex last;
+  private long term;
+
+  @BeforeEach
+  void leaveOneFollower(@TempDir Path root) throws IOException {
+    group = TestGroup.found(root, 3, Tuning.DEFAULT);
+    group.kill("a", "b", "c");
+    group.start("c");
+    group.awaitAgreement();
+    follower = group.member("c");
+    last = follower.entries().last();
+    term = follower.term() + 1;
+  }
+
+  @AfterEach
+  void stop() {
+    group.close();
+  }
+
+  @Test
+  void itDoesNotVoteBetweenCheckingAnAppendAndStoringIt() throws Exception {
+    var append =
+        new FutureTask<>(() -> append(term, last, members(term, last, "a#0", "b#0", "c#0")));
+    boolean voted;
+
+    // While this thread may read the log, the append passes its checks but cannot write.
+    try (var _ = ((RaftLogBase) follower.log()).readLock()) {
+      Thread appender = Thread.ofPlatform().start(append);
+      await(
+          "the append waits to write",
+          () ->
+              Arrays.stream(appender.getStackTrace())
+                  .anyMatch(frame -> frame.getMethodName().equals("writeLock")));
+      voted = votesFor("b#0", term + 1, last);
+    }
+
+    assertThat(voted).as("it voted for a log without the entry").isFalse();
+    assertThat(append.get()).isEqualTo(last.getIndex() + 1);
+    assertThat(votesFor("b#0", term + 1, last)).isFalse();
+  }
+
+  @Test
+  void itAcknowledgesNothingAfterAFailedTruncation() throws IOException {
+    LogEntryProto first = members(term, last, "a#0", "b#0", "c#0");
+    LogEntryProto second = first.toBuilder().setIndex(first.getIndex() + 1).build();
+    assertThat(append(term, last, first, second)).isEqualTo(second.getIndex());
+    Path stale = LogSegmentFile.list(logFolder()).getLast().path();
+    Path aside = Files.move(stale, stale.resolveSibling("aside"));
+    Files.createDirectories(stale.resolve("cannot be deleted"));
+    LogEntryProto replacement = members(term + 1, last, "a#0", "b#0", "c#0");
+
+    assertThat(append(term + 1, last, replacement)).isEqualTo(REFUSED);
+    assertThat(append(term + 1, last, replacement)).as("its answer to a repeat").isEqualTo(REFUSED);
+
+    group.kill("c");
+    Disk.delete(stale);
+    Files.move(aside, stale);
+    group.start("a", "b", "c");
+    group.write(1);
+    group.awaitAgreement();
+  }
+
+  @Test
+  void itTakesNoEntriesInATermThatItFailedToRecord() throws IOException {
+    Path draft = Files.createDirectories(logFolder().resolve("raft-meta.tmp/in the way"));
+    assertThat(append(term, last)).isEqualTo(REFUSED);
+    Disk.delete(draft.getParent());
+
+    assertThat(append(term, last, members(term, last, "a#0", "b#0", "c#0"))).isEqualTo(REFUSED);
+  }
+
+  @Test
+  void itKnowsTheMembersOfABatchThatReplacedItsEntries() throws IOException {
+    assertThat(append(term, last, members(term, last, "a#0", "b#0", "c#0"))).isPositive();
+
+    var _ = append(term + 1, last, members(term + 1, last, "a#0", "b#1", "c#0"));
+
+    await("it knows the newcomer", () -> group.knownMembers("c").contains("b#1"));
+  }
+
+  @Test
+  void aCallToAnAbsentSuccessorDoesNotThrowIntoRatis() throws IOException {
+    var call = StartLeaderElectionRequestProto.newBuilder().setServerRequest(header("c#0", "a#0"));
+
+    var reply = follower.server().getServerRpc().startLeaderElection(call.build());
+
+    assertThat(reply.getServerReply().getSuccess()).isFalse();
+  }
+
+  private Path logFolder() {
+    return RaftFolder.in(ReplicaContext.folderIn(group.dataDir("c")))
+        .root()
+        .resolve(RaftFolder.GROUP_ID.getUuid() + "/current");
+  }
+
+  /** Returns the index that it acknowledges. */
+  private long append(long leaderTerm, TermIndex previous, LogEntryProto... entries) {
+    var request =
+        AppendEntriesRequestProto.newBuilder()
+            .setServerRequest(header("a#0", "c#0"))
+            .setLeaderTerm(leaderTerm)
+            .setLeaderCommit(-1)
+            .setPreviousLog(previous.toProto())
+            .addAllEntries(List.of(entries));
+    Append append =
+        Append.newBuilder().setRaft(ByteString.copyFrom(request.build().toByteArray())).build();
+    try {
+      return follower.inbox().append("a", append).getAppend().getMatchIndex();
+    } catch (IOException | Refusal e) {
+      return REFUSED;
+    }
+  }
+
+  private boolean votesFor(String candidate, long candidateTerm, TermIndex lastEntry)
+      throws IOException {
+    var request =
+        RequestVoteRequestProto.newBuilder()
+            .setServerRequest(header(candidate, "c#0"))
+            .setCandidateTerm(candidateTerm)
+            .setCandidateLastEntry(lastEntry.toProto());
+    ByteString message = ByteString.copyFrom(request.build().toByteArray());
+    try {
+      ByteString reply = follower.inbox().vote(MemberIds.node(candidate), message).getRaft();
+      return RequestVoteReplyProto.parseFrom(reply.toByteArray()).getServerReply().getSuccess();
+    } catch (Refusal busy) {
+      return false;
+    }
+  }
+
+  private static LogEntryProto members(long term, TermIndex previous, String... ids) {
+    var members = RaftConfigurationProto.newBuilder();
+    Arrays.stream(ids).forEach(id -> members.addPeers(RaftPeers.of(id).getRaftPeerProto()));
+    return LogEntryProto.newBuilder()
+        .setTerm(term)
+        .setIndex(previous.getIndex() + 1)
+        .setConfigurationEntry(members)
+        .build();
+  }
+
+  private static RaftRpcRequestProto header(String from, String to) {
+    return RaftRpcRequestProto.newBuilder()
+        .setRequestorId(RaftPeerId.valueOf(from).toByteString())
+        .setReplyId(RaftPeerId.valueOf(to).toByteString())
+        .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(RaftFolder.GROUP_ID.toByteString()))
+        .build();
+  }
+}

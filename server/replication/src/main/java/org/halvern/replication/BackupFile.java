@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
@@ -92,11 +91,11 @@ public final class BackupFile {
       Copier copier,
       OutputStream output)
       throws IOException {
-    List<Path> files;
-    try (Stream<Path> paths = Files.walk(checkpoint)) {
-      files = paths.filter(Files::isRegularFile).sorted().toList();
+    List<Path> files = Disk.filesUnder(checkpoint);
+    long bytes = 0;
+    for (Path file : files) {
+      bytes += Files.size(file);
     }
-    long bytes = files.stream().mapToLong(file -> file.toFile().length()).sum();
     ZipOutputStream zip = new ZipOutputStream(new BufferedOutputStream(output, BUFFER_BYTES));
     zip.setLevel(Deflater.NO_COMPRESSION);
     zip.putNextEntry(new ZipEntry(LABEL_ENTRY));

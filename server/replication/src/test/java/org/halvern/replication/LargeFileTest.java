@@ -162,6 +162,10 @@ class LargeFileTest {
       await("the copy is cut off", cut::get);
       assertThat(group.replica(follower).isServing()).isFalse();
       group.kill(follower);
+      // Its last sync may have failed, so nothing in that very file may count as written.
+      Path begun =
+          Mishaps.files(group.dataDir(follower), "incoming/" + FILE_BYTES + "-.*").getFirst();
+      Path former = Files.createLink(root.resolve("former"), begun);
       group.network.heal();
       group.network.chunkBytes.set(0);
 
@@ -169,6 +173,7 @@ class LargeFileTest {
 
       group.awaitAgreement();
       assertThat(group.network.chunkBytes.get()).isLessThan(FILE_BYTES / 2);
+      assertThat(Files.isSameFile(former, group.notebook(follower).attachmentOf("bulk"))).isFalse();
       assertThat(group.notebook(follower).attachmentOf("bulk")).hasSameBinaryContentAs(file);
     }
   }

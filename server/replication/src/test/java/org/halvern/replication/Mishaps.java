@@ -1,5 +1,6 @@
 package org.halvern.replication;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
@@ -42,6 +43,16 @@ final class Mishaps {
           .sorted()
           .toList();
     }
+  }
+
+  /** Makes every call on a path fail, even for root, until the result is closed. */
+  static Closeable makeUnreachable(Path path, Path aside) throws IOException {
+    Files.move(path, aside);
+    Files.createSymbolicLink(path, path.getFileName());
+    return () -> {
+      Files.delete(path);
+      Files.move(aside, path);
+    };
   }
 
   static void flipBit(Path file, long offset) throws IOException {

@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.halvern.model.UnknownFormatException;
 import org.halvern.replication.files.Disk;
@@ -21,6 +22,11 @@ final class Notebook implements ReplicatedState {
   final AtomicInteger unknownFormatsToCome = new AtomicInteger();
 
   volatile boolean libraryIsMissing;
+  final AtomicInteger restores = new AtomicInteger();
+  volatile Runnable beforeRestore = () -> {};
+
+  /** The next checkpoint gets a file that cannot be synced. */
+  final AtomicBoolean nextSyncFails = new AtomicBoolean();
 
   Notebook(Path scratch) {
     this.scratch = scratch;
@@ -39,6 +45,8 @@ final class Notebook implements ReplicatedState {
     if (libraryIsMissing) {
       throw new UnsatisfiedLinkError("failed to map segment from shared object");
     }
+    beforeRestore.run();
+    restores.incrementAndGet();
     notes.clear();
     Disk.delete(scratch);
     Files.createDirectories(scratch);
@@ -72,6 +80,9 @@ final class Notebook implements ReplicatedState {
     List<Path> files = Disk.list(scratch);
     return folder -> {
       Files.write(folder.resolve("notes"), frozen);
+      if (nextSyncFails.getAndSet(false)) {
+        Files.createSymbolicLink(folder.resolve("unsyncable"), Path.of("nowhere"));
+      }
       for (Path file : files) {
         Disk.link(file, folder.resolve("files").resolve(file.getFileName()));
       }

@@ -66,6 +66,9 @@ public final class TestGroup implements AutoCloseable {
   /** Runs on whichever thread asks how full a disk is, as a leader does for each proposal. */
   volatile Runnable beforeDiskCheck = () -> {};
 
+  /** Given the node that is about to open a checkpoint. */
+  volatile Consumer<String> beforeRestore = _ -> {};
+
   private final Path root;
   private final Tuning tuning;
   private final Map<String, Running> running = new ConcurrentHashMap<>();
@@ -163,6 +166,7 @@ public final class TestGroup implements AutoCloseable {
       Path dataDir = Files.createDirectories(dataDir(node));
       Notebook notebook = new Notebook(dataDir.resolve("scratch"));
       notebook.libraryIsMissing = lackLibrary.contains(node);
+      notebook.beforeRestore = () -> beforeRestore.accept(node);
       DiskSpace space =
           new DiskSpace(
               DISK_BYTES,

@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.halvern.replication.peers.Peers;
 import org.halvern.replication.wire.PeerReply;
 import org.halvern.replication.wire.PeerRequest;
@@ -25,6 +26,7 @@ public final class TestNetwork {
   public volatile Predicate<Packet> lost = _ -> false;
   volatile Predicate<Packet> replyLost = _ -> false;
   volatile Predicate<Packet> repeated = _ -> false;
+  volatile UnaryOperator<PeerReply> changeReply = reply -> reply;
 
   /** Added to all that a node sends. */
   final Map<String, Duration> delays = new ConcurrentHashMap<>();
@@ -115,7 +117,7 @@ public final class TestNetwork {
                 return new CompletableFuture<>();
               }
               chunkBytes.addAndGet(reply.getChunk().size());
-              return CompletableFuture.completedFuture(reply);
+              return CompletableFuture.completedFuture(changeReply.apply(reply));
             });
   }
 }

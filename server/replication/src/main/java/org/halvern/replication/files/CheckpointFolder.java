@@ -31,11 +31,20 @@ public record CheckpointFolder(Path folder, Manifest manifest) {
 
   /** Syncs everything in the folder, and then writes the manifest. */
   public static void seal(Path folder, Manifest manifest) throws IOException {
+    syncState(folder);
+    writeManifest(folder, manifest);
+  }
+
+  public static void syncState(Path folder) throws IOException {
     try (Stream<Path> paths = Files.walk(Files.createDirectories(stateFolder(folder)))) {
       for (Path path : paths.toList()) {
         Fsync.of(path);
       }
     }
+  }
+
+  /** The state's files must have been synced. */
+  public static void writeManifest(Path folder, Manifest manifest) throws IOException {
     Disk.writeSealed(folder.resolve(MANIFEST), manifest);
   }
 
@@ -87,7 +96,7 @@ public record CheckpointFolder(Path folder, Manifest manifest) {
     CheckpointFolder linked = new CheckpointFolder(target, manifest);
     Disk.link(folder.resolve(MANIFEST), target.resolve(MANIFEST));
     for (FileInfo info : manifest.getFilesList()) {
-      if (Files.exists(file(info.getName()))) { // A missing one fails the verification.
+      if (Disk.exists(file(info.getName()))) { // A missing one fails the verification.
         Disk.link(file(info.getName()), linked.file(info.getName()));
       }
     }

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import org.halvern.model.Fsync;
 import org.halvern.node.Deadline;
 import org.halvern.replication.wire.FileInfo;
@@ -52,6 +51,7 @@ public final class Checkpoints {
       if (serialOf(path) < 0) {
         Disk.delete(path);
       } else if (serialOf(path) == highestSerial()) {
+        Fsync.of(folder); // Its publication may have failed at the sync.
         newest = CheckpointFolder.open(path);
       }
     }
@@ -78,20 +78,18 @@ public final class Checkpoints {
     if (previous != null) {
       for (FileInfo info : previous.manifest().getFilesList()) {
         Path file = previous.file(info.getName());
-        if (info.hasXxh3() && Files.exists(file)) {
+        if (info.hasXxh3() && Disk.exists(file)) {
           known.put(Files.getAttribute(file, "fileKey"), info);
         }
       }
     }
     Path state = CheckpointFolder.stateFolder(draft);
     List<FileInfo> files = new ArrayList<>();
-    try (Stream<Path> paths = Files.walk(state)) {
-      for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
-        String name = state.relativize(file).toString();
-        FileInfo same = known.get(Files.getAttribute(file, "fileKey"));
-        files.add(
-            same == null ? Checksums.describe(file, name) : same.toBuilder().setName(name).build());
-      }
+    for (Path file : Disk.filesUnder(state)) {
+      String name = state.relativize(file).toString();
+      FileInfo same = known.get(Files.getAttribute(file, "fileKey"));
+      files.add(
+          same == null ? Checksums.describe(file, name) : same.toBuilder().setName(name).build());
     }
     return files;
   }
@@ -140,10 +138,11 @@ public final class Checkpoints {
     synchronized (this) {
       loans.values().removeIf(lent -> lent.until().passed());
       oldest = loans.values().stream().mapToLong(Lent::index).reduce(newestIndex(), Math::min);
-      long highest = highestSerial();
+      // A higher one, whose publication failed, counts only from the next start on.
+      long current = newest().map(checkpoint -> serialOf(checkpoint.folder())).orElse(-1L);
       for (Path path : Disk.list(folder)) {
         long serial = serialOf(path);
-        if (serial >= 0 && serial < highest && !loans.containsKey(serial)) {
+        if (serial >= 0 && serial < current && !loans.containsKey(serial)) {
           unneeded.add(path);
         }
       }

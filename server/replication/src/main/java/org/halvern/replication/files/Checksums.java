@@ -29,7 +29,7 @@ public final class Checksums {
   }
 
   public static boolean matches(Path file, FileInfo expected) throws IOException {
-    return Files.isRegularFile(file)
+    return Disk.exists(file)
         && Files.size(file) == expected.getBytes()
         && (expected.hasXxh3()
             ? describe(file, expected.getName()).equals(expected)

@@ -9,6 +9,8 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -18,7 +20,7 @@ import org.halvern.model.Fsync;
 import org.halvern.node.config.ClusterDirectory;
 import org.halvern.replication.CorruptFileException;
 
-/** File operations that survive a power cut. */
+/** File operations that survive a power cut, and never take an I/O error for an answer. */
 public final class Disk {
   private Disk() {}
 
@@ -31,6 +33,27 @@ public final class Disk {
     return folder;
   }
 
+  /** Unlike {@link Files#exists}, it throws if the disk cannot tell. */
+  public static boolean exists(Path path) throws IOException {
+    try {
+      var _ = Files.readAttributes(path, BasicFileAttributes.class);
+      return true;
+    } catch (NoSuchFileException e) {
+      return false;
+    }
+  }
+
+  /** The files in a folder and below it, sorted. */
+  public static List<Path> filesUnder(Path folder) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (Path path : list(folder)) {
+      boolean isFolder = Files.readAttributes(path, BasicFileAttributes.class).isDirectory();
+      files.addAll(isFolder ? filesUnder(path) : List.of(path));
+    }
+    files.sort(null);
+    return files;
+  }
+
   public static void replace(Path file, byte[] contents) throws IOException {
     try (var draft = new Draft(file.resolveSibling(file.getFileName() + ".draft"))) {
       Files.write(draft.path(), contents);
@@ -40,7 +63,7 @@ public final class Disk {
 
   /** Deletes a file or a whole folder, if it exists. */
   public static void delete(Path path) throws IOException {
-    if (Files.exists(path)) {
+    if (exists(path)) {
       MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
       Fsync.of(parent(path));
     }

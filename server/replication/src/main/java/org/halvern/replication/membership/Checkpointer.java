@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import org.halvern.node.Deadline;
@@ -97,14 +96,15 @@ final class Checkpointer {
   CheckpointFolder linkNewest(Path backup) throws IOException {
     working.lock();
     try {
-      if (member == null) {
+      RatisMember running = member;
+      if (running == null) {
         throw new IOException("the replica is restarting");
       }
       if (!Disk.list(Disk.createFolder(backup)).isEmpty()) {
         throw new IOException(backup + " is not empty");
       }
       if (!context.space().isFull()) {
-        checkpoint();
+        checkpoint(running);
       } else if (context
               .checkpoints()
               .newest()
@@ -151,7 +151,7 @@ final class Checkpointer {
       boolean forgets =
           forgetting > 0 && running.isTrusted() && forgetting > raftFolder.forgotten();
       if (forgets || (isCheckpointDue() && running.isTrusted())) {
-        checkpoint();
+        checkpoint(running);
       }
       if (prune(running, forgets) && forgets) {
         raftFolder.forgetDamage(forgetting);
@@ -166,7 +166,10 @@ final class Checkpointer {
     }
   }
 
-  private void checkpoint() throws IOException {
+  private void checkpoint(RatisMember running) throws IOException {
+    if (running.hasFailed()) {
+      throw new IOException("the replica is about to restart");
+    }
     long startNanos = System.nanoTime();
     nextCheckpoint = Deadline.after(PRUNE_PERIOD); // in case it fails
     boolean wasRequested = requested;
@@ -176,6 +179,13 @@ final class Checkpointer {
       Applier.Frozen frozen = context.applier().freeze();
       try (ReplicatedState.Capture capture = frozen.capture()) {
         capture.writeTo(CheckpointFolder.stateFolder(draft));
+      }
+      try {
+        CheckpointFolder.syncState(draft);
+      } catch (IOException e) {
+        // The next checkpoint would link the same files, and a second sync writes nothing.
+        running.fail(e);
+        throw e;
       }
       Applier.Progress at = frozen.progress();
       Manifest manifest =
@@ -188,7 +198,7 @@ final class Checkpointer {
               .setRaftConfiguration(at.configuration())
               .addAllFiles(context.checkpoints().describe(draft))
               .build();
-      CheckpointFolder.seal(draft, manifest);
+      CheckpointFolder.writeManifest(draft, manifest);
       context.checkpoints().publish(draft, manifest);
       checkpointedBytes = at.bytes();
     } catch (IOException | RuntimeException e) {
@@ -222,10 +232,7 @@ final class Checkpointer {
             keepNone || context.space().isLow() ? 0 : keptBytes, CHECKPOINT_ENTRIES);
     long through = Math.min(purgeable, oldestCheckpoint - 1);
     if (through >= 0) {
-      CompletableFuture<Long> purged = running.entries().purge(through);
-      if (keepNone) {
-        Deadline.after(PRUNE_PERIOD).await(purged, "the log was not purged in time");
-      }
+      running.entries().purge(through, PRUNE_PERIOD);
     }
     return oldestCheckpoint == context.checkpoints().newestIndex();
   }

@@ -44,7 +44,7 @@ final class GroupSupervisor {
     this.checkpointer = checkpointer;
     this.obstacle = new Obstacle(context.peers().self());
     this.starter = starter;
-    this.status = new StatusReader(context, starter, obstacle, restarts);
+    this.status = new StatusReader(context, starter, obstacle);
   }
 
   void beginStopping() {
@@ -68,7 +68,7 @@ final class GroupSupervisor {
   }
 
   Standing standing() {
-    return status.standing(phase);
+    return status.standing();
   }
 
   private void enter(Phase next) {
@@ -175,12 +175,29 @@ final class GroupSupervisor {
       skipAhead(member, member.leaderNode().orElseThrow());
     } else if (phase instanceof Phase.Newcomer newcomer) {
       askForSeat(member, newcomer);
+    } else if (member.isElected() && !member.leadership().hasEnoughSeats()) {
+      yieldToRival();
     } else if (member.hasLeader()) {
       nextSurvey = Deadline.after(SURVEY_PERIOD);
       obstacle.clear();
     } else {
       member.floorGate().prepare();
       tryRejoining();
+    }
+  }
+
+  /** A group that is being formed again cannot take writes yet, and there must be only one. */
+  private void yieldToRival() {
+    obstacle.clear();
+    if (!nextSurvey.passed()) {
+      return;
+    }
+    Standing own = standing();
+    Optional<String> rival = GroupSurvey.take(context.peers(), own, () -> false).rivalOf(own);
+    nextSurvey = Deadline.after(SURVEY_PERIOD);
+    if (rival.isPresent()) {
+      var _ = context.peers().call(rival.get(), starter.confirmation(), LEADER_TIMEOUT);
+      context.signals().distrust(rival.get() + " has formed the group too");
     }
   }
 
@@ -330,7 +347,8 @@ final class GroupSupervisor {
 
   /**
    * Plans the next start. A full disk, a library or a later release's data is only waited out;
-   * other repeated failures mean damage.
+   * after other repeated failures a leader may rebuild it. They may be passing I/O errors, so it
+   * keeps its member id until one does.
    */
   private void failed(String how, Optional<Throwable> cause) throws IOException {
     Optional<Problem> known = cause.flatMap(Problem::behind);
@@ -343,7 +361,7 @@ final class GroupSupervisor {
     if (context.space().isLow()) {
       restarts.waitOut();
     } else if (restarts.failedAt(appliedIndex())) {
-      starter.distrust("it failed repeatedly at the same entry");
+      starter.suspect("it failed repeatedly at the same entry");
     }
   }
 }

@@ -38,6 +38,8 @@ final class MemberStarter {
   private volatile @Nullable RatisMember member;
   private volatile String suspicion = "its data folder is empty, a copy or a restored backup";
 
+  private volatile boolean foundEmpty;
+
   /** A checkpoint that was verified as it arrived need not be read again. */
   private long verifiedIndex = EntryId.NO_INDEX;
 
@@ -57,13 +59,27 @@ final class MemberStarter {
     return suspicion;
   }
 
+  /** Notes why it may have to be rebuilt. It keeps its member id until then. */
+  void suspect(String why) {
+    suspicion = why;
+  }
+
+  /**
+   * Whether the folder was read to its end, and holds no usable log. A failure never shows that.
+   */
+  boolean isFoundEmpty() {
+    return foundEmpty;
+  }
+
   /** Checks the folder and starts on what is usable in it. Without anything, no member starts. */
   void start() throws IOException {
+    foundEmpty = false;
     Optional<EntryId> last;
     try {
       last = check();
     } catch (CorruptFileException e) {
       distrust(String.valueOf(e.getMessage()));
+      foundEmpty = true;
       return;
     }
     Optional<String> id = context.identity().memberId(node);
@@ -71,6 +87,8 @@ final class MemberStarter {
       context.applier().restore();
       raftFolder.setConfiguration(context.applier().progress().configuration());
       run(id.orElseGet(() -> MemberIds.fresh(node)), id.isPresent());
+    } else {
+      foundEmpty = true;
     }
   }
 
@@ -93,6 +111,7 @@ final class MemberStarter {
 
   void found() throws IOException {
     LOG.info("{} founds its group", node);
+    foundEmpty = false;
     raftFolder.create(0);
     context.identity().grant(MemberIds.founder(node));
     start();
@@ -143,6 +162,7 @@ final class MemberStarter {
       LOG.warn("{} keeps its history in {}, since {} may lack part of it", node, kept, leader);
       context.catchUp().takeBackFrom(kept);
     }
+    foundEmpty = false;
     discard();
     if (wanted.isPresent()) {
       install(wanted.get());

@@ -3,12 +3,12 @@ package org.halvern.replication.membership;
 import java.time.Duration;
 import org.halvern.node.Deadline;
 
-/** When to start again after a failure, and when repeated failures mean damage. */
+/** When to start again after a failure, and when repeated failures suggest damage. */
 final class RestartPlan {
   private static final Duration PAUSE_STEP = Duration.ofSeconds(1);
   private static final int MAX_PAUSE_STEPS = 10;
 
-  /** After this many failures at one entry, the fault is taken to lie in this replica's files. */
+  /** After this many failures at one entry, the fault may lie in this replica's files. */
   private static final int FAILURES_MEANING_DAMAGE = 3;
 
   private Deadline nextStart = Deadline.now();

@@ -15,8 +15,7 @@ import org.halvern.replication.state.ReplicaContext;
 import org.halvern.replication.wire.Standing;
 
 /** What a replica says of itself, to its operator and to its peers. For any thread. */
-record StatusReader(
-    ReplicaContext context, MemberStarter starter, Obstacle obstacle, RestartPlan restarts) {
+record StatusReader(ReplicaContext context, MemberStarter starter, Obstacle obstacle) {
   ReplicaStatus.State state(Phase phase) {
     RatisMember trusted = starter.member().filter(RatisMember::isTrusted).orElse(null);
     if (!context.provenance().isProved()) {
@@ -56,9 +55,9 @@ record StatusReader(
         .toList();
   }
 
-  Standing standing(Phase phase) {
+  Standing standing() {
     Standing.Kind kind =
-        !context.provenance().isProved() || (!phase.isChecked() && !restarts.suggestsDamage())
+        !context.provenance().isProved() || !starter.isFoundEmpty()
             ? Standing.Kind.STARTING
             : context.identity().mayFound() ? Standing.Kind.FOUNDER : Standing.Kind.EMPTY;
     return starter

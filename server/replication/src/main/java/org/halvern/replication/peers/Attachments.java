@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Attachments implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Attachments.class);
-  private static final String PARTIAL_SUFFIX = ".partial";
+
   private static final int PARALLEL_COPIES = 2;
 
   /** How long a file waits for the entry that will name it. */
@@ -102,12 +102,13 @@ public final class Attachments implements AutoCloseable {
 
   private FileInfo create(Filler filler) throws IOException {
     String name = UUID.randomUUID().toString();
-    Path partial = Disk.createFolder(folder).resolve(name + PARTIAL_SUFFIX);
+    Path partial = FileCopier.partialOf(Disk.createFolder(folder).resolve(name));
     try {
       filler.create(partial);
       FileInfo info = Checksums.describe(partial, name);
       Fsync.of(partial);
-      keep(partial, info, 1);
+      Fsync.rename(partial, path(name));
+      keep(info, 1);
       return info;
     } finally {
       Files.deleteIfExists(partial);
@@ -271,20 +272,20 @@ public final class Attachments implements AutoCloseable {
   private void copyFrom(String source, FileInfo info) {
     try {
       Disk.createFolder(folder);
-      Path partial = path(info.getName() + PARTIAL_SUFFIX);
+      Path file = path(info.getName());
       try {
-        copier.copy(source, Read.newBuilder().setAttachment(true).build(), info, partial, _ -> {});
-        keep(partial, info, 0);
+        copier.copy(source, Read.newBuilder().setAttachment(true).build(), info, file, _ -> {});
+        Fsync.of(folder);
+        keep(info, 0);
       } finally {
-        Files.deleteIfExists(partial);
+        Files.deleteIfExists(FileCopier.partialOf(file));
       }
     } catch (IOException e) {
       throw Waits.unavailable(peers.self() + " cannot copy an attachment: " + e.getMessage());
     }
   }
 
-  private void keep(Path partial, FileInfo info, int pins) throws IOException {
-    Fsync.rename(partial, path(info.getName()));
+  private void keep(FileInfo info, int pins) {
     Held file = new Held(info);
     file.pins = pins;
     synchronized (this) {

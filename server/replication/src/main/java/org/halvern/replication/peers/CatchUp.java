@@ -57,7 +57,7 @@ public final class CatchUp {
     Set<String> names =
         wanted.getFilesList().stream().map(Checksums::contentName).collect(Collectors.toSet());
     for (Path leftOver : Disk.list(Disk.createFolder(incoming))) {
-      if (!names.contains(String.valueOf(leftOver.getFileName()))) {
+      if (!names.contains(FileCopier.targetName(leftOver))) {
         Files.delete(leftOver);
       }
     }
@@ -69,17 +69,26 @@ public final class CatchUp {
       Path file = own.get().file(info.getName());
       Path gathered = incoming.resolve(Checksums.contentName(info));
       if (names.contains(Checksums.contentName(info))
-          && !Files.exists(gathered)
-          && Checksums.matches(file, info)) {
+          && !Disk.exists(gathered)
+          && isReadableAndIntact(file, info)) {
         Disk.link(file, gathered);
       }
+    }
+  }
+
+  /** A file that cannot be read may be the very reason for the copy. */
+  private static boolean isReadableAndIntact(Path file, FileInfo info) {
+    try {
+      return Checksums.matches(file, info);
+    } catch (IOException e) {
+      return false;
     }
   }
 
   /** Takes back what was gathered, after the replica's files were moved to {@code folder}. */
   public void takeBackFrom(Path folder) throws IOException {
     Path gathered = folder.resolve(incoming.getFileName());
-    if (Files.exists(gathered)) {
+    if (Disk.exists(gathered)) {
       Fsync.rename(gathered, incoming);
     }
   }

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.halvern.replication.files.Disk;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +32,7 @@ final class CommitHint implements AutoCloseable {
   }
 
   synchronized Optional<TermIndex> read() throws IOException {
-    if (!Files.exists(path) || Files.size(path) != BYTES) {
+    if (!Disk.exists(path) || Files.size(path) != BYTES) {
       return Optional.empty();
     }
     ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(path));

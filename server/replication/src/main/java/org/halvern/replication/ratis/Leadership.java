@@ -19,7 +19,6 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
-import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
@@ -75,9 +74,12 @@ public final class Leadership {
 
   /** Whether it may take proposals: its commits must be on a majority of the configured nodes. */
   public boolean isLeading() {
-    RaftConfiguration members = member.configuration();
-    int seats = members.getCurrentPeers().size();
-    return isVerified() && seats / 2 + 1 >= context.peers().majority();
+    return isVerified() && hasEnoughSeats();
+  }
+
+  public boolean hasEnoughSeats() {
+    return GroupSurvey.areEnoughSeats(
+        member.configuration().getCurrentPeers().size(), context.peers().group().size());
   }
 
   /** The supervisor's regular check: verifies a new leader, and makes an unfit one step down. */
@@ -211,6 +213,9 @@ public final class Leadership {
       }
       context.signals().wake(); // The hand-over need not wait for the next tick.
       return tryAgain("the leader's disk is full");
+    }
+    if (!member.isLogSynced()) {
+      return tryAgain("the leader is restarting");
     }
     List<FileInfo> files = command.getAttachmentsList();
     if (!context.attachments().pin(files)) {

@@ -65,6 +65,10 @@ public record LogSegmentFile(Path path, long firstIndex, long lastIndex) {
     return lastIndex < 0;
   }
 
+  boolean endsBefore(long index) {
+    return !isOpen() && lastIndex < index;
+  }
+
   Path pathWhenOpen() {
     return path.resolveSibling("log_inprogress_" + firstIndex);
   }

@@ -1,11 +1,12 @@
 package org.halvern.replication.ratis;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.halvern.node.Deadline;
 import org.halvern.replication.Mark;
 import org.halvern.replication.files.MarkHistory;
 import org.halvern.replication.peers.Waits;
@@ -36,8 +37,9 @@ public final class MemberLog {
   }
 
   /** Deletes the log's files that end by the index. */
-  public CompletableFuture<Long> purge(long index) {
-    return member.log().purge(index);
+  public void purge(long index, Duration timeout) throws IOException {
+    Deadline.after(timeout).await(member.log().purge(index), "the log was not purged in time");
+    member.folder().deleteBefore(Math.min(index + 1, member.log().getStartIndex()));
   }
 
   /**

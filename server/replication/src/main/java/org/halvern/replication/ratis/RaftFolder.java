@@ -5,25 +5,20 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
-import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.RaftGroupId;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.halvern.model.Draft;
 import org.halvern.model.Fsync;
 import org.halvern.replication.files.CheckpointFolder;
 import org.halvern.replication.files.Disk;
 import org.halvern.replication.files.EntryId;
 import org.halvern.replication.peers.Attachments;
-import org.halvern.replication.wire.FileInfo;
 
 /**
  * Ratis's files. Ratis silently formats an empty folder, refuses to open a log with a torn end,
@@ -34,6 +29,7 @@ public final class RaftFolder {
   /** A node has one group, and its peers are authenticated, so every group can have the same id. */
   static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
 
+  private static final String CONFIGURATION = "raft-meta.conf";
   private static final String DAMAGED = "damaged";
   private static final String FORGOTTEN = "forgotten";
 
@@ -62,8 +58,8 @@ public final class RaftFolder {
     return new RaftFolder(replicaFolder.resolve("log"));
   }
 
-  public boolean exists() {
-    return Files.exists(root);
+  public boolean exists() throws IOException {
+    return Disk.exists(root);
   }
 
   Path root() {
@@ -97,61 +93,54 @@ public final class RaftFolder {
   public Optional<EntryId> repair(
       Optional<CheckpointFolder> checkpoint, Attachments attachments, DamageListener damage)
       throws IOException {
-    TermIndex base =
-        RaftEntries.termIndexOf(checkpoint.map(CheckpointFolder::lastEntry).orElse(EntryId.NONE));
-    TermIndex last = base;
-    boolean continuesCheckpoint = false;
-    List<LogSegmentFile> segments = LogSegmentFile.list(current);
-    for (int i = 0; i < segments.size(); i++) {
-      LogSegmentFile segment = segments.get(i);
-      List<LogSegmentFile> later = segments.subList(i + 1, segments.size());
-      boolean gap =
-          i == 0
-              ? segment.firstIndex() > base.getIndex() + 1
-              : segment.firstIndex() != segments.get(i - 1).lastIndex() + 1;
-      if (gap) {
-        damage.found("the log before " + segment.path() + " is missing");
-        cut(segment, 0, later);
-        break;
-      }
-      continuesCheckpoint |= i == 0 && segment.firstIndex() == base.getIndex() + 1;
-      LogSegmentFile.Contents contents = segment.read();
-      int endOffset = contents.endOffset();
-      boolean damaged = contents.damaged();
-      for (LogSegmentFile.Stored stored : contents.entries()) {
-        LogEntryProto entry = stored.entry();
-        if (entry.getIndex() > base.getIndex() && !adoptAttachments(entry, attachments)) {
-          damaged = true;
-          endOffset = stored.offset();
-          break;
+    EntryId base = checkpoint.map(CheckpointFolder::lastEntry).orElse(EntryId.NONE);
+    Optional<EntryId> logged =
+        new LogRepair(current, root.resolve(DAMAGED), base, attachments, damage).run();
+    EntryId last = logged.orElse(base);
+    voteFile.repair(last.term(), logged.map(EntryId::term).orElse(0L), damage);
+    return Optional.of(last).filter(entry -> entry.index() >= 0);
+  }
+
+  /**
+   * Writes the log from an index on into new files, before Ratis takes it for synced. After a
+   * failed sync, Linux keeps the lost bytes readable, and no later sync of that file writes them.
+   */
+  void renewFrom(long index) throws IOException {
+    for (LogSegmentFile segment : LogSegmentFile.list(current)) {
+      if (!segment.endsBefore(index)) {
+        // Ratis would take a draft beside its segments for one of them.
+        try (Draft draft = new Draft(root.resolve("segment.draft"))) {
+          Files.write(draft.path(), Files.readAllBytes(segment.path()));
+          draft.saveAs(segment.path());
         }
-        last = TermIndex.valueOf(entry);
-        continuesCheckpoint |= last.equals(base);
-      }
-      if (damaged) {
-        damage.found(segment.path() + ", or a file that it names, is corrupt at byte " + endOffset);
-        cut(segment, endOffset, later);
-        break;
-      }
-      if (segment.isOpen()) {
-        // Ratis takes what it finds for synced, which after a kill it need not be.
-        truncate(segment.path(), endOffset);
       }
     }
-    if (!continuesCheckpoint) {
-      // The checkpoint came from a peer, and supersedes the whole log.
-      for (LogSegmentFile segment : LogSegmentFile.list(current).reversed()) {
+  }
+
+  /** Deletes what purges have left. Ratis forgets a file that it fails to delete. */
+  void deleteBefore(long index) throws IOException {
+    for (LogSegmentFile segment : LogSegmentFile.list(current)) {
+      if (segment.endsBefore(index)) {
         Disk.delete(segment.path());
       }
-      last = base;
     }
-    voteFile.repair(last.getTerm(), continuesCheckpoint ? last.getTerm() : 0, damage);
-    return Optional.of(RaftEntries.idOf(last)).filter(entry -> entry.index() >= 0);
+  }
+
+  long recordedTerm() throws IOException {
+    return voteFile.term();
+  }
+
+  /** The index of the entry that {@link #setConfiguration} was given; -1 for none. */
+  long configurationIndex() throws IOException {
+    Path file = current.resolve(CONFIGURATION);
+    return Disk.exists(file)
+        ? LogEntryProto.parseFrom(Files.readAllBytes(file)).getIndex()
+        : RaftLog.INVALID_LOG_INDEX;
   }
 
   /** Sets the members that hold unless the log has a later change; empty bytes set none. */
   public void setConfiguration(ByteString entry) throws IOException {
-    Path file = current.resolve("raft-meta.conf");
+    Path file = current.resolve(CONFIGURATION);
     if (entry.isEmpty()) {
       Files.deleteIfExists(file);
     } else {
@@ -221,7 +210,7 @@ public final class RaftFolder {
   /** The last request to forget history that this log has met, or 0. */
   public long forgotten() throws IOException {
     Path file = root.resolve(FORGOTTEN);
-    Long position = Files.exists(file) ? Longs.tryParse(Files.readString(file, ISO_8859_1)) : null;
+    Long position = Disk.exists(file) ? Longs.tryParse(Files.readString(file, ISO_8859_1)) : null;
     return position == null ? 0 : position;
   }
 
@@ -229,40 +218,5 @@ public final class RaftFolder {
   public void forgetDamage(long position) throws IOException {
     Disk.delete(root.resolve(DAMAGED));
     Disk.replace(root.resolve(FORGOTTEN), Long.toString(position).getBytes(ISO_8859_1));
-  }
-
-  private static boolean adoptAttachments(LogEntryProto entry, Attachments attachments)
-      throws IOException {
-    for (FileInfo file : RaftEntries.attachments(entry)) {
-      if (!attachments.adopt(file, entry.getIndex())) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  /** Ends the log at an offset in a segment. What is cut off is kept for a person to salvage. */
-  private void cut(LogSegmentFile segment, int endOffset, List<LogSegmentFile> later)
-      throws IOException {
-    Path aside = Disk.createFolder(root.resolve(DAMAGED));
-    for (LogSegmentFile file : later.reversed()) {
-      Fsync.rename(file.path(), aside.resolve(file.path().getFileName()));
-    }
-    Files.copy(
-        segment.path(),
-        aside.resolve(segment.path().getFileName()),
-        StandardCopyOption.REPLACE_EXISTING);
-    Fsync.rename(segment.path(), segment.pathWhenOpen());
-    truncate(segment.pathWhenOpen(), endOffset);
-  }
-
-  private static void truncate(Path segment, int bytes) throws IOException {
-    if (bytes == 0) {
-      Disk.delete(segment);
-      return;
-    }
-    try (FileChannel channel = FileChannel.open(segment, StandardOpenOption.WRITE)) {
-      channel.truncate(bytes).force(true);
-    }
   }
 }

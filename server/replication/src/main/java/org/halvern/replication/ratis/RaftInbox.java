@@ -115,7 +115,8 @@ public final class RaftInbox {
     List<FileInfo> pinned = new ArrayList<>();
     int taken = 0;
     try {
-      boolean full = request.getEntriesCount() > 0 && context.space().isFull();
+      boolean full =
+          request.getEntriesCount() > 0 && (!member.isLogSynced() || context.space().isFull());
       List<List<FileInfo>> needs = new ArrayList<>();
       for (LogEntryProto entry : full ? List.<LogEntryProto>of() : request.getEntriesList()) {
         needs.add(isStored(entry) ? List.of() : RaftEntries.attachments(entry));
@@ -184,6 +185,7 @@ public final class RaftInbox {
         raft.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
             && (request.hasPreviousLog() || request.getEntriesCount() > 0)
             && term == request.getLeaderTerm()
+            && member.isLogSynced()
             && !member.hasFailed();
     long match =
         request.getEntriesCount() > 0 ? raft.getMatchIndex() : request.getPreviousLog().getIndex();

@@ -11,9 +11,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -38,17 +41,37 @@ final class RaftStateMachine extends BaseStateMachine {
   private final CommitHint commitHint;
   private final Map<Long, CompletableFuture<Applied>> proposers = new ConcurrentHashMap<>();
   private final Optional<CheckpointFolder> startedFrom;
+  private final long recordedTerm;
+  private final long configurationIndex;
   private volatile @Nullable Throwable failure;
   private volatile boolean stopping;
   private volatile boolean takesEntries;
 
-  RaftStateMachine(ReplicaContext context, RaftFolder folder, long run, CommitHint commitHint) {
+  RaftStateMachine(ReplicaContext context, RaftFolder folder, long run, CommitHint commitHint)
+      throws IOException {
+    this.recordedTerm = folder.recordedTerm();
+    this.configurationIndex = folder.configurationIndex();
     this.folder = folder;
     this.commitHint = commitHint;
     this.context = context;
     this.run = run;
     this.startedFrom = context.checkpoints().newest();
     setLastAppliedTermIndex(RaftEntries.termIndexOf(context.applier().progress().last()));
+  }
+
+  /** Ratis has just read its small files, and takes one that it cannot read for absent. */
+  @Override
+  public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage)
+      throws IOException {
+    if (storage.getMetadataFile().getMetadata().getTerm() < recordedTerm) {
+      // If it could not see the folder either, it has formatted it.
+      context.signals().distrust("its vote could not be read");
+      throw new IOException("the term and the vote could not be read");
+    }
+    if (server.getDivision(group).getRaftConf().getLogEntryIndex() != configurationIndex) {
+      throw new IOException("the list of members could not be read");
+    }
+    super.initialize(server, group, storage);
   }
 
   /** Completes when this run's call is applied. The caller completes it if it gives up. */

@@ -59,6 +59,7 @@ public final class RatisMember implements FloorGate.Candidate, AutoCloseable {
   private final Leadership leadership;
   private final MemberLog entries = new MemberLog(this);
   private final long replayIndex;
+  private final boolean logIsSynced;
   private volatile boolean trusted;
   private volatile boolean started;
   private final AtomicReference<@Nullable LogEnd> firstHeard = new AtomicReference<>();
@@ -74,6 +75,7 @@ public final class RatisMember implements FloorGate.Candidate, AutoCloseable {
     this.id = id;
     this.trusted = trusted;
     folder.forgetSyncs();
+    this.logIsSynced = trusted && tryRenewingLog(context, folder);
     this.commitHint = folder.openCommitHint();
     Optional<TermIndex> appliedBefore = commitHint.read();
     this.machine = new RaftStateMachine(context, folder, run, commitHint);
@@ -112,6 +114,25 @@ public final class RatisMember implements FloorGate.Candidate, AutoCloseable {
       throw e;
     }
     this.started = true;
+  }
+
+  /** A replica on a full disk must still start, and answer from what it has. */
+  private static boolean tryRenewingLog(ReplicaContext context, RaftFolder folder)
+      throws IOException {
+    try {
+      folder.renewFrom(context.checkpoints().newestIndex());
+      return true;
+    } catch (IOException e) {
+      if (context.space().isLow()) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  /** Whether the log that it started with is known to be on disk. If not, it vouches for none. */
+  boolean isLogSynced() {
+    return logIsSynced;
   }
 
   ReplicaContext context() {
@@ -226,7 +247,8 @@ public final class RatisMember implements FloorGate.Candidate, AutoCloseable {
         && (outgoing.isEmpty() || outgoing.contains(id));
   }
 
-  void fail(Throwable cause) {
+  /** Ends this run. The next one starts from the checkpoint and the log. */
+  public void fail(Throwable cause) {
     machine.fail(cause);
   }
 
@@ -248,6 +270,9 @@ public final class RatisMember implements FloorGate.Candidate, AutoCloseable {
     }
     if (!info().isAlive() || !log().isOpened()) {
       return Optional.of("its log was closed");
+    }
+    if (trusted && !logIsSynced && !context.space().isLow()) {
+      return Optional.of("its disk has room to sync the log again");
     }
     return candidateSilentAt.passed() ? Optional.of("its election stalled") : Optional.empty();
   }
@@ -277,6 +302,7 @@ public final class RatisMember implements FloorGate.Candidate, AutoCloseable {
     if (!started
         || !isTrusted()
         || hasFailed()
+        || !logIsSynced
         || context.space().isFull()
         || !floorGate.allowsCampaign()) {
       throw new IOException(id + " may not lead now");

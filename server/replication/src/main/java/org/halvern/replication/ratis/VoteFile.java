@@ -45,7 +45,7 @@ final class VoteFile {
    * @param loggedTerm the highest term that this replica must once have recorded
    */
   void repair(long lastTerm, long loggedTerm, RaftFolder.DamageListener damage) throws IOException {
-    boolean emptied = Files.exists(file) && Files.size(file) == 0 && termIn(kept) >= 0;
+    boolean emptied = Disk.exists(file) && Files.size(file) == 0 && termIn(kept) >= 0;
     if (emptied) {
       Disk.replace(file, Files.readAllBytes(kept));
     } else if (termIn(file) < loggedTerm) {
@@ -63,7 +63,11 @@ final class VoteFile {
     Disk.replace(file, ("term=" + term + "\nvotedFor=\n").getBytes(UTF_8));
   }
 
-  /** -1 if the record is unreadable. */
+  /** -1 if the record is missing or corrupt. */
+  long term() throws IOException {
+    return termIn(file);
+  }
+
   private static long termIn(Path record) throws IOException {
     try (Reader in = Files.newBufferedReader(record)) {
       Properties vote = new Properties();

@@ -118,6 +118,25 @@ public record GroupSurvey(List<Standing> answers, Map<String, Problem> unheard) 
     return answers.stream().filter(Standing::getLeader).max(BY_LOG).map(Standing::getNode);
   }
 
+  /** Another leader, if its group can take writes, or else its log goes further than this one's. */
+  public Optional<String> rivalOf(Standing own) {
+    int nodes = answers.size() + unheard.size();
+    return answers.stream()
+        .filter(Standing::getLeader)
+        .max(
+            Comparator.comparing(
+                    (Standing leader) -> areEnoughSeats(leader.getMembersCount(), nodes))
+                .thenComparing(Standing::getLogEnd, BY_END)
+                .thenComparing(Standing::getNode))
+        .map(Standing::getNode)
+        .filter(node -> own.getLeader() && !node.equals(own.getNode()));
+  }
+
+  /** Whether a majority of the seats is one of the nodes too. */
+  public static boolean areEnoughSeats(int seats, int nodes) {
+    return seats / 2 >= nodes / 2;
+  }
+
   /** Whether a replica whose folder is proved has this origin. The others say that they start. */
   boolean vouchesFor(long origin) {
     return answers.stream().anyMatch(answer -> answer.getOrigin() == origin);
@@ -185,6 +204,19 @@ public record GroupSurvey(List<Standing> answers, Map<String, Problem> unheard) 
               + unheard.keySet()
               + "; check the network, and start any that is stopped. Keep their data, which may"
               + " hold the newest writes");
+    }
+    List<String> starting =
+        answers.stream()
+            .filter(answer -> answer.getKind() == Standing.Kind.STARTING)
+            .map(Standing::getNode)
+            .sorted()
+            .toList();
+    if (!starting.isEmpty()) {
+      return new Problem(
+          Problem.Cause.OTHER,
+          "no replica leads yet, and "
+              + starting
+              + " cannot say what they hold until they have started");
     }
     boolean noneHasAll =
         answers.stream()

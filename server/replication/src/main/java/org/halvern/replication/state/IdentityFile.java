@@ -65,12 +65,16 @@ public final class IdentityFile {
   public void revoke() throws IOException {
     Disk.delete(identity);
     Disk.delete(founder);
+    if (Disk.exists(folder)) {
+      Fsync.of(folder); // An earlier try may have failed between deleting and syncing.
+    }
   }
 
-  public boolean exists() {
-    return Files.exists(identity);
+  public boolean exists() throws IOException {
+    return Disk.exists(identity);
   }
 
+  /** False too if the disk cannot tell. */
   public boolean mayFound() {
     return Files.exists(founder);
   }

@@ -15,6 +15,7 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.exceptions.ServerNotReadyException;
 import org.apache.ratis.server.RaftServer;
+import org.halvern.node.Deadline;
 import org.halvern.node.rpc.Failures;
 import org.halvern.replication.peers.Timing;
 import org.halvern.replication.peers.Waits;
@@ -25,6 +26,8 @@ import org.halvern.replication.peers.Waits;
  * entries, which this member would then acknowledge.
  */
 final class RaftCalls {
+  private static final Duration TRUNCATION_TIMEOUT = Duration.ofSeconds(5);
+
   private final RatisMember member;
 
   /** Held from the check of the term until the vote is cast, or the entries are synced. */
@@ -68,7 +71,9 @@ final class RaftCalls {
     takeTurn(Votes.TIMEOUT);
     try {
       requireRecordedTerm();
-      AppendEntriesReplyProto reply = await(member.server().appendEntriesAsync(request));
+      boolean mayTruncate = request.getEntries(0).getIndex() <= member.entries().last().getIndex();
+      AppendEntriesReplyProto reply =
+          await(member.server().appendEntriesAsync(request), mayTruncate);
       requireRecordedTerm();
       if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
         requireMembersOf(request.getEntriesList());
@@ -98,12 +103,18 @@ final class RaftCalls {
     }
   }
 
-  /** Ratis never completes the writes that were waiting for a sync when its log failed. */
-  private AppendEntriesReplyProto await(CompletableFuture<AppendEntriesReplyProto> reply)
-      throws IOException {
+  /**
+   * Ratis never completes the writes that were waiting for a sync when its log failed. After a
+   * failed truncation that silence may be the only sign.
+   */
+  private AppendEntriesReplyProto await(
+      CompletableFuture<AppendEntriesReplyProto> reply, boolean mayTruncate) throws IOException {
+    Deadline truncatedBy = Deadline.after(TRUNCATION_TIMEOUT);
     while (!Waits.done(reply, Timing.HEARTBEAT)) {
       if (member.hasFailed() || !member.info().isAlive()) {
         throw new IOException("its log has failed or was closed");
+      } else if (mayTruncate && truncatedBy.passed()) {
+        throw new IOException("its log was not truncated");
       }
     }
     return reply.join();

@@ -31,7 +31,10 @@ import org.halvern.replication.wire.Append;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replica "c" runs alone, and the test speaks for its peers, so it fixes the order of messages. */
 class FollowerTest {
@@ -46,9 +49,7 @@ class FollowerTest {
   void leaveOneFollower(@TempDir Path root) throws IOException {
     group = TestGroup.found(root, 3, Tuning.DEFAULT);
     group.kill("a", "b", "c");
-    group.start("c");
-    group.awaitAgreement();
-    follower = group.member("c");
+    startFollower();
     last = follower.entries().last();
     term = follower.term() + 1;
   }
@@ -80,11 +81,17 @@ class FollowerTest {
     assertThat(votesFor("b#0", term + 1, last)).isFalse();
   }
 
-  @Test
-  void itAcknowledgesNothingAfterAFailedTruncation() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void itAcknowledgesNothingAfterAFailedTruncation(boolean justRestarted) throws IOException {
     LogEntryProto first = members(term, last, "a#0", "b#0", "c#0");
     LogEntryProto second = first.toBuilder().setIndex(first.getIndex() + 1).build();
     assertThat(append(term, last, first, second)).isEqualTo(second.getIndex());
+    if (justRestarted) {
+      group.kill("c");
+      startFollower();
+    }
     Path stale = LogSegmentFile.list(logFolder()).getLast().path();
     Path aside = Files.move(stale, stale.resolveSibling("aside"));
     Files.createDirectories(stale.resolve("cannot be deleted"));
@@ -126,6 +133,12 @@ class FollowerTest {
     var reply = follower.server().getServerRpc().startLeaderElection(call.build());
 
     assertThat(reply.getServerReply().getSuccess()).isFalse();
+  }
+
+  private void startFollower() throws IOException {
+    group.start("c");
+    group.awaitAgreement();
+    follower = group.member("c");
   }
 
   private Path logFolder() {

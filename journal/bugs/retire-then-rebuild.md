@@ -10,6 +10,6 @@
 
 **Cost.** Retiring may have to be run again. The ledger's format is 3.
 
-**Test.** `RecoveryTest.aRetiredSiteNamesThoseThatHaveYetToLogACorrectionWithIt` and `retiringASiteAfterARebuildDropsNoCorrectionUntilItsOtherSitesAreHeard`.
+**Test.** `RetireSiteTest`, `RecoveryTest.aRetiredSiteNamesThoseThatHaveYetToLogACorrectionWithIt` and `retiringASiteAfterARebuildDropsNoCorrectionUntilItsOtherSitesAreHeard`.
 
 **Also.** If the retired site's disks and the ledger's are all lost before a has logged it, nobody knows the outcome.

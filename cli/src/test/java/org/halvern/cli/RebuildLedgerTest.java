@@ -86,6 +86,7 @@ class RebuildLedgerTest {
     Correction withdrawn = new Correction("withdrawn", List.of("a", "b"));
     client.writePart("a", List.of(event("q9", "MOVED")), withdrawn);
     client.withdraw("a", "withdrawn");
+    client.writePart("a", List.of(event("q7", "MOVED")), new Correction("waits, é", move.sites()));
     client.writePart("b", List.of(event("q2", "MOVED")), move);
     CLUSTER.kill(CLUSTER.config().replicas("b"));
     client.writePart("a", List.of(Event.retraction("q1MOVED", 2), event("q3", "MOVED")), move);
@@ -95,9 +96,9 @@ class RebuildLedgerTest {
     var saved =
         CompletableFuture.supplyAsync(
             () -> CLUSTER.run("backup", "--site", "a", folder.resolve("a.zip")));
-    assertThat(CLUSTER.run("export", "--site", "a").succeeded().out())
-        .contains("q3MOVED")
-        .doesNotContain("q1MOVED", "q9MOVED");
+    var export = CLUSTER.run("export", "--site", "a").succeeded();
+    assertThat(export.out()).contains("q3MOVED").doesNotContain("q1MOVED", "q7MOVED", "q9MOVED");
+    assertThat(export.err()).contains("leaves out 1 cross-site correction", "waits, é");
     saved.join().succeeded();
 
     CLUSTER.run("rebuild-ledger", "--backup", backup).succeeded();
@@ -105,6 +106,7 @@ class RebuildLedgerTest {
     assertThat(members(ask("\"MOVED\"").succeeded().json())).containsExactlyInAnyOrder("q2", "q3");
     assertThat(members(askAt(old, "\"MOVED\"").succeeded().json())).containsExactly("q1");
     assertThat(CLUSTER.run("audit", "--site", "a").succeeded().out()).contains("export", "backup");
+    client.withdraw("a", "waits, é");
 
     CLUSTER.kill(ledger());
     emptyLedger();

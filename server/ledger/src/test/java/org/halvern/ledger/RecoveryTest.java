@@ -157,6 +157,39 @@ class RecoveryTest extends ThreeSites {
   }
 
   @Test
+  void aSnapshotFromTwoBackupsIsNotAnsweredWithNamesThatWereErasedBetween() {
+    a.write();
+    SiteLog first = a.fork(new RemoteSiteLedger(ledger, "a"));
+    a.write();
+    acceptLoss(first);
+    first.appendPatients(List.of("shared"));
+    first.report();
+    Snapshot pinned = ledger.newest();
+    Path ledgerBackup = ledger.copy();
+    SiteLog siteBackup = first.fork(new RemoteSiteLedger(ledger, "a"));
+    first.erase(0);
+    first.report();
+
+    ledger.rollBackTo(ledgerBackup);
+    ledger.rebuild(0, "a", "b", "c");
+    Stream.of(first, b, c).forEach(SiteLog::write);
+    assertThat(gone(pinned)).isEmpty();
+    acceptLoss(siteBackup);
+    siteBackup.write();
+
+    assertThat(gone(pinned)).containsExactly("a");
+    assertThat(gone(ledger.newest())).isEmpty();
+  }
+
+  private void acceptLoss(SiteLog restored) {
+    ledger.admin.acceptLoss(
+        "admin",
+        restored.name,
+        newest(restored).version(),
+        Holdings.newBuilder().setPoint(restored.now().point()).build());
+  }
+
+  @Test
   void releasingALostSnapshotLeavesThePinOfTheOneThatHasItsSequence() {
     Path copy = ledger.copy();
     a.write();

@@ -341,10 +341,14 @@ public final class LedgerState implements AutoCloseable {
     } else if (logged.getLedgerId() == ids.ledgerId() && logged.getEpoch() == recovery.epoch()) {
       boolean wasUnheard = site.unheard;
       int knownLosses = site.losses;
+      long knownErasures = directory.place().getErasures();
       reports().take(recovery.undoubted(site), report);
       if (site.losses > knownLosses && format == FORMAT) {
         // The ledger had forgotten this loss, and the report does not say how far back it went.
         site.lossPosition = 0;
+      }
+      if (wasUnheard && directory.place().getErasures() != knownErasures && format == FORMAT) {
+        site.blankedThrough = chain.newestSequence();
       }
       if (wasUnheard && !site.unheard) {
         publish();

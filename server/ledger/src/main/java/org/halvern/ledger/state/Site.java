@@ -63,6 +63,12 @@ final class Site {
   /** A loss was accepted, and the version is still the lost one. */
   boolean lossPending;
 
+  /**
+   * The last snapshot from before the ledger learned of an erasure that it had forgotten. Those
+   * that a backup brought back may have events of patients whose names are now blank.
+   */
+  long blankedThrough;
+
   long lossPosition;
   long lossSequence;
   OptionalLong latestLossPosition = OptionalLong.empty();
@@ -90,6 +96,7 @@ final class Site {
     joining = standing.getJoining();
     retired = standing.getRetired();
     abandoning = stored.getAbandoning();
+    blankedThrough = stored.getBlankedThrough();
     losses = standing.getLosses();
     lossPending = stored.getLossPending();
     lossPosition = stored.getLossPosition();
@@ -197,6 +204,7 @@ final class Site {
         .setHistory(history)
         .setKeptPatients(keptPatients)
         .setAbandoning(abandoning)
+        .setBlankedThrough(blankedThrough)
         .setUnheard(unheard)
         .setUpgraded(upgraded)
         .setLossPending(lossPending)

@@ -99,7 +99,8 @@ final class SnapshotChain {
       if (version.getUnknown()
           || !sites.isActive(site)
           || cut.getSequence() >= recovery.doubtedFrom().getOrDefault(site, Long.MAX_VALUE)
-          || isKnownLost(cut, version)) {
+          || isKnownLost(cut, version)
+          || mayLackNames(cut, sites.active(site))) {
         found.addGoneSites(site);
       }
     }
@@ -142,6 +143,11 @@ final class SnapshotChain {
     long keptPosition = site.latestLossPosition.orElse(site.point.getPosition());
     return (site.lossPending || cut.getSequence() <= site.lossSequence)
         && version.getPoint().getPosition() > keptPosition;
+  }
+
+  /** The site refuses a version whose patients it has erased, unless a restore brings it back. */
+  private static boolean mayLackNames(Cut cut, Site site) {
+    return cut.getSequence() <= site.blankedThrough && site.blankedThrough <= site.lossSequence;
   }
 
   void pin(Pin pin) {

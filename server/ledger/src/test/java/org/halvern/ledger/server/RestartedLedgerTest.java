@@ -14,6 +14,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -87,6 +89,48 @@ class RestartedLedgerTest {
                   .handle((_, refusal) -> refusal == null)
                   .join());
       assertThat(revoke(cluster)).isEqualTo(200);
+    }
+  }
+
+  @Test
+  @KnownBug("the ledger elects a leader without the dead site")
+  void aDeadSiteDoesNotHoldUpTwoLedgerNodes() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "dead"))) {
+      List<String> pair = LEDGERS.subList(0, 2);
+      cluster.stop("dead-1");
+      LEDGERS.forEach(cluster::stop);
+      for (String node : pair) {
+        cluster.restart(node);
+      }
+      BooleanSupplier elected =
+          () -> pair.stream().anyMatch(node -> cluster.status(node).path("leader").asBoolean());
+
+      await(
+          () ->
+              elected.getAsBoolean()
+                  || pair.stream()
+                      .anyMatch(node -> cluster.status(node).toString().contains("sites [dead]")));
+
+      assertThat(elected.getAsBoolean())
+          .as("the ledger elects a leader without the dead site")
+          .isTrue();
+    }
+  }
+
+  @Test
+  @KnownBug("a site's last replica is enough")
+  void aSitesLastReplicaStillAnswers() throws IOException {
+    try (LedgerCluster cluster =
+        new LedgerCluster(folder, List.of("a", "b"), 3, LedgerNode.Timing.PROMISED)) {
+      List.of("b-1", "b-2").forEach(cluster::stop);
+      LEDGERS.forEach(cluster::stop);
+      for (String node : LEDGERS) {
+        cluster.restart(node);
+      }
+
+      await(() -> missingSites(cluster).isObject() && !missingSites(cluster).has("a"));
+
+      assertThat(missingSites(cluster)).as("a site's last replica is enough").isEmpty();
     }
   }
 

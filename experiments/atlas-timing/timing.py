@@ -77,7 +77,7 @@ def write_site(library: str, folder: str, patients: int, site: int) -> None:
                 continue
             born = f"{1930 + patient % 80}-03-04"
             sex, gender = ("male", 8507) if patient % 2 else ("female", 8532)
-            out.writerow([patient, "PERSON:birth", born, "", "", ""])
+            out.writerow([patient, "PERSON:birth", born, "", "", "table=person"])
             out.writerow([patient, f"PERSON:sex:{sex}", born, "", "", f"gender=OMOP:{gender}"])
             for first in (0, 2200) if at_home else (1500,):
                 out.writerow(
@@ -87,7 +87,7 @@ def write_site(library: str, folder: str, patients: int, site: int) -> None:
                         DAYS[first + draw.randrange(300)],
                         DAYS[first + 1700 + draw.randrange(300)],
                         "",
-                        "",
+                        "table=observation_period",
                     ]
                 )
             for code, table in draw.choices(ranked, cum_weights=weights, k=EVENTS_AT_HOME if at_home else EVENTS_AWAY):

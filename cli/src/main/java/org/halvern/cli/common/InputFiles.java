@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.halvern.model.Refusal;
@@ -23,13 +24,21 @@ public final class InputFiles {
     return file;
   }
 
-  /** The text of a small UTF-8 file, without the byte order mark that Windows editors add. */
   public static String text(Path file, byte[] content) {
+    return text(file, content, UTF_8, "");
+  }
+
+  /**
+   * The text of a small file, without the byte order mark that Windows editors add.
+   *
+   * @param remedy ends the message, if the file has another encoding
+   */
+  public static String text(Path file, byte[] content, Charset encoding, String remedy) {
     try {
-      String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(content)).toString();
+      String text = encoding.newDecoder().decode(ByteBuffer.wrap(content)).toString();
       return text.startsWith("\uFEFF") ? text.substring(1) : text;
     } catch (CharacterCodingException e) {
-      throw new Refusal(Refusal.Kind.BAD_INPUT, file + " is not UTF-8 text");
+      throw new Refusal(Refusal.Kind.BAD_INPUT, file + " is not " + encoding + " text" + remedy);
     }
   }
 }

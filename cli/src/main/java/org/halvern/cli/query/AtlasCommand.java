@@ -18,6 +18,7 @@ import picocli.CommandLine.Parameters;
         "Prints an ATLAS cohort definition or concept set as a query that gives the same rows.",
     footer = {"%nExample:", "  halvern atlas --dir D definition.json > study.txt"})
 public final class AtlasCommand extends HalvernCommand {
+  @Mixin private final FileEncoding encoding = new FileEncoding();
   @Mixin private final ClusterOptions cluster = new ClusterOptions();
 
   @Parameters(
@@ -27,7 +28,7 @@ public final class AtlasCommand extends HalvernCommand {
 
   @Override
   public Integer call() throws IOException {
-    JsonNode definition = QueryText.json(file);
+    JsonNode definition = QueryText.json(file, encoding);
     try (HalvernClient client = cluster.client()) {
       JsonNode reading = client.callGateway("POST", "/v1/readings", Map.of("atlas", definition));
       reading.required("query").asText().lines().forEach(out()::println);

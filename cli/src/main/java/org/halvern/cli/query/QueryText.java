@@ -15,6 +15,7 @@ import org.halvern.cli.common.InputFiles;
 import org.halvern.client.QueryRequest;
 import org.halvern.model.Refusal;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -28,7 +29,7 @@ final class QueryText {
   @Option(
       names = {"-f", "--file"},
       paramLabel = "FILE",
-      description = "Reads the query from this UTF-8 file; - is standard input.")
+      description = "Reads the query from this file; - is standard input.")
   private @Nullable Path file;
 
   @Option(
@@ -36,6 +37,8 @@ final class QueryText {
       paramLabel = "FILE",
       description = "Takes this ATLAS cohort definition (JSON) as the query.")
   private @Nullable Path atlas;
+
+  @Mixin private final FileEncoding encoding = new FileEncoding();
 
   @Parameters(arity = "0..1", paramLabel = "TEXT", description = "The query.")
   private @Nullable String text;
@@ -62,15 +65,15 @@ final class QueryText {
           "give the query either as TEXT or with -f FILE, or a definition with --atlas FILE");
     }
     return atlas != null
-        ? new Asked("", json(atlas))
-        : new Asked(text != null ? text : read(requireNonNull(file)), null);
+        ? new Asked("", json(atlas, encoding))
+        : new Asked(text != null ? text : read(requireNonNull(file), encoding), null);
   }
 
-  static JsonNode json(Path file) throws IOException {
+  static JsonNode json(Path file, FileEncoding encoding) throws IOException {
     try {
       return new ObjectMapper()
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-          .readValue(read(file), JsonNode.class);
+          .readValue(read(file, encoding), JsonNode.class);
     } catch (JsonProcessingException e) {
       String where = e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
       throw new Refusal(
@@ -79,14 +82,14 @@ final class QueryText {
     }
   }
 
-  private static String read(Path file) throws IOException {
+  private static String read(Path file, FileEncoding encoding) throws IOException {
     boolean piped = file.toString().equals("-");
     try (var in = piped ? System.in : Files.newInputStream(InputFiles.requireReadable(file))) {
       byte[] bytes = in.readNBytes(MAX_FILE_BYTES + 1);
       if (bytes.length > MAX_FILE_BYTES) {
         throw new Refusal(Refusal.Kind.TOO_LARGE, file + " is too large to be a query");
       }
-      return InputFiles.text(file, bytes);
+      return encoding.text(file, bytes);
     }
   }
 

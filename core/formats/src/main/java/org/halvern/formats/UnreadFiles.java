@@ -61,7 +61,8 @@ final class UnreadFiles {
     for (FoundFile file : files) {
       if (isRead.test(file.path()) || isDocument(file)) {
         continue;
-      } else if (file.kind() == FoundFile.Kind.BINARY && file.isDamaged()) {
+      }
+      if (file.kind() == FoundFile.Kind.BINARY && file.isDamaged()) {
         throw new Refusal(
             Refusal.Kind.BAD_INPUT,
             file.path()

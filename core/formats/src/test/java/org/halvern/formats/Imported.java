@@ -37,7 +37,11 @@ public record Imported(Map<Event, Integer> siteOfEvent, Intake intake) {
   /** Leaves out what only tells the site about the load. */
   public static EventSink withoutNeeds(EventSink sink) {
     return event -> {
-      if (NeededRows.of(event) == null && Notice.of(event) == null && !Memos.isMemo(event)) {
+      boolean supersedes = event.deleted() && event.id().startsWith("c");
+      if (!supersedes
+          && NeededRows.of(event) == null
+          && Notice.of(event) == null
+          && !Memos.isMemo(event)) {
         sink.write(event);
       }
     };

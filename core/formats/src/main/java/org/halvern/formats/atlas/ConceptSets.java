@@ -94,10 +94,12 @@ final class ConceptSets {
     if (listed.isEmpty() && !withDescendants) {
       return new Item(isExcluded, List.of());
     }
-    String selector =
-        (withDescendants ? "UNDER " : "") + quoted(concept, listed.orElse(OmopCodes.unlisted(id)));
+    String code = quoted(concept, listed.orElse(OmopCodes.unlisted(id)));
+    String selector = (withDescendants ? "UNDER " : "") + code;
     String line =
-        selector + " -- " + QueryPhrases.oneLine(concept.text("CONCEPT_NAME", "concept " + id));
+        (listed.isEmpty() ? "(%s EXCEPT %s)".formatted(selector, code) : selector)
+            + " -- "
+            + QueryPhrases.oneLine(concept.text("CONCEPT_NAME", "concept " + id));
     return new Item(
         isExcluded, withMapped ? List.of(line, "MAPPED TO " + selector) : List.of(line));
   }

@@ -44,8 +44,9 @@ final class Criterion {
 
   /**
    * @param isOnce whether no two of its matches can be told apart, so that instants are counted
+   * @param isCut whether it is a period that is cut to given dates
    */
-  record Step(String text, boolean isOnce) {}
+  record Step(String text, boolean isOnce, boolean isCut) {}
 
   /** What a criterion is for. */
   enum Role {
@@ -60,7 +61,10 @@ final class Criterion {
     this.sets = sets;
   }
 
-  static Step read(Fields holder, Role role, Groups groups) {
+  /**
+   * @param byItsEnd whether its end is used, so that a visit with none gives nothing
+   */
+  static Step read(Fields holder, Role role, boolean byItsEnd, Groups groups) {
     List<String> kinds = holder.keys();
     if (kinds.size() != 1) {
       throw holder.malformed("must hold one criterion, such as ConditionOccurrence");
@@ -70,17 +74,22 @@ final class Criterion {
       throw holder.unsupported(kind);
     }
     return holder.part(
-        kind, fields -> new Criterion(kind, fields, groups.sets()).step(role, groups));
+        kind, fields -> new Criterion(kind, fields, groups.sets()).step(role, byItsEnd, groups));
   }
 
   private static String tableOf(String kind) {
     return CaseFormat.UPPER_CAMEL.to(CaseFormat.LOWER_UNDERSCORE, kind);
   }
 
-  private Step step(Role role, Groups groups) {
+  private Step step(Role role, boolean byItsEnd, Groups groups) {
     boolean isFirst = fields.flag("First");
-    String rows = kind.equals(PERIOD) ? periods(role, isFirst) : rows(role);
+    String rows = kind.equals(PERIOD) ? periods(role, isFirst) : rows();
     ways = List.of(isFirst ? "(FIRST " + QueryPhrases.enclosed(rows) + ")" : rows);
+    if (kind.startsWith("Visit")
+        && (byItsEnd
+            || fields.names().stream().anyMatch(name -> name.matches(".*(EndDate|Length)")))) {
+      filter(List.of(TableRows.lacking(Tags.EMPTY_END)));
+    }
     guards.addAll(groups.ofPerson(fields));
     for (String name : fields.names()) {
       if (MISREAD.contains(kind + "." + name)) {
@@ -93,35 +102,29 @@ final class Criterion {
     }
     String text =
         ways.size() == 1 ? ways.getFirst() : QueryPhrases.enclosed(QueryPhrases.either(ways));
-    text = fields.has("UserDefinedPeriod") && kind.equals(PERIOD) ? fixed(text) : text;
+    boolean isCut = fields.has("UserDefinedPeriod") && kind.equals(PERIOD);
+    text = isCut ? fixed(text) : text;
     List<String> nested = fields.part("CorrelatedCriteria", groups::guards);
     if (!nested.isEmpty() && role != Role.ENTRY) {
       guards.add(QueryPhrases.DURING_OBSERVATION);
     }
     guards.addAll(nested);
-    return new Step(QueryPhrases.guarded(text, guards), isFirst || kind.equals(PERIOD));
+    return new Step(QueryPhrases.guarded(text, guards), isFirst || kind.equals(PERIOD), isCut);
   }
 
   /** The table's rows that have the concepts, each once. */
-  private String rows(Role role) {
-    String table = " WITH \"table=" + tableOf(kind) + "\"";
+  private String rows() {
     String source =
         fields.names().stream()
             .filter(name -> name.endsWith("SourceConcept"))
             .findFirst()
             .map(name -> sets.named(fields, name))
             .orElse("");
-    String ofSource = source.isEmpty() ? "" : " WHERE \"source\" IN " + source;
+    var table = new TableRows(tableOf(kind));
     if (fields.has("CodesetId")) {
-      return sets.named(fields, "CodesetId") + table + " WITH \"column=standard\"" + ofSource;
+      return table.withStandard(sets.named(fields, "CodesetId"), source);
     }
-    if (kind.equals("Death")) {
-      return "\"PERSON:death\"" + table + ofSource;
-    }
-    // A source concept is an event too, and far quicker to find; but not in every observation.
-    return !source.isEmpty() && !kind.equals("Observation") && role != Role.COUNTED_BY_CONCEPT
-        ? source + table + ofSource
-        : "\"*\"" + table + " WHERE \"column\" IN (\"standard\" OR \"source\")" + ofSource;
+    return kind.equals("Death") ? table.deaths(source) : table.all(source);
   }
 
   private String periods(Role role, boolean isFirst) {
@@ -165,8 +168,8 @@ final class Criterion {
       guards.add(RangeSide.asGuard(fields.part(name, RangeSide::ofWholes), RangeSide::asLength));
     } else if (name.matches("VisitType(CS)?") && !kind.equals("VisitOccurrence")) {
       guards.add(
-          sets.among(fields, name)
-              + " WITH \"table=visit_occurrence\" WITH \"column=standard\" IN THE SAME VISIT");
+          new TableRows("visit_occurrence").withStandard(sets.among(fields, name), "")
+              + " IN THE SAME VISIT");
     }
   }
 
@@ -177,9 +180,12 @@ final class Criterion {
     fields.ignore(typeField + "Exclude");
     if (plain.equals(typeField)) {
       boolean isExcluded = name.equals(typeField) && fields.flag(typeField + "Exclude");
-      filter(
-          List.of(
-              " WHERE \"type\" " + (isExcluded ? "NOT IN " : "IN ") + sets.among(fields, name)));
+      // In SQL an empty cell is not outside a list either.
+      String test =
+          isExcluded
+              ? TableRows.lacking(Tags.EMPTY_TYPE) + " WHERE \"type\" NOT IN "
+              : " WHERE \"type\" IN ";
+      filter(List.of(test + sets.among(fields, name)));
     } else if (CONCEPT_TAGS.containsKey(plain)) {
       filter(
           List.of(

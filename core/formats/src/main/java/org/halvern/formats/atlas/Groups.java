@@ -78,8 +78,16 @@ record Groups(ConceptSets sets) {
     Occurrence occurrence = fields.part("Occurrence", Occurrence::read);
     boolean byConcept = occurrence.tally.startsWith("CODES") && occurrence.matters();
     Criterion.Role role = byConcept ? Criterion.Role.COUNTED_BY_CONCEPT : Criterion.Role.OTHER;
-    Criterion.Step step = fields.part("Criteria", holder -> Criterion.read(holder, role, this));
-    String what = QueryPhrases.enclosed(step.text()) + " " + places(fields);
+    List<Window> windows = windows(fields);
+    boolean byItsEnd =
+        windows.stream()
+            .anyMatch(
+                window ->
+                    window.ofEnd
+                        && (window.low != null || window.high != null || isClipped(fields)));
+    Criterion.Step step =
+        fields.part("Criteria", holder -> Criterion.read(holder, role, byItsEnd, this));
+    String what = QueryPhrases.enclosed(step.text()) + " " + places(fields, windows);
     String counted = occurrence.count + " " + (step.isOnce() ? "" : occurrence.tally) + what;
     String atLeast = occurrence.count == 1 ? what : "AT LEAST " + counted;
     String atMost = occurrence.count == 0 ? "NOT " + what : "AT MOST " + counted;
@@ -121,8 +129,12 @@ record Groups(ConceptSets sets) {
     }
   }
 
-  private static String places(Fields fields) {
-    boolean isClipped = !fields.flag("IgnoreObservationPeriod");
+  private static boolean isClipped(Fields fields) {
+    return !fields.flag("IgnoreObservationPeriod");
+  }
+
+  private static List<Window> windows(Fields fields) {
+    boolean isClipped = isClipped(fields);
     List<Window> windows = new ArrayList<>();
     for (String name : List.of("StartWindow", "EndWindow")) {
       if (fields.has(name)) {
@@ -130,12 +142,16 @@ record Groups(ConceptSets sets) {
             fields.part(name, window -> Window.read(window, name.equals("EndWindow"), isClipped)));
       }
     }
+    return windows;
+  }
+
+  private static String places(Fields fields, List<Window> windows) {
     List<String> places = new ArrayList<>();
     windows.forEach(window -> places.addAll(window.places()));
     if (fields.flag("RestrictVisit")) {
       places.add("IN THE SAME VISIT");
     }
-    if (isClipped) {
+    if (isClipped(fields)) {
       // An open bound is the period's edge, for an event's end too.
       boolean wholly = windows.stream().anyMatch(window -> window.ofEnd && window.high == null);
       places.add((wholly ? "WHOLLY " : "") + "IN THE SAME SPAN OF " + QueryPhrases.OBSERVED);

@@ -14,6 +14,9 @@ final class Printer {
   private final Groups groups;
   private int rules;
 
+  /** Whether an entry has no other exit than one that follows from its own end. */
+  private boolean needsOwnEnd;
+
   Printer(LongFunction<Optional<String>> codes) {
     sets = new ConceptSets(codes, this::define);
     groups = new Groups(sets);
@@ -33,8 +36,16 @@ final class Printer {
     }
     fields.ignore("cdmVersionRange", "Title", "QualifiedLimit");
     fields.list("ConceptSets", Fields::later).forEach(sets::add);
-    define(QueryPhrases.OBSERVED, QueryPhrases.quoted(AsWritten.PERIOD));
-    String entry = fields.part("PrimaryCriteria", this::entry);
+    define(
+        QueryPhrases.OBSERVED,
+        QueryPhrases.quoted(AsWritten.PERIOD) + " WITH \"table=observation_period\"");
+    String exits = exits(fields);
+    // Under a limit, an entry with no end still keeps the others out.
+    boolean dropsEndless =
+        needsOwnEnd
+            && keepsAll(fields, "ExpressionLimit")
+            && (!fields.mentions("AdditionalCriteria") || keepsAll(fields, "QualifiedLimit"));
+    String entry = fields.part("PrimaryCriteria", primary -> entry(primary, dropsEndless));
     if (fields.mentions("AdditionalCriteria")) {
       entry =
           limited(
@@ -48,17 +59,18 @@ final class Printer {
             fields,
             "ExpressionLimit",
             QueryPhrases.guarded("entry", fields.list("InclusionRules", this::rule)));
-    String exits =
-        exits(fields)
-            + fields.part("CollapseSettings", Printer::collapse)
-            + fields.part("CensorWindow", Printer::clip);
-    return text + included + exits + "\n";
+    String joined = fields.part("CollapseSettings", Printer::collapse);
+    return text + included + exits + joined + fields.part("CensorWindow", Printer::clip) + "\n";
   }
 
-  private String entry(Fields primary) {
-    List<String> criteria =
+  private String entry(Fields primary, boolean dropsEndless) {
+    boolean keepsAll = keepsAll(primary, "PrimaryCriteriaLimit");
+    List<Criterion.Step> entries =
         primary.list(
-            "CriteriaList", holder -> Criterion.read(holder, Criterion.Role.ENTRY, groups).text());
+            "CriteriaList",
+            holder ->
+                Criterion.read(holder, Criterion.Role.ENTRY, dropsEndless && keepsAll, groups));
+    List<String> criteria = entries.stream().map(Criterion.Step::text).toList();
     if (criteria.isEmpty()) {
       throw primary.malformed("needs a criterion in CriteriaList");
     }
@@ -68,6 +80,10 @@ final class Printer {
         criteria.size() == 1
             ? criteria.getFirst()
             : QueryPhrases.enclosed(QueryPhrases.either(criteria));
+    if (!keepsAll && entries.size() > 1 && entries.stream().anyMatch(Criterion.Step::isCut)) {
+      // Circe then orders the period by its own start, which the entry no longer has.
+      throw primary.unsupported("UserDefinedPeriod beside another criterion, under a limit");
+    }
     return limited(primary, "PrimaryCriteriaLimit", QueryPhrases.guarded(any, List.of(observed)));
   }
 
@@ -79,9 +95,17 @@ final class Printer {
         : " FROM %s DAYS BEFORE TO %s DAYS AFTER IT".formatted(before, after);
   }
 
+  /** Circe's default is the first. */
+  private static String limit(Fields holder, String field) {
+    return holder.part(field, each -> each.text("Type", "First")).toUpperCase(Locale.ROOT);
+  }
+
+  private static boolean keepsAll(Fields holder, String field) {
+    return limit(holder, field).equals("ALL");
+  }
+
   private static String limited(Fields holder, String field, String step) {
-    // Circe's default is the first.
-    String limit = holder.part(field, each -> each.text("Type", "First")).toUpperCase(Locale.ROOT);
+    String limit = limit(holder, field);
     return switch (limit) {
       case "ALL" -> step;
       case "FIRST", "LAST" -> limit + " " + QueryPhrases.enclosed(step);
@@ -105,7 +129,7 @@ final class Printer {
             holder ->
                 "THE NEXT "
                     + QueryPhrases.enclosed(
-                        Criterion.read(holder, Criterion.Role.OTHER, groups).text()));
+                        Criterion.read(holder, Criterion.Role.OTHER, false, groups).text()));
     fields
         .part("EndStrategy", strategy -> strategy(strategy, !censoring.isEmpty()))
         .ifPresent(exits::add);
@@ -123,13 +147,14 @@ final class Printer {
         : Optional.empty();
   }
 
-  private static String offset(Fields exit, boolean isCensored) {
+  private String offset(Fields exit, boolean isCensored) {
     long days = exit.whole("Offset", 0);
     if (days < 0 && isCensored) {
       // Circe then keeps an entry whose exit comes before it, but only if it is censored.
       throw exit.unsupported("Offset below 0 beside CensoringCriteria");
     }
     String field = exit.text("DateField", "StartDate");
+    needsOwnEnd = field.equals("EndDate") && !isCensored;
     return switch (field) {
       case "StartDate" -> after(days, "IT");
       case "EndDate" -> after(days, "ITS END");
@@ -141,7 +166,7 @@ final class Printer {
     return days == 0 ? anchor : QueryPhrases.offset(days) + " " + anchor;
   }
 
-  /** With no column named, a row is found by its standard or its source concept, as in Circe. */
+  /** A row is found by its standard or its source concept, as in Circe. */
   private String era(Fields era) {
     long days = era.natural("Offset");
     String end =
@@ -150,8 +175,11 @@ final class Printer {
             : after(days, "ITS END");
     define(
         "era",
-        "%s WITH \"table=drug_exposure\"\n  LASTING UNTIL %s JOINED WITHIN %s DAYS"
-            .formatted(sets.named(era, "DrugCodesetId"), end, era.natural("GapDays")));
+        "%s\n  LASTING UNTIL %s JOINED WITHIN %s DAYS"
+            .formatted(
+                new TableRows("drug_exposure").withEither(sets.named(era, "DrugCodesetId")),
+                end,
+                era.natural("GapDays")));
     return "THE END OF era";
   }
 

@@ -4,6 +4,7 @@ import static org.halvern.model.Times.SECONDS_PER_DAY;
 
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -148,7 +149,9 @@ final class EventMaker {
         tags.put(pairs.get(i), pairs.get(i + 1));
       }
     }
-    return new TagSet(ImmutableSortedMap.copyOfSorted(tags), RowIds.hashOfTags(tags));
+    return new TagSet(
+        ImmutableSortedMap.copyOfSorted(tags),
+        RowIds.hashOfTags(Maps.filterKeys(tags, key -> !Tags.OUTSIDE_IDS.contains(key))));
   }
 
   private String withFormer(String id, Happening happening, Fact.Code code) {

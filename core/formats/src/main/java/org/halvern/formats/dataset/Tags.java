@@ -1,6 +1,7 @@
 package org.halvern.formats.dataset;
 
 import java.math.BigDecimal;
+import java.util.Set;
 import org.halvern.formats.source.Declared;
 import org.halvern.model.AsWritten;
 
@@ -26,6 +27,24 @@ public final class Tags {
   public static final String RECORDED = "recorded";
   public static final String WRITTEN_DATE = AsWritten.DATE;
   public static final String WRITTEN_END = AsWritten.END;
+
+  /** The ids of an OMOP row's concepts, as {@code OMOP:id}. Their codes differ between releases. */
+  public static final String STANDARD_ID = "standard_id";
+
+  public static final String SOURCE_ID = "source_id";
+
+  /** Has the value {@link #YES} where those ids were kept, which release 0.2 did not. */
+  public static final String HAS_IDS = "has_ids";
+
+  /** Each has the value {@link #YES} where that cell of an OMOP row is empty, though required. */
+  public static final String EMPTY_TYPE = "empty_type";
+
+  public static final String EMPTY_END = "empty_end";
+  public static final String YES = "yes";
+
+  /** They are newer than the ids of rows, and would have changed every one. */
+  public static final Set<String> OUTSIDE_IDS =
+      Set.of(STANDARD_ID, SOURCE_ID, HAS_IDS, EMPTY_TYPE, EMPTY_END);
 
   /** The written date or end of a row that had none. */
   public static final String NONE = AsWritten.NONE;

@@ -121,8 +121,9 @@ record ClinicalResources(References references, Notation notation) {
     if (resource.equals(container)) {
       former = fullTime(start) == null ? fullTime(recorded) : fullTime(start);
     }
-    JsonNode course = resource.path("dosageInstruction").path(0).path("timing");
-    When end = Elements.end(time.isObject() ? time : course, notation);
+    List<JsonNode> steps =
+        resource.path("dosageInstruction").valueStream().map(step -> step.path("timing")).toList();
+    When end = time.isObject() ? Elements.end(time, notation) : Elements.lastEnd(steps, notation);
     if (kind.choice.equals("onset")) {
       start = start == null ? end : start; // It began by then, and that is no end of it.
       JsonNode abated = first(resource, "abatementDateTime", "abatementPeriod");
@@ -137,7 +138,9 @@ record ClinicalResources(References references, Notation notation) {
       start = Elements.dateInText(resource.path(kind.choice + "String"), notation);
     }
     if (start == null && Double.isNaN(age)) {
-      When implied = Elements.start(impliedTime(resource, container, course), notation);
+      When implied = Elements.earliest(steps.stream().map(step -> Elements.start(step, notation)));
+      implied =
+          implied != null ? implied : Elements.start(impliedTime(resource, container), notation);
       start = kind.domain.equals("measurement") ? implied : null;
       recorded = recorded == null ? implied : recorded;
     }
@@ -145,10 +148,8 @@ record ClinicalResources(References references, Notation notation) {
   }
 
   /** What else dates a resource that has no date of its own. */
-  private JsonNode impliedTime(JsonNode resource, JsonNode container, JsonNode course) {
-    if (course.has("event") || course.path("repeat").has("boundsPeriod")) {
-      return course;
-    } else if (resource.path("dispenseRequest").has("validityPeriod")) {
+  private JsonNode impliedTime(JsonNode resource, JsonNode container) {
+    if (resource.path("dispenseRequest").has("validityPeriod")) {
       return resource.path("dispenseRequest").path("validityPeriod");
     } else if (resource.has("lastOccurrence")) {
       return resource.path("lastOccurrence");
@@ -159,7 +160,7 @@ record ClinicalResources(References references, Notation notation) {
     }
     return Elements.type(resource).equals("Observation")
         ? references.timeOfReport(resource)
-        : course;
+        : resource.path("");
   }
 
   /** A Period with no end, or a condition, is open only if its status says that it goes on. */

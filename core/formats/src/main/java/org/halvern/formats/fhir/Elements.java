@@ -2,8 +2,11 @@ package org.halvern.formats.fhir;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.Notation;
 import org.halvern.formats.dataset.CodeSystems;
@@ -12,8 +15,19 @@ import org.jspecify.annotations.Nullable;
 
 /** FHIR's data types. */
 final class Elements {
+  private static final Comparator<When> BY_DATE =
+      Comparator.comparingLong(When::date).thenComparingLong(When::time);
   private static final Pattern DATE = Pattern.compile("\\d{4}(-(0[1-9]|1[0-2])(-[0-3]\\d)?)?");
   private static final double DAYS_PER_YEAR = 365.25;
+
+  /** Parts of the names of systems, best first: HL7's lists, by URL or OID, and then any. */
+  private static final List<String> PREFERRED_SYSTEMS =
+      List.of(
+          "terminology.hl7.org/",
+          "hl7.org/fhir/",
+          "2.16.840.1.113883.5.",
+          "2.16.840.1.113883.12.",
+          "");
 
   /** One code of a CodeableConcept, as written. */
   record Coding(String system, String code) {
@@ -77,11 +91,26 @@ final class Elements {
   }
 
   /**
-   * The bare code of a CodeableConcept from one of FHIR's own lists, or of the first of several.
+   * The bare code of one or several CodeableConcepts. Their order means nothing, so a code from
+   * HL7's own lists goes before a hospital's.
    */
-  static String word(JsonNode concept) {
-    JsonNode one = concept.isArray() ? concept.path(0) : concept;
-    return text(one.isObject() ? one.path("coding").path(0).path("code") : one);
+  static String word(JsonNode element) {
+    JsonNode one = element.isArray() ? element.path(0) : element;
+    if (!one.isObject()) {
+      return text(one);
+    }
+    List<Coding> codings =
+        element.isArray()
+            ? element.valueStream().flatMap(each -> codings(each).stream()).toList()
+            : codings(element);
+    for (String system : PREFERRED_SYSTEMS) {
+      for (Coding coding : codings) {
+        if (coding.system.contains(system)) {
+          return coding.code;
+        }
+      }
+    }
+    return "";
   }
 
   /** A concept as one code, for a tag: of its codings, the one that most sites would share. */
@@ -109,8 +138,29 @@ final class Elements {
 
   /** A date, dateTime or instant; the start of a Period; or the first time of a Timing. */
   static @Nullable When start(JsonNode element, Notation notation) {
-    JsonNode time = element.has("event") ? element.path("event").path(0) : period(element);
+    if (element.has("event")) {
+      return earliest(element.path("event").valueStream().map(time -> when(time, notation)));
+    }
+    JsonNode time = period(element);
     return when(time.isObject() ? time.path("start") : time, notation);
+  }
+
+  static @Nullable When earliest(Stream<@Nullable When> times) {
+    return times.filter(Objects::nonNull).min(BY_DATE).orElse(null);
+  }
+
+  /** The end of the last of some Timings, unless one of them has begun and has no end. */
+  static @Nullable When lastEnd(List<JsonNode> timings, Notation notation) {
+    When last = null;
+    for (JsonNode timing : timings) {
+      When end = end(timing, notation);
+      if (end == null && period(timing).has("start")) {
+        return null;
+      } else if (end != null && (last == null || BY_DATE.compare(end.last(), last.last()) > 0)) {
+        last = end;
+      }
+    }
+    return last;
   }
 
   /** The end of a Period or Timing. */

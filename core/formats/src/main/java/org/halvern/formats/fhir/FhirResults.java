@@ -11,6 +11,7 @@ import org.halvern.formats.dataset.Fact;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.dataset.TextResults;
 import org.halvern.model.Bound;
+import org.halvern.model.Units;
 
 /** Reads the result of an observation, of one of its components, or of a report. */
 final class FhirResults {
@@ -114,7 +115,7 @@ final class FhirResults {
   }
 
   private static boolean agree(String unit, String other) {
-    return unit.isEmpty() || other.isEmpty() || unit.equals(other);
+    return unit.isEmpty() || other.isEmpty() || Units.areSame(unit, other);
   }
 
   /** The code of another system than UCUM means nothing at other sites. */

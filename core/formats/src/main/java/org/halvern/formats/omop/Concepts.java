@@ -1,11 +1,14 @@
 package org.halvern.formats.omop;
 
+import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.halvern.formats.Notation;
 import org.halvern.formats.dataset.CodeSystems;
@@ -27,6 +30,9 @@ final class Concepts {
   /** Codes that several concepts have, and that therefore name none of them. */
   private final Set<String> shared = new HashSet<>();
 
+  /** Concepts that have the well-known code of one with a lower id. */
+  private final LongHashSet laterUsers = new LongHashSet();
+
   /** Athena delivers CPT-4 in a file of its own, until a licensed step merges it in. */
   static List<Table> tables(Path folder, Notation notation) throws IOException {
     List<Table> tables = new ArrayList<>();
@@ -40,16 +46,27 @@ final class Concepts {
     for (Table table : tables) {
       table.read(List.of("concept_id", "vocabulary_id", "concept_code"), this::add);
     }
+    Set<String> reused = new HashSet<>();
     try (var seen = new ScratchIndex()) {
       for (var concept : codes) {
-        if (!CodeSystems.isWellKnown(concept.value)) {
-          if (seen.get(concept.value) != ScratchIndex.ABSENT) {
-            shared.add(concept.value);
-          }
-          seen.put(concept.value, 0);
+        if (seen.get(concept.value) != ScratchIndex.ABSENT) {
+          (CodeSystems.isWellKnown(concept.value) ? reused : shared).add(concept.value);
         }
+        seen.put(concept.value, 0);
       }
     }
+    findLaterUsers(reused);
+  }
+
+  private void findLaterUsers(Set<String> reused) {
+    Map<String, Long> firstUsers = new HashMap<>();
+    for (var concept : codes) {
+      if (reused.contains(concept.value)) {
+        laterUsers.add(concept.key);
+        firstUsers.merge(concept.value, concept.key, Math::min);
+      }
+    }
+    firstUsers.values().forEach(laterUsers::remove);
   }
 
   private void add(Row row) {
@@ -85,6 +102,14 @@ final class Concepts {
 
   Set<String> sharedCodes() {
     return shared;
+  }
+
+  boolean reusesCode(long id) {
+    return id != 0 && laterUsers.contains(id);
+  }
+
+  LongHashSet laterUsers() {
+    return laterUsers;
   }
 
   /** The code that release 0.1 gave. */

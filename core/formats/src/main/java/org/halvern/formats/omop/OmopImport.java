@@ -13,6 +13,7 @@ import org.halvern.formats.dataset.Intake;
 import org.halvern.formats.dataset.ScratchIndex;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.source.Memos;
+import org.halvern.formats.table.CellText;
 import org.halvern.formats.table.Row;
 import org.halvern.formats.table.Table;
 import org.halvern.model.Refusal;
@@ -216,7 +217,13 @@ public final class OmopImport {
             entry.note(NO_PERSON);
           }
           entry.placeAt(intake.siteChooser().siteOf(careSite(row)));
-          entry.tag(Tags.TYPE, concepts.code(row.whole(typeColumn)));
+          long type = row.whole(typeColumn);
+          entry.tag(Tags.TYPE, concepts.code(type));
+          if (type == 0
+              && row.position(typeColumn) >= 0
+              && CellText.meansNothing(row.literal(typeColumn))) {
+            entry.tag(Tags.EMPTY_TYPE, Tags.YES);
+          }
           filler.fill(row, entry);
           return entry;
         });

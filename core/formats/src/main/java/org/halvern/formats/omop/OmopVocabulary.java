@@ -1,5 +1,6 @@
 package org.halvern.formats.omop;
 
+import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.LongIntHashMap;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,6 +24,7 @@ public final class OmopVocabulary {
   private final VocabularyBuilder builder = new VocabularyBuilder();
   private final LongIntHashMap numbersByConceptId = new LongIntHashMap();
   private final Set<String> sharedCodes;
+  private final LongHashSet laterUsers;
 
   /**
    * Concepts that only the links name. Apart, since many threads read the listed ones meanwhile.
@@ -38,8 +40,9 @@ public final class OmopVocabulary {
 
   private record Link(Relation relation, Pair pair) {}
 
-  private OmopVocabulary(Set<String> sharedCodes) {
-    this.sharedCodes = sharedCodes;
+  private OmopVocabulary(Concepts concepts) {
+    sharedCodes = concepts.sharedCodes();
+    laterUsers = concepts.laterUsers();
   }
 
   /**
@@ -62,7 +65,7 @@ public final class OmopVocabulary {
     if (concepts.stream().noneMatch(table -> table.name().equals("concept"))) {
       throw new Refusal(Refusal.Kind.BAD_INPUT, folder + " has no concept.csv");
     }
-    var reader = new OmopVocabulary(new Concepts(concepts).sharedCodes());
+    var reader = new OmopVocabulary(new Concepts(concepts));
     for (Table table : concepts.reversed()) {
       table.read(
           List.of("concept_id", "vocabulary_id", "concept_code", "concept_name"),
@@ -136,7 +139,9 @@ public final class OmopVocabulary {
     long id = id(row, "concept_id");
     String listed = OmopCodes.of(row);
     String code =
-        sharedCodes.contains(listed) ? OmopCodes.unlisted(id) : EventFields.composed(listed);
+        sharedCodes.contains(listed) || laterUsers.contains(id)
+            ? OmopCodes.unlisted(id)
+            : EventFields.composed(listed);
     int known = numbersByConceptId.getOrDefault(id, -1);
     if (known < 0) {
       numbersByConceptId.put(

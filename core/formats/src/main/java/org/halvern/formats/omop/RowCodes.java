@@ -4,6 +4,7 @@ import org.halvern.formats.dataset.CodeSystems;
 import org.halvern.formats.dataset.Entry;
 import org.halvern.formats.dataset.Fact;
 import org.halvern.formats.dataset.Tags;
+import org.halvern.formats.table.Mended;
 import org.halvern.formats.table.Row;
 
 /** The columns that say what a row is of: its standard concept, source concept and source value. */
@@ -36,7 +37,29 @@ record RowCodes(String domain, String concept, String sourceConcept, String sour
       Fact fact, String qualifier, boolean withSource, Row row, Entry entry, Concepts concepts) {
     long standard = row.whole(concept);
     long source = row.whole(sourceConcept);
-    fact.tag(Tags.SOURCE, concepts.code(source));
+    fact.tag(Tags.SOURCE, concepts.code(source))
+        .tag(Tags.HAS_IDS, Tags.YES)
+        .tag(Tags.STANDARD_ID, standard == 0 ? "" : OmopCodes.unlisted(standard))
+        .tag(Tags.SOURCE_ID, source == 0 ? "" : OmopCodes.unlisted(source));
+    addCodes(fact, qualifier, withSource, row, entry, concepts);
+    addIdIfCodeIsReused(fact, qualifier, standard, concepts);
+    if (withSource || standard == 0) {
+      addIdIfCodeIsReused(fact, qualifier, source, concepts);
+    }
+  }
+
+  /** The vocabulary knows such a concept by its id alone. */
+  private static void addIdIfCodeIsReused(
+      Fact fact, String qualifier, long concept, Concepts concepts) {
+    if (Mended.or(concepts.reusesCode(concept), false)) {
+      fact.code(qualifier + OmopCodes.unlisted(concept), "", "");
+    }
+  }
+
+  private void addCodes(
+      Fact fact, String qualifier, boolean withSource, Row row, Entry entry, Concepts concepts) {
+    long standard = row.whole(concept);
+    long source = row.whole(sourceConcept);
     if (standard != 0) {
       fact.code(
           qualified(qualifier, concepts.code(standard, entry)),

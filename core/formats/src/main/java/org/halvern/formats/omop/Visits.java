@@ -43,6 +43,7 @@ record Visits(Concepts concepts, VisitKinds kinds, VisitMap siteKinds) {
             .formerKind(VisitKinds.formerCode(concept))
             .formerly(START.former(row, start), END.former(row, end), Double.NaN, "");
     VISIT.addTo(visit, "", /* withSource= */ true, row, entry, concepts);
+    visit.tag(Tags.EMPTY_END, end == null ? Tags.YES : "");
     long to = dischargedTo(row);
     if (isStillPatient(row.whole("visit_type_concept_id"), to)) {
       visit.open();
@@ -69,6 +70,7 @@ record Visits(Concepts concepts, VisitKinds kinds, VisitMap siteKinds) {
     boolean isOpen = isStillPatient(row.whole("visit_detail_type_concept_id"), dischargedTo(row));
     Fact detail = entry.add(start).until(end).formerly(former, Double.NaN, "");
     DETAIL.addTo(detail, Qualifiers.DETAIL, /* withSource= */ true, row, entry, concepts);
+    detail.tag(Tags.EMPTY_END, end == null ? Tags.YES : "");
     if (isOpen) {
       detail.open();
     }

@@ -83,6 +83,9 @@ class OmopFieldsTest {
             entry("table", "drug_exposure"),
             entry("column", "standard"),
             entry("source", "NDC:00025152531"),
+            entry("has_ids", "yes"),
+            entry("standard_id", "OMOP:5"),
+            entry("source_id", "OMOP:6"),
             entry("days_supply", "30"),
             entry("written_end", "none"),
             entry("specialty", "MEDICARE SPECIALTY:11"),
@@ -139,7 +142,7 @@ class OmopFieldsTest {
         .load();
     assertThat(folder.events)
         .extracting(Event::code)
-        .containsExactly("OMOP:5", "OMOP:6", "SNOMED:1", "SNOMED:1");
+        .containsExactly("OMOP:5", "OMOP:6", "SNOMED:1", "SNOMED:1", "OMOP:9");
   }
 
   @Test

@@ -36,6 +36,7 @@ final class SeriesRuns {
     selector.forEachIn(
         table,
         new CodeFilter.SeriesSink() {
+          private final TagSieve sieve = new TagSieve(segment);
           private EventFilter last = EventFilter.Constant.ALL;
           private @Nullable EventFilter forAll = further;
 
@@ -50,8 +51,10 @@ final class SeriesRuns {
               add(first, end, forAll);
             }
             for (int series = first; forAll == null && series < end; series++) {
-              EventFilter own = FilterResolver.forSeries(filter, segment, series);
-              add(series, series + 1, EventFilter.both(further, own));
+              if (sieve.mayPass(filter, series)) {
+                EventFilter own = FilterResolver.forSeries(filter, segment, series);
+                add(series, series + 1, EventFilter.both(further, own));
+              }
             }
           }
         });

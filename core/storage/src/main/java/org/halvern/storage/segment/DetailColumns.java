@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.halvern.model.Details;
 import org.halvern.model.End;
@@ -130,6 +131,19 @@ public final class DetailColumns {
 
   public Details variant(int series, int form) {
     return variants.get(variantOf(at(series, form)));
+  }
+
+  /** Which series have a row with the tag and one of these values. For one thread. */
+  public IntPredicate seriesTagged(String key, Set<String> values) {
+    IntPredicate tagged = variants.tagged(key, values);
+    return series -> {
+      for (int form = 0; form < formCount(series); form++) {
+        if (tagged.test(variantOf(at(series, form)))) {
+          return true;
+        }
+      }
+      return false;
+    };
   }
 
   /** A made-up row with all that this form's rows share, but for tags, row codes and source. */

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ImmutableSortedMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.halvern.model.Bound;
@@ -82,6 +84,32 @@ public final class VariantDictionary {
     int first = (int) (firstWords.get(variant) + 1 + (heads.get(variant) >>> 4));
     int end = (int) firstWords.get(variant + 1);
     return first == end ? List.of() : IntStream.range(first, end).mapToObj(this::word).toList();
+  }
+
+  /**
+   * Which variants have the tag with one of these values. It reads each word once; for one thread.
+   */
+  IntPredicate tagged(String key, Set<String> values) {
+    String prefix = key + "=";
+    var read = new BitSet();
+    var wanted = new BitSet();
+    return variant -> {
+      int first = (int) firstWords.get(variant) + 1;
+      int end = first + (int) (heads.get(variant) >>> 4);
+      for (int at = first; at < end; at++) {
+        int number = (int) wordNumbers.get(at);
+        if (!read.get(number)) {
+          read.set(number);
+          String pair = words.get(number);
+          wanted.set(
+              number, pair.startsWith(prefix) && values.contains(pair.substring(prefix.length())));
+        }
+        if (wanted.get(number)) {
+          return true;
+        }
+      }
+      return false;
+    };
   }
 
   /** Far cheaper than {@link #get}. */

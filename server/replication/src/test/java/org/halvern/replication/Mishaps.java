@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -42,6 +43,15 @@ final class Mishaps {
           .filter(file -> folder.relativize(file).toString().matches("(.*/)?" + pattern))
           .sorted()
           .toList();
+    }
+  }
+
+  /** Whether no file matches, in a folder that may be changing. */
+  static boolean lacks(Path folder, String pattern) {
+    try {
+      return files(folder, pattern).isEmpty();
+    } catch (IOException | UncheckedIOException changed) {
+      return false;
     }
   }
 

@@ -19,10 +19,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's checkpoints, each in a folder named for its serial number. Only the newest counts; an
- * older one stays while a peer is copying it.
+ * older one stays while a peer is catching up from it.
  */
 public final class Checkpoints {
-  private static final Duration LOAN = Duration.ofSeconds(30);
+
   private static final String DRAFT_PREFIX = "draft-";
 
   private record Lent(long index, Deadline until) {}
@@ -106,19 +106,23 @@ public final class Checkpoints {
   }
 
   /** The newest checkpoint, which is kept as long as it is being read. */
-  public synchronized Optional<Loan> lend() {
+  public synchronized Optional<Loan> lend(Duration time) {
     CheckpointFolder lent = newest;
     if (lent == null) {
       return Optional.empty();
     }
     long serial = serialOf(lent.folder());
-    loans.put(serial, new Lent(lent.index(), Deadline.after(LOAN)));
+    loans.put(serial, new Lent(lent.index(), Deadline.after(time)));
     return Optional.of(Loan.newBuilder().setSerial(serial).setManifest(lent.manifest()).build());
   }
 
-  /** Renews the loan. */
-  public synchronized Path lentFile(long serial, String name) throws IOException {
-    loans.computeIfPresent(serial, (_, lent) -> new Lent(lent.index(), Deadline.after(LOAN)));
+  /** Returns false if the loan has ended. */
+  public synchronized boolean renew(long serial, Duration time) {
+    return loans.computeIfPresent(serial, (_, lent) -> new Lent(lent.index(), Deadline.after(time)))
+        != null;
+  }
+
+  public Path lentFile(long serial, String name) throws IOException {
     return Checksums.resolve(
         CheckpointFolder.stateFolder(folder.resolve(Long.toString(serial))), name);
   }

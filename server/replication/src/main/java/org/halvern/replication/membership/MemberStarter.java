@@ -147,6 +147,14 @@ final class MemberStarter {
     context.identity().revoke();
     checkpointer.pause();
     Optional<Loan> loan = context.catchUp().borrow(leader);
+    try (var _ = LoanKeeper.keep(context, leader, loan)) {
+      rebuildOn(loan, leader, superseded, progress);
+    }
+  }
+
+  private void rebuildOn(
+      Optional<Loan> loan, String leader, boolean superseded, Consumer<String> progress)
+      throws IOException {
     Optional<Manifest> wanted = loan.map(Loan::getManifest);
     if (wanted.isPresent()) {
       context.catchUp().reuseLocalFiles(wanted.get());
@@ -196,17 +204,24 @@ final class MemberStarter {
       context.signals().distrust("its history differs from the leader's");
       return;
     }
+    try (var _ = LoanKeeper.keep(context, leader, loan)) {
+      copyBesideMember(leader, loan.orElseThrow(), progress);
+      stop();
+      start();
+    }
+  }
+
+  private void copyBesideMember(String leader, Loan loan, Consumer<String> progress)
+      throws IOException {
     checkpointer.pause();
     try {
-      context.catchUp().reuseLocalFiles(wanted.get());
-      gather(leader, loan.orElseThrow(), progress);
-      install(wanted.get());
+      context.catchUp().reuseLocalFiles(loan.getManifest());
+      gather(leader, loan, progress);
+      install(loan.getManifest());
     } catch (IOException | RuntimeException e) {
       member().ifPresent(checkpointer::resume);
       throw e;
     }
-    stop();
-    start();
   }
 
   /** Makes this replica the only member, under a new id. The others then rejoin it. */

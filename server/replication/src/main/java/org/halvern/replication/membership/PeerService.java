@@ -14,6 +14,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.halvern.model.Refusal;
 import org.halvern.replication.Mark;
+import org.halvern.replication.files.Checkpoints;
 import org.halvern.replication.peers.FileCopier;
 import org.halvern.replication.peers.LeaderLatency;
 import org.halvern.replication.peers.MemberIds;
@@ -27,6 +28,7 @@ import org.halvern.replication.wire.PeerRequest;
 import org.halvern.replication.wire.Propose;
 import org.halvern.replication.wire.Proposed;
 import org.halvern.replication.wire.Read;
+import org.halvern.replication.wire.Renewal;
 
 /** Answers the other replicas of the group. */
 final class PeerService implements Peers.Handler, AutoCloseable {
@@ -114,8 +116,9 @@ final class PeerService implements Peers.Handler, AutoCloseable {
       case ADMIT -> admit(caller, request.getAdmit());
       case LEND_CHECKPOINT -> {
         var _ = member(); // Only then have the checkpoints been verified.
-        context.checkpoints().lend().ifPresent(reply::setLoan);
+        context.checkpoints().lend(context.tuning().loan()).ifPresent(reply::setLoan);
       }
+      case RENEW_LOAN -> reply.setHeld(renew(request.getRenewLoan()));
       case READ -> reply.setChunk(read(request.getRead()));
       case HOLD -> reply.setHeld(hold(caller, request.getHold()));
       case SCRUB -> checkpointer.requestScrub();
@@ -140,7 +143,19 @@ final class PeerService implements Peers.Handler, AutoCloseable {
     member().leadership().admit(memberId);
   }
 
+  /** The log that a loan keeps must not fill the disk. */
+  private boolean renew(Renewal renewal) {
+    Checkpoints checkpoints = context.checkpoints();
+    boolean caughtUp = renewal.getAppliedIndex() > checkpoints.newestIndex();
+    return !caughtUp
+        && !context.space().isLow()
+        && checkpoints.renew(renewal.getSerial(), context.tuning().loan());
+  }
+
   private ByteString read(Read read) throws IOException {
+    if (!read.hasAttachment()) {
+      var _ = context.checkpoints().renew(read.getCheckpointSerial(), context.tuning().loan());
+    }
     Path file =
         read.hasAttachment()
             ? context.attachments().path(read.getName())

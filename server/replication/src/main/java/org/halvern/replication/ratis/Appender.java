@@ -62,6 +62,9 @@ final class Appender extends LogAppenderBase {
   /** While a follower takes nothing, it is sent one entry at a time. */
   private boolean lastExchangeFailed;
 
+  /** Whether the search for the last common entry is under way. It may run off the log's start. */
+  private boolean diverges;
+
   private volatile long commitSent = RaftLog.INVALID_LOG_INDEX;
   private Deadline nextHeartbeat = Deadline.now();
 
@@ -198,16 +201,18 @@ final class Appender extends LogAppenderBase {
     TermIndex previous = getPrevious(next);
     boolean inLog = next >= getRaftLog().getStartIndex() && (previous != null || next == 0);
     if (!inLog || forgot) {
-      // A newcomer's next index starts as a guess, so it is told only after it has said its own.
+      // The next index is a guess for a newcomer, and for one that was away, perhaps to open a
+      // checkpoint. So it is told only after it has said its own.
+      boolean behind = reachable && (lastExchangeFailed || diverges);
       Append.Verdict verdict =
           forgot
               ? Append.Verdict.FORGOT
-              : lastExchangeFailed ? Append.Verdict.BEHIND : Append.Verdict.FOLLOWING;
+              : behind ? Append.Verdict.BEHIND : Append.Verdict.FOLLOWING;
       PeerReply reply = await(send(verdict));
       if (accept(reply).isPresent()) {
         long followerNext = Math.min(reply.getAppend().getNextIndex(), getRaftLog().getNextIndex());
         follower.setNextIndex(followerNext);
-        return !forgot && followerNext > next;
+        return !forgot && !diverges && followerNext > next;
       }
       return false;
     }
@@ -219,7 +224,8 @@ final class Appender extends LogAppenderBase {
       return false;
     }
     AppendEntriesReplyProto raft = accepted.get();
-    if (raft.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY) {
+    diverges = raft.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY;
+    if (diverges) {
       // What either side knows to be common needs no search.
       long common = Math.max(follower.getMatchIndex(), raft.getFollowerCommit());
       follower.setNextIndex(

@@ -13,8 +13,12 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.exceptions.ServerNotReadyException;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
 import org.halvern.node.rpc.Failures;
 import org.halvern.replication.peers.Timing;
@@ -39,14 +43,46 @@ final class RaftCalls {
 
   RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
     if (request.getPreVote()) {
-      return member.server().requestVote(request); // It changes nothing.
+      return member.server().requestVote(forKnownMember(request)); // It changes nothing.
     }
     takeTurn(Votes.TIMEOUT);
     try {
-      return member.server().requestVote(request);
+      return member.server().requestVote(forKnownMember(request));
     } finally {
       turn.unlock();
     }
+  }
+
+  /** Keeps this member from asking for votes while it casts one: see {@link #forKnownMember}. */
+  void awaitTurn() throws IOException {
+    try {
+      takeTurn(Timing.HEARTBEAT);
+    } catch (Refusal busy) {
+      throw new IOException(busy.getMessage(), busy);
+    }
+    turn.unlock();
+  }
+
+  /**
+   * Raft lets a voter that has missed a change of members vote for a newcomer, but Ratis does not.
+   * So such a vote is booked as one for this member itself. It is cast only in a term that is new
+   * here, and no peer can ask under that id, so it stays the only vote of its term.
+   */
+  private RequestVoteRequestProto forKnownMember(RequestVoteRequestProto request) {
+    RaftPeerId candidate = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
+    RaftConfiguration members = member.configuration();
+    boolean missedItsSeat =
+        members.getPeer(candidate) == null
+            && members.getCurrentPeers().size() > 1
+            && TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(member.entries().last())
+                > 0
+            && (request.getPreVote() || request.getCandidateTerm() > member.term());
+    if (!missedItsSeat) {
+      return request;
+    }
+    RequestVoteRequestProto.Builder booked = request.toBuilder();
+    booked.getServerRequestBuilder().setRequestorId(member.server().getId().toByteString());
+    return booked.build();
   }
 
   /** This member is about to vote for itself. */

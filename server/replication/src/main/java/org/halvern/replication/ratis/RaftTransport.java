@@ -69,6 +69,7 @@ public final class RaftTransport implements ServerFactory, RaftServerRpc {
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     member.requireMayCampaign();
     if (!request.getPreVote()) {
+      member.calls().awaitTurn();
       member.folder().sync(/* hasVoted= */ true); // The candidate's own vote.
     }
     String voter = Votes.voterOf(request);

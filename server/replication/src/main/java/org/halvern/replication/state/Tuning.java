@@ -9,10 +9,16 @@ import org.halvern.replication.Replica;
  * @param checkpointBytes the commands and attachments applied between checkpoints
  * @param keptLogBytes the least log kept before a checkpoint, for followers that lag
  * @param digestPeriod how often the replicas compare their contents
+ * @param loan how long a lent checkpoint, and the log after it, outlast the borrower's last word
  */
 public record Tuning(
-    long checkpointBytes, long keptLogBytes, int segmentBytes, Duration digestPeriod) {
+    long checkpointBytes,
+    long keptLogBytes,
+    int segmentBytes,
+    Duration digestPeriod,
+    Duration loan) {
   public static final int MAX_ENTRY_BYTES = 1 << 20;
+  private static final Duration LOAN = Duration.ofSeconds(30);
 
   /** A restart replays the log since the checkpoint, and a checkpoint is mostly hard links. */
   public static final Tuning DEFAULT =
@@ -25,7 +31,13 @@ public record Tuning(
             checkpointBytes,
             checkpointBytes / 4,
             (int) Math.max(checkpointBytes / 16, 4 << 10),
-            Duration.ofSeconds(3))
-        : new Tuning(checkpointBytes, 8 << 20, Replica.MAX_LOG_FILE_BYTES, Duration.ofDays(1));
+            Duration.ofSeconds(3),
+            LOAN)
+        : new Tuning(
+            checkpointBytes, 8 << 20, Replica.MAX_LOG_FILE_BYTES, Duration.ofDays(1), LOAN);
+  }
+
+  public Tuning withLoan(Duration time) {
+    return new Tuning(checkpointBytes, keptLogBytes, segmentBytes, digestPeriod, time);
   }
 }

@@ -5,6 +5,7 @@ import static org.halvern.replication.TestGroup.await;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -127,6 +128,18 @@ class FollowerTest {
   }
 
   @Test
+  void aVoteForANewcomerThatItHasNotHeardOfIsItsOnlyOneInThatTerm() {
+    TermIndex ahead = TermIndex.valueOf(last.getTerm(), last.getIndex() + 2);
+
+    assertThat(votesFor("b#1", term, last)).as("for one with no more than its own log").isFalse();
+    assertThat(votesFor("b#1", term, ahead)).isTrue();
+    assertThat(List.of("a#0", "a#1", "b#0")).noneMatch(rival -> votesFor(rival, term, ahead));
+
+    assertThat(votesFor("a#0", term + 1, ahead)).isTrue();
+    assertThat(votesFor("b#1", term + 1, ahead)).isFalse();
+  }
+
+  @Test
   void aCallToAnAbsentSuccessorDoesNotThrowIntoRatis() throws IOException {
     var call = StartLeaderElectionRequestProto.newBuilder().setServerRequest(header("c#0", "a#0"));
 
@@ -165,8 +178,7 @@ class FollowerTest {
     }
   }
 
-  private boolean votesFor(String candidate, long candidateTerm, TermIndex lastEntry)
-      throws IOException {
+  private boolean votesFor(String candidate, long candidateTerm, TermIndex lastEntry) {
     var request =
         RequestVoteRequestProto.newBuilder()
             .setServerRequest(header(candidate, "c#0"))
@@ -178,6 +190,8 @@ class FollowerTest {
       return RequestVoteReplyProto.parseFrom(reply.toByteArray()).getServerReply().getSuccess();
     } catch (Refusal busy) {
       return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

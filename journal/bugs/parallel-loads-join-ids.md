@@ -10,3 +10,5 @@
 The first design had the site ask a gateway between building and committing. It was dropped because the manual lets a hospital's firewall keep replicas from gateways. Numbering the patients before the upload would have changed their order, on which the layout of segments depends.
 
 A dealt load is not held. Its ids are the network's, so only the check of letter case can race.
+
+The test first failed now and then: the refusal came back before the ledger had heard that the names were erased, so the other site was stopped by them. The eraser now waits for that.

@@ -29,6 +29,7 @@ class Gateway:
     """One gateway's address, or those of several that stand in for each other.
 
     The token defaults to $HALVERN_TOKEN. `timeout` is the seconds that slow sites are given.
+    `crl_file` lists revoked certificates, and defaults to a ca.crl beside `ca_file`.
     """
 
     def __init__(
@@ -37,6 +38,7 @@ class Gateway:
         token: str | None = None,
         *,
         ca_file: str | os.PathLike[str] | None = None,
+        crl_file: str | os.PathLike[str] | None = None,
         timeout: float = 9,
     ) -> None:
         self._urls = [each.rstrip("/") for each in ([url] if isinstance(url, str) else url)]
@@ -45,7 +47,9 @@ class Gateway:
         self._token = (token or os.environ.get("HALVERN_TOKEN", "")).strip()
         if not self._token:
             raise ValueError("give a token, or set HALVERN_TOKEN")
-        self._tls = ssl.create_default_context(cafile=ca_file)
+        self._ca_file = None if ca_file is None else Path(ca_file).absolute()
+        self._crl_file = None if crl_file is None else Path(crl_file).absolute()
+        self._tls()  # A wrong path is told at once.
         self._timeout = timeout
 
     def cohort(
@@ -113,6 +117,16 @@ class Gateway:
                     raise
         return self._post(self._urls[-1], path, request)
 
+    def _tls(self) -> ssl.SSLContext:
+        """Read for each request, so that a notebook which has been open for weeks learns of a revocation."""
+        context = ssl.create_default_context(cafile=self._ca_file)
+        beside = self._ca_file and self._ca_file.with_name("ca.crl")
+        if self._crl_file or (beside and beside.exists()):
+            context.load_verify_locations(self._crl_file or beside)
+        if self._crl_file or context.cert_store_stats()["crl"]:
+            context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
+        return context
+
     def _post(self, url: str, path: str, request: dict[str, Any]) -> bytes:
         body = json.dumps(request | {"timeoutMs": round(self._timeout * 1000)}).encode()
         call = Request(url + path, body, {"Content-Type": "application/json"})
@@ -120,7 +134,7 @@ class Gateway:
         patience = request.get("waitMs", 0) / 1000 + self._timeout + _SLACK_SECONDS
         try:
             try:
-                with urlopen(call, timeout=patience, context=self._tls) as response:
+                with urlopen(call, timeout=patience, context=self._tls()) as response:
                     return bytes(response.read())
             except HTTPError as refusal:
                 with refusal:

@@ -4,11 +4,11 @@ longest_wait_seconds <- 3600
 pause_seconds <- 1
 slack_seconds <- 30
 
-gateway <- function(url, token = Sys.getenv("HALVERN_TOKEN"), ca_file = NULL, timeout = 9) {
+gateway <- function(url, token = Sys.getenv("HALVERN_TOKEN"), ca_file = NULL, timeout = 9, crl_file = NULL) {
   token <- trimws(token)
   if (!nzchar(token)) stop("give a token, or set HALVERN_TOKEN", call. = FALSE)
   if (length(url) == 0) stop("give the address of a gateway", call. = FALSE)
-  settings <- list(url = sub("/+$", "", url), token = token, ca_file = ca_file, timeout = timeout)
+  settings <- list(url = sub("/+$", "", url), token = token, ca_file = ca_file, crl_file = crl_file, timeout = timeout)
   structure(settings, class = "halvern_gateway")
 }
 
@@ -20,15 +20,15 @@ print.halvern_gateway <- function(x, ...) {
 
 question <- function(query, atlas, snapshot) {
   if (is.null(query) == is.null(atlas)) stop("give either a query or an ATLAS definition", call. = FALSE)
-  if (!is.null(query)) query <- paste(query, collapse = "\n")
+  if (!is.null(query)) query <- paste(as_utf8(query), collapse = "\n")
   if (!is.null(atlas)) atlas <- parse_atlas(atlas)
   Filter(Negate(is.null), list(query = query, atlas = atlas, snapshot = snapshot))
 }
 
 parse_atlas <- function(atlas) {
-  if (is.list(atlas)) return(atlas)
-  if (!grepl("^\ufeff?\\s*\\{", atlas[1])) atlas <- readLines(atlas, warn = FALSE, encoding = "UTF-8")
-  jsonlite::parse_json(sub("^\ufeff", "", paste(atlas, collapse = "\n")))
+  if (is.list(atlas)) return(as_utf8(atlas))
+  if (!grepl("^\ufeff?\\s*\\{", as_utf8(atlas[1]))) atlas <- readLines(atlas, warn = FALSE, encoding = "UTF-8")
+  jsonlite::parse_json(sub("^\ufeff", "", paste(as_utf8(atlas), collapse = "\n")))
 }
 
 # The first try does not wait, so that its snapshot is known here and outlasts a restart of the gateway.
@@ -74,6 +74,8 @@ post <- function(gateway, url, path, request) {
         httr::add_headers(Authorization = paste("Bearer", gateway$token)),
         httr::content_type_json(),
         httr::config(cainfo = gateway$ca_file, low_speed_limit = 1, low_speed_time = ceiling(patience)),
+        # A connection or session that is used again would not be checked against a newer list.
+        httr::config(crlfile = revocations(gateway), forbid_reuse = TRUE, ssl_sessionid_cache = FALSE),
         body = jsonlite::toJSON(request, auto_unbox = TRUE, null = "null", digits = I(17))
       )
       if (httr::http_error(response)) parse_reply(response$content) else response$content
@@ -82,6 +84,21 @@ post <- function(gateway, url, path, request) {
   )
   if (is.raw(reply)) return(reply)
   stop(if (identical(reply$status, "incomplete")) incomplete_answer(reply) else refusal(reply))
+}
+
+revocations <- function(gateway) {
+  if (!is.null(gateway$crl_file)) return(path.expand(gateway$crl_file))
+  beside <- if (!is.null(gateway$ca_file)) path.expand(file.path(dirname(gateway$ca_file), "ca.crl"))
+  if (!is.null(beside) && file.exists(beside)) beside
+}
+
+# In the C locale R knows no encoding for a script's text, and would send its bytes as "<c3><a9>".
+as_utf8 <- function(value) {
+  if (is.list(value)) return(rapply(value, as_utf8, "character", how = "replace"))
+  unknown <- Encoding(value) == "unknown" & is.na(iconv(value, "", "UTF-8"))
+  if (!all(validUTF8(value[unknown]))) stop("the query is neither in this locale's encoding nor UTF-8", call. = FALSE)
+  Encoding(value)[unknown] <- "UTF-8"
+  value
 }
 
 parse_reply <- function(bytes) {

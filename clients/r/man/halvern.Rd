@@ -6,7 +6,7 @@
 \title{Cohorts and counts from a Halvern network}
 \description{Runs a query or an ATLAS cohort definition, and gives data frames.}
 \usage{
-gateway(url, token = Sys.getenv("HALVERN_TOKEN"), ca_file = NULL, timeout = 9)
+gateway(url, token = Sys.getenv("HALVERN_TOKEN"), ca_file = NULL, timeout = 9, crl_file = NULL)
 cohort(gateway, query = NULL, atlas = NULL, snapshot = NULL, wait = 0, format = "csv")
 count_cohort(gateway, query = NULL, atlas = NULL, snapshot = NULL, wait = 0,
   breakdown = FALSE)
@@ -14,6 +14,7 @@ count_cohort(gateway, query = NULL, atlas = NULL, snapshot = NULL, wait = 0,
 \arguments{
   \item{url}{The address of any gateway, or those of several, which are tried in order.}
   \item{token}{For \code{cohort} it needs the role \code{members}.}
+  \item{crl_file}{The list of revoked certificates; by default a \file{ca.crl} beside \code{ca_file}.}
   \item{ca_file}{With TLS, the cluster's \file{ca.crt}.}
   \item{timeout}{The seconds that slow sites are given.}
   \item{gateway}{What \code{gateway} returned.}

@@ -39,6 +39,12 @@ all_sites_up <- function(network) {
   )
 }
 
+c_locale <- function(network) {
+  Sys.setlocale("LC_ALL", "C")
+  query <- rawToChar(as.raw(c(0x22, 0x6e, 0xc3, 0xa9, 0x22)))
+  stopifnot(count_cohort(network, query)$count == 1)
+}
+
 site_missing <- function(network) {
   for (wait in c(0, 0.2)) {
     error <- caught(cohort(network, bleeds, wait = wait))
@@ -53,6 +59,7 @@ waiting <- function(network) {
 network <- gateway(Sys.getenv("HALVERN_GATEWAY"))
 switch(commandArgs(trailingOnly = TRUE),
   AllSitesUp = all_sites_up(network),
+  CLocale = c_locale(network),
   SiteMissing = site_missing(network),
   Waiting = waiting(network),
   stop("no such test")

@@ -109,6 +109,15 @@ class CohortExportTest {
     }
   }
 
+  @Test
+  void theRecordNeverTakesThePlaceOfTheQuestion() throws IOException {
+    Path question = Files.writeString(folder.resolve("c.json"), BLEEDS);
+    export("-f", question).succeeded();
+    export("-f", question, "--force").succeeded();
+    assertThat(question).hasContent(BLEEDS);
+    assertThat(folder.resolve("c.record.json")).content().contains("tableSha256");
+  }
+
   private static void load(String site, String rows) throws IOException {
     Path file = CLUSTER.file(site + ".csv", "patient,code,time\n" + rows);
     CLUSTER.run("load", "--site", site, file).succeeded();

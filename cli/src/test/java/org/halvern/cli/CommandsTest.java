@@ -4,10 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.zip.GZIPOutputStream;
 import org.halvern.cli.common.ExitCode;
 import org.junit.jupiter.api.Test;
@@ -49,6 +55,40 @@ class CommandsTest {
     assertThat(CLUSTER.run("query", "--json", "-f", file).json().has("members")).isFalse();
     assertThat(CLUSTER.run("verify", "-f", file).succeeded().out())
         .contains("Cluster:     2 patients", "Brute force: 2 patients", "the same");
+  }
+
+  @Test
+  void anErrorInJsonIsTheHttpBody() {
+    JsonNode error = CLUSTER.run("query", "--json", "\"a\" THEN").expect(2).json();
+    assertThat(error.fieldNames())
+        .toIterable()
+        .containsExactly("error", "code", "retry", "line", "column");
+  }
+
+  @Test
+  void aNodeSaysWhetherItIsWorkingOnARequest() throws Exception {
+    URI gateway = CLUSTER.config().url(CLUSTER.node("gateway-1"));
+    var question =
+        HttpRequest.newBuilder(gateway.resolve("/health")).header("Idempotency-Key", "k").build();
+    try (var http = HttpClient.newHttpClient()) {
+      Supplier<List<String>> working =
+          () ->
+              http.sendAsync(question, BodyHandlers.discarding())
+                  .join()
+                  .headers()
+                  .allValues("Halvern-Working");
+      try (var halfSent = new Socket(gateway.getHost(), gateway.getPort())) {
+        String head =
+            "POST /v1/readings HTTP/1.1\r\nHost: h\r\nIdempotency-Key: k\r\nContent-Length: 9\r\nAuthorization: Bearer %s\r\n\r\n{";
+        halfSent
+            .getOutputStream()
+            .write(
+                head.formatted(CLUSTER.directory().readAdminToken())
+                    .getBytes(StandardCharsets.UTF_8));
+        Browser.eventually(() -> assertThat(working.get()).containsExactly("true"));
+      }
+      Browser.eventually(() -> assertThat(working.get()).containsExactly("false"));
+    }
   }
 
   @Test

@@ -2,7 +2,6 @@ package org.halvern.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,8 +29,8 @@ class PackagesTest {
 
   @BeforeAll
   static void installAndLoad() throws Exception {
-    python = firstThatRuns("python3", "-c", "import setuptools, wheel, pip, pandas");
-    rscript = firstThatRuns("Rscript", "-e", "library(httr); library(jsonlite)");
+    python = Programs.firstThatRuns("python3", "-c", "import setuptools, wheel, pip, pandas");
+    rscript = Programs.firstThatRuns("Rscript", "-e", "library(httr); library(jsonlite)");
     // From a copy, since pip leaves its build in the source folder.
     Path copy = library.resolve("source");
     finish(start("cp", "-r", CLIENTS.resolve("python"), copy));
@@ -61,6 +60,7 @@ class PackagesTest {
         "y,é",odd,2024-01-01,
         007,odd,2024-01-01,
         1e3,odd,2024-01-01,
+        1e3,né,2024-01-01,
         """);
     load("b", "7,bleed,1970-01-05,\n-42,bleed,2024-03-09,\n9,bleed,2024-06-01,\n");
     AtlasSample.loadInto(CLUSTER);
@@ -93,6 +93,11 @@ class PackagesTest {
     finish(waiting);
   }
 
+  @Test
+  void rInTheCLocaleSendsTheQueryAsWritten() throws Exception {
+    finish(start(rscript, CLIENTS.resolve("r/tests/gateway.R"), "CLocale"));
+  }
+
   private static double incompleteAnswers() {
     return CLUSTER
         .ask("gateway-1", "GET", "/metrics")
@@ -108,16 +113,6 @@ class PackagesTest {
       start(python, CLIENTS.resolve("python/tests/test_gateway.py"), tests),
       start(rscript, CLIENTS.resolve("r/tests/gateway.R"), tests)
     };
-  }
-
-  /** A version manager's Python often comes before the system's, which has the libraries. */
-  private static String firstThatRuns(String name, String option, String probe) throws Exception {
-    for (Path program : Programs.all(name)) {
-      if (start(program, option, probe).waitFor() == 0) {
-        return program.toString();
-      }
-    }
-    return abort("needs " + name + " that can " + probe);
   }
 
   private static Process start(Object... command) throws IOException {

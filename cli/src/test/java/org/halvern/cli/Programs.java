@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Assumptions;
 
 /** Other programs that some tests need, and skip without. */
 final class Programs {
@@ -15,6 +16,16 @@ final class Programs {
   /** The first of these names that is on the path. */
   static Optional<Path> find(String... names) {
     return Stream.of(names).flatMap(name -> all(name).stream()).findFirst();
+  }
+
+  /** A version manager's Python often comes before the system's, which has the libraries. */
+  static String firstThatRuns(String name, String option, String probe) throws Exception {
+    for (Path program : all(name)) {
+      if (new ProcessBuilder(program.toString(), option, probe).start().waitFor() == 0) {
+        return program.toString();
+      }
+    }
+    return Assumptions.abort("needs " + name + " that can " + probe);
   }
 
   /** Every program of this name, in the order of the path. */

@@ -87,14 +87,16 @@ public final class CohortCommand extends HalvernCommand {
     return ExitCode.DONE;
   }
 
-  private Path recordFile() {
+  private Path recordFile() throws IOException {
     String name = table.toString();
     if (!name.endsWith(SUFFIX)) {
       throw new Refusal(Refusal.Kind.BAD_INPUT, "--out must name a file that ends in " + SUFFIX);
     } else if (!Files.isDirectory(folder())) {
       throw new Refusal(Refusal.Kind.BAD_INPUT, "there is no folder " + folder());
     }
-    Path record = Path.of(name.substring(0, name.length() - SUFFIX.length()) + ".json");
+    String stem = name.substring(0, name.length() - SUFFIX.length());
+    Path usual = Path.of(stem + ".json");
+    Path record = queryText.isReadFrom(usual) ? Path.of(stem + ".record.json") : usual;
     for (Path file : new Path[] {table, record}) {
       if (Files.exists(file) && !force) {
         throw new Refusal(Refusal.Kind.BAD_INPUT, file + " exists; --force replaces it");

@@ -1,7 +1,6 @@
 package org.halvern.cli.query;
 
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import org.halvern.cli.common.ClusterOptions;
 import org.halvern.cli.common.ExitCode;
@@ -54,7 +53,7 @@ public final class QueryCommand extends HalvernCommand {
       answer = client.query(request(asked), known -> AnswerText.printWaiting(known, err()));
     } catch (Refusal refusal) {
       if (json) {
-        out().println(errorBody(refusal));
+        out().println(new ObjectMapper().writeValueAsString(refusal.body()));
       }
       throw asked.explained(refusal);
     }
@@ -73,11 +72,5 @@ public final class QueryCommand extends HalvernCommand {
     request = breakdown ? request.with("breakdown", true) : request;
     request = explain ? request.with("explain", true) : request;
     return index ? request.with("index", true) : request;
-  }
-
-  private static ObjectNode errorBody(Refusal refusal) {
-    ObjectNode body = JsonNodeFactory.instance.objectNode().put("error", refusal.getMessage());
-    Refusal.Place place = refusal.place();
-    return place == null ? body : body.put("line", place.line()).put("column", place.column());
   }
 }

@@ -69,6 +69,15 @@ final class QueryText {
         : new Asked(text != null ? text : read(requireNonNull(file), encoding), null);
   }
 
+  /** Whether the question is read from this file. */
+  boolean isReadFrom(Path other) throws IOException {
+    Path input = atlas == null ? file : atlas;
+    return input != null
+        && Files.exists(input)
+        && Files.exists(other)
+        && Files.isSameFile(input, other);
+  }
+
   static JsonNode json(Path file, FileEncoding encoding) throws IOException {
     try {
       return new ObjectMapper()

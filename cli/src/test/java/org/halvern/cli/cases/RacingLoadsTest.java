@@ -53,6 +53,15 @@ class RacingLoadsTest {
   }
 
   @Test
+  void aFileWhoseReplyIsLostStillNamesItsSource() throws Exception {
+    Path file = Files.writeString(folder.resolve("named"), "patient,code,time\np,n,2024-01-01\n");
+    try (var between = new Middleman()) {
+      between.once("POST /v1/loads", lostBefore(() -> {}));
+      assertThat(run("load", "--site", "a", file).succeeded().out()).contains("--source file-");
+    }
+  }
+
+  @Test
   void aLoadThatAnotherOvertakesStillCounts() throws Exception {
     try (var between = new Middleman()) {
       between.once(

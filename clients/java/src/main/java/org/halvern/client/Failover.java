@@ -58,7 +58,8 @@ final class Failover {
   private final String description;
   private final List<URI> nodes;
   private final @Nullable String site;
-  private final HttpClient http;
+  private final Connections http;
+  private final Duration askAfter;
   private final AtomicInteger turn = new AtomicInteger(ThreadLocalRandom.current().nextInt(1024));
   private final Map<URI, Long> failedAtNanos = new ConcurrentHashMap<>();
 
@@ -66,7 +67,13 @@ final class Failover {
   private final AtomicInteger leader = new AtomicInteger(-1);
 
   /** Every request names {@code site}, if these are a site's replicas, and another's refuse it. */
-  Failover(String description, @Nullable String site, List<URI> nodes, HttpClient http) {
+  Failover(
+      String description,
+      @Nullable String site,
+      List<URI> nodes,
+      Connections http,
+      Duration askAfter) {
+    this.askAfter = askAfter;
     this.site = site;
     this.description = description;
     this.nodes = List.copyOf(nodes);
@@ -191,12 +198,18 @@ final class Failover {
     if (site != null) {
       named.header(Addressee.HEADER, site);
     }
-    CompletableFuture<HttpResponse<T>> reply = http.sendAsync(named.build(), handler);
+    HttpClient client = http.client();
+    var watch = new LostRequestWatch(client, request, askAfter);
+    CompletableFuture<HttpResponse<T>> reply =
+        client.sendAsync(named.build(), watch.noting(handler));
     try {
       long heardNanos = System.nanoTime();
       while (!finishes(reply, silence.dividedBy(2))) {
         if (stalled.getAsBoolean()) {
           throw new IOException("it has stopped reading");
+        }
+        if (watch.isLost()) {
+          throw new IOException("the connection has gone silent");
         }
         HealthCheck check = healthCheck(node);
         CompletableFuture<?> heard = CompletableFuture.anyOf(reply, check.uptime());
@@ -246,7 +259,7 @@ final class Failover {
   private HealthCheck startHealthCheck(URI uri) {
     var check = HttpRequest.newBuilder(uri).timeout(HEALTH_CHECK_TIMEOUT);
     long startNanos = System.nanoTime();
-    var answer = http.sendAsync(check.build(), HttpResponse.BodyHandlers.discarding());
+    var answer = http.client().sendAsync(check.build(), HttpResponse.BodyHandlers.discarding());
     var _ = answer.thenRun(() -> slowNodes.noteAnswer(uri, startNanos));
     return new HealthCheck(
         startNanos,

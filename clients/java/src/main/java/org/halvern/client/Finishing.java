@@ -17,6 +17,8 @@ final class Finishing {
   /** Short enough for a proxy that closes idle connections. */
   private static final Duration LONGEST_REQUEST = Duration.ofSeconds(30);
 
+  private static final Duration PAUSE = Duration.ofSeconds(1);
+
   private Finishing() {}
 
   /**
@@ -32,7 +34,7 @@ final class Finishing {
       return ask.apply(query);
     }
     Deadline deadline = Deadline.after(Comparators.min(query.siteWait(), Duration.ofDays(3650)));
-    Optional<Answer.Incomplete> last = ask.apply(query.withWait(Duration.ZERO));
+    Optional<Answer.Incomplete> last = first(query.withWait(Duration.ZERO), deadline, ask);
     last.filter(Answer.Incomplete::isBounded).ifPresent(waits);
     while (last.isPresent() && last.get().isBounded() && !deadline.passed()) {
       try {
@@ -42,12 +44,38 @@ final class Finishing {
                     .atSnapshot(last.get().snapshotId())
                     .withWait(deadline.leftAtMost(LONGEST_REQUEST)));
       } catch (Refusal refusal) {
-        if (refusal.code().retry() == ErrorCode.Retry.NEVER
-            || Thread.currentThread().isInterrupted()) {
+        pauseAfter(refusal, deadline);
+      }
+    }
+    return last;
+  }
+
+  private static Optional<Answer.Incomplete> first(
+      QueryRequest query,
+      Deadline deadline,
+      Function<QueryRequest, Optional<Answer.Incomplete>> ask) {
+    while (true) {
+      try {
+        return ask.apply(query);
+      } catch (Refusal refusal) {
+        pauseAfter(refusal, deadline);
+        if (deadline.passed()) {
           throw refusal;
         }
       }
     }
-    return last;
+  }
+
+  /** Throws the refusal if waiting cannot help. */
+  private static void pauseAfter(Refusal refusal, Deadline deadline) {
+    if (refusal.code().retry() == ErrorCode.Retry.NEVER) {
+      throw refusal;
+    }
+    try {
+      Thread.sleep(deadline.leftAtMost(PAUSE));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw refusal;
+    }
   }
 }

@@ -16,7 +16,6 @@ import java.net.http.HttpHeaders;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -24,15 +23,13 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManager;
 import org.halvern.formats.EventStream;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
-import org.halvern.node.auth.Trust;
 import org.halvern.node.config.ClusterConfig;
 import org.halvern.node.config.ClusterDirectory;
-import org.halvern.node.config.ConfigException;
 import org.jspecify.annotations.Nullable;
 
 /** Writes, loads, queries and exports. Calls block; one client serves any number of threads. */
@@ -90,7 +87,11 @@ public final class HalvernClient implements AutoCloseable {
    */
   public HalvernClient(
       Endpoints endpoints, String token, @Nullable SSLContext tls, Duration retryTime) {
-    this.calls = new HttpCalls(token, tls, retryTime);
+    this(endpoints, new HttpCalls(token, () -> tls, retryTime));
+  }
+
+  private HalvernClient(Endpoints endpoints, HttpCalls calls) {
+    this.calls = calls;
     this.gateways = calls.group("any gateway", endpoints.gateways());
     this.ledger = calls.group("any ledger node", endpoints.ledger());
     endpoints.sites().forEach((site, nodes) -> sites.put(site, calls.replicas(site, nodes)));
@@ -100,19 +101,9 @@ public final class HalvernClient implements AutoCloseable {
   /** A client of the cluster in this folder, which trusts that cluster's authority alone. */
   public static HalvernClient forCluster(
       ClusterDirectory directory, ClusterConfig config, String token) {
-    SSLContext tls = config.tls() ? trusting(directory) : null;
-    return new HalvernClient(Endpoints.of(config), token, tls, DEFAULT_PATIENCE);
-  }
-
-  private static SSLContext trusting(ClusterDirectory directory) {
-    try {
-      SSLContext tls = SSLContext.getInstance("TLSv1.3");
-      tls.init(null, new TrustManager[] {Trust.load(directory)}, null);
-      return tls;
-    } catch (IOException | GeneralSecurityException e) {
-      throw new ConfigException(
-          "the cluster's authority cannot be read from " + directory.tlsDir() + ": " + e);
-    }
+    Supplier<@Nullable SSLContext> tls =
+        config.tls() ? new ClusterTrust(directory)::context : () -> null;
+    return new HalvernClient(Endpoints.of(config), new HttpCalls(token, tls, DEFAULT_PATIENCE));
   }
 
   /** Runs a query. It is retried for as long as its own timeout. */

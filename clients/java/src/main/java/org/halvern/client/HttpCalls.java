@@ -5,7 +5,6 @@ import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
@@ -14,18 +13,17 @@ import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.halvern.client.HalvernClient.BodyWriter;
 import org.halvern.model.Refusal;
+import org.halvern.node.http.HttpServer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The shapes of request that the API has, each retried over a group of nodes. It knows no route.
  */
 final class HttpCalls implements AutoCloseable {
-  /** It includes the TLS handshake, which a busy node should finish and not begin again. */
-  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(20);
-
   /**
    * How long a node may ignore health checks before a request moves on. A load waits longer, since
    * it would have to start again.
@@ -45,6 +43,9 @@ final class HttpCalls implements AutoCloseable {
    */
   private static final Duration STALL = Duration.ofSeconds(30);
 
+  /** How long a request hears nothing before it asks whether the node still has it. */
+  private static final Duration ASK_AFTER = Duration.ofSeconds(20);
+
   /** Takes a reply of any status. */
   interface Receiver<B, T> {
     T receive(int status, B body) throws IOException;
@@ -53,28 +54,24 @@ final class HttpCalls implements AutoCloseable {
   private final Executor executor = Executors.newVirtualThreadPerTaskExecutor();
   private final ScheduledThreadPoolExecutor timer =
       new ScheduledThreadPoolExecutor(1, Thread.ofVirtual().factory());
-  private final HttpClient http;
+  private final Connections http;
   private final String token;
   private final Duration retryTime;
 
-  HttpCalls(String token, @Nullable SSLContext tls, Duration retryTime) {
-    var builder =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(CONNECT_TIMEOUT)
-            .executor(executor);
-    this.http = (tls == null ? builder : builder.sslContext(tls)).build();
+  HttpCalls(String token, Supplier<@Nullable SSLContext> tls, Duration retryTime) {
+    this.http = new Connections(tls, executor);
     this.token = token;
     this.retryTime = retryTime;
     timer.setRemoveOnCancelPolicy(true);
   }
 
   Failover group(String description, List<URI> nodes) {
-    return new Failover(description, null, nodes, http);
+    return new Failover(description, null, nodes, http, Comparators.min(ASK_AFTER, retryTime));
   }
 
   Failover replicas(String site, List<URI> nodes) {
-    return new Failover("any replica of site " + site, site, nodes, http);
+    return new Failover(
+        "any replica of site " + site, site, nodes, http, Comparators.min(ASK_AFTER, retryTime));
   }
 
   JsonNode call(Failover nodes, String method, String path, @Nullable Object body) {
@@ -121,7 +118,8 @@ final class HttpCalls implements AutoCloseable {
 
   HttpReply once(URI target, String method, @Nullable Object body, Duration timeout)
       throws IOException, InterruptedException {
-    return http.send(json(method, body).uri(target).timeout(timeout).build(), HttpReply.HANDLER)
+    return http.client()
+        .send(json(method, body).uri(target).timeout(timeout).build(), HttpReply.HANDLER)
         .body();
   }
 
@@ -169,7 +167,7 @@ final class HttpCalls implements AutoCloseable {
 
   @Override
   public void close() {
-    http.shutdownNow();
+    http.close();
     timer.shutdownNow();
   }
 
@@ -220,6 +218,6 @@ final class HttpCalls implements AutoCloseable {
   private HttpRequest.Builder authorized() {
     return HttpRequest.newBuilder()
         .header("Authorization", "Bearer " + token)
-        .header("Idempotency-Key", UUID.randomUUID().toString());
+        .header(HttpServer.KEY_HEADER, UUID.randomUUID().toString());
   }
 }

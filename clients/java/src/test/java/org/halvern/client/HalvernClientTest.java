@@ -86,6 +86,45 @@ class HalvernClientTest {
   }
 
   @Test
+  void aWaitOutlastsFailuresBeforeTheFirstAnswer() throws IOException {
+    var calls = new AtomicInteger();
+    HttpHandler returning =
+        exchange -> {
+          boolean away = calls.incrementAndGet() < 3;
+          reply(exchange, away ? 503 : 200, away ? "{\"code\":\"no_ledger\"}" : "{\"count\":1}");
+        };
+    var query =
+        QueryRequest.of("x").withTimeout(Duration.ofNanos(1)).withWait(Duration.ofMinutes(1));
+    try (var client = client(node(returning))) {
+      assertThat(client.query(query)).isInstanceOf(Answer.Complete.class);
+    }
+  }
+
+  @Test
+  void aRequestThatItsNodeNoLongerHasIsSentAgain() throws IOException {
+    var calls = new AtomicInteger();
+    HttpHandler silentOnce =
+        exchange -> {
+          if (calls.incrementAndGet() == 1) {
+            Uninterruptibles.awaitUninterruptibly(testEnded);
+          }
+          reply(exchange, 200, "{\"version\":1,\"events\":0,\"stored\":0}");
+        };
+    HttpHandler idle =
+        exchange -> {
+          exchange.getResponseHeaders().add("Halvern-Working", "false");
+          reply(exchange, 200, "{}");
+        };
+    var nodes = Map.of("a", List.of(node(silentOnce, idle)));
+    try (var client =
+            new HalvernClient(
+                new Endpoints(List.of(), List.of(), nodes), "token", null, Duration.ofSeconds(2));
+        var body = client.downloadFromSite("a", "/v1/any")) {
+      assertThat(body).isNotEmpty();
+    }
+  }
+
+  @Test
   void aClientErrorIsFinalAndKeepsItsPlace() throws IOException {
     URI node = node(answering(400, "{\"error\":\"no unit\",\"line\":2,\"column\":7}"));
     try (var client = client(node, node)) {

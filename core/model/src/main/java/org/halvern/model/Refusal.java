@@ -1,5 +1,7 @@
 package org.halvern.model;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A request that is not carried out. Its message is for the user, and is never logged. */
@@ -62,5 +64,19 @@ public class Refusal extends RuntimeException {
 
   public @Nullable Place place() {
     return place;
+  }
+
+  /** The fields of its JSON. */
+  public Map<String, Object> body() {
+    Map<String, Object> body = new LinkedHashMap<>();
+    body.put("error", String.valueOf(getMessage()));
+    body.put("code", code().label());
+    body.put("retry", code().retry().label());
+    Place at = place();
+    if (at != null) {
+      body.put("line", at.line());
+      body.put("column", at.column());
+    }
+    return body;
   }
 }

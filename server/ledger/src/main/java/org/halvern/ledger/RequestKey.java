@@ -9,13 +9,14 @@ import io.javalin.http.Context;
 import java.util.List;
 import java.util.UUID;
 import org.halvern.ledger.wire.Command;
+import org.halvern.node.http.HttpServer;
 
 /**
  * What all copies of one HTTP request share, at whichever node they arrive. The ledger carries out
  * the first, and gives the others its result.
  */
 public record RequestKey(String text) {
-  public static final String HEADER = "Idempotency-Key";
+  public static final String HEADER = HttpServer.KEY_HEADER;
 
   /** The request's own, or a new one if its client sent none. */
   public static RequestKey of(Context request) {

@@ -39,7 +39,13 @@ final class StatusRoutes {
   }
 
   void addTo(HttpServer http) {
-    http.openRoute(HandlerType.GET, "/health", this::alive);
+    http.openRoute(
+        HandlerType.GET,
+        "/health",
+        request -> {
+          http.sayIfWorking(request);
+          alive(request);
+        });
     http.openRoute(HandlerType.GET, "/ready", this::ready);
     http.get("/v1/status", Permission.STATUS, (request, _) -> Json.send(request, 200, describe()));
     http.get("/v1/token", Permission.IDENTITY, StatusRoutes::describeToken);

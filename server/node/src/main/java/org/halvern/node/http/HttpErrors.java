@@ -10,8 +10,6 @@ import io.javalin.http.MethodNotAllowedResponse;
 import java.io.CharConversionException;
 import java.io.EOFException;
 import java.nio.ByteBuffer;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -50,7 +48,7 @@ final class HttpErrors {
     int status = response.getStatus();
     Refusal refusal = new Refusal(ErrorCode.ofHttpStatus(status), HttpStatus.getMessage(status));
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, Json.CONTENT_TYPE);
-    response.write(true, ByteBuffer.wrap(Json.MAPPER.writeValueAsBytes(body(refusal))), done);
+    response.write(true, ByteBuffer.wrap(Json.MAPPER.writeValueAsBytes(refusal.body())), done);
     return true;
   }
 
@@ -103,19 +101,6 @@ final class HttpErrors {
     if (refusal.kind() == Refusal.Kind.UNAUTHENTICATED) {
       request.header("WWW-Authenticate", "Bearer");
     }
-    Json.send(request, refusal.code().httpStatus(), body(refusal));
-  }
-
-  private static Map<String, Object> body(Refusal refusal) {
-    Map<String, Object> body = new LinkedHashMap<>();
-    body.put("error", String.valueOf(refusal.getMessage()));
-    body.put("code", refusal.code().label());
-    body.put("retry", refusal.code().retry().label());
-    Refusal.Place place = refusal.place();
-    if (place != null) {
-      body.put("line", place.line());
-      body.put("column", place.column());
-    }
-    return body;
+    Json.send(request, refusal.code().httpStatus(), refusal.body());
   }
 }

@@ -1,5 +1,8 @@
 package org.halvern.node.http;
 
+import com.google.common.base.Strings;
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.JavalinConfig;
@@ -49,6 +52,12 @@ public final class HttpServer implements AutoCloseable {
   /** On {@code /health}: by it a client learns that its connection died with an earlier process. */
   public static final String UPTIME_HEADER = "Halvern-Uptime-Millis";
 
+  /** Random, and the same in every copy of a request. */
+  public static final String KEY_HEADER = "Idempotency-Key";
+
+  /** On {@code /health} that was given a key: whether a request with it is being served. */
+  public static final String WORKING_HEADER = "Halvern-Working";
+
   private static final String ROUTE = "route";
   private static final int MAX_CONNECTIONS = 8192;
   private static final int ACCEPT_QUEUE_LENGTH = 2048;
@@ -77,6 +86,7 @@ public final class HttpServer implements AutoCloseable {
   private final MeterRegistry metrics;
   private final List<Consumer<JavalinConfig>> routes = new ArrayList<>();
   private final List<Endpoint> endpoints = new ArrayList<>();
+  private final Multiset<String> keysBeingServed = ConcurrentHashMultiset.create();
   private @Nullable Javalin server;
 
   public HttpServer(
@@ -120,7 +130,13 @@ public final class HttpServer implements AutoCloseable {
           Addressee.require(request, self);
           Parameters.requireKnown(request, known);
           request.header("Cache-Control", "no-store");
-          route.handle(request, principal);
+          String key = Strings.nullToEmpty(request.header(KEY_HEADER));
+          keysBeingServed.add(key);
+          try {
+            route.handle(request, principal);
+          } finally {
+            keysBeingServed.remove(key);
+          }
         },
         request -> {
           request.header("Allow", "GET");
@@ -152,6 +168,14 @@ public final class HttpServer implements AutoCloseable {
             config.routes.addHttpHandler(method, endpoint.path(), HttpErrors.guarding(handler)));
     if (method.equals(HandlerType.GET)) {
       routes.add(config -> config.routes.head(endpoint.path(), head));
+    }
+  }
+
+  /** Answers a client that asks after a request of its own, which only it knows the key of. */
+  public void sayIfWorking(Context question) {
+    String key = question.header(KEY_HEADER);
+    if (!Strings.isNullOrEmpty(key)) {
+      question.header(WORKING_HEADER, Boolean.toString(keysBeingServed.contains(key)));
     }
   }
 

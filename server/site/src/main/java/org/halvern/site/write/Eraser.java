@@ -73,6 +73,8 @@ public final class Eraser {
   synchronized void eraseUnusedNames() {
     try {
       logErasure(state.contents(), 0);
+      // Whoever hears of the refusal may ask the ledger about these names at once.
+      log.siblings().cover(log.replica().applied(), Deadline.after(EventWriter.TIMEOUT));
     } catch (Refusal _) {
       // The load's own refusal is the one to report. The next erasure takes these names too.
     }

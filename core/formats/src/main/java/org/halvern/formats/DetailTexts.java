@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import org.halvern.model.End;
 import org.halvern.model.Event;
+import org.halvern.model.Times;
 import org.jspecify.annotations.Nullable;
 
 /** How ends, tags and lists are spelled in a cell. Each parser takes trimmed text. */
@@ -20,7 +21,34 @@ public final class DetailTexts {
   /** Between a date alone and the instant to which a data set's load moved it. */
   private static final String MOVED_TO = " moved to ";
 
+  /** Between an instant and a local date that no offset from UTC reaches. */
+  private static final String ON = " on ";
+
   private DetailTexts() {}
+
+  static DatedTime parseTime(String text, Function<String, DatedTime> times) {
+    int at = text.indexOf(ON);
+    if (at < 0) {
+      return times.apply(text);
+    }
+    DatedTime date = times.apply(text.substring(at + ON.length()));
+    DatedTime time =
+        DatedTime.on(date.localDate(), times.apply(text.substring(0, at)).time(), false);
+    if (Math.abs(time.dayShift()) > 1) {
+      throw new BadField(Field.TIME, text, "is over a day from its local date");
+    }
+    return time;
+  }
+
+  static String formatTime(DatedTime time) {
+    String text = EventTimes.format(time);
+    boolean keepsDate =
+        time.dayShift() == 0
+            || !text.endsWith("Z")
+            || time.localDate() > Times.LATEST
+            || time.localDate() < Times.EARLIEST;
+    return keepsDate ? text : text + ON + EventTimes.formatDate(time.localDate());
+  }
 
   static @Nullable End parseEnd(String text, DatedTime start, Function<String, DatedTime> times) {
     if (text.isEmpty()) {
@@ -31,7 +59,7 @@ public final class DetailTexts {
     DatedTime end;
     try {
       int at = text.indexOf(MOVED_TO);
-      end = times.apply(at < 0 ? text : text.substring(0, at));
+      end = parseTime(at < 0 ? text : text.substring(0, at), times);
       if (at >= 0) {
         long moved = times.apply(text.substring(at + MOVED_TO.length())).time();
         return endAt(DatedTime.on(end.localDate(), moved, true));
@@ -53,7 +81,7 @@ public final class DetailTexts {
     if (end == null || end.isOpen()) {
       return end == null ? "" : OPEN;
     } else if (!end.dateAlone()) {
-      return EventTimes.format(new DatedTime(end.time(), end.dayShift(), false));
+      return formatTime(new DatedTime(end.time(), end.dayShift(), false));
     }
     String date = EventTimes.formatDate(end.localDate());
     boolean moved =

@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.ImmutableSortedMap;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import org.halvern.formats.table.CellText;
@@ -68,7 +70,7 @@ public final class EventFields {
     if (retracts && patient.isEmpty()) {
       throw new BadField(Field.ID, "is missing; a retraction needs the id of its event");
     }
-    DatedTime time = times.apply(trim(texts.apply(Field.TIME)));
+    DatedTime time = DetailTexts.parseTime(trim(texts.apply(Field.TIME)), times);
     BoundedValue value = BoundedValue.parse(trim(texts.apply(Field.VALUE)), numbers);
     Details details =
         new Details(
@@ -108,6 +110,52 @@ public final class EventFields {
   /** One spelling for accented letters, which some systems save as a letter and a mark. */
   public static String composed(String text) {
     return Texts.composed(text);
+  }
+
+  /** Text as every way in stores it: without padding of any kind, and composed. */
+  public static String normal(String text) {
+    return composed(CellText.trim(text));
+  }
+
+  /** The event with the rules on text applied, for one that came ready-made. Its id stays. */
+  public static Event normal(Event event) {
+    if (event.deleted()) {
+      return event;
+    }
+    String patient = normal(event.patient());
+    checkNamesSomeone(patient);
+    var normal =
+        new Event(
+            event.id(),
+            event.revision(),
+            false,
+            patient,
+            normal(event.code()),
+            event.time(),
+            event.value(),
+            normal(event.unit()),
+            normal(event.details()));
+    return normal.equals(event) ? event : check(normal);
+  }
+
+  private static Details normal(Details details) {
+    if (details.isNone()) {
+      return details;
+    }
+    var tags = new TreeMap<String, String>();
+    details.tags().forEach((key, value) -> tags.put(normal(key), normal(value)));
+    var normal =
+        new Details(
+            details.dayShift(),
+            details.dateAlone(),
+            details.end(),
+            details.bound(),
+            ImmutableSortedMap.copyOfSorted(tags),
+            normal(details.visit()),
+            details.rowCodes().stream().map(EventFields::normal).toList(),
+            details.source());
+    // Events that shared their details go on sharing them.
+    return normal.equals(details) ? details : normal;
   }
 
   /** Refuses a word for "missing", which would join everyone who lacks a pseudonym. */

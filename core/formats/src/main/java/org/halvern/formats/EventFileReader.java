@@ -1,12 +1,10 @@
 package org.halvern.formats;
 
-import com.google.common.base.CharMatcher;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.halvern.formats.table.CellText;
 import org.halvern.formats.table.DelimitedRows;
 import org.halvern.formats.table.Row;
@@ -28,7 +26,7 @@ public final class EventFileReader implements Closeable {
   private final String name;
   private final Notation notation;
   private final int[] positions = new int[LABELS.size()];
-  private int[] ignoredPositions = new int[0];
+
   private List<String> columns = List.of();
 
   /** Whether the header shows that the file pads its cells, so that a space marks nothing. */
@@ -67,10 +65,6 @@ public final class EventFileReader implements Closeable {
     }
     Arrays.setAll(positions, field -> header.position(LABELS.get(field)));
     padded = Arrays.stream(positions).anyMatch(at -> at >= 0 && header.cell(at).startsWith(" "));
-    ignoredPositions =
-        IntStream.range(0, header.columns().size())
-            .filter(at -> !LABELS.contains(header.columns().get(at)))
-            .toArray();
     refuseMisnamedColumns(header);
     if (position(Field.ID) >= 0 && position(Field.DELETED) >= 0) {
       return; // A file of retractions needs no more.
@@ -105,9 +99,7 @@ public final class EventFileReader implements Closeable {
 
     @Override
     public Event convert(Row row) {
-      for (int position : ignoredPositions) {
-        requireNoRowsIn(row, position);
-      }
+
       try {
         return EventFields.parse(field -> text(row, field), this::time, row.numbers()::parse);
       } catch (BadField e) {
@@ -121,21 +113,6 @@ public final class EventFileReader implements Closeable {
         lastTimeText = text;
       }
       return lastTime;
-    }
-  }
-
-  /** Two stray quotes in a column enclose a whole row's separators for each line break. */
-  private void requireNoRowsIn(Row row, int position) {
-    String cell = row.cell(position);
-    if (cell.indexOf('\n') < 0) {
-      return;
-    }
-
-    long separators =
-        cell.lines().skip(1).filter(line -> !line.isBlank()).count() * (columns.size() - 1);
-    if (separators > 0
-        && ",;\t|".chars().anyMatch(c -> CharMatcher.is((char) c).countIn(cell) == separators)) {
-      throw row.bad(position, "a stray quote makes the rows below part of this cell");
     }
   }
 
@@ -162,7 +139,7 @@ public final class EventFileReader implements Closeable {
   }
 
   private String cleaned(Row row, Field field, String cell) {
-    requireNoRowsIn(row, position(field));
+
     if (cell.charAt(0) == ' ' && !padded && field.isText()) {
       return cell;
     }

@@ -42,7 +42,7 @@ public enum Field {
       case TIME ->
           event.deleted()
               ? ""
-              : EventTimes.format(
+              : DetailTexts.formatTime(
                   new DatedTime(event.time(), details.dayShift(), details.dateAlone()));
       case VALUE -> new BoundedValue(event.value(), details.bound()).text();
       case UNIT -> event.unit();

@@ -2,6 +2,8 @@ package org.halvern.formats;
 
 import com.google.common.base.Ascii;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -11,6 +13,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
+import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
+import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
 import org.halvern.formats.fhir.FhirFiles;
 import org.halvern.formats.files.FoundFile;
 import org.halvern.formats.meds.MedsImport;
@@ -44,9 +48,7 @@ final class UnreadFiles {
               + "(?:\\.(?:csv|tsv|txt|dat|ndjson|jsonl|parquet|avro|orc|xlsx?|xml|sas7bdat|rds|dta|feather|arrow"
               + "|zip|gz|bz2|xz|zst|lz4|7z|tar|\\d+))+");
 
-  private static final Pattern DOCUMENT =
-      Pattern.compile(".*\\.(sql|md|html?|py|r|log|ya?ml)|(.*[^a-z])?(logs?|schema)\\..*");
-
+  private static final Pattern TAR = Pattern.compile(".*\\.(tar(\\.gz)?|tgz)");
   private static final Pattern PART = Pattern.compile("(part|\\d).*(?<!\\.md5|\\.crc|\\.sha256)");
 
   private UnreadFiles() {}
@@ -59,7 +61,7 @@ final class UnreadFiles {
             .map(FoundFile::name)
             .collect(Collectors.toSet());
     for (FoundFile file : files) {
-      if (isRead.test(file.path()) || isDocument(file)) {
+      if (isRead.test(file.path()) || file.isDocument()) {
         continue;
       }
       if (file.kind() == FoundFile.Kind.BINARY && file.isDamaged()) {
@@ -77,11 +79,10 @@ final class UnreadFiles {
     }
   }
 
-  private static boolean isDocument(FoundFile file) {
-    return DOCUMENT.matcher(file.name()).matches() && file.kind() != FoundFile.Kind.FHIR;
-  }
-
   private static boolean holdsEvents(FoundFile file, Set<String> read) throws IOException {
+    if (TAR.matcher(file.name()).matches()) {
+      return tarHoldsEvents(file.path(), read);
+    }
     boolean isPart =
         PART.matcher(file.name()).matches()
             && NAMED_AS_DATA
@@ -111,12 +112,29 @@ final class UnreadFiles {
 
   private static boolean zipHoldsEvents(Path path, Set<String> read) throws IOException {
     try (var zip = new ZipFile(path.toFile())) {
-      return zip.stream()
-          .map(entry -> Ascii.toLowerCase(entry.getName().replaceFirst(".*/", "")))
-          .anyMatch(name -> !name.startsWith(".") && isUnreadData(name, read));
+      return zip.stream().anyMatch(entry -> isUnreadEntry(entry.getName(), read));
     } catch (ZipException damaged) {
       return isUnreadData(Table.lowerName(path), read);
     }
+  }
+
+  private static boolean tarHoldsEvents(Path path, Set<String> read) {
+    try (InputStream bytes = Files.newInputStream(path);
+        var tar = new TarArchiveInputStream(TextInput.decompressed(bytes))) {
+      for (TarArchiveEntry entry = tar.getNextEntry(); entry != null; entry = tar.getNextEntry()) {
+        if (isUnreadEntry(entry.getName(), read)) {
+          return true;
+        }
+      }
+      return false;
+    } catch (IOException damaged) {
+      return true;
+    }
+  }
+
+  private static boolean isUnreadEntry(String entry, Set<String> read) {
+    String name = Ascii.toLowerCase(entry.replaceFirst(".*/", ""));
+    return !name.startsWith(".") && isUnreadData(name, read);
   }
 
   private static boolean namesEvents(Set<String> columns) {

@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Bytes;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.zip.GZIPOutputStream;
+import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
+import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
+import org.halvern.formats.omop.OmopVocabulary;
 import org.halvern.model.Refusal;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -110,6 +114,49 @@ class WholeInputTest {
       }
     }
     assertThatThrownBy(this::omop).hasMessageContaining("lacks commit " + lost);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", "\r"})
+  void twoBareQuotesDoNotSwallowTheRowsBetweenThem(String lineEnd) throws IOException {
+    String rows =
+        "person_id,measurement_concept_id,measurement_date,value_source_value\n7,5,2020-01-01,\"\n8,5,2020-01-01,x\n9,5,2020-01-01,\"\n";
+    write("measurement.csv", rows.replace("\n", lineEnd));
+    assertThatThrownBy(this::omop).hasMessageContaining("a stray quote");
+  }
+
+  @Test
+  void rowsUnderANarrowerHeaderAreNoTitle() {
+    String joined =
+        "patient,code,time\np,A,2020-01-01\npatient,code,time,value\np,B,2020-01-02,1\n";
+    var reader =
+        new EventFileReader(
+            new ByteArrayInputStream(joined.getBytes(UTF_8)), "all.csv", Notation.DEFAULT);
+    assertThatThrownBy(() -> reader.transferTo(_ -> {}))
+        .hasMessageContaining("line 2")
+        .hasMessageContaining("a row stands above the header");
+  }
+
+  @Test
+  void aTarArchiveMattersOnlyIfItHasMoreThanWasUnpacked() throws IOException {
+    write("Patient.ndjson", PATIENT.formatted("p"));
+    try (var tar =
+        new TarArchiveOutputStream(
+            new GZIPOutputStream(Files.newOutputStream(folder.resolve("more.tar.gz"))))) {
+      tar.putArchiveEntry(new TarArchiveEntry("export/Observation.ndjson"));
+      tar.closeArchiveEntry();
+    }
+    assertThatThrownBy(() -> Imported.from(folder)).hasMessageContaining("more.tar.gz");
+    write("Observation.ndjson", "");
+    assertThat(Imported.from(folder).lines()).hasSize(2);
+  }
+
+  @Test
+  void aMisnamedTableOfLinksStopsAVocabulary() throws IOException {
+    write("concept.csv", "concept_id,concept_name,vocabulary_id,concept_code\n");
+    write("ancestors.csv", "ancestor_concept_id,descendant_concept_id\n1,2\n");
+    assertThatThrownBy(() -> OmopVocabulary.read(folder, Notation.DEFAULT, _ -> {}))
+        .hasMessageContaining("ancestors.csv seems to be the table concept_ancestor");
   }
 
   @Test

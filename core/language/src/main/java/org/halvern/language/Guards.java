@@ -64,10 +64,14 @@ record Guards(Analyzer analyzer, Filters filters) {
             : filters.rules().areFirst() && !filters.byDay()
                 ? Guard.Age.Turns.AT_TIME_OF_BIRTH
                 : Guard.Age.Turns.ON_BIRTHDAY;
+    Selector births =
+        filters.asWritten() && age.YEAR() != null ? Guard.Age.BIRTH_IN_OMOP : Guard.Age.BIRTH;
     return steps(
         age.comparison().stream()
             .map(
-                each -> new Guard.Age(Literals.comparison(each), Literals.threshold(each), turns)));
+                each ->
+                    new Guard.Age(
+                        Literals.comparison(each), Literals.threshold(each), turns, births)));
   }
 
   private static Built steps(Stream<Guard> guards) {

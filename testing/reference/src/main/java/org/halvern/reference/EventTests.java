@@ -70,6 +70,7 @@ final class EventTests {
 
   EventTests(Cohort cohort) {
     tests.put(Guard.Age.BIRTH, new Test(Guard.Age.BIRTH));
+    tests.put(Guard.Age.BIRTH_IN_OMOP, new Test(Guard.Age.BIRTH_IN_OMOP));
     for (Selector selector : Selectors.of(cohort)) {
       tests.computeIfAbsent(selector, Test::new);
     }

@@ -1,6 +1,5 @@
 package org.halvern.reference;
 
-import com.google.common.base.Suppliers;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -10,7 +9,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.halvern.model.Event;
 import org.halvern.model.query.Guard;
@@ -24,7 +22,7 @@ final class Timeline {
   private final Timing timing;
   private final IdentityHashMap<Selector, Instants> instants = new IdentityHashMap<>();
 
-  private final Supplier<Optional<Event>> birth = Suppliers.memoize(this::findBirth);
+  private final IdentityHashMap<Selector, Optional<Event>> earliestBirths = new IdentityHashMap<>();
 
   Timeline(Collection<Event> events, EventTests tests, Timing timing) {
     this.events = events.stream().filter(event -> !event.deleted()).toList();
@@ -55,7 +53,7 @@ final class Timeline {
   }
 
   Stream<StepMatch> births(Selector selector, boolean once) {
-    return rows(counting(seen(selector)).toList(), once);
+    return rows(counting(seen(selector), births(Guard.Age.BIRTH)).toList(), once);
   }
 
   private Stream<StepMatch> rows(List<Event> seen, boolean once) {
@@ -76,7 +74,7 @@ final class Timeline {
   }
 
   boolean hasAge(Guard.Age age, Moment at) {
-    Event born = birth.get().orElse(null);
+    Event born = earliestBirths.computeIfAbsent(age.births(), this::findBirth).orElse(null);
     if (born == null) {
       return false;
     }
@@ -84,7 +82,7 @@ final class Timeline {
     boolean isBorn =
         years < 0
             && timing == Timing.LOCAL_DATES
-            && births(Guard.Age.BIRTH).stream()
+            && births(age.births()).stream()
                 .anyMatch(each -> isExact(each) && each.time() <= at.time());
     return age.comparison().holds(isBorn ? 0 : years, age.years());
   }
@@ -94,8 +92,8 @@ final class Timeline {
         .contains(birth.details().tags().getOrDefault(Guard.Age.PRECISION, ""));
   }
 
-  private Optional<Event> findBirth() {
-    return counting(births(Guard.Age.BIRTH))
+  private Optional<Event> findBirth(Selector selector) {
+    return counting(births(selector), births(selector))
         .min(Comparator.comparingLong(Event::localDate).thenComparingLong(Event::time));
   }
 
@@ -103,8 +101,7 @@ final class Timeline {
     return events.stream().filter(tests.of(selector)::reads).toList();
   }
 
-  private Stream<Event> counting(List<Event> some) {
-    List<Event> all = births(Guard.Age.BIRTH);
+  private static Stream<Event> counting(List<Event> some, List<Event> all) {
     return some.stream()
         .filter(
             vague ->

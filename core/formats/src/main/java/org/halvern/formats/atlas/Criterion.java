@@ -146,7 +146,7 @@ final class Criterion {
               for (String name : List.of("StartDate", "EndDate")) {
                 if (dates.has(name)) {
                   LocalDate date = dates.date(name);
-                  guards.add("IT UNTIL \"%s\"".formatted(date.plusDays(1)));
+                  guards.add("IT " + RangeSide.upTo(date).sinceOrUntil());
                   guards.add("ITS END SINCE \"%s\"".formatted(date));
                   ends.append(name.equals("StartDate") ? " FROM \"" : " TO \"")
                       .append(date)

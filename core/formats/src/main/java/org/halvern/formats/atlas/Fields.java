@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.halvern.model.Refusal;
+import org.halvern.model.Times;
 
 /**
  * One JSON object of a definition. Whatever is set and was never asked for is refused by name, so
@@ -111,12 +112,18 @@ final class Fields {
 
   LocalDate date(String name) {
     try {
-      return LocalDate.parse(
-          take(name).asText(),
-          DateTimeFormatter.ofPattern("u-M-d").withResolverStyle(ResolverStyle.STRICT));
+      LocalDate date =
+          LocalDate.parse(
+              take(name).asText(),
+              DateTimeFormatter.ofPattern("u-M-d").withResolverStyle(ResolverStyle.STRICT));
+      long time = date.toEpochDay() * Times.SECONDS_PER_DAY;
+      if (time >= Times.EARLIEST && time <= Times.LATEST) {
+        return date;
+      }
     } catch (DateTimeParseException _) {
-      throw malformed(pathOf(name), "must be a date such as 2020-01-31");
+      // Refused below, like a year out of range.
     }
+    throw malformed(pathOf(name), "must be a date such as 2020-01-31");
   }
 
   /** Reads a part, which counts as empty if it is absent, and refuses what the reader left. */

@@ -5,6 +5,8 @@ import java.math.RoundingMode;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.function.Function;
+import org.halvern.formats.EventTimes;
+import org.halvern.model.Times;
 import org.halvern.model.query.Comparison;
 
 /** One side of a range of ATLAS: a comparison with a number of something, or with a date. */
@@ -88,9 +90,16 @@ record RangeSide(Comparison comparison, BigDecimal number) {
 
   /** Of a date. */
   String sinceOrUntil() {
-    return isLower()
-        ? "SINCE \"%s\"".formatted(LocalDate.ofEpochDay(nearest()))
-        : "UNTIL \"%s\"".formatted(LocalDate.ofEpochDay(nearest() + 1));
+    long day = nearest() + (isLower() ? 0 : 1);
+    // No date is as late as that, and every date is as late as the first.
+    return day * Times.SECONDS_PER_DAY > Times.LATEST
+        ? "%s \"%s\""
+            .formatted(isLower() ? "UNTIL" : "SINCE", EventTimes.formatDate(Times.EARLIEST))
+        : "%s \"%s\"".formatted(isLower() ? "SINCE" : "UNTIL", LocalDate.ofEpochDay(day));
+  }
+
+  static RangeSide upTo(LocalDate date) {
+    return new RangeSide(Comparison.LESS_OR_EQUAL, BigDecimal.valueOf(date.toEpochDay()));
   }
 
   /** Of the days from a row's start to its end. */

@@ -87,6 +87,11 @@ public final class DatesAlone {
   }
 
   private void learn(Happening happening) {
+    When end = happening.end;
+    if (end != null && end.isTimed() && !happening.open) {
+      Day last = days.computeIfAbsent(end.date(), _ -> new Day());
+      last.lastTimed = max(last.lastTimed, end.time());
+    }
     Day day = days.computeIfAbsent(happening.start.date(), _ -> new Day());
     if (!happening.start.isTimed()) {
       day.alone.add(happening);

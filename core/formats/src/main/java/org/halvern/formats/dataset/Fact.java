@@ -206,7 +206,7 @@ public final class Fact {
 
   /** All text of a data set's events passes through here. */
   static String normal(String text) {
-    return Mended.or(EventFields.composed(text), text);
+    return Mended.or(EventFields.normal(text), text);
   }
 
   static List<String> withTag(List<String> tags, String key, String written) {

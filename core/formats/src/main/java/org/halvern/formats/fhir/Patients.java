@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.halvern.formats.source.Declared;
+import org.halvern.formats.table.CellText;
 
 /** Says to whom a resource happened. Once all is learnt, any number of threads may ask. */
 final class Patients {
@@ -127,7 +128,7 @@ final class Patients {
   }
 
   Subject resolve(FhirReference subject, JsonNode container) {
-    if (subject.isAbsent()) {
+    if (subject.isAbsent() || (!subject.id().isEmpty() && CellText.meansNothing(subject.id()))) {
       return new Subject("", "it names no patient", false);
     } else if (!subject.mayBe("Patient") || isOtherSubject(subject, container)) {
       return new Subject("", "its subject is no patient", false);

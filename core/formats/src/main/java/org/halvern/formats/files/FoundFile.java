@@ -44,6 +44,8 @@ public record FoundFile(Path path, Kind kind) {
   private static final int HEAD_CHARS = 1 << 14;
   private static final int HEAD_LINES = 32;
   private static final String UNREADABLE = "\1damaged";
+  private static final Pattern DOCUMENT =
+      Pattern.compile(".*\\.(sql|md|html?|py|r|log|ya?ml)|(.*[^a-z])?(logs?|schema)\\..*");
   private static final Pattern JSON_LINES = Pattern.compile(".*\\.(ndjson|jsonl)(\\.gz)?");
   private static final Pattern JSON_START = Pattern.compile("[\\s\\[]*\\{\\s*\"");
   private static final Splitter CELLS =
@@ -82,6 +84,11 @@ public record FoundFile(Path path, Kind kind) {
   /** Whether not even its beginning can be unzipped, so that it may hold anything. */
   public boolean isDamaged() {
     return Files.isRegularFile(path) && head(path).equals(UNREADABLE);
+  }
+
+  /** Whether it is named as code, a log or the like, which may mention any column. */
+  public boolean isDocument() {
+    return DOCUMENT.matcher(name()).matches() && kind != Kind.FHIR;
   }
 
   public boolean hasJsonLinesName() {

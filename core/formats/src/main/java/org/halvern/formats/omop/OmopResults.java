@@ -35,10 +35,10 @@ final class OmopResults {
         bound = Mended.or(TextResults.boundOf(number, text), previousBoundOf(number, text));
       }
       fact.value(number, bound, concepts.unit(row));
-    } else if (hasSign(text) && TextResults.number(text) != null) {
+    } else if (TextResults.number(text) != null && (hasSign(text) || isOwnText(row))) {
       TextResults.add(text, concepts.unit(row), fact.tag(AsWritten.VALUE, Tags.NONE));
     } else if (concept == 0 && TextResults.number(text) == null) {
-      // A plain number that is only in the text was rejected when the table was made.
+      // A plain number that is only in the source's text was rejected when the table was made.
       TextResults.add(text, "", fact);
     }
     fact.tag(Tags.RESULT, concepts.code(concept));
@@ -51,6 +51,10 @@ final class OmopResults {
 
   static void addDose(Fact fact, Row row, Concepts concepts) {
     fact.value(row.number("dose_value"), Bound.EXACT, concepts.unit(row));
+  }
+
+  private static boolean isOwnText(Row row) {
+    return Mended.or(!row.text("value_as_string").isEmpty(), false);
   }
 
   private static boolean hasSign(String text) {

@@ -10,11 +10,13 @@ import java.util.Set;
 import java.util.function.LongConsumer;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.Notation;
+import org.halvern.formats.files.FoundFile;
 import org.halvern.formats.table.Row;
 import org.halvern.formats.table.Table;
 import org.halvern.formats.vocabulary.Relation;
 import org.halvern.formats.vocabulary.VocabularyBuilder;
 import org.halvern.model.Refusal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads {@code concept}, {@code concept_ancestor} and {@code concept_relationship}. The second
@@ -74,7 +76,7 @@ public final class OmopVocabulary {
             rowsRead.accept(1);
           });
     }
-    Table ancestors = Table.find(folder, "concept_ancestor", notation).orElse(null);
+    Table ancestors = links(folder, "concept_ancestor", "ancestor_concept_id", notation);
     if (ancestors != null) {
       ancestors.read(
           List.of("ancestor_concept_id", "descendant_concept_id"),
@@ -84,7 +86,7 @@ public final class OmopVocabulary {
             rowsRead.accept(1);
           });
     }
-    Table relationships = Table.find(folder, "concept_relationship", notation).orElse(null);
+    Table relationships = links(folder, "concept_relationship", "concept_id_1", notation);
     if (relationships != null) {
       relationships.read(
           List.of("concept_id_1", "concept_id_2", "relationship_id"),
@@ -96,6 +98,22 @@ public final class OmopVocabulary {
     }
     return new Contents(
         reader.builder, ancestors != null || relationships != null, reader.unlistedNumbers.size());
+  }
+
+  /** Null if the folder has no such table under any name: a misnamed one would narrow UNDER. */
+  private static @Nullable Table links(Path folder, String name, String column, Notation notation)
+      throws IOException {
+    Table table = Table.find(folder, name, notation).orElse(null);
+    for (FoundFile file : table == null ? FoundFile.under(folder) : List.<FoundFile>of()) {
+      if (!file.isDocument()
+          && file.headers().stream().anyMatch(header -> header.contains(column))) {
+        throw new Refusal(
+            Refusal.Kind.BAD_INPUT,
+            "%s seems to be the table %s, but would not be read; put it beside concept under that name, or move it away"
+                .formatted(file.path(), name));
+      }
+    }
+    return table;
   }
 
   /** OMOP lists each relationship both ways, but an extract may keep only one. */

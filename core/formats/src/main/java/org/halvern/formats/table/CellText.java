@@ -13,7 +13,7 @@ public final class CellText {
   private static final CharMatcher PADDING =
       CharMatcher.whitespace().or(CharMatcher.anyOf("\0\u200B\uFEFF"));
 
-  private static final Pattern ROUNDED_ID = Pattern.compile("-?\\d([.,]\\d+)?E\\+\\d+");
+  private static final Pattern ROUNDED_ID = Pattern.compile("-?\\d(E|[.,]\\d+[eE])\\+\\d+");
 
   /** No word for a missing value is longer. */
   public static final int LONGEST_WORD = "NULL".length();

@@ -52,16 +52,36 @@ record DelimitedLayout(List<String> linesAbove, char separator, String header) {
     return header.contains(separator + " ") || header.contains(" " + separator);
   }
 
-  /** The number of a line above the header that looks like a row and no title, or 0. */
-  int rowAboveHeader(int columnCount) {
+  /** The number of a line above the header that looks like a row or a narrower header, or 0. */
+  int rowAboveHeader(List<String> columns) {
+    int columnCount = columns.size();
     for (int line = 0; line < linesAbove.size(); line++) {
       List<String> cells = split(linesAbove.get(line), separator);
       if (cells.size() == columnCount
           && cells.stream().filter(cell -> !cell.isBlank()).count() >= Math.min(3, columnCount)) {
         return line + 1;
       }
+      if (line + 1 < linesAbove.size() && isHeader(linesAbove.get(line), columns)) {
+        return line + 2;
+      }
     }
     return 0;
+  }
+
+  /** Joining files whose columns differ leaves several headers. */
+  private static boolean isHeader(String line, List<String> columns) {
+    for (char separator : SEPARATORS) {
+      List<String> cells =
+          split(line, separator).stream()
+              .map(CellText::columnName)
+              .filter(name -> !name.isEmpty())
+              .toList();
+      long shared = cells.stream().filter(columns::contains).count();
+      if (shared >= 2 && 2 * shared >= cells.size()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static String peek(BufferedReader text) throws IOException {

@@ -1,6 +1,7 @@
 package org.halvern.formats.table;
 
 import com.carrotsearch.hppc.ObjectIntHashMap;
+import com.google.common.base.CharMatcher;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -32,6 +33,7 @@ public final class DelimitedRows extends FileRows {
   private final ObjectIntHashMap<String> positions = new ObjectIntHashMap<>();
   private final CsvReader.CsvReaderBuilder parsers = CsvReader.builder();
   private final RowTexts texts;
+  private final char separator;
   private final int linesAbove;
   private final WrittenNumbers numbers;
   private RowTexts.@Nullable Piece first;
@@ -46,7 +48,7 @@ public final class DelimitedRows extends FileRows {
       boolean bareTabs) {
     super(notation);
     this.name = name;
-    char separator = layout.separator();
+    separator = layout.separator();
     char quote = bareTabs && separator == '\t' && !layout.hasQuotes() ? '\0' : '"';
     boolean padded = layout.isPadded() && separator != '\t';
     parsers
@@ -149,7 +151,7 @@ public final class DelimitedRows extends FileRows {
       String column = columns.get(position);
       positions.put(column, positions.containsKey(column) ? REPEATED : position);
     }
-    int stray = layout.rowAboveHeader(columns.size());
+    int stray = layout.rowAboveHeader(columns);
     if (stray > 0) {
       throw bad(stray, 0, "a row stands above the header, which is on line " + line());
     }
@@ -187,12 +189,14 @@ public final class DelimitedRows extends FileRows {
     private final RowTexts.Piece piece;
     private final Iterator<CsvRecord> records;
     private @Nullable CsvRecord record;
+    private final boolean hasQuotes;
     private long line;
 
     Rows(RowTexts.Piece piece, WrittenNumbers numbers) {
       super(DelimitedRows.this, numbers);
       this.piece = piece;
       records = records(piece);
+      hasQuotes = piece.text().indexOf('"') >= 0;
       line = linesAbove + piece.linesAbove();
     }
 
@@ -213,6 +217,9 @@ public final class DelimitedRows extends FileRows {
                 "the row has %d fields but the header has %d"
                     .formatted(cells.getFieldCount(), columns.size()));
           }
+          if (hasQuotes) {
+            requireNoRowsIn(cells);
+          }
           return true;
         }
         if (piece.failure() != null) {
@@ -221,6 +228,24 @@ public final class DelimitedRows extends FileRows {
         return false;
       } catch (IOException | CsvParseException e) {
         throw DelimitedRows.this.bad(line + 1, 0, problem(e, notation()));
+      }
+    }
+
+    /** Two stray quotes in a column enclose a whole row's separators for each line break. */
+    private void requireNoRowsIn(CsvRecord cells) {
+      for (int position = 0; position < cells.getFieldCount(); position++) {
+        String cell = cells.getField(position);
+        if (cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0) {
+          long separators =
+              cell.lines()
+                      .skip(1)
+                      .filter(text -> !text.isBlank() || text.indexOf(separator) >= 0)
+                      .count()
+                  * (columns.size() - 1);
+          if (separators > 0 && CharMatcher.is(separator).countIn(cell) == separators) {
+            throw bad(position, "a stray quote makes the rows below part of this cell");
+          }
+        }
       }
     }
 

@@ -190,6 +190,20 @@ final class ParquetRows extends FileRows {
     public String cell(int position) {
       return ParquetRows.this.text(values.get(current)[position], position);
     }
+
+    /** Only a typed number surely has a point. Text is read as in a file with commas. */
+    @Override
+    WrittenNumbers numbersAt(int position) {
+      Object value = position < 0 ? "" : values.get(current)[position];
+      DecimalMark stated = notation().decimalMark();
+      boolean mayDiffer =
+          (value instanceof String || value instanceof byte[])
+              && position >= 0
+              && (stated == DecimalMark.COMMA || cell(position).contains(","));
+      return mayDiffer
+          ? Mended.or(new WrittenNumbers(stated, DecimalMark.POINT), numbers())
+          : numbers();
+    }
   }
 
   /** A cell that cannot be decoded matters only if it is asked for. */

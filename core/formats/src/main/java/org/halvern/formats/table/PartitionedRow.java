@@ -52,6 +52,11 @@ final class PartitionedRow extends Row {
   }
 
   @Override
+  WrittenNumbers numbersAt(int position) {
+    return position < FIRST ? row.numbersAt(position) : row.numbers();
+  }
+
+  @Override
   public Refusal bad(int position, String problem) {
     return position < FIRST
         ? row.bad(position, problem)

@@ -31,6 +31,11 @@ public abstract class Row {
 
   public abstract WrittenNumbers numbers();
 
+  /** How that cell writes a number. The position is -1 for a column that the file lacks. */
+  WrittenNumbers numbersAt(int position) {
+    return numbers();
+  }
+
   /** A refusal that names this row and that position. */
   public abstract Refusal bad(int position, String problem);
 
@@ -65,6 +70,12 @@ public abstract class Row {
     String text = text(column);
     if (text.indexOf('\uFFFD') >= 0) {
       throw bad(column, column + " is not text; export the column as text or a whole number");
+    }
+    if (WrittenIds.mayBeGrouped(text, notation.decimalMark())) {
+      throw bad(
+          column,
+          column
+              + " could have decimals or thousands; export the column as text or a whole number");
     }
     String id = WrittenIds.parse(text);
     if (id == null) {
@@ -110,7 +121,7 @@ public abstract class Row {
   /** NaN for none. */
   public final double number(String column) {
     try {
-      return numbers().parse(literal(column));
+      return numbersAt(position(column)).parse(literal(column));
     } catch (BadField e) {
       throw bad(column, column + " " + e.problem());
     }

@@ -3,11 +3,14 @@ package org.halvern.formats.table;
 import java.math.BigDecimal;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.halvern.formats.Notation.DecimalMark;
 import org.jspecify.annotations.Nullable;
 
 /** Ids that a data frame, a database or a spreadsheet has taken for numbers. */
 final class WrittenIds {
   private static final Pattern WITH_ZEROS = Pattern.compile("(-?\\d+)[.,](0+)");
+
+  private static final Pattern GROUPED = Pattern.compile("-?[1-9]\\d{0,2}[.,]000");
 
   /** Without a mark or a sign it could be hexadecimal text, such as 12e45. */
   private static final Pattern SCIENTIFIC =
@@ -48,6 +51,13 @@ final class WrittenIds {
           default -> false;
         };
     return isWhole && isExact(number) ? plain : null;
+  }
+
+  /** Whether the zeros of the like of 1,000 may be thousands, and not decimals. */
+  static boolean mayBeGrouped(String text, @Nullable DecimalMark stated) {
+    return text.endsWith("000")
+        && GROUPED.matcher(text).matches()
+        && stated != (text.contains(",") ? DecimalMark.COMMA : DecimalMark.POINT);
   }
 
   private static boolean isExact(BigDecimal number) {

@@ -2,7 +2,6 @@ package org.halvern.match.plan;
 
 import java.time.LocalDate;
 import java.time.temporal.TemporalAdjusters;
-import java.util.List;
 import java.util.Set;
 import org.halvern.model.Times;
 import org.halvern.model.query.Guard;
@@ -19,14 +18,26 @@ public final class Births {
   /** The births that have a full date. */
   static final Selector EXACT = new Selector.Except(Guard.Age.BIRTH, VAGUE);
 
-  /** The selectors of full dates, months and years. */
-  public static final List<Selector> BY_PRECISION = List.of(EXACT, vague("month"), vague("year"));
+  /** Full dates, months and years. */
+  public static final int PRECISIONS = 3;
 
   private static final long DAY = Times.SECONDS_PER_DAY;
 
   private Births() {}
 
-  /** The rank of a local date of {@link #BY_PRECISION}'s selector with this number. */
+  static Selector exactAmong(Selector births) {
+    return births.equals(Guard.Age.BIRTH) ? EXACT : new Selector.Except(births, VAGUE);
+  }
+
+  /** Those of the births that have a full date (0), a month (1) or a year (2). */
+  public static Selector among(Selector births, int precision) {
+    return precision == 0
+        ? exactAmong(births)
+        : new Selector.Tagged(
+            births, Guard.Age.PRECISION, Set.of(precision == 1 ? "month" : "year"));
+  }
+
+  /** The rank of a local date of a birth {@link #among} those of this precision. */
   public static long rankOf(long date, int precision) {
     if (precision == 0) {
       return date;

@@ -290,7 +290,7 @@ final class StepLowering {
         };
     Leaf.Clock clock =
         age.turns() == Guard.Age.Turns.AT_TIME_OF_BIRTH ? Leaf.Clock.TIME : Leaf.Clock.BIRTH_RANK;
-    Leaf births = Leaf.instants(ops.selector(Guard.Age.BIRTH), clock, Timelines.Extent.EARLIEST);
+    Leaf births = Leaf.instants(ops.selector(age.births()), clock, Timelines.Extent.EARLIEST);
     int birth = ops.add(new Op.Find(reads.rows(births, age, false), ops.fixed(-FOREVER), 1));
     int now = byLocalDates ? ops.add(new Op.OwnDate()) : ops.start();
     int oldEnough = ops.inOrder(ops.add(new Op.Birthday(birth, least, age.turns())), now);
@@ -309,7 +309,10 @@ final class StepLowering {
 
   private int isBorn(Guard.Age age) {
     int births =
-        reads.rows(leaf(Births.EXACT, Timelines.Extent.EARLIEST, Need.NOTHING), age, false);
+        reads.rows(
+            leaf(Births.exactAmong(age.births()), Timelines.Extent.EARLIEST, Need.NOTHING),
+            age,
+            false);
     return ops.count(births, new Range(-FOREVER, 0), 1);
   }
 

@@ -106,7 +106,7 @@ final class BatchReader implements Evaluator.Inputs, AutoCloseable {
       return Rows.NONE;
     }
     if (leaf.clock() == Leaf.Clock.BIRTH_RANK) {
-      return births(batch);
+      return births(leaf.selector(), batch);
     }
     if (needsEvents(leaf, batch)) {
       EventRows rows = new EventRows(leaf, selections.salt, scratch);
@@ -172,11 +172,12 @@ final class BatchReader implements Evaluator.Inputs, AutoCloseable {
             scratch);
   }
 
-  private Rows births(Timelines.Batch batch) {
+  private Rows births(int selector, Timelines.Batch batch) {
     long[] least = new long[patients.length + 1];
     Arrays.fill(least, Keys.SENTINEL);
-    for (int precision = 0; precision < Births.BY_PRECISION.size(); precision++) {
-      Rows dates = instants(selections.births(precision), batch, Timelines.Extent.EARLIEST);
+    for (int precision = 0; precision < Births.PRECISIONS; precision++) {
+      Rows dates =
+          instants(selections.births(selector, precision), batch, Timelines.Extent.EARLIEST);
       for (int row = 0; row < dates.size; row++) {
         int lane = Keys.lane(dates.starts[row]);
         least[lane] =

@@ -38,10 +38,11 @@ final class Selections {
         _ -> byDate ? timelines.selectDates(events) : timelines.select(events));
   }
 
-  /** The local dates of one of {@link Births#BY_PRECISION}. */
-  Timelines.Selection births(int precision) {
+  /** The local dates of a selector's births of one precision. */
+  Timelines.Selection births(int selector, int precision) {
     return resolved.computeIfAbsent(
-        -1 - precision, _ -> timelines.selectDates(Births.BY_PRECISION.get(precision)));
+        -1 - precision - Births.PRECISIONS * selector,
+        _ -> timelines.selectDates(Births.among(program.selectors().get(selector), precision)));
   }
 
   /** Before any filter of values or dates. */

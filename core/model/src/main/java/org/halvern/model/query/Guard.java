@@ -1,6 +1,7 @@
 package org.halvern.model.query;
 
 import java.util.List;
+import java.util.Set;
 
 /** A condition on the instant t of a step. */
 public sealed interface Guard {
@@ -11,14 +12,18 @@ public sealed interface Guard {
   record Between(Selector term, Count count) implements Guard {}
 
   /**
-   * Compares the age at t, from the earliest {@link #BIRTH} that counts; fails without one. A birth
+   * Compares the age at t, from the earliest of the births that counts; fails without one. A birth
    * whose tag {@link #PRECISION} is "year" or "month" counts only if no more exact one lies in that
    * year or month. The age is negative only before birth.
    */
-  record Age(Comparison comparison, double years, Turns turns) implements Guard {
+  record Age(Comparison comparison, double years, Turns turns, Selector births) implements Guard {
     public static final String BIRTH_CODE = "PERSON:birth";
     public static final Selector BIRTH = new Selector.Code(BIRTH_CODE);
     public static final String PRECISION = "precision";
+
+    /** The births that OHDSI's tools see. */
+    public static final Selector BIRTH_IN_OMOP =
+        new Selector.Tagged(BIRTH, "table", Set.of("person"));
 
     /** When an age rises. A 29 February that is lacking becomes 1 March. */
     public enum Turns {

@@ -160,7 +160,7 @@ record WriteRequest(List<Event> events, Optional<CorrectionScope> correction) {
           });
     }
     String text = json.getValueAsString();
-    return text == null ? null : EventFields.composed(text);
+    return text == null ? null : EventFields.normal(text);
   }
 
   /** As a file's cell would have them. */
@@ -172,9 +172,9 @@ record WriteRequest(List<Event> events, Optional<CorrectionScope> correction) {
       } else if (pairs.size() == EventFields.MAX_TAGS) {
         throw new BadField(Field.TAGS, "are more than " + EventFields.MAX_TAGS);
       }
-      pairs.add(key + "=" + json.getValueAsString(""));
+      pairs.add(EventFields.normal(key) + "=" + EventFields.normal(json.getValueAsString("")));
     }
-    return EventFields.composed(DetailTexts.formatList(pairs));
+    return DetailTexts.formatList(pairs);
   }
 
   private static Optional<CorrectionScope> readCorrection(JsonParser json) throws IOException {

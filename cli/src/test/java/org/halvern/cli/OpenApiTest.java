@@ -165,6 +165,7 @@ class OpenApiTest {
     }
     call(200, "site", "GET", "/v1/sources", null);
     call(200, "site", "GET", "/v1/sources/lab", null);
+    call(200, "site", "GET", "/v1/sources/lab/corrections?insteadOf=old", null);
     call(409, "site", "DELETE", "/v1/sources/lab?generation=0", null);
     call(200, "site", "DELETE", "/v1/sources/lab", null);
     call(200, "site", "GET", "/v1/export", null);

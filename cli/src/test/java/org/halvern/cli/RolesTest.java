@@ -66,6 +66,7 @@ class RolesTest {
       POST /v1/loads                           write:a
       GET /v1/sources                          write:a
       GET /v1/sources/{name}                   write:a
+      GET /v1/sources/{name}/corrections       write:a
       POST /v1/sources/{name}/loads            write:a
       POST /v1/sources/{name}/loads/{held}     write:a
       DELETE /v1/sources/{name}/loads/{held}   write:a

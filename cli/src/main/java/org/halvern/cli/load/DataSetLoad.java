@@ -1,5 +1,6 @@
 package org.halvern.cli.load;
 
+import com.google.common.base.Strings;
 import com.google.common.io.Closer;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -20,6 +21,7 @@ import org.halvern.formats.EventSink;
 import org.halvern.formats.Notation;
 import org.halvern.formats.Pipeline;
 import org.halvern.formats.dataset.Intake;
+import org.halvern.formats.dataset.KnownCorrections;
 import org.halvern.formats.dataset.Terms;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadOrder.PatientIds;
@@ -52,7 +54,12 @@ record DataSetLoad(
       List<SiteShare> shares = new ArrayList<>();
       for (String site : sites) {
         // Asking each site finds a wrong name or token before the long read.
-        shares.add(closer.register(new SiteShare(new SiteSource(client, site, source))));
+        shares.add(
+            closer.register(
+                new SiteShare(
+                    new SiteSource(client, site, source),
+                    SourceOptions.kindOf(data),
+                    Strings.nullToEmpty(options.insteadOf()))));
       }
       PatientIdCheck ids =
           closer.register(new PatientIdCheck(client, sites.getFirst(), idsOf(shares.getFirst())));
@@ -97,14 +104,23 @@ record DataSetLoad(
       sinks.add(ids.noting(SiteShare.sinksOf(shares, sinks.isEmpty())));
     }
     try (var progress = ProgressDisplay.of(err, "Reading rows", ProgressDisplay.UNKNOWN)) {
-      Terms terms = options.terms(seed, shares.stream().anyMatch(SiteShare::siteHasCorrections));
+      Terms terms =
+          options.terms(
+              seed, new KnownCorrections(shares.stream().map(SiteShare::corrections).toList()));
       var intake = new Intake(sinks, terms, () -> progress.add(1));
       intake.visitMap().fallBackOn(() -> NetworkVocabulary.newest(client));
       if (visitFile != null) {
         intake.visitMap().read(visitFile, notation);
       }
       if (shares.size() == 1) {
-        intake.whenRead(() -> shares.getFirst().startLoad(orderFor(data, intake), ids::askAgain));
+        Runnable lastCheck =
+            () -> {
+              ids.askAgain();
+              if (terms.replacesLegacy()) {
+                shares.getFirst().requireSameCorrections();
+              }
+            };
+        intake.whenRead(() -> shares.getFirst().startLoad(orderFor(data, intake), lastCheck));
       }
       data.read(notation, intake);
       ids.ask();
@@ -139,6 +155,11 @@ record DataSetLoad(
     if (!refusals.isEmpty()) {
       List<String> reasons = refusals.stream().map(Refusal::getMessage).distinct().toList();
       throw new Refusal(refusals.getFirst().code(), String.join(System.lineSeparator(), reasons));
+    }
+    // Rows change sites when the source does, or when a site is new to it.
+    if (!order.insteadOf().isEmpty()
+        || shares.stream().map(SiteShare::wasLoaded).distinct().count() > 1) {
+      shares.forEach(SiteShare::requireSameCorrections);
     }
   }
 

@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,30 +15,58 @@ import java.util.concurrent.CompletableFuture;
 import org.halvern.client.SiteSource;
 import org.halvern.formats.EventSink;
 import org.halvern.formats.dataset.Codes;
+import org.halvern.formats.dataset.KnownCorrections;
 import org.halvern.formats.dataset.Spool;
+import org.halvern.formats.source.CorrectedIds;
+import org.halvern.formats.source.LegacyClaim;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadReport;
 import org.halvern.formats.source.Notice;
-import org.halvern.formats.source.ResourceVersions;
+import org.halvern.formats.source.SourceCorrections;
+import org.halvern.formats.source.StoredIds;
+import org.halvern.formats.source.Withdrawals;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
+import org.halvern.model.Refusal;
 import org.jspecify.annotations.Nullable;
 
 /** The events of a data set that go to one site. */
 final class SiteShare implements Closeable {
   private final SiteSource source;
   private final SiteSource.State before;
+  private final LoadOrder.Kind kind;
+  private final String insteadOf;
+  private final SourceCorrections corrections;
   private final Spool spool;
   private @Nullable CompletableFuture<LoadReport> started;
 
-  SiteShare(SiteSource source) throws IOException {
+  /**
+   * @param insteadOf the source whose place the load takes, or empty
+   */
+  SiteShare(SiteSource source, LoadOrder.Kind kind, String insteadOf) throws IOException {
     this.source = source;
+    this.kind = kind;
+    this.insteadOf = insteadOf;
     before = source.state();
+    corrections =
+        before.siteHasCorrections() ? source.corrections(kind, insteadOf) : SourceCorrections.NONE;
     spool = new Spool();
   }
 
-  boolean siteHasCorrections() {
-    return before.siteHasCorrections();
+  KnownCorrections.AtSite corrections() {
+    return new KnownCorrections.AtSite(
+        CorrectedIds.of(corrections.ids()),
+        corrections.names().stream().map(StoredIds::new).toList());
+  }
+
+  /** Rows were joined and dealt by the corrections that the site had when the reading began. */
+  void requireSameCorrections() {
+    if (!Arrays.equals(corrections.ids(), source.corrections(kind, insteadOf).ids())) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT,
+          "site %s took a correction by id while the data set was read; run the load again"
+              .formatted(source.site()));
+    }
   }
 
   /** The choice that the source remembers. */
@@ -75,7 +104,7 @@ final class SiteShare implements Closeable {
     };
   }
 
-  private boolean wasLoaded() {
+  boolean wasLoaded() {
     return before.generation() > 0;
   }
 
@@ -88,7 +117,10 @@ final class SiteShare implements Closeable {
 
     List<Event> of(Event event) {
       List<Event> told = new ArrayList<>(0);
-      ResourceVersions.elsewhere(event).ifPresent(told::add);
+      if (LegacyClaim.of(event) != null) {
+        return told;
+      }
+      Withdrawals.elsewhere(event).ifPresent(told::add);
       if (!event.patient().equals(patient)) {
         patient = event.patient();
         visitsTold.clear();

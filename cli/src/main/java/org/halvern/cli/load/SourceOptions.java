@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import org.halvern.formats.DataSet;
 import org.halvern.formats.Input;
+import org.halvern.formats.dataset.KnownCorrections;
 import org.halvern.formats.dataset.Terms;
 import org.halvern.formats.source.Declared;
 import org.halvern.formats.source.LoadOrder;
@@ -83,8 +84,16 @@ final class SourceOptions {
     return replace || insteadOf != null;
   }
 
-  Terms terms(int seed, boolean sitesHaveCorrections) {
-    return new Terms(seed, add, yes, server, sitesHaveCorrections);
+  Terms terms(int seed, KnownCorrections corrections) {
+    boolean replacesLegacy = SourceNames.LEGACY.equals(insteadOf);
+    return new Terms(
+        seed,
+        add,
+        yes,
+        server,
+        replacesLegacy || !corrections.isEmpty(),
+        replacesLegacy,
+        corrections);
   }
 
   /** Null if the user named none. */
@@ -110,8 +119,11 @@ final class SourceOptions {
           "%s%n--replace would remove whatever the export lacks for that reason; if it is to, run it again with --yes"
               .formatted(String.join(System.lineSeparator(), declared.errors())));
     }
-    boolean versioned = data.format().equals("FHIR");
-    return order(versioned ? LoadOrder.Kind.RESOURCES : LoadOrder.Kind.TABLES, declared);
+    return order(kindOf(data), declared);
+  }
+
+  static LoadOrder.Kind kindOf(DataSet data) {
+    return data.format().equals("FHIR") ? LoadOrder.Kind.RESOURCES : LoadOrder.Kind.TABLES;
   }
 
   private LoadOrder order(LoadOrder.Kind kind, Declared declared) {
@@ -122,7 +134,8 @@ final class SourceOptions {
         yes,
         patientIds(),
         List.copyOf(declared.tables()),
-        declared.successors());
+        declared.successors(),
+        declared.exportedAt());
   }
 
   PatientIds patientIds() {

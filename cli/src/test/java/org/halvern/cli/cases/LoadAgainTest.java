@@ -166,8 +166,8 @@ final class LoadAgainTest {
       client.write("last", List.of(asFirstReleaseStored("measurement/1", 7.4)));
     }
     Run refused =
-        run("load", "--deal", omop("1,d1,1"), "--source", "dealt", "--instead-of", "legacy");
-    assertThat(refused.expect(2).err()).containsPattern("(?s)at site last,.*LOINC +1 ");
+        run("load", "--deal", omop("1,l1,1"), "--source", "dealt", "--instead-of", "legacy");
+    assertThat(refused.expect(2).err()).containsPattern("(?s)at site last:.*LOINC +1 ");
   }
 
   @Test

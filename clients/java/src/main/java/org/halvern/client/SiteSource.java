@@ -9,6 +9,7 @@ import org.halvern.client.HalvernClient.BodyWriter;
 import org.halvern.formats.EventStream;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadReport;
+import org.halvern.formats.source.SourceCorrections;
 import org.halvern.formats.source.SourceNames;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
@@ -39,6 +40,21 @@ public record SiteSource(HalvernClient client, String site, String name) {
 
   public State state() {
     return ClientJson.MAPPER.convertValue(client.callSite(site, "GET", path(), null), State.class);
+  }
+
+  /**
+   * The site's corrections by id, for a data set of this kind.
+   *
+   * @param insteadOf the source whose place it takes, or empty
+   */
+  public SourceCorrections corrections(LoadOrder.Kind kind, String insteadOf) {
+    String query =
+        "?insteadOf="
+            + UrlEscapers.urlFormParameterEscaper().escape(insteadOf)
+            + (kind == LoadOrder.Kind.RESOURCES ? "&resources" : "");
+    return ClientJson.MAPPER.convertValue(
+        client.callSite(site, "GET", path() + "/corrections" + query, null),
+        SourceCorrections.class);
   }
 
   /**

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.halvern.model.Event;
 import org.halvern.storage.ids.CopiedIds;
 import org.halvern.storage.ids.EventId;
@@ -85,6 +86,31 @@ public final class NewestRows implements AutoCloseable {
                   && standing.isStored(source, row);
       for (int row : of.in(layer, patients, wanted)) {
         action.accept(new Row(source.event(row, patients), source, row));
+      }
+    }
+  }
+
+  /**
+   * Passes on the rows past revision 1 that have a wanted id.
+   *
+   * @param waiting is given the ids of those that are part of a correction which still waits
+   */
+  public void scanCorrections(
+      Predicate<String> wanted, Consumer<Row> stored, Consumer<String> waiting) {
+    var standing = new StandingRows(pin.state);
+    for (Layer layer : pin.state.layers()) {
+      RowSource source = layer.source();
+      int rows = source.hasCorrections(layer.rows()) ? layer.rows() : 0;
+      for (int row = 0; row < rows; row++) {
+        String id = source.revision(row) > 1 && standing.stands(source, row) ? source.id(row) : "";
+        if (id.isEmpty() || !wanted.test(id)) {
+          continue;
+        }
+        if (standing.isStored(source, row)) {
+          stored.accept(new Row(source.event(row, id, patients), source, row));
+        } else {
+          waiting.accept(id);
+        }
       }
     }
   }

@@ -374,6 +374,26 @@ paths:
                 required: [version, removed]
                 properties: {version: {type: integer}, removed: {type: integer}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/sources/{name}/corrections:
+    get:
+      operationId: listSourceCorrections
+      summary: Hashes of the data sets' ids that were corrected, which `halvern load` needs to deal rows and join visits.
+      tags: [site]
+      security: [{token: ["write:SITE"]}]
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: insteadOf, in: query, schema: {type: string}}
+        - {name: resources, in: query, schema: {type: string}, description: Present for a FHIR export.}
+      responses:
+        "200":
+          description: The names under which the source's events may have been stored, and the hashes in base64.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [names, ids]
+                properties: {names: {type: array, items: {type: string}}, ids: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/sources/{name}/loads:
     post:
       operationId: loadSource

@@ -8,7 +8,7 @@ import org.halvern.formats.Field;
 import org.halvern.formats.dataset.Fact.Role;
 import org.halvern.formats.source.Memos;
 import org.halvern.formats.source.NeededRows;
-import org.halvern.formats.source.ResourceVersions;
+import org.halvern.formats.source.ResourceVersion;
 import org.halvern.formats.source.Ward;
 import org.halvern.formats.table.When;
 import org.halvern.model.Event;
@@ -49,8 +49,8 @@ public final class Entry {
 
   String formerPatient = "";
 
-  /** Null unless later versions of the row replace its events. Empty if the version is unknown. */
-  @Nullable String version;
+  /** Null unless later versions of the row replace its events. */
+  @Nullable ResourceVersion version;
 
   /** The row as release 0.2 read it, if this or another row of the patient was read otherwise. */
   @Nullable Entry previous;
@@ -165,12 +165,11 @@ public final class Entry {
   /**
    * Says that the row is a FHIR resource, named by its table and key. Its events replace those of
    * its earlier versions, and if it gives none, it takes them back.
-   *
-   * @param versionId empty if it is not known
    */
-  public Entry asResource(String versionId) {
-    version = rowKey.isEmpty() ? null : versionId;
-    return tag(ResourceVersions.TAG, ResourceVersions.tagOf(versionId));
+  public Entry asResource(ResourceVersion copy) {
+    version = rowKey.isEmpty() ? null : copy;
+    copy.tags().forEach(this::tag);
+    return this;
   }
 
   /** What release 0.1 took for the table, row and patient, where that is not what is given here. */

@@ -9,6 +9,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import org.halvern.formats.source.ResourceVersion;
 import org.halvern.formats.table.When;
 import org.halvern.model.Bound;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +95,9 @@ final class EntryCodec {
     out.writeStringNoTag(entry.formerPatient);
     out.writeBoolNoTag(entry.version != null);
     if (entry.version != null) {
-      out.writeStringNoTag(entry.version);
+      out.writeInt64NoTag(entry.version.number());
+      out.writeInt64NoTag(entry.version.time());
+      out.writeBoolNoTag(entry.version.isSubsetted());
     }
     writeWords(entry.notes, out);
     writeWords(entry.tags, out);
@@ -123,7 +126,10 @@ final class EntryCodec {
     entry.skippedIfAlone = readWord(in);
     entry.formerOrigin = in.readString();
     entry.formerPatient = in.readString();
-    entry.version = in.readBool() ? in.readString() : null;
+    entry.version =
+        in.readBool()
+            ? new ResourceVersion(in.readInt64(), in.readInt64(), in.readBool(), false)
+            : null;
     readWords(in).forEach(entry::note);
     entry.tags = readWords(in);
     for (int left = in.readUInt32(); left > 0; left--) {

@@ -65,7 +65,11 @@ final class EventMaker {
           entry.version == null
               ? RowIds.ofContent(entry.rowKey, unmoved(happening, code, details), tags.hash())
               : RowIds.ofResource(entry.table, entry.rowKey, events.size());
-      events.add(event(withFormer(id, happening, code), happening, code, start.time(), details));
+      if (entry.version != null && (happening.comesFirst || happening.comesLast)) {
+        id = RowIds.asUndated(id);
+      }
+      id = withFormerIds ? FormerIds.addedTo(id, happening, code) : id;
+      events.add(event(id, happening, code, start.time(), details));
     }
   }
 
@@ -152,22 +156,5 @@ final class EventMaker {
     return new TagSet(
         ImmutableSortedMap.copyOfSorted(tags),
         RowIds.hashOfTags(Maps.filterKeys(tags, key -> !Tags.OUTSIDE_IDS.contains(key))));
-  }
-
-  private String withFormer(String id, Happening happening, Fact.Code code) {
-    Entry entry = happening.entry;
-    Fact.Former former = happening.former;
-    if (!withFormerIds || former.time() == null || code.former().isEmpty()) {
-      return id;
-    }
-    boolean same = entry.formerOrigin.isEmpty();
-    return RowIds.withFormer(
-        id,
-        same ? entry.table + "/" + entry.rowKey : entry.formerOrigin,
-        same ? entry.patient : entry.formerPatient,
-        code.former(),
-        former.time(),
-        former.value(),
-        former.unit());
   }
 }

@@ -12,7 +12,7 @@ import org.halvern.model.Details;
 import org.halvern.model.Event;
 
 /** Turns all rows of one patient into events, by the rules that every data set shares. */
-record History(EventMaker maker, SiteChooser siteChooser, boolean isDelta) {
+record History(EventMaker maker, SiteChooser siteChooser, Terms terms) {
   /**
    * What a row became.
    *
@@ -22,12 +22,12 @@ record History(EventMaker maker, SiteChooser siteChooser, boolean isDelta) {
   record Outcome(Entry entry, List<Event> events, boolean byHash) {}
 
   List<Outcome> settle(List<Entry> entries) {
-    if (!isDelta && entries.stream().noneMatch(entry -> entry.skippedIfAlone.isEmpty())) {
+    if (!terms.adds() && entries.stream().noneMatch(entry -> entry.skippedIfAlone.isEmpty())) {
       entries.forEach(entry -> entry.skip(entry.skippedIfAlone));
     }
     StayRows.pair(entries);
     List<Happening> happenings = SoundDates.of(entries);
-    Stays.settle(happenings);
+    Stays.settle(happenings, visit -> FormerIds.isCorrected(visit, terms.corrections()));
     endPeriods(happenings);
     DatesAlone.settle(happenings);
     if (!happenings.isEmpty()) {
@@ -62,15 +62,16 @@ record History(EventMaker maker, SiteChooser siteChooser, boolean isDelta) {
     for (Happening known : happenings) {
       if (known.fact.role == Role.DEATH) {
         told.add(Notice.DEATH.asEvent(patient, 0, Details.NONE));
-        if (known.comesLast && siteChooser.hasChoice()) {
-          told.add(Memos.ofDealtDeath(known.entry.table, patient));
+        if (!known.comesLast || !siteChooser.hasChoice()) {
+          return;
         }
-        return;
+        told.add(Memos.ofDealtDeath(known.entry.table, patient));
+        continue;
       }
       date = Math.max(date, (known.end == null ? known.start : known.end).date());
       time = Math.max(time, known.start.time());
     }
-    if (siteChooser.hasChoice()) {
+    if (siteChooser.hasChoice() && date != Long.MIN_VALUE) {
       Event notice = Notice.LAST_EVENT.asEvent(patient, 0, Details.NONE);
       told.add(DatesAlone.movedTo(notice, date, Math.max(date, time)));
     }

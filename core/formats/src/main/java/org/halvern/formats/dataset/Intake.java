@@ -75,7 +75,7 @@ public final class Intake {
    */
   public Intake(List<List<EventSink>> sinks, Terms terms, Runnable rowTaken) {
     Set<String> saidOnce = ConcurrentHashMap.newKeySet();
-    this.outlets = sinks.stream().map(sites -> new Outlet(sites, saidOnce)).toList();
+    this.outlets = sinks.stream().map(sites -> new Outlet(sites, saidOnce, terms)).toList();
     this.terms = terms;
     this.maker = new EventMaker(terms.mayMeetFormerIds());
     this.siteChooser = new SiteChooser(sinks.getFirst().size(), terms.seed());
@@ -237,12 +237,13 @@ public final class Intake {
    * One thread takes a patient from bytes to bytes, and so finds all of their rows in its cache.
    */
   private Accounts settle(Outlet outlet) throws IOException {
-    var history = new History(maker, siteChooser, terms.adds());
+    var history = new History(maker, siteChooser, terms);
     var accounts = new Accounts(tallies.size());
 
     PatientPiles.PatientSink sink =
         patient -> {
           List<Outcome> outcomes = PreviousIds.settle(patient, history::settle);
+          terms.corrections().keepAtTheirSites(outcomes);
           outlet.write(outcomes);
           for (Outcome outcome : outcomes) {
             accounts

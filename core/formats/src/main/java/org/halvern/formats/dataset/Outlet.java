@@ -7,7 +7,7 @@ import org.halvern.formats.EventSink;
 import org.halvern.formats.dataset.History.Outcome;
 import org.halvern.formats.source.Memos;
 import org.halvern.formats.source.NeededRows;
-import org.halvern.formats.source.ResourceVersions;
+import org.halvern.formats.source.Withdrawals;
 import org.halvern.model.Event;
 
 /**
@@ -15,13 +15,15 @@ import org.halvern.model.Event;
  *
  * @param saidOnce the needs of all patients and the lacking rows that any outlet has passed on
  */
-record Outlet(List<? extends EventSink> sites, Set<String> saidOnce) {
+record Outlet(List<? extends EventSink> sites, Set<String> saidOnce, Terms terms) {
   /** Passes on all that one patient's rows gave. */
   synchronized void write(List<Outcome> outcomes) throws IOException {
     for (Outcome outcome : outcomes) {
       sendNeeds(outcome.entry());
       if (outcome.events().isEmpty()) {
-        takeBack(outcome.entry());
+        takeBack(outcome.entry(), undatedCodes(outcome.entry()));
+      } else {
+        claimLegacy(outcome.entry(), outcome.events());
       }
       for (Event event : outcome.events()) {
         sites.get(outcome.entry().site).write(event);
@@ -31,9 +33,31 @@ record Outlet(List<? extends EventSink> sites, Set<String> saidOnce) {
 
   /** A resource that is skipped takes back the events of its earlier versions. */
   void takeBack(Entry entry) throws IOException {
+    takeBack(entry, List.of());
+  }
+
+  private void takeBack(Entry entry, List<String> undated) throws IOException {
+    claimLegacy(entry, List.of());
     if (entry.version != null) {
-      toEverySite(
-          ResourceVersions.withoutEvents(entry.table, entry.rowKey, entry.version, entry.patient));
+      Event withdrawal = Withdrawals.of(entry.table, entry.rowKey, entry.version);
+      toEverySite(Withdrawals.telling(withdrawal, entry.patient, undated));
+    }
+  }
+
+  /** A sex or death with no date takes one from the patient's other rows, which a delta lacks. */
+  private static List<String> undatedCodes(Entry entry) {
+    return entry.facts.stream()
+        .filter(fact -> fact.role == Fact.Role.SEX || fact.role == Fact.Role.DEATH)
+        .map(fact -> fact.codes.getFirst().text())
+        .toList();
+  }
+
+  /** Release 0.1 dealt rows otherwise, so every site is told. */
+  private void claimLegacy(Entry entry, List<Event> events) throws IOException {
+    if (terms.replacesLegacy()) {
+      for (Event claim : FormerIds.claims(entry, events, terms.corrections())) {
+        toEverySite(claim);
+      }
     }
   }
 

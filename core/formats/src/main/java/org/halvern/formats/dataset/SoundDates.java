@@ -97,6 +97,7 @@ final class SoundDates {
     }
     var happening = new Happening(entry, fact, former(fact), start);
     happening.comesLast = fact.role == Role.DEATH && sound(fact.start) == null;
+    happening.comesFirst = fact.role == Role.SEX && birth == null;
     if (fact.role != Role.SEX) {
       tagStart(happening);
     }

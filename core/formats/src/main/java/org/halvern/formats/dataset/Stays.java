@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.halvern.formats.dataset.Fact.Role;
 import org.halvern.formats.source.Memos;
 import org.halvern.formats.table.When;
@@ -79,39 +80,60 @@ final class Stays {
 
   private Stays() {}
 
-  /** Marks admissions and transfers to intensive care, and adds the discharges. */
-  static void settle(List<Happening> happenings) {
+  /**
+   * Marks admissions and transfers to intensive care, and adds the discharges.
+   *
+   * @param standsAlone which visits join no other: a site has corrected their own admission or
+   *     discharge, which a joined stay would not give
+   */
+  static void settle(List<Happening> happenings, Predicate<Happening> standsAlone) {
+    List<Happening> joinable = new ArrayList<>();
+    List<Stay> stays = new ArrayList<>();
+    for (Happening happening : happenings) {
+      if (happening.fact.role == Role.INPATIENT_VISIT && standsAlone.test(happening)) {
+        stays.add(new Stay(happening));
+      } else if (happening.fact.isVisit()) {
+        joinable.add(happening);
+      }
+    }
     Stay previous = null;
-    for (Stay stay : joinOverlapping(joinParts(happenings))) {
+    for (Stay stay : joinOverlapping(joinParts(joinable))) {
       if (previous != null) {
         previous.next = stay;
-        previous.open = false; // The patient must have left, though nothing says when.
       }
       stay.previous = previous;
       previous = stay;
-      for (Happening visit : stay.visits) {
-        if (visit != stay.admission) {
-          visit.fact.codes.removeIf(code -> code.text().equals(Codes.ADMISSION));
-          visit.entry.note("it is part of a stay that began earlier, so it gives no admission");
-        }
-      }
-      leaveMemos(stay);
-      stay.admission.fact.role = Role.ADMISSION;
-      // A correction of the admission under release 0.1 keeps the span out too.
-      stay.admission.fact.code(Codes.STAY, "", stay.admission.fact.codes.getFirst().former());
-      stay.admission.stay = stay;
-      if (stay.open) {
-        stay.end = null;
-      }
-      if (stay.end == null) {
-        stay.admission.entry.note("the stay has not ended, or has no end, so it has no discharge");
-      } else {
-        stay.discharge = stay.admission.endAs(Role.DISCHARGE, Codes.DISCHARGE, stay.end);
-        stay.discharge.stay = stay;
-        happenings.add(stay.discharge);
-      }
+      stays.add(stay);
+    }
+    for (Stay stay : stays) {
+      settle(stay, happenings);
+      stay.open &= stay.next == null; // The patient must have left, though nothing says when.
     }
     markIntensiveCare(happenings);
+  }
+
+  private static void settle(Stay stay, List<Happening> happenings) {
+    for (Happening visit : stay.visits) {
+      if (visit != stay.admission) {
+        visit.fact.codes.removeIf(code -> code.text().equals(Codes.ADMISSION));
+        visit.entry.note("it is part of a stay that began earlier, so it gives no admission");
+      }
+    }
+    leaveMemos(stay);
+    stay.admission.fact.role = Role.ADMISSION;
+    // A correction of the admission under release 0.1 keeps the span out too.
+    stay.admission.fact.code(Codes.STAY, "", stay.admission.fact.codes.getFirst().former());
+    stay.admission.stay = stay;
+    if (stay.open) {
+      stay.end = null;
+    }
+    if (stay.end == null) {
+      stay.admission.entry.note("the stay has not ended, or has no end, so it has no discharge");
+    } else {
+      stay.discharge = stay.admission.endAs(Role.DISCHARGE, Codes.DISCHARGE, stay.end);
+      stay.discharge.stay = stay;
+      happenings.add(stay.discharge);
+    }
   }
 
   /**

@@ -23,6 +23,7 @@ public final class Tags {
   public static final String ERA_COUNT = "era_count";
   public static final String SPECIALTY = "specialty";
   public static final String CARE_SITE = "care_site";
+  public static final String CONTAINER = "container";
   public static final String PRECISION = "precision";
   public static final String RECORDED = "recorded";
   public static final String WRITTEN_DATE = AsWritten.DATE;

@@ -1,15 +1,28 @@
 package org.halvern.formats.dataset;
 
 /**
- * What the user has said of a data set.
+ * What the user and the sites have said of a data set.
  *
  * @param seed by which it is dealt
  * @param adds whether its rows add to an earlier load, from which their patients may be known
  * @param confirmed whether it is to be loaded even if it lacks rows that others refer to
  * @param server the base URL of a FHIR export's own server, or empty
- * @param mayMeetFormerIds whether a site may hold corrections under the ids of release 0.1
+ * @param mayMeetFormerIds whether a site may hold events or corrections under the ids of release
+ *     0.1
+ * @param replacesLegacy whether it takes the place of what that release stored
  */
 public record Terms(
-    int seed, boolean adds, boolean confirmed, String server, boolean mayMeetFormerIds) {
+    int seed,
+    boolean adds,
+    boolean confirmed,
+    String server,
+    boolean mayMeetFormerIds,
+    boolean replacesLegacy,
+    KnownCorrections corrections) {
   public static final Terms USUAL = new Terms(1, false, false, "", true);
+
+  /** For sites of which nothing is known. */
+  public Terms(int seed, boolean adds, boolean confirmed, String server, boolean mayMeetFormerIds) {
+    this(seed, adds, confirmed, server, mayMeetFormerIds, false, KnownCorrections.NONE);
+  }
 }

@@ -5,16 +5,35 @@ import static org.halvern.formats.fhir.Elements.text;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.primitives.Longs;
+import com.google.common.collect.ComparisonChain;
 import java.io.IOException;
-import java.time.Instant;
-import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Objects;
 import org.halvern.formats.fhir.Export.Place;
+import org.halvern.formats.source.ResourceVersion;
 
 /** Chooses the copy that counts of each resource that an export has more than once. */
-record Copies(Export export, Survey survey, JsonIndex index) {
+record Copies(Export export, Manifests manifests, Survey survey, JsonIndex index) {
+  static ResourceVersion versionOf(JsonNode resource) {
+    JsonNode meta = resource.path("meta");
+    return ResourceVersion.ofCopy(
+        text(meta.path("versionId")),
+        text(meta.path("lastUpdated")),
+        meta.path("tag").findValuesAsText("code").contains("SUBSETTED"));
+  }
+
+  /** Bulk Data's deletions have neither a version nor a time, but their export has a time. */
+  ResourceVersion deletion(JsonNode deleted, Place place) {
+    JsonNode meta = deleted.path("meta");
+    long own = ResourceVersion.timeIn(text(meta.path("lastUpdated")));
+    return ResourceVersion.ofDeletion(
+        text(meta.path("versionId")), own == ResourceVersion.NO_TIME ? exportTime(place) : own);
+  }
+
+  private long exportTime(Place place) {
+    return manifests.timeOf(export.files().get(place.file()));
+  }
+
   void choose() throws IOException {
     export.read(
         survey::mayHaveRepeats,
@@ -44,7 +63,9 @@ record Copies(Export export, Survey survey, JsonIndex index) {
   void requireOutdated(JsonNode resource, Place place, Patients patients) {
     JsonNode copy = describe(resource, place);
     JsonNode best = index.get(key(resource));
-    if (copy.has(Bundles.DELETED) || best.has(Bundles.DELETED) || byVersion(best, copy) > 0) {
+    if (copy.has(Bundles.DELETED)
+        || best.has(Bundles.DELETED)
+        || byNumber("version", best, copy) > 0) {
       return;
     }
     int otherFile = best.path("file").asInt();
@@ -71,7 +92,7 @@ record Copies(Export export, Survey survey, JsonIndex index) {
     return "copy of " + Elements.type(resource) + "/" + Elements.id(resource);
   }
 
-  private static ObjectNode describe(JsonNode resource, Place place) {
+  private ObjectNode describe(JsonNode resource, Place place) {
     ObjectNode copy = JsonNodeFactory.instance.objectNode();
     int hash = 0;
     for (var field : resource.properties()) {
@@ -81,8 +102,10 @@ record Copies(Export export, Survey survey, JsonIndex index) {
       }
     }
     copy.put("file", place.file()).put("number", place.number()).put("line", place.line());
-    copy.put("hash", hash).put("updated", text(resource.path("meta").path("lastUpdated")));
-    copy.put("version", text(resource.path("meta").path("versionId")));
+    ResourceVersion version = versionOf(resource);
+    copy.put("hash", hash).put("version", version.number()).put("whole", !version.isSubsetted());
+    copy.put("updated", ResourceVersion.timeIn(text(resource.path("meta").path("lastUpdated"))));
+    copy.put("exported", exportTime(place));
     if (resource.has(Bundles.DELETED)) {
       copy.put(Bundles.DELETED, true);
     } else if (Patients.subjectElement(resource).isObject()) {
@@ -91,30 +114,24 @@ record Copies(Export export, Survey survey, JsonIndex index) {
     return copy;
   }
 
-  /** Positive if the first is the later, and 0 if nothing says. */
+  /** Positive if the first counts before the other, and 0 if nothing says. */
   private static int compare(JsonNode one, JsonNode other) {
-    int order = byVersion(one, other);
-    if (order == 0) {
-      order = byTime(text(one.path("updated")), text(other.path("updated")));
-    }
-    return order != 0
-        ? order
-        : Boolean.compare(one.has(Bundles.DELETED), other.has(Bundles.DELETED));
+    boolean hasDeletion = one.has(Bundles.DELETED) || other.has(Bundles.DELETED);
+    return ComparisonChain.start()
+        .compareFalseFirst(
+            hasDeletion || one.path("whole").asBoolean(),
+            hasDeletion || other.path("whole").asBoolean())
+        .compare(byNumber("version", one, other), 0)
+        .compare(byNumber("updated", one, other), 0)
+        .compare(byNumber("exported", one, other), 0)
+        .compareFalseFirst(one.has(Bundles.DELETED), other.has(Bundles.DELETED))
+        .result();
   }
 
-  private static int byVersion(JsonNode one, JsonNode other) {
-    Long first = Longs.tryParse(text(one.path("version")));
-    Long second = Longs.tryParse(text(other.path("version")));
-    return first == null || second == null ? 0 : first.compareTo(second);
-  }
-
-  private static int byTime(String one, String other) {
-    try {
-      return one.isEmpty() || other.isEmpty()
-          ? 0
-          : Instant.parse(one).compareTo(Instant.parse(other));
-    } catch (DateTimeParseException noInstant) {
-      return 0;
-    }
+  /** A field that is 0 in either says nothing. */
+  private static int byNumber(String field, JsonNode one, JsonNode other) {
+    long first = one.path(field).asLong();
+    long second = other.path(field).asLong();
+    return first == 0 || second == 0 ? 0 : Long.compare(first, second);
   }
 }

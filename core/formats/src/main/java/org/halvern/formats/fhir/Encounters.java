@@ -60,7 +60,7 @@ record Encounters(
     String shown = names.getLast().isEmpty() ? names.getFirst() : names.getLast();
     Fact visit = visits.add(entry, names, shown.isEmpty() ? "no class" : shown, usual, from, end);
     String whole = references.encounterId(FhirReference.of(encounter.path("partOf")), container);
-    visit.partOf(whole);
+    visit.partOf(whole).formerKind(formerKind(encounter));
     if (visit.has(Codes.ADMISSION) && !whole.isEmpty() && !survey.has("Encounter", whole)) {
       // Only a load to one site can have that site confirm that it has the whole stay.
       if (isDelta && !isDealt && from != null) {
@@ -99,6 +99,16 @@ record Encounters(
         entry.add(came == null ? from : came).until(left).intensiveCare();
       }
     }
+  }
+
+  /** The code that release 0.1 gave an encounter for its class. */
+  private static String formerKind(JsonNode encounter) {
+    return switch (text(encounter.path("class").path("code"))) {
+      case "IMP", "ACUTE", "NONAC" -> Codes.ADMISSION;
+      case "EMER" -> Codes.EMERGENCY;
+      case "AMB" -> Codes.OUTPATIENT;
+      default -> Codes.OTHER_VISIT;
+    };
   }
 
   private void tag(JsonNode encounter, Fact visit) {

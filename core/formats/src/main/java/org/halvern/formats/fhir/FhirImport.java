@@ -19,7 +19,7 @@ import org.halvern.formats.dataset.RowCounts;
 import org.halvern.formats.fhir.Export.Place;
 import org.halvern.formats.fhir.Resources.Converted;
 import org.halvern.formats.source.Memos;
-import org.halvern.formats.source.ResourceVersions;
+import org.halvern.formats.source.Withdrawals;
 import org.halvern.model.Event;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +58,7 @@ public final class FhirImport {
     this.export = export;
     this.manifests = manifests;
     this.survey = survey;
-    this.copies = new Copies(export, survey, index);
+    this.copies = new Copies(export, manifests, survey, index);
     this.patients =
         new Patients(
             survey, survey.servers().own(manifests, intake.terms().server(), survey), index);
@@ -146,7 +146,7 @@ public final class FhirImport {
         survey.isRepeated(resource) ? resource : MissingNode.getInstance(),
         converted.entries().stream().map(intake::ready).toList(),
         converted.holdsEvents(),
-        meaning.isEmpty() ? null : Memos.of(type, id, versionOf(resource), meaning),
+        meaning.isEmpty() ? null : Memos.of(type, id, Copies.versionOf(resource), meaning),
         converted.lacks());
   }
 
@@ -159,7 +159,7 @@ public final class FhirImport {
       }
       skip("the export has it again, in the same or a later version", place);
     } else if (read.whole.has(Bundles.DELETED)) {
-      intake.toEverySite(ResourceVersions.withoutEvents(read.type, read.id, versionOf(read.whole)));
+      intake.toEverySite(Withdrawals.of(read.type, read.id, copies.deletion(read.whole, place)));
       skip("it is a deletion, which takes back the resource's events", place);
     } else {
       if (read.holdsEvents || read.memo != null) {
@@ -175,10 +175,6 @@ public final class FhirImport {
         take(row, place);
       }
     }
-  }
-
-  private static String versionOf(JsonNode resource) {
-    return Elements.text(resource.path("meta").path("versionId"));
   }
 
   /** One that is missing among others may be missing from the server too, which nobody can mend. */
@@ -207,9 +203,10 @@ public final class FhirImport {
 
   private void declare() throws IOException {
     patients.declareMerges(intake.declared());
-    for (String merged : intake.declared().successors().keySet()) {
-      intake.toEverySite(Memos.ofMerge(merged));
+    for (var merge : intake.declared().successors().entrySet()) {
+      intake.toEverySite(Memos.ofMerge(merge.getKey(), merge.getValue()));
     }
+    intake.declared().exportedAt(manifests.newestTime());
     manifests.types().stream().filter(Resources::holdsEvents).forEach(intake.declared()::table);
     for (Path file : export.files()) {
       if (file.toFile().length() == 0) {

@@ -15,14 +15,19 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.halvern.formats.TextInput;
+import org.halvern.formats.source.ResourceVersion;
 import org.halvern.model.Refusal;
 
 /** What the Bulk Data manifests beside an export's files say that it has. There may be none. */
 final class Manifests {
   private final List<Path> paths;
   private final List<JsonNode> pages = new ArrayList<>();
+  private final Map<Path, Long> timesOfFiles = new ConcurrentHashMap<>();
 
   /** By type, which is empty where files mix types. */
   private final ListMultimap<String, JsonNode> listed =
@@ -71,6 +76,40 @@ final class Manifests {
   /** A missing node if there is no manifest. */
   JsonNode time() {
     return pages.isEmpty() ? MissingNode.getInstance() : pages.getLast().path("transactionTime");
+  }
+
+  /** In milliseconds, as a {@link ResourceVersion} has it. */
+  long newestTime() {
+    return pages.stream().mapToLong(Manifests::timeOf).max().orElse(ResourceVersion.NO_TIME);
+  }
+
+  /** Likewise, that of the manifests that lie nearest to a file, if they agree. */
+  long timeOf(Path file) {
+    return timesOfFiles.computeIfAbsent(file, this::nearestTime);
+  }
+
+  private long nearestTime(Path file) {
+    for (Path above = file.toAbsolutePath(); above != null; above = above.getParent()) {
+      Path folder = above;
+      long[] times =
+          IntStream.range(0, paths.size())
+              .filter(page -> paths.get(page).toAbsolutePath().startsWith(folder))
+              .mapToLong(page -> timeOf(pages.get(page)))
+              .distinct()
+              .toArray();
+      if (times.length > 0) {
+        return times.length == 1 ? times[0] : ResourceVersion.NO_TIME;
+      }
+    }
+    return ResourceVersion.NO_TIME;
+  }
+
+  private static long timeOf(JsonNode page) {
+    return ResourceVersion.timeIn(text(page.path("transactionTime")));
+  }
+
+  boolean nameTheirServer() {
+    return pages.stream().anyMatch(page -> text(page.path("request")).contains("://"));
   }
 
   /** Clients name the files as they like, so this goes by what the files hold. */

@@ -136,7 +136,7 @@ final class Resources {
         entry.needs(NeededRows.VISITS);
       }
     }
-    return entry.asResource(text(resource.path("meta").path("versionId")));
+    return entry.asResource(Copies.versionOf(resource));
   }
 
   /** The resource's entry, and one more for each contained resource that is another patient's. */
@@ -159,7 +159,8 @@ final class Resources {
         gaveFacts = true;
       } else {
         entries.add(entry(container, Elements.id(container) + "#" + Elements.id(part), own));
-        add(part, container, standing, own, entries.getLast().inVisit(""));
+        Entry apart = entries.getLast().inVisit("").tag(Tags.CONTAINER, Elements.id(container));
+        add(part, container, standing, own, apart);
       }
     }
     if (!gaveFacts) {

@@ -51,13 +51,13 @@ final class Servers {
             .max(Comparator.comparing(manifests::areFrom).thenComparingInt(counts::count))
             .orElse("");
     boolean isSure =
-        counts.elementSet().size() <= 1
+        (counts.elementSet().size() <= 1 && !manifests.nameTheirServer())
             || manifests.areFrom(likeliest)
             || samples.get(likeliest).stream().allMatch(sample -> isOfExport(sample, survey));
     if (!isSure) {
       throw new Refusal(
           Refusal.Kind.BAD_INPUT,
-          ("some references name patients of the server %s and others do not, and nothing says whether it is the export's own."
+          ("some references name patients of the server %s, which others or the manifest do not, and nothing says whether it is the export's own."
                   + " Give the base URL of the export's own server with --server URL; patients of any other are skipped")
               .formatted(likeliest));
     }

@@ -13,6 +13,7 @@ import org.halvern.formats.dataset.Intake;
 import org.halvern.formats.dataset.ScratchIndex;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.source.Memos;
+import org.halvern.formats.source.ResourceVersion;
 import org.halvern.formats.table.CellText;
 import org.halvern.formats.table.Row;
 import org.halvern.formats.table.Table;
@@ -167,7 +168,7 @@ public final class OmopImport {
           String id = row.reference("provider_id");
           if (!id.isEmpty()) {
             if (!specialty.isEmpty() && providers.get(id) == ScratchIndex.ABSENT) {
-              intake.toEverySite(Memos.of("provider", id, "", Memos.PRESENT));
+              intake.toEverySite(Memos.of("provider", id, ResourceVersion.UNKNOWN, Memos.PRESENT));
             }
             providers.put(id, specialties.indexOf(specialty));
           }

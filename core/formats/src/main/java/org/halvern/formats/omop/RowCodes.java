@@ -60,25 +60,29 @@ record RowCodes(String domain, String concept, String sourceConcept, String sour
       Fact fact, String qualifier, boolean withSource, Row row, Entry entry, Concepts concepts) {
     long standard = row.whole(concept);
     long source = row.whole(sourceConcept);
+    // Release 0.1 gave no event for a death's cause, nor for a visit's source concept.
+    boolean gaveSource = !domain.equals("cause") && !domain.startsWith("visit");
+    String formerSource = gaveSource ? concepts.former(source) : "";
     if (standard != 0) {
       fact.code(
           qualified(qualifier, concepts.code(standard, entry)),
           Tags.STANDARD,
-          concepts.former(standard));
+          domain.equals("cause") ? "" : concepts.former(standard));
       if (withSource && concepts.listed(source) != null) {
-        fact.code(
-            qualified(qualifier, concepts.code(source)), Tags.SOURCE, concepts.former(source));
+        fact.code(qualified(qualifier, concepts.code(source)), Tags.SOURCE, formerSource);
       }
       return;
     }
     fact.tag(Tags.STANDARD, NO_CONCEPT);
     String text = sourceText(row);
     if (source != 0) {
-      fact.code(
-          qualified(qualifier, concepts.code(source, entry)), Tags.SOURCE, concepts.former(source));
+      fact.code(qualified(qualifier, concepts.code(source, entry)), Tags.SOURCE, formerSource);
     } else if (!text.isEmpty() && !domain.startsWith("visit")) {
       entry.note("it has no concept, so its source value is the code");
-      fact.code(qualifier + CodeSystems.unmapped(domain, text), Tags.SOURCE, "SOURCE:" + text);
+      fact.code(
+          qualifier + CodeSystems.unmapped(domain, text),
+          Tags.SOURCE,
+          gaveSource ? "SOURCE:" + text : "");
     } else {
       entry.note("it has no concept, so the code is " + NO_CONCEPT);
       fact.code(qualifier + NO_CONCEPT, Tags.SOURCE, "");

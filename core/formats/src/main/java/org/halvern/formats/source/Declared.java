@@ -16,6 +16,16 @@ public final class Declared {
   private final SortedSet<String> tables = new TreeSet<>();
   private final Map<String, String> successors = new HashMap<>();
   private final List<String> errors = new ArrayList<>();
+  private long exportedAt = ResourceVersion.NO_TIME;
+
+  /** The export shows its server as of this time, in milliseconds. */
+  public void exportedAt(long time) {
+    exportedAt = time;
+  }
+
+  public long exportedAt() {
+    return exportedAt;
+  }
 
   /** The data set has this table or resource type, even if with no rows. */
   public void table(String name) {

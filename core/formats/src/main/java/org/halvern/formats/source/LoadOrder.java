@@ -3,6 +3,7 @@ package org.halvern.formats.source;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
@@ -20,6 +21,7 @@ import org.halvern.model.Refusal;
  * @param confirmed whether the user gave {@code --yes}
  * @param tables those that a data set has
  * @param successors for each patient whose record was merged into another, that other
+ * @param exportedAt the time of a FHIR export's manifest, as a {@link ResourceVersion} has it
  */
 public record LoadOrder(
     Kind kind,
@@ -28,12 +30,13 @@ public record LoadOrder(
     boolean confirmed,
     PatientIds ids,
     List<String> tables,
-    Map<String, String> successors) {
+    Map<String, String> successors,
+    long exportedAt) {
   public static final String MEDIA_TYPE = "application/x-halvern-load";
 
   /** Event files that only add. */
   public static final LoadOrder PLAIN =
-      new LoadOrder(Kind.EVENTS, Mode.ADD, "", false, PatientIds.UNSAID, List.of(), Map.of());
+      new LoadOrder(Kind.EVENTS, Mode.ADD, "", false, PatientIds.UNSAID, List.of(), Map.of(), 0);
 
   private static final int MAX_BYTES = 32 << 20;
   private static final ObjectMapper JSON =
@@ -71,7 +74,7 @@ public record LoadOrder(
   }
 
   public LoadOrder with(PatientIds newIds) {
-    return new LoadOrder(kind, mode, insteadOf, confirmed, newIds, tables, successors);
+    return new LoadOrder(kind, mode, insteadOf, confirmed, newIds, tables, successors, exportedAt);
   }
 
   public void writeTo(OutputStream out) throws IOException {
@@ -88,9 +91,9 @@ public record LoadOrder(
         throw new Refusal(
             Refusal.Kind.TOO_LARGE, "a load's order may take " + (MAX_BYTES >> 20) + " MiB");
       }
-      LoadOrder order = JSON.readValue(in.readNBytes(length), LoadOrder.class);
-      if (order != null) {
-        return order;
+      if (JSON.readTree(in.readNBytes(length)) instanceof ObjectNode order) {
+        order.putIfAbsent("exportedAt", order.numberNode(ResourceVersion.NO_TIME));
+        return JSON.treeToValue(order, LoadOrder.class);
       }
     } catch (EOFException | JacksonException _) {
       // The cause may quote a patient.

@@ -25,30 +25,49 @@ public final class Memos {
   private static final int JOINED_ORDINAL = 4095;
 
   static final int WARD_ORDINAL = 4094;
+  private static final int RESTORED_ORDINAL = 4093;
 
   private Memos() {}
 
   /**
-   * @param versionId empty if it is not known
    * @param meaning changes whenever the rows that refer to this one would give other events
    */
-  public static Event of(String table, String rowId, String versionId, String meaning) {
-    return memo(RowIds.ofResource(table, rowId, 0), table, versionId, meaning);
+  public static Event of(String table, String rowId, ResourceVersion version, String meaning) {
+    return memo(RowIds.ofResource(table, rowId, 0), table, version, meaning);
   }
 
   /** Says that the load refers to this row, and lacks it. */
   public static Event ofLacking(String table, String rowId) {
-    return of(table, rowId, "", LACKING);
+    return of(table, rowId, ResourceVersion.UNKNOWN, LACKING);
   }
 
   /** Says that this patient was merged into another. */
-  public static Event ofMerge(String patient) {
-    return of("Patient", "merged " + patient, "", PRESENT);
+  public static Event ofMerge(String patient, String survivor) {
+    return memo(idOfMerge(patient), "Patient", ResourceVersion.UNKNOWN, digest(survivor));
+  }
+
+  public static String idOfMerge(String patient) {
+    return RowIds.ofResource("Patient", "merged " + patient, 0);
+  }
+
+  /** Release 0.2 did not store into whom. */
+  public static boolean mayBeMergeInto(Event memo, String survivor) {
+    return meaningOf(memo).equals(PRESENT) || meaningOf(memo).equals(digest(survivor));
+  }
+
+  /** Says that a resource has come back after the deletion of that time. It has its stored id. */
+  public static Event ofRestored(String resource, String type, long deletedAt) {
+    var deletion = new ResourceVersion(0, deletedAt, false, false);
+    return memo(idOfRestored(resource), type, deletion, PRESENT);
+  }
+
+  public static String idOfRestored(String resource) {
+    return StoredIds.ofResource(resource, RESTORED_ORDINAL);
   }
 
   /** Says that the patient has a death with no date, and events that may be at other sites. */
   public static Event ofDealtDeath(String table, String patient) {
-    return memo(idOfDealtDeath(patient), table, "", PRESENT);
+    return memo(idOfDealtDeath(patient), table, ResourceVersion.UNKNOWN, PRESENT);
   }
 
   public static String idOfDealtDeath(String patient) {
@@ -58,7 +77,7 @@ public final class Memos {
   /** Says that a visit is one of several in a stay, which is named by the visit that admits. */
   public static Event ofJoinedVisit(String type, String resourceId, String admittingId) {
     String id = RowIds.ofResource(type, resourceId, JOINED_ORDINAL);
-    return memo(id, type, "", JOINED + digest(admittingId));
+    return memo(id, type, ResourceVersion.UNKNOWN, JOINED + digest(admittingId));
   }
 
   /** The stored id that {@link #ofJoinedVisit} has, for {@link StoredIds.Ids#resource}. */
@@ -94,13 +113,9 @@ public final class Memos {
     return isOfLacking(memo) || meaningOf(memo).equals(NOTHING);
   }
 
-  static Event memo(String id, String table, String versionId, String meaning) {
-    var tags = ImmutableSortedMap.<String, String>naturalOrder();
-    tags.put(Declared.TABLE_TAG, table).put(TAG, meaning);
-    if (!ResourceVersions.tagOf(versionId).isEmpty()) {
-      tags.put(ResourceVersions.TAG, versionId);
-    }
-    return Event.retraction(id, 1).with(Details.NONE.withTags(tags.buildOrThrow()));
+  static Event memo(String id, String table, ResourceVersion version, String meaning) {
+    var tags = ImmutableSortedMap.of(Declared.TABLE_TAG, table, TAG, meaning);
+    return version.onto(Event.retraction(id, 1).with(Details.NONE.withTags(tags)));
   }
 
   /** Leaves out the prefixes, since an event may have a qualifier among them. */

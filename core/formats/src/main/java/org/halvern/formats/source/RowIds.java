@@ -13,7 +13,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
-import org.halvern.formats.EventFields;
 import org.halvern.model.Details;
 import org.halvern.model.End;
 import org.halvern.model.Event;
@@ -23,11 +22,12 @@ import org.halvern.model.Event;
  * that in, and stores 14 characters.
  *
  * <pre>
- * id = ( "c" content:14 | "r" resource:13 ordinal ) { " " formerId }
+ * id = ( "c" content:14 | "r" resource:13 ordinal ) { " " formerId | " e" formerId | " u" }
  * </pre>
  *
  * <p>A former id is one that release 0.1 stored, which starts with "h", or one of these that
- * release 0.2 gave the same row.
+ * release 0.2 gave the same row. After "e" stands that of the event which ends this span, and "u"
+ * marks an event that takes its date from the patient's other rows.
  *
  * <p>Stored ids depend on these hashes. Changing one would undo corrections made by id.
  */
@@ -35,7 +35,10 @@ public final class RowIds {
   static final char OF_CONTENT = 'c';
   static final char OF_RESOURCE = 'r';
   static final char BEFORE_FORMER = ' ';
-  static final int CONTENT_CHARS = 14;
+  static final String OF_FIRST_RELEASE = "h";
+  static final String BEFORE_FORMER_END = "e";
+  static final String UNDATED = "u";
+  public static final int CONTENT_CHARS = 14;
   static final int RESOURCE_CHARS = 13;
 
   /** No minus, which would make a spreadsheet take an exported id for a formula. */
@@ -97,13 +100,26 @@ public final class RowIds {
 
   /**
    * Adds the id that the first release gave the same event, so that the site can leave out one that
-   * was corrected under that id. The arguments are the event as that release read it.
+   * was corrected under that id.
    *
-   * @param origin the table or resource type, a slash, and the row's key
+   * @param formerId empty if there was none
    */
-  public static String withFormer(
-      String id, String origin, String patient, String code, long time, double value, String unit) {
-    return id + BEFORE_FORMER + EventFields.importedId(origin, patient, code, time, value, unit);
+  public static String withFormer(String id, String formerId) {
+    return formerId.isEmpty() ? id : id + BEFORE_FORMER + formerId;
+  }
+
+  /** Likewise for the event at this span's end, a correction of which moves that end. */
+  public static String withFormerEnd(String id, String formerId) {
+    return formerId.isEmpty() ? id : id + BEFORE_FORMER + BEFORE_FORMER_END + formerId;
+  }
+
+  public static String asUndated(String id) {
+    return id + BEFORE_FORMER + UNDATED;
+  }
+
+  /** Those of its former ids that the first release stored. */
+  public static List<String> ofFirstRelease(String id) {
+    return WORDS.splitToStream(id).filter(word -> word.startsWith(OF_FIRST_RELEASE)).toList();
   }
 
   /** Adds the id that release 0.2 gave the same event, and the former ids of that one. */

@@ -10,7 +10,23 @@ public final class SourceNames {
 
   private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}][\\p{L}\\p{N}._-]{0,63}");
 
+  /** No name that a user gives has it. */
+  private static final String OF_CORRECTIONS = "*";
+
   private SourceNames() {}
+
+  /**
+   * What the corrections of a source are stored under. They go when it is unloaded, and stay when
+   * it is replaced.
+   */
+  public static String correctionsOf(String source) {
+    return shown(source) + OF_CORRECTIONS;
+  }
+
+  /** The name by which a user knows a stored source. */
+  public static String shown(String stored) {
+    return stored.endsWith(OF_CORRECTIONS) ? stored.substring(0, stored.length() - 1) : stored;
+  }
 
   public static String check(String name) {
     if (!NAME.matcher(name).matches()) {

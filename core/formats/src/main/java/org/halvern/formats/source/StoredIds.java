@@ -1,14 +1,19 @@
 package org.halvern.formats.source;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.halvern.formats.EventFields;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 
 /** Turns {@link RowIds} into the ids that a site stores for one source. Thread-safe. */
 public final class StoredIds {
+  /** Added to the id of a resource's event while a correction of another event has that id. */
+  public static final String DISPLACED = "~";
+
   private static final int FORMER_ID_CHARS = 17;
   private static final Pattern FORMER_ID = Pattern.compile("h[A-Za-z0-9_-]{16}");
 
@@ -25,8 +30,15 @@ public final class StoredIds {
    *
    * @param resource what the ids of its resource's events begin with; empty for a table's row
    * @param former the stored ids that earlier releases gave it, where they differ
+   * @param formerEnd the id that the first release gave the event at this span's end, or empty
+   * @param isUndated whether it takes its date from the patient's other rows
    */
-  public record Ids(String stored, String resource, List<String> former) {
+  public record Ids(
+      String stored, String resource, List<String> former, String formerEnd, boolean isUndated) {
+    public Stream<String> all() {
+      return Stream.concat(Stream.of(stored), former.stream());
+    }
+
     public boolean isFirstOfResource() {
       return !resource.isEmpty() && stored.equals(ofResource(resource, 0));
     }
@@ -42,6 +54,16 @@ public final class StoredIds {
 
   public static String ofResource(String resource, int ordinal) {
     return resource + RowIds.suffix(ordinal);
+  }
+
+  /** The place of a stored event among those of its resource. */
+  public static int ordinalOf(String stored) {
+    return stored
+        .substring(RowIds.RESOURCE_CHARS)
+        .replace(DISPLACED, "")
+        .chars()
+        .reduce(
+            0, (ordinal, digit) -> ordinal * RowIds.DIGITS.length() + RowIds.DIGITS.indexOf(digit));
   }
 
   /** Refuses an id that no importer gives. */
@@ -65,22 +87,33 @@ public final class StoredIds {
       mixed[i] = RowIds.DIGITS.charAt(digit ^ salt[i]);
     }
     String hash = new String(mixed);
-    List<String> former =
-        space < 0
-            ? List.of()
-            : RowIds.WORDS.splitToStream(rowId.substring(space + 1)).map(this::formerId).toList();
-    return ofResource
-        ? new Ids(hash + rowId.substring(hashed + 1, end), hash, former)
-        : new Ids(hash, "", former);
+    String stored = ofResource ? hash + rowId.substring(hashed + 1, end) : hash;
+    String resource = ofResource ? hash : "";
+    if (space < 0) {
+      return new Ids(stored, resource, List.of(), "", false);
+    }
+    List<String> former = new ArrayList<>();
+    String formerEnd = "";
+    boolean isUndated = false;
+    for (String word : RowIds.WORDS.split(rowId.substring(space + 1))) {
+      if (word.equals(RowIds.UNDATED)) {
+        isUndated = true;
+      } else if (word.startsWith(RowIds.BEFORE_FORMER_END)) {
+        formerEnd = word.substring(RowIds.BEFORE_FORMER_END.length());
+      } else {
+        former.add(formerId(word));
+      }
+    }
+    return new Ids(stored, resource, former, formerEnd, isUndated);
   }
 
   private String formerId(String word) {
-    return !word.isEmpty() && word.charAt(0) == RowIds.OF_CONTENT ? of(word).stored() : word;
+    return word.isEmpty() || word.startsWith(RowIds.OF_FIRST_RELEASE) ? word : of(word).stored();
   }
 
   /**
-   * Whether the first release stored this event from a data set. It gave those a derived id that,
-   * unlike the derived id of any other event, does not follow from the event's content.
+   * Whether the first release may have stored this event from a data set. It gave those a derived
+   * id that, unlike the derived id of any other event, does not follow from the event's content.
    */
   public static boolean isLegacy(Event event) {
     String id = event.id();

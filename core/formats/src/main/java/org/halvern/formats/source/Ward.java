@@ -17,12 +17,12 @@ public record Ward(String whole, @Nullable When end) {
   private static final String TYPE = "Encounter";
   private static final String PREFIX = "ward ";
 
-  public static Event memo(String id, String versionId, String wholeId, @Nullable When end) {
+  public static Event memo(String id, ResourceVersion version, String wholeId, @Nullable When end) {
     String meaning = PREFIX + RowIds.resourceOf(RowIds.ofResource(TYPE, wholeId, 0));
     if (end != null) {
       meaning += " " + end.date() + (end.isTimed() ? " " + end.time() : "");
     }
-    return Memos.memo(RowIds.ofResource(TYPE, id, Memos.WARD_ORDINAL), TYPE, versionId, meaning);
+    return Memos.memo(RowIds.ofResource(TYPE, id, Memos.WARD_ORDINAL), TYPE, version, meaning);
   }
 
   /** The stored id of the memo, for {@link StoredIds.Ids#resource}. */

@@ -16,6 +16,7 @@ import org.halvern.formats.dataset.Intake;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.dataset.TextResults;
 import org.halvern.formats.dataset.VisitKind;
+import org.halvern.formats.dataset.VisitMap;
 import org.halvern.formats.table.Row;
 import org.halvern.formats.table.Table;
 import org.halvern.formats.table.When;
@@ -115,6 +116,7 @@ public final class SyntheaImport {
     List<String> names = List.of(CodeSystems.code("SNOMED", row.key("code")), written);
     Fact visit =
         intake.visitMap().add(entry, names, written, usual, row.when("start"), row.when("stop"));
+    visit.formerKind(VisitMap.codeOf(usual));
     addCode(visit, "", "SNOMED", row.key("code"));
     openIfUnstopped(row, visit);
     visit.tag(Tags.TYPE, written).tag(Tags.CARE_SITE, row.reference("organization"));

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
+import org.halvern.model.Details;
 import org.halvern.storage.PatientTable;
 import org.halvern.storage.Removal;
 import org.halvern.storage.SourceRows;
@@ -105,7 +106,7 @@ public final class PreparedRemoval implements AutoCloseable {
   private RoaringBitmap searchNow(Layer layer, StoreState state, StandingRows standing) {
     RoaringBitmap rows = wholeIn(layer, state);
     RowSource source = layer.source();
-    if (!source.sources().contains(removal.listedOf())) {
+    if (!removal.listsBare() && !source.sources().contains(removal.listedOf())) {
       return rows;
     }
     for (Segment list : lists) {
@@ -121,7 +122,9 @@ public final class PreparedRemoval implements AutoCloseable {
   }
 
   private RoaringBitmap ownRows(Layer layer) {
-    return SourceRows.named(removal.listedOf()).in(layer, patients, _ -> true);
+    return removal.listsBare()
+        ? RoaringBitmap.bitmapOfRange(0, layer.rows())
+        : SourceRows.named(removal.listedOf()).in(layer, patients, _ -> true);
   }
 
   private RoaringBitmap wholeIn(Layer layer, StoreState state) {
@@ -134,7 +137,11 @@ public final class PreparedRemoval implements AutoCloseable {
   }
 
   private void addListed(StandingRows standing, RowSource source, int row, RoaringBitmap rows) {
-    if (source.variant(row).source().equals(removal.listedOf()) && standing.stands(source, row)) {
+    Details variant = source.variant(row);
+    boolean isListed =
+        variant.source().equals(removal.listedOf())
+            || (removal.listsBare() && variant.isNone() && source.revision(row) == 1);
+    if (isListed && standing.stands(source, row)) {
       rows.add(row);
     }
   }

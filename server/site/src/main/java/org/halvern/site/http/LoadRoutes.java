@@ -1,5 +1,6 @@
 package org.halvern.site.http;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.primitives.Longs;
 import io.javalin.http.Context;
@@ -52,6 +53,11 @@ final class LoadRoutes {
     node.http().get("/v1/sources", needed, (request, _) -> list(request));
     node.http().get("/v1/sources/{name}", needed, (request, _) -> describe(request));
     node.http()
+        .get(
+            "/v1/sources/{name}/corrections?insteadOf&resources",
+            needed,
+            (request, _) -> corrections(request));
+    node.http()
         .post(
             "/v1/sources/{name}/loads?generation&change&check&hold",
             needed,
@@ -98,6 +104,13 @@ final class LoadRoutes {
             LoadRequest.idsOf(source),
             "siteHasCorrections",
             loader.hasCorrections()));
+  }
+
+  private void corrections(Context request) {
+    String insteadOf = Strings.nullToEmpty(request.queryParam("insteadOf"));
+    LoadOrder.Kind kind =
+        request.queryParam("resources") == null ? LoadOrder.Kind.TABLES : LoadOrder.Kind.RESOURCES;
+    Json.send(request, 200, loader.corrections(nameIn(request), insteadOf, kind));
   }
 
   private void loadInto(Context request) throws IOException {

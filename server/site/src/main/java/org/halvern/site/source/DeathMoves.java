@@ -2,6 +2,7 @@ package org.halvern.site.source;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.Memos;
@@ -15,11 +16,14 @@ import org.roaringbitmap.RoaringBitmap;
  * patient's events were dealt, no site knows the last of them, so such a death cannot move back.
  */
 record DeathMoves(BatchComparison.Shared shared, UndatedDeaths deaths, Difference difference) {
-  void make() {
-    if (deaths.isEmpty()) {
+  /**
+   * @param again the load's deaths with no date that take the place of such a stored one
+   */
+  void make(List<PendingDeath> again) {
+    if (deaths.isEmpty() && again.isEmpty()) {
       return;
     }
-    List<Row> stored = new ArrayList<>();
+    List<PendingDeath> stored = new ArrayList<>(again);
     var receding = new RoaringBitmap();
     difference.scanStanding(
         shared,
@@ -27,10 +31,13 @@ record DeathMoves(BatchComparison.Shared shared, UndatedDeaths deaths, Differenc
         deaths::concerns,
         row -> {
           if (UndatedDeaths.isDeath(row.event())) {
-            stored.add(row);
+            stored.add(new PendingDeath(row.event(), row));
           }
         });
-    stored.stream().mapToInt(this::patientOf).filter(deaths::losesLast).forEach(receding::add);
+    stored.stream()
+        .mapToInt(death -> patientOf(death.event()))
+        .filter(deaths::losesLast)
+        .forEach(receding::add);
     try (NewestRows.Finder finder = shared.stored().new Finder()) {
       List<Integer> dealt = new ArrayList<>();
       for (int patient : deaths.losingLast()) {
@@ -46,7 +53,7 @@ record DeathMoves(BatchComparison.Shared shared, UndatedDeaths deaths, Differenc
             receding::contains,
             row -> {
               if (!UndatedDeaths.isDeath(row.event())) {
-                deaths.noteStanding(patientOf(row), row.event());
+                deaths.noteStanding(patientOf(row.event()), row.event());
               }
             });
       }
@@ -57,23 +64,22 @@ record DeathMoves(BatchComparison.Shared shared, UndatedDeaths deaths, Differenc
             shared.request().order().kind() == LoadOrder.Kind.TABLES ? "death" : "Patient");
       }
       dealt.forEach(receding::remove);
-      stored.forEach(row -> move(row, receding.contains(patientOf(row)), finder));
+      stored.forEach(death -> move(death, receding.contains(patientOf(death.event())), finder));
     }
   }
 
-  private void move(Row row, boolean mayRecede, NewestRows.Finder finder) {
-    int patient = patientOf(row);
+  private void move(PendingDeath pending, boolean mayRecede, NewestRows.Finder finder) {
+    Row row = Objects.requireNonNull(pending.stored());
+    Event death = pending.event();
+    int patient = patientOf(death);
     if (deaths.isToldAgain(patient) && shared.request().order().kind() == LoadOrder.Kind.TABLES) {
       difference.remove(row);
       return;
     }
-    Event death = row.event();
-    Event moved = deaths.afterTheLoad(patient, death, mayRecede);
-    if (!moved.equals(death)) {
-      difference.remove(row);
-      difference.add(moved);
-    }
-    if (deaths.isDealt(patient) && memoOf(patient, finder).isEmpty()) {
+    difference.settle(row, deaths.afterTheLoad(patient, death, mayRecede));
+    if (deaths.isDealt(patient)
+        && !deaths.isToldAgain(patient)
+        && memoOf(patient, finder).isEmpty()) {
       Event memo = Memos.ofDealtDeath(Differences.tableOf(death), idOf(patient));
       difference.add(
           Event.retraction(shared.ids().of(memo.id()).stored(), 1)
@@ -91,7 +97,7 @@ record DeathMoves(BatchComparison.Shared shared, UndatedDeaths deaths, Differenc
     return shared.request().idOf(shared.patients().nameOf(patient));
   }
 
-  private int patientOf(Row row) {
-    return shared.patients().numberOf(row.event().patient());
+  private int patientOf(Event event) {
+    return shared.patients().numberOf(event.patient());
   }
 }

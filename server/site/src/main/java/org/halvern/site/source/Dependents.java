@@ -26,6 +26,12 @@ final class Dependents {
   /** The stored memos, each meaning once, of the drugs and locations that the load changes. */
   private final Map<String, Event> changed = new HashMap<>();
 
+  /** Likewise the load's own memos of those that are outdated. */
+  private final Map<String, Event> outdated = new HashMap<>();
+
+  private final Set<String> newDrugs = new HashSet<>();
+  private boolean addsVisits;
+
   /** By resource, the stay into which an earlier load joined each of the load's visits. */
   private final Map<String, String> joinedStays = new HashMap<>();
 
@@ -37,6 +43,20 @@ final class Dependents {
 
   void noteChanged(Event storedMemo) {
     changed.put(Differences.tableOf(storedMemo) + " " + Memos.meaningOf(storedMemo), storedMemo);
+  }
+
+  /** The command has read other resources by this copy, of which the site has a later one. */
+  void noteOutdated(Event memo) {
+    outdated.put(Differences.tableOf(memo) + " " + Memos.meaningOf(memo), memo);
+  }
+
+  /** An event that the load adds or changes. */
+  void noteNew(Event event) {
+    String table = Differences.tableOf(event);
+    addsVisits |= table.equals("Encounter");
+    if (table.startsWith("Medication")) {
+      newDrugs.add(event.code());
+    }
   }
 
   void noteJoinedVisit(String resource, Event storedMemo) {
@@ -54,6 +74,9 @@ final class Dependents {
 
   void add(Dependents more) {
     changed.putAll(more.changed);
+    outdated.putAll(more.outdated);
+    newDrugs.addAll(more.newDrugs);
+    addsVisits |= more.addsVisits;
     joinedStays.putAll(more.joinedStays);
     wholeStays.addAll(more.wholeStays);
     visitsElsewhere.addAll(more.visitsElsewhere);
@@ -61,6 +84,7 @@ final class Dependents {
   }
 
   void check(LoadRequest request, PatientTable patients, Omissions.Rest rest) {
+    outdated.values().forEach(memo -> checkOutdated(request, memo));
     checkChanged(request, rest);
     Set<String> stays =
         new HashSet<>(Maps.filterKeys(joinedStays, key -> !wholeStays.contains(key)).values());
@@ -91,6 +115,23 @@ final class Dependents {
                   Differences.tableOf(row));
             }
           });
+    }
+  }
+
+  private void checkOutdated(LoadRequest request, Event memo) {
+    String table = Differences.tableOf(memo);
+    // A drug with no code gives no event, so it may take a stored one back unseen.
+    boolean matters =
+        table.equals("Location")
+            ? addsVisits
+            : Memos.gaveNothing(memo)
+                || newDrugs.stream()
+                    .anyMatch(code -> Memos.isCodeOfDrug(code, Memos.meaningOf(memo)));
+    if (matters) {
+      throw Omissions.refusal(
+          request,
+          "reads other resources by an outdated version of a " + table,
+          "current " + table);
     }
   }
 

@@ -18,8 +18,7 @@ import org.halvern.formats.Pipeline;
 import org.halvern.formats.dataset.Spool;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadReport;
-import org.halvern.formats.source.ResourceVersions;
-import org.halvern.formats.source.StoredIds;
+import org.halvern.formats.source.Original;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
@@ -29,7 +28,6 @@ import org.halvern.storage.NewestRows.Row;
 import org.halvern.storage.PatientTable;
 import org.halvern.storage.SourceRows;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.RoaringBitmap;
 
 /**
  * What a load would change at the site. The events lie on disk; memory holds two bits for each of
@@ -41,8 +39,6 @@ public final class Difference implements Closeable {
   private static final int EVENTS_BETWEEN_PROGRESS = 1 << 18;
 
   private static final int EVENTS_AT_ONCE = 3 * Pipeline.WORKERS * BATCH_EVENTS;
-
-  private static final String OF_THE_PERSON = "PERSON:";
 
   /** A load's events, and then null. */
   @FunctionalInterface
@@ -57,6 +53,7 @@ public final class Difference implements Closeable {
   }
 
   private final LoadRequest request;
+  private final Path folder;
   private final Predicate<Event> early;
   private final Spool added;
   private final Spool removed;
@@ -75,6 +72,7 @@ public final class Difference implements Closeable {
    */
   public Difference(LoadRequest request, Path folder, Predicate<Event> early) throws IOException {
     this.early = early;
+    this.folder = folder;
     this.request = request;
     added = new Spool(folder);
     try {
@@ -87,19 +85,15 @@ public final class Difference implements Closeable {
 
   /** Reads the whole load. Refuses it if it would do what the user has not asked for. */
   public void find(Events load, EventStore store, Progress progress) throws IOException {
-    try (NewestRows stored = store.newestRows()) {
-      var shared =
-          new BatchComparison.Shared(
-              request,
-              request.isFreshAmong(stored.sources()),
-              new StoredIds(request.name()),
-              stored,
-              store.patients(),
-              stored.new Marks(),
-              stored.new Marks(),
-              new TableCheck());
+    try (NewestRows stored = store.newestRows();
+        var legacy = request.replacesLegacy() ? new LegacyRows(stored, folder) : null) {
+      var shared = BatchComparison.Shared.of(request, stored, store.patients(), legacy);
       compare(load, shared, progress);
-      legacyComparison = LegacyEvents.check(request, stored, findings);
+      if (legacy == null) {
+        LegacyEvents.requireChoice(request, stored, findings);
+      } else {
+        legacyComparison = legacy.remove(request, findings, this::list);
+      }
       Consumer<Row> lose = row -> lose(row, shared.patients());
       shared.overtaken().forEachNotIn(shared.kept(), lose);
       shared.kept().addAll(shared.overtaken());
@@ -113,10 +107,12 @@ public final class Difference implements Closeable {
       if (!request.order().confirmed()) {
         requireNothingOmitted(shared);
       }
-      followMerges(shared);
+      shared.changedRows().check(shared.corrections());
+      List<Event> moved = PatientMerges.follow(shared, this);
       if (request.isDataSet() && !shared.isFresh()) {
-        new DeathMoves(shared, findings.undatedDeaths, this).make();
+        placeDeaths(shared, moved);
       }
+      shared.corrections().forEachNewRow(stored, this::add);
     }
     added.finish();
     removed.finish();
@@ -141,6 +137,11 @@ public final class Difference implements Closeable {
     return findings.reliedOn;
   }
 
+  /** The sources of the data sets' events that the load corrects. */
+  public Set<String> correctedSources() {
+    return findings.corrected;
+  }
+
   public boolean removes() {
     return removes;
   }
@@ -158,7 +159,7 @@ public final class Difference implements Closeable {
 
   private void compare(Events load, BatchComparison.Shared shared, Progress progress)
       throws IOException {
-    if (shared.isFresh() && !(request.isDataSet() && shared.stored().hasCorrections())) {
+    if (shared.isFresh() && shared.corrections().isEmpty() && !request.replacesLegacy()) {
       // With no look-ups, handing events to another core would cost more than comparing them.
       forEachBatch(
           load, CACHED_EVENTS, events -> collect(BatchComparison.of(events, shared), progress));
@@ -172,6 +173,9 @@ public final class Difference implements Closeable {
           BATCH_EVENTS,
           events -> pipeline.add(events.size(), () -> BatchComparison.of(events, shared)));
       pipeline.finish();
+    }
+    if (!findings.ofCorrectedResources.isEmpty()) {
+      collect(BatchComparison.ofWholeResources(findings.ofCorrectedResources, shared), progress);
     }
   }
 
@@ -248,47 +252,30 @@ public final class Difference implements Closeable {
     Omissions.Rest rest =
         (variant, patient, action) ->
             scanStanding(shared, variant, patient, row -> action.accept(row.event()));
+    findings.merges.check(shared, rest);
+    findings.deathsWithoutDate.forEach(
+        death ->
+            findings.omissions.noteStoredDeath(
+                shared.patients().numberOf(death.event().patient())));
     findings.omissions.check(request, shared.patients(), rest);
     findings.dependents.check(request, shared.patients(), rest);
     findings.wards.check(request, rest);
     findings.borrowedDates.check(request, rest);
   }
 
-  /** Earlier loads filed events under records that have been merged into others since. */
-  private void followMerges(BatchComparison.Shared shared) {
-    var merged = new RoaringBitmap();
-    request.order().successors().keySet().stream()
-        .mapToInt(id -> shared.patients().numberOf(request.patient(id)))
-        .filter(number -> number != PatientTable.ABSENT)
-        .forEach(merged::add);
-    if (!merged.isEmpty()) {
-      scanRest(shared, notReplaced(), merged::contains, row -> moveToSuccessor(row, shared));
+  /**
+   * @param moved stored events that a merge has given to another patient
+   */
+  private void placeDeaths(BatchComparison.Shared shared, List<Event> moved) {
+    for (Event event : moved) {
+      int patient = shared.patients().numberOf(event.patient());
+      findings.undatedDeaths.noteStanding(patient, event);
+      if (shared.datedDeaths().precedesStored(patient, event)) {
+        findings.noteBeforeDeath(patient, event.time());
+      }
     }
-  }
-
-  private void moveToSuccessor(Row row, BatchComparison.Shared shared) {
-    Event old = row.event();
-    String successor = request.order().successors().get(request.idOf(old.patient()));
-    if (successor != null && !old.deleted()) {
-      remove(row);
-      shared.kept().add(row);
-      findings.undatedDeaths.noteStanding(
-          shared.patients().numberOf(request.patient(successor)), old);
-      // The record that lives on has a birth and a sex of its own.
-      add(
-          old.code().startsWith(OF_THE_PERSON)
-              ? BatchComparison.placeholder(old, ResourceVersions.of(old))
-              : new Event(
-                  old.id(),
-                  old.revision(),
-                  false,
-                  request.patient(successor),
-                  old.code(),
-                  old.time(),
-                  old.value(),
-                  old.unit(),
-                  old.details()));
-    }
+    shared.datedDeaths().place(findings, moved, shared, this);
+    new DeathMoves(shared, findings.undatedDeaths, this).make(findings.deathsWithoutDate);
   }
 
   /** Passes on the source's rows that will stand beside the load's. */
@@ -336,7 +323,17 @@ public final class Difference implements Closeable {
       write(added, event);
     }
     addedCount++;
-    addedPlaceholders += event.deleted() && request.isDataSet() ? 1 : 0;
+    addedPlaceholders += event.deleted() && (request.isDataSet() || Original.isRow(event)) ? 1 : 0;
+  }
+
+  /** Puts the event in the place of a stored row, if there is one, unless they are equal. */
+  void settle(@Nullable Row stored, Event event) {
+    if (stored == null || !stored.event().equals(event)) {
+      if (stored != null) {
+        remove(stored);
+      }
+      add(event);
+    }
   }
 
   /** Removes a row that others may have depended on. */
@@ -351,11 +348,15 @@ public final class Difference implements Closeable {
 
   void remove(Row row) {
     Event event = row.event();
-    write(removed, Event.retraction(event.id(), 1));
+    list(row);
     removes = true;
     if (!event.deleted()) {
       removedByTable.addTo(Differences.tableOf(event), 1);
     }
+  }
+
+  private void list(Row row) {
+    write(removed, Event.retraction(row.event().id(), 1));
   }
 
   private static void write(Spool spool, Event event) {

@@ -1,7 +1,10 @@
 package org.halvern.site.source;
 
+import com.carrotsearch.hppc.IntLongHashMap;
 import com.carrotsearch.hppc.ObjectLongHashMap;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.halvern.formats.source.Declared;
 import org.halvern.model.Details;
@@ -35,6 +38,24 @@ final class Differences {
   final BorrowedDates borrowedDates = new BorrowedDates();
   final UndatedDeaths undatedDeaths = new UndatedDeaths();
 
+  final PatientMerges merges = new PatientMerges();
+
+  /** The sources of the data sets' events that an event file corrects. */
+  final Set<String> corrected = new HashSet<>();
+
+  /** As sent, the events of resources with corrections, which are compared a resource at a time. */
+  final List<Event> ofCorrectedResources = new ArrayList<>();
+
+  final List<PendingDeath> datedDeaths = new ArrayList<>();
+  final List<PendingDeath> deathsWithoutDate = new ArrayList<>();
+
+  /** By patient, the last time among the events that a stored death must follow. */
+  final IntLongHashMap beforeDeath = new IntLongHashMap();
+
+  void noteBeforeDeath(int patient, long time) {
+    beforeDeath.put(patient, Math.max(time, beforeDeath.getOrDefault(patient, time)));
+  }
+
   static String tableOf(Event event) {
     return tableOf(event.details());
   }
@@ -57,6 +78,14 @@ final class Differences {
     borrowedDates.add(more.borrowedDates);
     undatedDeaths.add(more.undatedDeaths);
     reliedOn.addAll(more.reliedOn);
+    merges.add(more.merges);
+    corrected.addAll(more.corrected);
+    ofCorrectedResources.addAll(more.ofCorrectedResources);
+    datedDeaths.addAll(more.datedDeaths);
+    deathsWithoutDate.addAll(more.deathsWithoutDate);
+    for (var last : more.beforeDeath) {
+      noteBeforeDeath(last.key, last.value);
+    }
   }
 
   private static void addAll(ObjectLongHashMap<String> sums, ObjectLongHashMap<String> more) {

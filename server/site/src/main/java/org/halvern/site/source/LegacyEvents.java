@@ -1,10 +1,5 @@
 package org.halvern.site.source;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Locale;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import org.halvern.formats.source.LoadOrder.Mode;
 import org.halvern.formats.source.SourceNames;
 import org.halvern.formats.source.StoredIds;
@@ -17,8 +12,7 @@ import org.halvern.storage.SourceRows;
 
 /** Keeps a data set from being stored twice: by the first release, and again by this one. */
 public final class LegacyEvents {
-  private static final SourceRows ROWS = Sources.rowsOf(SourceNames.LEGACY);
-  private static final String LINE = "  %-20s %,15d %,15d";
+  static final SourceRows ROWS = Sources.rowsOf(SourceNames.LEGACY);
 
   private LegacyEvents() {}
 
@@ -49,25 +43,13 @@ public final class LegacyEvents {
     return colon < 0 ? "(no system)" : code.substring(0, colon);
   }
 
-  /**
-   * Refuses what the user has not chosen. Returns the comparison, if the load takes their place.
-   */
-  static List<String> check(LoadRequest request, NewestRows stored, Differences findings) {
-    if (request.order().insteadOf().equals(SourceNames.LEGACY)) {
-      List<String> lines = compare(stored, findings);
-      if (!request.order().confirmed()) {
-        throw new Refusal(
-            Refusal.Kind.BAD_INPUT,
-            ("--instead-of legacy removes all that the first release stored from data sets at site"
-                    + " %s, whatever their tables:%n%s%nIf this load has all that is to stay, run"
-                    + " it again with --yes")
-                .formatted(request.site(), String.join(System.lineSeparator(), lines)));
-      }
-      return lines;
-    }
+  /** Refuses a data set of their patients, unless the user has said what becomes of them. */
+  static void requireChoice(LoadRequest request, NewestRows stored, Differences findings) {
+    Source legacy = request.sources().getOrDefault(SourceNames.LEGACY, Source.getDefaultInstance());
     boolean chosen =
         request.order().mode() == Mode.ADD
-            || (request.replaces() && request.source().getBesideLegacy());
+            || (request.source().getBesideLegacy()
+                && (request.replaces() || legacy.getEmptiedAt() > 0));
     if (request.isDataSet() && !chosen && !findings.patients.isEmpty()) {
       stored.scan(
           ROWS,
@@ -83,26 +65,5 @@ public final class LegacyEvents {
                     .formatted(request.site()));
           });
     }
-    return List.of();
-  }
-
-  private static List<String> compare(NewestRows stored, Differences findings) {
-    SortedMap<String, Long> removed = new TreeMap<>();
-    stored.scan(
-        ROWS,
-        stored.new Marks(),
-        _ -> true,
-        row -> removed.merge(systemOf(row.event().code()), 1L, Long::sum));
-    for (var added : findings.newBySystem) {
-      removed.putIfAbsent(added.key, 0L);
-    }
-    List<String> lines = new ArrayList<>();
-    lines.add(
-        LINE.replace(",15d", "15s").formatted("code system", "events removed", "events added"));
-    removed.forEach(
-        (system, count) ->
-            lines.add(
-                String.format(Locale.ROOT, LINE, system, count, findings.newBySystem.get(system))));
-    return lines;
   }
 }

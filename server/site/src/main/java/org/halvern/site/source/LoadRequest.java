@@ -1,30 +1,39 @@
 package org.halvern.site.source;
 
+import java.util.Map;
 import java.util.Set;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadOrder.Mode;
 import org.halvern.formats.source.LoadOrder.PatientIds;
+import org.halvern.formats.source.Original;
+import org.halvern.formats.source.ResourceVersion;
 import org.halvern.formats.source.SourceNames;
+import org.halvern.formats.source.Withdrawals;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
+import org.halvern.site.proto.ExportTimes;
 import org.halvern.site.proto.PatientIdsChoice;
 import org.halvern.site.proto.Source;
 import org.halvern.site.proto.SourceChange;
+import org.halvern.site.state.Sources;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An order for a source, as that source stood.
  *
  * @param name empty for events that only add, and keep whatever source they name
+ * @param sources all that the site knows, by name
  * @param seemsRepeated whether such events begin with one that is stored
  */
 public record LoadRequest(
-    String site, String name, Source source, LoadOrder order, boolean seemsRepeated) {
+    String site, String name, Map<String, Source> sources, LoadOrder order, boolean seemsRepeated) {
 
   public LoadRequest {
     if (!order.insteadOf().isEmpty() && SourceNames.check(order.insteadOf()).equals(name)) {
       throw new Refusal(
           Refusal.Kind.BAD_INPUT, "--instead-of names the load's own source; give --replace");
     }
+    Source source = sources.getOrDefault(name, Source.getDefaultInstance());
     if (changesIds(source, order) && order.mode() != Mode.REPLACE) {
       throw new Refusal(
           Refusal.Kind.BAD_INPUT,
@@ -34,7 +43,7 @@ public record LoadRequest(
   }
 
   public static LoadRequest plain(String site, boolean seemsRepeated) {
-    return new LoadRequest(site, "", Source.getDefaultInstance(), LoadOrder.PLAIN, seemsRepeated);
+    return new LoadRequest(site, "", Map.of(), LoadOrder.PLAIN, seemsRepeated);
   }
 
   /** The source's remembered choice, as an order spells it. */
@@ -51,10 +60,51 @@ public record LoadRequest(
     var change =
         SourceChange.newBuilder()
             .setSource(name)
-            .setGeneration(source.getGeneration())
+            .setGeneration(source().getGeneration())
             .setIds(ids())
-            .setBesideLegacy(order.mode() == Mode.ADD || source.getBesideLegacy());
+            .setBesideLegacy(
+                order.mode() == Mode.ADD || replacesLegacy() || source().getBesideLegacy())
+            .setListsLegacy(replacesLegacy())
+            .addAllFormerNames(lineage().formerNames());
+    if (order.kind() == LoadOrder.Kind.RESOURCES) {
+      ExportTimes.Builder times = source().getExports().toBuilder();
+      long time = order.exportedAt();
+      change.setExports(
+          replaces()
+              ? times.setNewest(time).setReplacing(time)
+              : times.setNewest(Math.max(time, times.getNewest())));
+    }
     return order.insteadOf().isEmpty() ? change : change.addEmptied(order.insteadOf());
+  }
+
+  Source source() {
+    return sources.getOrDefault(name, Source.getDefaultInstance());
+  }
+
+  SourceLineage lineage() {
+    return new SourceLineage(name, order.insteadOf(), sources);
+  }
+
+  boolean holdsRows() {
+    return Sources.holdsRows(source());
+  }
+
+  boolean replacesLegacy() {
+    return order.insteadOf().equals(SourceNames.LEGACY);
+  }
+
+  /** Whether the export's manifest is older than one that was loaded. */
+  boolean isLate() {
+    return isBefore(source().getExports().getNewest());
+  }
+
+  /** Whether it is older than that of a whole export, which left no trace of deleted resources. */
+  boolean precedesReplace() {
+    return isBefore(source().getExports().getReplacing());
+  }
+
+  private boolean isBefore(long time) {
+    return order.exportedAt() != ResourceVersion.NO_TIME && order.exportedAt() < time;
   }
 
   boolean isDataSet() {
@@ -63,14 +113,14 @@ public record LoadRequest(
 
   /** Whether it is a data set whose rows join those of earlier loads, in the same tables. */
   boolean addsToDataSet() {
-    return isDataSet() && !replaces() && source.getGeneration() > source.getEmptiedAt();
+    return isDataSet() && !replaces() && holdsRows();
   }
 
   /** Whether it adds new events, or is the first load of a data set's source. */
   boolean isFreshAmong(Set<String> storedSources) {
     return name.isEmpty()
         ? !seemsRepeated
-        : isDataSet() && source.getGeneration() == 0 && !storedSources.contains(name);
+        : isDataSet() && source().getGeneration() == 0 && !storedSources.contains(name);
   }
 
   boolean replaces() {
@@ -83,7 +133,7 @@ public record LoadRequest(
 
   /** Whether a replace covers the source's other tables too, whose patients would be misnamed. */
   boolean coversEveryTable() {
-    return !isDataSet() || changesIds(source, order);
+    return !isDataSet() || changesIds(source(), order);
   }
 
   /** The name under which the site stores a patient of the load. */
@@ -96,6 +146,33 @@ public record LoadRequest(
     return isLocal(ids()) ? new LocalIds(site).idOf(patient) : patient;
   }
 
+  /** The stored name of the patient into whom the load merges this one, or null. */
+  @Nullable String successorOf(String patient) {
+    String successor = order.successors().get(idOf(patient));
+    return successor == null ? null : patient(successor);
+  }
+
+  /** The stored name of an event's patient, or of that which a resource without events names. */
+  String patientOf(Event event) {
+    String subject = Withdrawals.subjectOf(event);
+    return subject.isEmpty() ? event.patient() : patient(subject);
+  }
+
+  Event asOwn(Event event) {
+    return event.with(event.details().withSource(name));
+  }
+
+  /** A row of the source that is no event, in this one's place. */
+  Event placeholder(Event event, ResourceVersion version) {
+    return asOwn(version.placeholder(event.id(), Differences.tableOf(event)));
+  }
+
+  /** Whether the corrected event was this source's, under whichever name. */
+  boolean isOwn(Original original) {
+    String owner = SourceNames.shown(original.source());
+    return owner.equals(name) || lineage().formerNames().contains(owner);
+  }
+
   /** Whether the load may replace a stored row. A data set's rows are never past revision 1. */
   boolean owns(Event stored) {
     return !name.isEmpty()
@@ -105,15 +182,14 @@ public record LoadRequest(
 
   private PatientIdsChoice ids() {
     return switch (order.ids()) {
-      case UNSAID -> source.getIds();
+      case UNSAID -> source().getIds();
       case NETWORK -> PatientIdsChoice.PATIENT_IDS_NETWORK;
       case LOCAL -> PatientIdsChoice.PATIENT_IDS_LOCAL;
     };
   }
 
   private static boolean changesIds(Source source, LoadOrder order) {
-    boolean holdsRows = source.getGeneration() > source.getEmptiedAt();
-    return holdsRows
+    return Sources.holdsRows(source)
         && order.ids() != PatientIds.UNSAID
         && (order.ids() == PatientIds.LOCAL) != isLocal(source.getIds());
   }

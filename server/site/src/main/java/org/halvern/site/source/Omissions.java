@@ -64,6 +64,11 @@ final class Omissions {
     }
   }
 
+  /** The site can date this patient's death by the one that it has. */
+  void noteStoredDeath(int patient) {
+    ofPatients.getOrDefault(NeededRows.HISTORY, new IntLongHashMap()).remove(patient);
+  }
+
   void noteNewStay(int patient, Event stay) {
     if (patient != PatientTable.ABSENT) {
       newStays.put(patient, StayTimes.of(stay));

@@ -1,12 +1,14 @@
 package org.halvern.site.source;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.dataset.StayTimes;
 import org.halvern.formats.source.Memos;
-import org.halvern.formats.source.ResourceVersions;
+import org.halvern.formats.source.Original;
+import org.halvern.formats.source.ResourceVersion;
 import org.halvern.formats.source.RowIds;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.formats.source.Ward;
@@ -33,26 +35,123 @@ final class StoredResources {
     if (shared.isFresh()) {
       return true;
     }
-    List<Row> rows = rowsOf(ids.resource());
-    int version = ResourceVersions.of(event);
-    int storedVersion = versionOf(rows);
-    String subject = ResourceVersions.subjectOf(event);
-    String patient = subject.isEmpty() ? event.patient() : request.patient(subject);
-    for (Row row : rows) {
-      if (version <= storedVersion && !row.event().deleted() && !patient.isEmpty()) {
-        requireSamePatient(event, patient, row);
-      }
+    ResourceVersion version = ResourceVersion.of(event);
+    if (request.replaces() && !version.isSubsetted()) {
+      return true;
     }
-    if (version > 0 && version < storedVersion) {
+    List<Row> rows = rowsOf(ids.resource());
+    ResourceVersion stored = versionOf(rows);
+    if (version.isSubsetted() && !stored.isSubsetted() && !stored.isDeletion() && !rows.isEmpty()) {
+      passOverSubset(event, ids.resource(), stored);
+      return false;
+    } else if (request.replaces()) {
+      return true;
+    }
+    requireSamePatient(event, rows);
+    if (isOutdated(event, ids.resource(), stored) || hasOutdatedContainer(event)) {
       return false;
     }
     if (ids.isFirstOfResource()) {
       rows.forEach(shared.overtaken()::add);
+      shared.contained().get(ids.resource()).forEach(shared.overtaken()::add);
+      if (stored.isDeletion() && !version.isDeletion()) {
+        Event memo = Memos.ofRestored(ids.resource(), Differences.tableOf(event), stored.time());
+        batch.compare(request.asOwn(memo));
+      }
     }
     if (Differences.tableOf(event).equals("Encounter")) {
       overtakeVisit(event, ids, RowIds.resourceOf(sentId), rows);
     }
     return true;
+  }
+
+  private void passOverSubset(Event event, String resource, ResourceVersion stored) {
+    if (ResourceVersion.of(event).orderAgainst(stored) > 0 && !request.order().confirmed()) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT,
+          ("site %s has a whole %s of which this export has a later version that is marked"
+                  + " SUBSETTED, and so replaces nothing. Export it without _elements, or give --yes"
+                  + " to pass such copies over")
+              .formatted(request.site(), Differences.tableOf(event)));
+    }
+    if (request.replaces()) {
+      rowsOf(resource).forEach(batch::keep);
+      shared.contained().get(resource).forEach(batch::keep);
+      batch.findOwnId(Memos.idOfJoinedVisit(resource)).ifPresent(batch::keep);
+      batch.findOwnId(Ward.memoIdOf(resource)).ifPresent(batch::keep);
+    }
+  }
+
+  private boolean isOutdated(Event event, String resource, ResourceVersion stored) {
+    ResourceVersion version = ResourceVersion.of(event);
+    if (version.isDeletion()) {
+      return !stored.isDeletion() && isOutdatedDeletion(event, resource, stored);
+    } else if (!stored.isDeletion()) {
+      return version.orderAgainst(stored) < 0;
+    }
+    long seenAt = request.order().exportedAt();
+    seenAt = seenAt == ResourceVersion.NO_TIME ? version.time() : seenAt;
+    return (version.number() > 0 && version.number() <= stored.number())
+        || (stored.hasTime() && seenAt != ResourceVersion.NO_TIME && seenAt <= stored.time());
+  }
+
+  /** A deletion that names no version may be one that the server has undone since. */
+  private boolean isOutdatedDeletion(Event deletion, String resource, ResourceVersion stored) {
+    ResourceVersion version = ResourceVersion.of(deletion);
+    if (rowsOf(resource).isEmpty() || (version.hasTime() && stored.hasTime())) {
+      return version.hasTime() && version.time() < stored.time();
+    }
+    Optional<ResourceVersion> undone =
+        batch.findOwnId(Memos.idOfRestored(resource)).map(memo -> ResourceVersion.of(memo.event()));
+    boolean isOrdered = version.hasTime() && undone.map(ResourceVersion::hasTime).orElse(true);
+    if (isOrdered && undone.filter(last -> version.time() <= last.time()).isPresent()) {
+      return true;
+    } else if (undone.isPresent() && !isOrdered) {
+      requireConfirmed(
+          "deletes a %s that was deleted and restored before, and no manifest says whether this is"
+              + " that deletion again",
+          deletion);
+    } else if (request.isLate() && stored.number() != 1) {
+      requireConfirmed(
+          "is older than one that was loaded, and deletes a %s that may have been restored since",
+          deletion);
+    }
+    return false;
+  }
+
+  /** A contained resource leaves no version behind when its container loses it. */
+  private boolean hasOutdatedContainer(Event event) {
+    String container = ContainedRows.containerOf(event.details(), shared.ids());
+    return !container.isEmpty() && isOutdated(event, container, versionOf(rowsOf(container)));
+  }
+
+  /** For an event that would change the site. Only the export's time may show that it is stale. */
+  void requireNotStale(Event event, String resource) {
+    if (!request.isLate() || request.replaces() || shared.isFresh()) {
+      return;
+    }
+    ResourceVersion version = ResourceVersion.of(event);
+    List<Row> rows = rowsOf(resource);
+    ResourceVersion stored = versionOf(rows);
+    boolean isOrdered =
+        (version.number() > 0 && stored.number() > 0) || (version.hasTime() && stored.hasTime());
+    if (rows.isEmpty() ? request.precedesReplace() && !event.deleted() : !isOrdered) {
+      if (!version.isDeletion() && !stored.isDeletion()) {
+        requireConfirmed(
+            "is older than one that was loaded, and has a %s that may have changed or gone since",
+            event);
+      }
+    }
+  }
+
+  private void requireConfirmed(String cause, Event event) {
+    if (!request.order().confirmed()) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT,
+          ("at site %s, this export %s. Leave it out if it was loaded before; or else send a whole"
+                  + " export with --replace, or give --yes to take it for the newest")
+              .formatted(request.site(), cause.formatted(Differences.tableOf(event))));
+    }
   }
 
   private void overtakeVisit(Event event, StoredIds.Ids ids, String visit, List<Row> rows) {
@@ -91,34 +190,43 @@ final class StoredResources {
     }
   }
 
-  private void requireSamePatient(Event event, String patient, Row row) {
-    String stored = row.event().patient();
-    String successor = request.order().successors().get(request.idOf(stored));
-    if (!stored.equals(patient)
-        && (successor == null || !request.patient(successor).equals(patient))) {
-      throw new Refusal(
-          Refusal.Kind.BAD_INPUT,
-          ("the source %s already has a %s with the id of one in this export, but of another"
-                  + " patient, and this one has no higher versionId. Ids are unique only within a"
-                  + " server: if this export is another server's, give it a name of its own with"
-                  + " --source NAME. If it is the same server's and whole, give --replace")
-              .formatted(request.name(), Differences.tableOf(event)));
+  private void requireSamePatient(Event event, List<Row> rows) {
+    String patient = request.patientOf(event);
+    if (patient.isEmpty()
+        || ResourceVersion.of(event).number() > Math.max(1, versionOf(rows).number())) {
+      return;
+    }
+    for (Row row : rows) {
+      String stored = row.event().patient();
+      if (!row.event().deleted()
+          && !stored.equals(patient)
+          && !patient.equals(request.successorOf(stored))
+          && !batch.wasMerged(patient)) {
+        throw new Refusal(
+            Refusal.Kind.BAD_INPUT,
+            ("the source %s already has a %s with the id of one in this export, but of another"
+                    + " patient, and this one has no higher versionId. Ids are unique only within a"
+                    + " server: if this export is another server's, give it a name of its own with"
+                    + " --source NAME. If it is the same server's and whole, give --replace")
+                .formatted(request.name(), Differences.tableOf(event)));
+      }
     }
   }
 
-  private static int versionOf(List<Row> rows) {
-    return rows.stream().mapToInt(row -> ResourceVersions.of(row.event())).reduce(1, Math::max);
+  private static ResourceVersion versionOf(List<Row> rows) {
+    return rows.stream()
+        .map(row -> ResourceVersion.of(row.event()))
+        .max(Comparator.comparingLong(ResourceVersion::number))
+        .orElse(ResourceVersion.UNKNOWN);
   }
 
-  private List<Row> rowsOf(String resource) {
+  /** The source's own rows of a resource, which are found by counting up. */
+  List<Row> rowsOf(String resource) {
     if (!resource.equals(lastResource)) {
       List<Row> rows = new ArrayList<>();
-      for (int ordinal = 0; ; ordinal++) {
-        Optional<Row> row = batch.findOwnId(StoredIds.ofResource(resource, ordinal));
-        if (row.isEmpty()) {
-          break;
-        }
-        row.filter(own -> request.owns(own.event())).ifPresent(rows::add);
+      int ordinal = 0;
+      while (addRowsAt(resource, ordinal, rows) || isGap(resource, ordinal)) {
+        ordinal++;
       }
       lastResource = resource;
       rowsOfLastResource = rows;
@@ -126,15 +234,40 @@ final class StoredResources {
     return rowsOfLastResource;
   }
 
-  /** The version of a resource that gives no events. One that names none follows the stored one. */
-  int versionWithoutEvents(Event event, StoredIds.Ids ids) {
-    int version = ResourceVersions.of(event);
-    if (version == 0 && !request.replaces()) {
-      List<Row> rows = rowsOf(ids.resource());
-      int known = rows.stream().mapToInt(row -> ResourceVersions.of(row.event())).max().orElse(0);
-      boolean live = rows.stream().anyMatch(row -> !row.event().deleted());
-      version = live && known > 0 ? known + 1 : known;
+  /** Returns whether the site has anything in that place. */
+  private boolean addRowsAt(String resource, int ordinal, List<Row> rows) {
+    boolean isUsed = false;
+    for (String id = StoredIds.ofResource(resource, ordinal); ; id += StoredIds.DISPLACED) {
+      Optional<Row> row = batch.findOwnId(id);
+      if (row.filter(own -> request.owns(own.event())).isPresent()) {
+        rows.add(row.get());
+        return true;
+      } else if (row.isEmpty()
+          && !(shared.mayHaveGaps()
+              && (batch.findOwnId(id + StoredIds.DISPLACED).isPresent()
+                  || batch.findOwnId(Original.rowIdOf(id)).isPresent()))) {
+        return isUsed;
+      }
+      isUsed = true;
     }
-    return version;
+  }
+
+  /** A correction that release 0.2 stored leaves no trace when it is unloaded. */
+  private boolean isGap(String resource, int ordinal) {
+    return shared.mayHaveGaps()
+        && batch.findOwnId(StoredIds.ofResource(resource, ordinal + 1)).isPresent();
+  }
+
+  /** What a resource without events leaves behind to keep an older export out, if anything. */
+  Optional<ResourceVersion> versionToLeave(Event withdrawal, String resource) {
+    ResourceVersion version = ResourceVersion.of(withdrawal);
+    if (version.isDeletion() && !request.replaces()) {
+      ResourceVersion stored = versionOf(rowsOf(resource));
+      version =
+          new ResourceVersion(
+              stored.number(), Math.max(version.time(), stored.time()), false, true);
+    }
+    boolean ordersCopies = version.number() > (version.isDeletion() ? 0 : 1) || version.hasTime();
+    return ordersCopies ? Optional.of(version) : Optional.empty();
   }
 }

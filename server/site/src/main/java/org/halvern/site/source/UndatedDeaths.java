@@ -16,8 +16,7 @@ import org.roaringbitmap.RoaringBitmap;
  * events come and go. For one thread at a time.
  */
 final class UndatedDeaths {
-  private static final Set<String> TABLES =
-      Set.of("death", "person", "Patient", "patients", "data");
+  static final Set<String> TABLES = Set.of("death", "person", "Patient", "patients", "data");
   private static final long NEVER = Long.MIN_VALUE;
 
   /** For each patient, the last local date and the last time of some events. */
@@ -54,6 +53,10 @@ final class UndatedDeaths {
   static boolean mayBeOne(Details details) {
     return details.tags().containsKey(Tags.WRITTEN_DATE)
         && TABLES.contains(Differences.tableOf(details));
+  }
+
+  static boolean isOne(Event event) {
+    return isDeath(event) && mayBeOne(event.details());
   }
 
   /** Its cause is one happening with it. */

@@ -58,7 +58,7 @@ public final class Contents {
     this.sources = new Sources(saved.getSources());
     this.finished = new FinishedChanges(sources, saved.getFinished());
     this.loads = new StagedLoads(folder, store, sources, finished);
-    this.writes = new WriteApplier(store, facts, finished, saved.getRefusedNoncesList());
+    this.writes = new WriteApplier(store, facts, sources, finished, saved.getRefusedNoncesList());
     this.expiredBefore = saved.getExpiredBefore();
     this.reportable =
         facts.reportAt(

@@ -1,10 +1,12 @@
 package org.halvern.site.state;
 
 import com.google.common.primitives.Ints;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.halvern.formats.source.SourceNames;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.site.proto.Erasure;
@@ -38,8 +40,9 @@ public final class Sources {
   }
 
   static Removal removalOf(SourceChange change) {
+    List<String> whole = change.getListsLegacy() ? List.of() : change.getEmptiedList();
     return new Removal(
-        change.getSource(), change.getEmptiedList().stream().map(Sources::rowsOf).toList());
+        change.getSource(), whole.stream().map(Sources::rowsOf).toList(), change.getListsLegacy());
   }
 
   /** All zero for one that was never named. */
@@ -76,6 +79,13 @@ public final class Sources {
   Optional<Verdict> objectionTo(SourceChange change) {
     List<String> reliedOn = change.getReliedOnList();
     long comparedAt = change.getComparedAt();
+    // Such a load gives the events new ids, which a correction made meanwhile would not reach.
+    if (!change.getEmptiedList().contains(change.getSource())
+        && change.getEmptiedList().stream()
+            .anyMatch(old -> get(old).getCorrectedAt() > comparedAt)) {
+      return Optional.of(
+          WriteApplier.tryAgain("an event was corrected while the load ran; send it again"));
+    }
     return namesErasedAt > comparedAt
             || reliedOn.stream().anyMatch(other -> get(other).getRemovedAt() > comparedAt)
         ? Optional.of(
@@ -90,15 +100,43 @@ public final class Sources {
    */
   void noteAdopted(long stamp, SourceChange change, boolean removedEvents) {
     change.getEmptiedList().forEach(name -> noteEmptied(stamp, name, removedEvents));
+    noteCorrected(stamp, change.getCorrectedList());
     String name = change.getSource();
     if (!name.isEmpty() && !change.getEmptiedList().contains(name)) {
       Source.Builder source =
           get(name).toBuilder()
               .setGeneration(stamp)
               .setIds(change.getIds())
-              .setBesideLegacy(change.getBesideLegacy());
+              .setBesideLegacy(change.getBesideLegacy())
+              .clearFormerNames()
+              .addAllFormerNames(change.getFormerNamesList());
+      if (change.hasExports()) {
+        source.setExports(change.getExports());
+      }
       sources.put(name, (change.getRemoves() ? source.setRemovedAt(stamp) : source).build());
     }
+  }
+
+  void noteCorrected(long stamp, Collection<String> names) {
+    names.forEach(name -> sources.put(name, get(name).toBuilder().setCorrectedAt(stamp).build()));
+  }
+
+  /**
+   * What goes when a source is unloaded: its rows, its corrections, and those it has taken over.
+   */
+  public List<String> unloadedWith(String name) {
+    if (name.equals(SourceNames.LEGACY)) {
+      return List.of(name);
+    }
+    Stream<String> former =
+        get(name).getFormerNamesList().stream().filter(old -> !holdsRows(get(old)));
+    return Stream.concat(
+            Stream.of(name), Stream.concat(Stream.of(name), former).map(SourceNames::correctionsOf))
+        .toList();
+  }
+
+  public static boolean holdsRows(Source source) {
+    return source.getGeneration() > source.getEmptiedAt();
   }
 
   private void noteEmptied(long stamp, String name, boolean removedEvents) {
@@ -108,7 +146,8 @@ public final class Sources {
             .setGeneration(stamp)
             .setRemovedAt(stamp)
             .setEmptiedAt(stamp)
-            .setIds(before.getIds());
+            .setIds(before.getIds())
+            .addAllFormerNames(before.getFormerNamesList());
     // A replica that is behind still needs the last erasure that was logged, but none before it.
     long logged = lastEmptiedBy(before, emptiedThrough);
     before.getEraseAtList().stream().filter(at -> at >= logged).forEach(after::addEraseAt);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.halvern.formats.EventStream;
 import org.halvern.model.Event;
 import org.halvern.site.proto.CorrectionPart;
@@ -28,9 +29,16 @@ final class WriteApplier {
   final SequencedSet<Long> refusedNonces;
   private final EventStore store;
   private final Facts facts;
+  private final Sources sources;
   private final FinishedChanges finished;
 
-  WriteApplier(EventStore store, Facts facts, FinishedChanges finished, List<Long> refusedNonces) {
+  WriteApplier(
+      EventStore store,
+      Facts facts,
+      Sources sources,
+      FinishedChanges finished,
+      List<Long> refusedNonces) {
+    this.sources = sources;
     this.finished = finished;
     this.store = store;
     this.facts = facts;
@@ -42,14 +50,14 @@ final class WriteApplier {
     if (precedent.isPresent()) {
       return precedent.get();
     }
-    Verdict verdict = apply(format, write, events -> verdict(store.apply(stamp, events)));
+    Verdict verdict = apply(stamp, format, write, events -> verdict(store.apply(stamp, events)));
     return finished.note(stamp, write.getChange(), verdict);
   }
 
   Verdict writePart(long stamp, int format, PartWrite write) throws IOException {
     CorrectionPart part = write.getPart();
     if (!facts.isUpgraded()) {
-      return apply(format, write.getWrite(), events -> applyOldPart(stamp, part, events));
+      return apply(stamp, format, write.getWrite(), events -> applyOldPart(stamp, part, events));
     }
     Optional<String> dropped = facts.notes.whyDropped(part.getCorrectionId());
     if (dropped.isPresent()) {
@@ -60,6 +68,7 @@ final class WriteApplier {
       return Verdict.newBuilder().setPartStamp(repeated.get()).build();
     }
     return apply(
+        stamp,
         format,
         write.getWrite(),
         events ->
@@ -88,7 +97,7 @@ final class WriteApplier {
     }
   }
 
-  private Verdict apply(int format, Write write, Function<List<Event>, Verdict> save)
+  private Verdict apply(long stamp, int format, Write write, Function<List<Event>, Verdict> save)
       throws IOException {
     if (refusedNonces.contains(write.getNonce())) {
       return Verdict.newBuilder().setLoggedTwice(true).build();
@@ -115,7 +124,8 @@ final class WriteApplier {
     if (refusal.isEmpty()) {
       newNames.forEach(patients::number);
     }
-    Verdict verdict = refusal.map(this::verdict).orElseGet(() -> save.apply(events));
+    Verdict verdict =
+        refusal.map(this::verdict).orElseGet(() -> saveWithOriginals(stamp, format, events, save));
     if (verdict.hasConflict()) {
       refusedNonces.add(write.getNonce());
       if (refusedNonces.size() > REMEMBERED_REFUSALS) {
@@ -123,6 +133,23 @@ final class WriteApplier {
       }
     }
     return verdict;
+  }
+
+  private Verdict saveWithOriginals(
+      long stamp, int format, List<Event> events, Function<List<Event>, Verdict> save) {
+    Originals originals =
+        format <= Commands.SECOND_FORMAT ? Originals.NONE : Originals.of(events, store);
+    if (originals.sources().isEmpty()) {
+      return save.apply(events);
+    }
+    Verdict verdict =
+        save.apply(Stream.concat(events.stream(), originals.rows().stream()).toList());
+    if (!verdict.hasConflict()) {
+      sources.noteCorrected(stamp, originals.sources());
+    }
+    return verdict.hasStored()
+        ? verdict.toBuilder().setStored(verdict.getStored() - originals.rows().size()).build()
+        : verdict;
   }
 
   /** The first format had at most 1,000 unsettled parts, and forgot a part once it was settled. */

@@ -10,10 +10,13 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.halvern.formats.EventSource;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadOrder.PatientIds;
 import org.halvern.formats.source.LoadReport;
+import org.halvern.formats.source.SourceCorrections;
 import org.halvern.formats.source.SourceNames;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Event;
@@ -28,6 +31,9 @@ import org.halvern.site.source.Difference;
 import org.halvern.site.source.LegacyEvents;
 import org.halvern.site.source.LoadRequest;
 import org.halvern.site.source.LocalIds;
+import org.halvern.site.source.SourceLineage;
+import org.halvern.site.source.StoredCorrections;
+import org.halvern.site.state.Contents;
 import org.halvern.site.state.Folders;
 import org.halvern.site.state.SiteState;
 import org.halvern.site.state.Sources;
@@ -107,7 +113,9 @@ public final class BulkLoader {
   public SortedSet<String> sourceNames() {
     catchUp();
     try (NewestRows rows = state.contents().store().newestRows()) {
-      return rows.sources();
+      return rows.sources().stream()
+          .map(SourceNames::shown)
+          .collect(Collectors.toCollection(TreeSet::new));
     }
   }
 
@@ -120,6 +128,17 @@ public final class BulkLoader {
   public boolean hasCorrections() {
     try (NewestRows rows = state.contents().store().newestRows()) {
       return rows.hasCorrections();
+    }
+  }
+
+  /** What a command must know to deal a data set's rows, and to join its visits. */
+  public SourceCorrections corrections(String name, String insteadOf, LoadOrder.Kind kind) {
+    catchUp();
+    Contents contents = state.contents();
+    try (NewestRows rows = contents.store().newestRows()) {
+      return new SourceCorrections(
+          new SourceLineage(name, insteadOf, contents.sources().all()).names(kind),
+          StoredCorrections.keysIn(rows, _ -> {}).toBytes());
     }
   }
 
@@ -186,7 +205,8 @@ public final class BulkLoader {
     if (order.ids() == PatientIds.UNSAID && LoadRequest.idsOf(source) == PatientIds.UNSAID) {
       order = order.with(LoadRequest.idsOf(sources.get(order.insteadOf())));
     }
-    var request = new LoadRequest(site, asked.source(), source, order, /* seemsRepeated= */ false);
+    var request =
+        new LoadRequest(site, asked.source(), sources.all(), order, /* seemsRepeated= */ false);
     return load(request, change, new LocalIds(site).checking(sent), extent);
   }
 
@@ -215,6 +235,7 @@ public final class BulkLoader {
               return new LoadOutcome(expected);
             }
             change.addAllReliedOn(difference.reliedOn()).setRemoves(difference.removes());
+            change.addAllCorrected(difference.correctedSources());
             change.setCounts(countsOf(expected, difference.addedCount()));
             return erasingNamesIfRefused(
                 () -> {
@@ -266,7 +287,10 @@ public final class BulkLoader {
   public LoadReport unload(ChangeRequest asked) throws IOException {
     String name = asked.source();
     SourceChange change =
-        changeOf(asked, source(name)).addEmptied(name).setComparedAt(appliedPosition()).build();
+        changeOf(asked, source(name))
+            .addAllEmptied(state.contents().sources().unloadedWith(name))
+            .setComparedAt(appliedPosition())
+            .build();
     Optional<Logged> precedent = commits.precedent(change);
     if (precedent.isPresent()) {
       return commits.report(precedent.get());

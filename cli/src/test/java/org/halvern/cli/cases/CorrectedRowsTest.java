@@ -1,0 +1,107 @@
+package org.halvern.cli.cases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.halvern.cli.cases.Hospitals.POTASSIUM;
+import static org.halvern.cli.cases.Hospitals.corrected;
+import static org.halvern.cli.cases.Hospitals.retraction;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.halvern.model.Event;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A correction by id outranks its source, however the source is loaded again. */
+final class CorrectedRowsTest {
+  private static final String HEADER = "id,revision,deleted,patient,code,time,value";
+
+  private Hospitals sites;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws IOException {
+    sites = new Hospitals(folder);
+  }
+
+  @AfterEach
+  void stop() {
+    sites.close();
+  }
+
+  @Test
+  void underAnotherName() throws IOException {
+    Path extract = sites.omop("1,p1,7.1", "2,p2,7.1", "3,p3,5");
+    sites.load(extract).succeeded();
+    Event second = sites.only("p2", POTASSIUM);
+    sites.write("a", retraction(sites.only("p1", POTASSIUM)), corrected(second, second.time(), 4));
+
+    assertThat(sites.load(extract, "--source", "new", "--instead-of", "omop").succeeded().out())
+        .contains("2 events left out");
+    sites.load(extract, "--source", "new", "--replace").succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("p2 4.0", "p3 5.0");
+
+    sites.run("unload", "--site", "a", "--source", "new").succeeded();
+    sites.load(extract, "--source", "third").succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("p2 4.0", "p3 5.0");
+  }
+
+  @Test
+  void whenLoadedUnderTheSourcesOwnName() throws IOException {
+    Path extract = sites.file(HEADER, "e1,1,,p1,K,2024-01-10,7", "e2,1,,p2,K,2024-01-10,7");
+    sites.load(extract, "--source", "lab", "--replace").succeeded();
+    Path fixes = sites.file(HEADER, "e1,2,,p1,K,2024-01-10,4", "e2,2,true,,,,");
+    sites.load(fixes, "--source", "lab").succeeded();
+
+    assertThat(sites.load(extract, "--source", "lab", "--replace").succeeded().out())
+        .contains("2 events left out");
+    sites.load(extract, "--source", "next", "--instead-of", "lab").succeeded();
+    assertThat(sites.with("K")).containsExactly("p1 4.0");
+
+    assertThat(sites.run("unload", "--site", "a", "--source", "nxt").expect(2).err())
+        .doesNotContain("*");
+    sites.run("unload", "--site", "a", "--source", "next").succeeded();
+    assertThat(sites.with("K")).isEmpty();
+  }
+
+  @Test
+  void whenRowsAreDealtOtherwise() throws IOException {
+    Path extract = sites.omop(IntStream.range(0, 30).mapToObj(i -> i + ",p" + i + ",7").toList());
+    sites.run("load", "--deal", extract).succeeded();
+    for (String site : Hospitals.SITES) {
+      sites.write(
+          site,
+          sites.events(site).stream()
+              .filter(event -> !event.patient().equals("p0"))
+              .map(Hospitals::retraction)
+              .toArray(Event[]::new));
+    }
+    sites.run("load", "--deal", "--seed", 2, "--replace", "--yes", extract).succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("p0 7.0");
+  }
+
+  @Test
+  void aRowThatMayHaveChangedStopsOneLoad() throws IOException {
+    sites.load(sites.omop("1,p1,7.1", "2,p2,5")).succeeded();
+    Event wrong = sites.only("p1", POTASSIUM);
+    sites.write("a", retraction(wrong));
+
+    Path changed = sites.omop("1,p1,7.2", "2,p2,5");
+    assertThat(sites.load(changed, "--replace").expect(2).err()).contains(wrong.id(), "--yes");
+    assertThat(sites.with(POTASSIUM)).containsExactly("p2 5.0");
+    sites.load(changed, "--replace", "--yes").succeeded();
+    sites.load(sites.omop("1,p1,7.2", "2,p2,5", "3,p1,4"), "--replace").succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("p1 4.0", "p1 7.2", "p2 5.0");
+  }
+
+  @Test
+  void aDealtExtractThatLacksRowsNeedsAnOption() throws IOException {
+    sites.run("load", "--deal", sites.omop("1,p1,7.1")).succeeded();
+    // Some of these keys are dealt to the other site.
+    for (int key = 2; key < 10; key++) {
+      sites.run("load", "--deal", sites.omop(key + ",p1,4.1")).expect(2);
+    }
+    assertThat(sites.with(POTASSIUM)).containsExactly("p1 7.1");
+  }
+}

@@ -1,0 +1,295 @@
+package org.halvern.cli.cases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.halvern.cli.cases.Fhir.deletion;
+import static org.halvern.cli.cases.Fhir.mergedInto;
+import static org.halvern.cli.cases.Fhir.patient;
+import static org.halvern.cli.cases.Fhir.potassium;
+import static org.halvern.cli.cases.Hospitals.POTASSIUM;
+import static org.halvern.cli.cases.Hospitals.corrected;
+import static org.halvern.cli.cases.Hospitals.retraction;
+import static org.halvern.cli.cases.Hospitals.time;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.halvern.cli.Run;
+import org.halvern.model.Event;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A series of FHIR exports ends with the events of the newest versions, or stops. */
+final class FhirRefreshTest {
+  private static final String MORNING = "2021-03-01T08:00:00Z";
+
+  private Hospitals sites;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws IOException {
+    sites = new Hospitals(folder);
+  }
+
+  @AfterEach
+  void stop() {
+    sites.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDeltaLeavesTheDatesOfUnchangedPatients(boolean hasManifest) throws IOException {
+    List<String> people =
+        List.of(
+            patient("dated", 1, ",'deceasedDateTime':'2021-03-01'"),
+            patient("undated", 1, ",'deceasedBoolean':true"),
+            Fhir.resource("Patient", "unborn", 1, ",'gender':'male','deceasedBoolean':true"));
+    List<String> whole = new ArrayList<>(people);
+    for (String who : List.of("dated", "undated", "unborn")) {
+      whole.add(Fhir.observation(who, 1, who, MORNING, Fhir.result("2823-3", 5)));
+    }
+    String[] unchanged = people.toArray(String[]::new);
+    load(whole.toArray(String[]::new)).succeeded();
+    List<Event> before = sites.events();
+    sites.load(hasManifest ? delta(60, unchanged) : export(unchanged)).succeeded();
+    assertThat(sites.events()).containsExactlyInAnyOrderElementsOf(before);
+  }
+
+  @Test
+  void aDeathFollowsTheEventsOfItsDateFromOtherLoads() throws IOException {
+    String dead = ",'deceasedDateTime':'2021-03-01'";
+    String result = Fhir.result("2823-3", 5);
+    load(
+            patient("p1", 1, ""),
+            patient("p2", 1, dead),
+            Fhir.observation("1", 1, "p1", MORNING, result))
+        .succeeded();
+    load(patient("p1", 2, dead), Fhir.observation("2", 1, "p2", MORNING, result)).succeeded();
+    assertThat(sites.only("p1", "PERSON:death").time()).isEqualTo(time(MORNING) + 1);
+    assertThat(sites.only("p2", "PERSON:death").time()).isEqualTo(time(MORNING) + 1);
+  }
+
+  @Test
+  void aCorrectionStaysWithItsEventWhenTheResourceGainsOthers() throws IOException {
+    load(patient("p1", 1, ""), panel(1, "", "8480-6", "8462-4")).succeeded();
+    sites.write(
+        "a",
+        corrected(sites.only("p1", "PERSON:birth"), time("1960-05-05"), Double.NaN),
+        retraction(sites.only("p1", "LOINC:8480-6")));
+    Path later =
+        export(
+            patient("p1", 2, ",'deceasedDateTime':'2024-03-10'"),
+            panel(2, "", "8867-4", "8480-6", "8462-4"));
+    sites.load(later).succeeded();
+    assertThat(sites.load(later).succeeded().out()).contains("0 new events");
+    sites.load(later, "--source", "renamed", "--instead-of", "fhir").succeeded();
+
+    assertThat(sites.with("PERSON:birth")).containsExactly("p1 1960-05-05");
+    assertThat(sites.events())
+        .extracting(Event::code)
+        .containsExactlyInAnyOrder(
+            "PERSON:birth",
+            "PERSON:sex:female",
+            "PERSON:death",
+            "LOINC:85354-9",
+            "LOINC:8867-4",
+            "LOINC:8462-4");
+  }
+
+  @Test
+  void anotherServersCorrectionDoesNotCount() throws IOException {
+    load(potassium("k", 1, "p1", 7.1)).succeeded();
+    sites.write("a", retraction(sites.only("p1", POTASSIUM)));
+    sites.load(export(potassium("k", 1, "p2", 4.1)), "--source", "clinics").succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("p2 4.1");
+  }
+
+  @Test
+  void aSubsettedCopyReplacesNothing() throws IOException {
+    String subset = ",'meta':{'versionId':'%d','tag':[{'code':'SUBSETTED'}]}";
+    load(patient("p1", 4, "")).succeeded();
+    Path roster = export(Fhir.resource("Patient", "p1", 0, subset.formatted(4)));
+    sites.load(roster).succeeded();
+    sites.load(roster, "--replace", "--yes").succeeded();
+    assertThat(load(Fhir.resource("Patient", "p1", 0, subset.formatted(5))).expect(2).err())
+        .contains("SUBSETTED");
+    assertThat(sites.with("PERSON:birth")).containsExactly("p1 1950-05-05");
+  }
+
+  @Test
+  void longVersionsAndTimesOrderCopies() throws IOException {
+    String updated = ",'meta':{'versionId':'x','lastUpdated':'2024-0%d-01T00:00:00Z'}}";
+    Path january =
+        export(
+            potassium("k1", 10005, "p1", 7.1),
+            potassium("k2", 0, "p2", 7.1).replaceAll("}$", updated.formatted(1)));
+    sites.load(january).succeeded();
+    load(
+            potassium("k1", 10012, "p1", 4.1),
+            potassium("k2", 0, "p2", 4.1).replaceAll("}$", updated.formatted(2)))
+        .succeeded();
+    sites.load(january).succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("p1 4.1", "p2 4.1");
+  }
+
+  @Test
+  void anOlderManifestStopsWhatNoVersionOrders() throws IOException {
+    sites.load(delta(2, potassium("k", 0, "p1", 4.1))).succeeded();
+    assertThat(sites.load(delta(1, potassium("k", 0, "p1", 7.1))).expect(2).err())
+        .contains("older");
+    assertThat(sites.with(POTASSIUM)).containsExactly("p1 4.1");
+  }
+
+  @Test
+  void aRestoredResourceOutlivesItsDeletionSentAgain() throws IOException {
+    Object[] undated = {
+      export(potassium("k1", 1, "p1", 7.1)),
+      export(deletion("Observation/k1")),
+      export(potassium("k1", 3, "p1", 7.1))
+    };
+    sites.load(undated).succeeded();
+    assertThat(sites.load(undated).expect(2).err()).contains("restored");
+    Object[] dated = {
+      delta(1, potassium("k2", 1, "p2", 7.1)),
+      delta(2, deletion("Observation/k2")),
+      delta(3, potassium("k2", 3, "p2", 7.1))
+    };
+    sites.load(dated).succeeded();
+    sites.load(dated).succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("p1 7.1", "p2 7.1");
+
+    sites.load(delta(4, deletion("Observation/k2"))).succeeded();
+    sites.load(dated).succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("p1 7.1");
+  }
+
+  @Test
+  void manifestsOrderADeletionWithinOneFolder() throws IOException {
+    Path exports =
+        sites.folder(
+            "2/manifest.json", Fhir.manifest(2, true),
+            "2/deleted/gone.ndjson",
+                Fhir.lines(List.of(deletion("Observation/k1"), deletion("Observation/k2"))),
+            "1/manifest.json", Fhir.manifest(1, false),
+            "1/all.ndjson",
+                Fhir.lines(List.of(potassium("k1", 1, "p1", 7), potassium("k2", 1, "p2", 7))),
+            "3/manifest.json", Fhir.manifest(3, true),
+            "3/all.ndjson", Fhir.lines(List.of(potassium("k1", 3, "p1", 4))));
+    sites.load(exports).succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("p1 4.0");
+  }
+
+  @Test
+  void anUndoneMergeNeedsTheEventsThatItMoved() throws IOException {
+    String result = potassium("k", 1, "p1", 7.1);
+    load(patient("p1", 1, ""), patient("p2", 1, ""), result).succeeded();
+    Path merged = export(patient("p1", 2, mergedInto("p2")), patient("p2", 1, ""));
+    sites.load(merged).succeeded();
+    assertThat(load(patient("p1", 3, ""), patient("p2", 1, "")).expect(2).err())
+        .contains("undoes a merge");
+    load(patient("p1", 3, ""), patient("p2", 1, ""), result).succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("p1 7.1");
+  }
+
+  @Test
+  void anOutdatedPatientMergesNobody() throws IOException {
+    load(patient("p1", 3, ""), patient("p2", 1, ""), potassium("k", 1, "p1", 7.1)).succeeded();
+    assertThat(load(patient("p1", 2, mergedInto("p2")), patient("p2", 1, "")).expect(2).err())
+        .contains("outdated Patient");
+    assertThat(sites.with(POTASSIUM)).containsExactly("p1 7.1");
+  }
+
+  @Test
+  void anOutdatedMedicationChangesNoOrder() throws IOException {
+    String order = Fhir.order("o", 1, "p1", "2024-01-10", "m");
+    Path january = export(Fhir.medication("m", 1, "11289"), order);
+    sites.load(january, export(Fhir.medication("m", 2, "83367"), order)).succeeded();
+    assertThat(sites.load(january).expect(2).err()).contains("outdated version of a Medication");
+    assertThat(sites.events()).extracting(Event::code).containsExactly("RXNORM:83367");
+  }
+
+  @Test
+  void aMergeMovesCorrectedEventsUnlessTheCorrectionChoseThePatient() throws IOException {
+    String[] results = {potassium("k1", 1, "old", 7), potassium("k2", 1, "other", 5)};
+    load(results).succeeded();
+    Event own = sites.only("old", POTASSIUM);
+    Event misfiled = sites.only("other", POTASSIUM);
+    sites.write(
+        "a",
+        corrected(own, own.time(), 6.5),
+        new Event(misfiled.id(), 2, false, "old", POTASSIUM, misfiled.time(), 5, ""));
+    load(patient("old", 2, mergedInto("new")), patient("new", 1, "")).succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("new 6.5", "old 5.0");
+
+    sites.load(export(patient("old", 3, ""), results[0], results[1]), "--replace").succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("old 5.0", "old 6.5");
+  }
+
+  @Test
+  void aResourceGoesWholeAfterItsCorrectionWasUnloaded() throws IOException {
+    load(panel(1, "", "8480-6", "8462-4")).succeeded();
+    String id = sites.only("p1", "LOINC:85354-9").id();
+    Path fixes = sites.file("id,revision,patient,code,time", id + ",2,p1,X,2024-03-01");
+    sites.load(fixes, "--source", "fixes").succeeded();
+    sites.run("unload", "--site", "a", "--source", "fixes").succeeded();
+    load(panel(2, ",'status':'entered-in-error'", "8480-6", "8462-4")).succeeded();
+    assertThat(sites.events()).isEmpty();
+  }
+
+  @Test
+  void aResourceKeepsItsVersionThoughItsFirstEventWasRetracted() throws IOException {
+    Path first = export(panel(1, "", "8480-6"));
+    sites.load(first).succeeded();
+    sites.write("a", retraction(sites.only("p1", "LOINC:85354-9")));
+    load(panel(2, ",'status':'entered-in-error'", "8480-6")).succeeded();
+    sites.load(first).succeeded();
+    assertThat(sites.events()).isEmpty();
+  }
+
+  @Test
+  void aContainedResultOfAnotherPatientGoesWithItsContainer() throws IOException {
+    String report =
+        Fhir.subject("mother") + ",'effectiveDateTime':'2024-03-01'," + Fhir.loinc("24321-2");
+    String contained = report + ",'contained':[" + potassium("r", 0, "child", 7) + "]";
+    Path first =
+        export(
+            Fhir.resource("DiagnosticReport", "changed", 1, contained),
+            Fhir.resource("DiagnosticReport", "deleted", 1, contained));
+    sites.load(first).succeeded();
+    assertThat(sites.with(POTASSIUM)).hasSize(2);
+    load(
+            Fhir.resource("DiagnosticReport", "changed", 2, report),
+            deletion("DiagnosticReport/deleted"))
+        .succeeded();
+    sites.load(first).succeeded();
+    assertThat(sites.with(POTASSIUM)).isEmpty();
+  }
+
+  @Test
+  void aServerThatTheManifestDoesNotNameIsNotTakenForItsOwn() throws IOException {
+    String foreign =
+        potassium("k", 1, "17", 7.1).replace("Patient/", "https://other.example/fhir/Patient/");
+    assertThat(sites.load(delta(1, patient("17", 1, ""), foreign)).expect(2).err())
+        .contains("--server");
+  }
+
+  private static String panel(int version, String more, String... codes) {
+    return Fhir.observation("bp", version, "p1", MORNING, Fhir.components(List.of(codes)) + more);
+  }
+
+  private Run load(String... resources) throws IOException {
+    return sites.load(export(resources));
+  }
+
+  private Path export(String... resources) throws IOException {
+    return sites.folder("all.ndjson", Fhir.lines(List.of(resources)));
+  }
+
+  private Path delta(int day, String... resources) throws IOException {
+    return sites.folder(
+        "all.ndjson", Fhir.lines(List.of(resources)), "manifest.json", Fhir.manifest(day, true));
+  }
+}

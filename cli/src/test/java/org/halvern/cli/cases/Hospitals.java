@@ -1,0 +1,142 @@
+package org.halvern.cli.cases;
+
+import com.google.common.collect.MoreCollectors;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.halvern.cli.Run;
+import org.halvern.client.HalvernClient;
+import org.halvern.formats.EventFileReader;
+import org.halvern.formats.EventTimes;
+import org.halvern.formats.Notation;
+import org.halvern.model.Event;
+
+/** The sites a and b of an empty cluster, and the files that are loaded at them. */
+final class Hospitals implements AutoCloseable {
+  static final String POTASSIUM = "LOINC:2823-3";
+  static final List<String> SITES = List.of("a", "b");
+
+  private final Path folder;
+  private final InProcessCluster cluster;
+  private final HalvernClient client;
+  private int inputs;
+
+  Hospitals(Path folder) throws IOException {
+    this.folder = folder;
+    cluster = new InProcessCluster(folder.resolve("cluster"), SITES);
+    cluster.start();
+    client = cluster.client();
+  }
+
+  HalvernClient client() {
+    return client;
+  }
+
+  Run run(Object... words) {
+    return cluster.run(List.of(), words);
+  }
+
+  /** At site a. */
+  Run load(Object... arguments) {
+    return cluster.run(List.of("load", "--site", "a"), arguments);
+  }
+
+  List<Event> events(String site) {
+    byte[] csv = run("export", "--site", site).succeeded().out().getBytes(StandardCharsets.UTF_8);
+    List<Event> events = new ArrayList<>();
+    try (var rows = new EventFileReader(new ByteArrayInputStream(csv), site, Notation.DEFAULT)) {
+      rows.transferTo(events::add);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return events;
+  }
+
+  /** Those of all sites. */
+  List<Event> events() {
+    return SITES.stream().flatMap(site -> events(site).stream()).toList();
+  }
+
+  /** At site a. */
+  Event only(String patient, String code) {
+    return events("a").stream()
+        .filter(event -> event.patient().equals(patient) && event.code().equals(code))
+        .collect(MoreCollectors.onlyElement());
+  }
+
+  /** The patient and the value, or else the date, of each event with the code. */
+  List<String> with(String code) {
+    return events().stream()
+        .filter(event -> event.code().equals(code))
+        .map(
+            event ->
+                event.patient()
+                    + " "
+                    + (event.hasValue() ? event.value() : EventTimes.formatDate(event.localDate())))
+        .sorted()
+        .toList();
+  }
+
+  void write(String site, Event... events) {
+    client.write(site, List.of(events));
+  }
+
+  static Event retraction(Event event) {
+    return Event.retraction(event.id(), event.revision() + 1);
+  }
+
+  static Event corrected(Event event, long time, double value) {
+    return new Event(
+        event.id(), event.revision() + 1, false, event.patient(), event.code(), time, value, "");
+  }
+
+  static long time(String text) {
+    return EventTimes.parseDated(text, ZoneOffset.UTC).time();
+  }
+
+  Path file(String... lines) throws IOException {
+    return Files.write(folder.resolve(inputs++ + ".csv"), List.of(lines));
+  }
+
+  /** A folder. The arguments are each file's name and then its text. */
+  Path folder(String... namesAndTexts) throws IOException {
+    Path data = Files.createDirectory(folder.resolve("input" + inputs++));
+    for (int i = 0; i < namesAndTexts.length; i += 2) {
+      Path file = data.resolve(namesAndTexts[i]);
+      Files.createDirectories(file.getParent());
+      Files.writeString(file, namesAndTexts[i + 1]);
+    }
+    return data;
+  }
+
+  /** An OMOP folder of potassium results. Each row is an id, a person and a value. */
+  Path omop(List<String> rows) throws IOException {
+    return folder(
+        "concept.csv",
+        "concept_id,vocabulary_id,concept_code\n3023103,LOINC,2823-3\n",
+        "measurement.csv",
+        "measurement_id,person_id,value_as_number,measurement_concept_id,measurement_date\n"
+            + rows.stream()
+                .map(row -> row + ",3023103,2024-01-01\n")
+                .collect(Collectors.joining()));
+  }
+
+  Path omop(String... rows) throws IOException {
+    return omop(List.of(rows));
+  }
+
+  @Override
+  public void close() {
+    try (cluster;
+        client) {
+      // Closes both.
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package org.halvern.formats.dataset;
+
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import org.halvern.formats.dataset.History.Outcome;
+import org.halvern.formats.source.CorrectedIds;
+import org.halvern.formats.source.StoredIds;
+import org.halvern.model.Event;
+
+/** What the sites have said of their corrections by id, before a data set is read. Thread-safe. */
+public final class KnownCorrections {
+  public static final KnownCorrections NONE = new KnownCorrections(List.of());
+
+  /**
+   * @param namings one for each name that the source may have had there
+   */
+  public record AtSite(CorrectedIds ids, List<StoredIds> namings) {
+    private boolean mayHave(Event event) {
+      return !ids.isEmpty()
+          && namings.stream().flatMap(naming -> naming.of(event.id()).all()).anyMatch(ids::mayHave);
+    }
+  }
+
+  private final List<AtSite> sites;
+
+  /**
+   * @param sites in the order of their numbers
+   */
+  public KnownCorrections(List<AtSite> sites) {
+    this.sites = sites.stream().allMatch(site -> site.ids.isEmpty()) ? List.of() : sites;
+  }
+
+  public boolean isEmpty() {
+    return sites.isEmpty();
+  }
+
+  /** Whether any site has corrected this id of release 0.1. */
+  boolean hasFormer(String id) {
+    return sites.stream().anyMatch(site -> site.ids.mayHave(id));
+  }
+
+  /**
+   * Only the site that holds a correction can leave its event out, so a corrected row is dealt
+   * there, and the rest of its visit with it.
+   */
+  void keepAtTheirSites(List<Outcome> ofPatient) {
+    if (sites.size() < 2) {
+      return;
+    }
+    var rowSites = new IdentityHashMap<Entry, Integer>();
+    Map<String, Integer> visitSites = new HashMap<>();
+    for (Outcome row : ofPatient) {
+      Entry entry = row.entry();
+      for (int site = 0; site < sites.size(); site++) {
+        if ((site == entry.site || !rowSites.containsKey(entry))
+            && row.events().stream().anyMatch(sites.get(site)::mayHave)) {
+          rowSites.put(entry, site);
+        }
+      }
+      if (rowSites.containsKey(entry) && !entry.visit.isEmpty()) {
+        visitSites.merge(entry.visit, rowSites.get(entry), Math::min);
+      }
+    }
+    for (Outcome row : ofPatient) {
+      Entry entry = row.entry();
+      entry.site = rowSites.getOrDefault(entry, visitSites.getOrDefault(entry.visit, entry.site));
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package org.halvern.formats.source;
+
+import com.google.common.base.Enums;
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableSortedMap;
+import java.util.List;
+import java.util.Optional;
+import org.halvern.model.Details;
+import org.halvern.model.Event;
+
+/**
+ * What a data set's event was when it was corrected by id, as digests. An id alone does not say,
+ * and later loads must recognize the event when its row has changed. It is stored as a retraction,
+ * among the {@link SourceNames#correctionsOf corrections} of the event's source.
+ *
+ * @param id that of the corrected event
+ */
+public record Original(
+    String id,
+    String source,
+    String table,
+    String patient,
+    String code,
+    String content,
+    Fate fate) {
+  /** What loads have done with the corrected event since. */
+  public enum Fate {
+    NONE,
+    /** Its row has left the extract. */
+    LEFT,
+    /** A merge has moved it to another patient, whom {@link Original#patient} then names. */
+    MOVED
+  }
+
+  private static final String TAG = "original";
+  private static final String ID_END = "!";
+  private static final String SEX = "PERSON:sex:";
+  private static final int DIGEST_CHARS = 8;
+
+  /** Of an event that names its source. */
+  public static Original of(String id, Event event) {
+    return new Original(
+        id,
+        SourceNames.correctionsOf(event.details().source()),
+        event.details().tags().getOrDefault(Declared.TABLE_TAG, ""),
+        patientOf(event),
+        codeOf(event),
+        contentOf(event),
+        Fate.NONE);
+  }
+
+  /** Whether a higher revision of this stored row corrects a data set's event. */
+  public static boolean isDue(Event stored) {
+    return stored.revision() == 1
+        && !stored.deleted()
+        && !stored.details().source().isEmpty()
+        && stored.details().tags().containsKey(Declared.TABLE_TAG)
+        && CorrectedIds.mayBeOfDataSet(stored.id());
+  }
+
+  public static String rowIdOf(String correctedId) {
+    return correctedId + ID_END;
+  }
+
+  public static boolean isRow(Event row) {
+    return row.deleted() && row.id().endsWith(ID_END) && row.details().tags().containsKey(TAG);
+  }
+
+  public static Optional<Original> in(Event row) {
+    if (!isRow(row)) {
+      return Optional.empty();
+    }
+    List<String> words = Splitter.on(' ').splitToList(row.details().tags().getOrDefault(TAG, ""));
+    return Optional.ofNullable(
+            words.size() == 4 ? Enums.getIfPresent(Fate.class, words.getLast()).orNull() : null)
+        .map(
+            fate ->
+                new Original(
+                    row.id().substring(0, row.id().length() - ID_END.length()),
+                    row.details().source(),
+                    row.details().tags().getOrDefault(Declared.TABLE_TAG, ""),
+                    words.get(0),
+                    words.get(1),
+                    words.get(2),
+                    fate));
+  }
+
+  public static String patientOf(Event event) {
+    return digest(event.patient());
+  }
+
+  /** A patient has one sex, so its codes count as one. */
+  public static String codeOf(Event event) {
+    return digest(event.code().startsWith(SEX) ? SEX : event.code());
+  }
+
+  public static String contentOf(Event event) {
+    return digest(event.code(), Long.toString(event.localDate()), Double.toString(event.value()));
+  }
+
+  public Original with(Fate newFate, String newPatient) {
+    return new Original(id, source, table, newPatient, code, content, newFate);
+  }
+
+  /**
+   * The row that stores this, unless the stored one says the same.
+   *
+   * @param stored the row under {@link #rowIdOf} its id
+   */
+  public Optional<Event> rowAfter(Optional<Event> stored) {
+    if (stored.flatMap(Original::in).filter(this::equals).isPresent()) {
+      return Optional.empty();
+    }
+    var tags = ImmutableSortedMap.<String, String>naturalOrder();
+    tags.put(TAG, String.join(" ", patient, code, content, fate.name()));
+    if (!table.isEmpty()) {
+      tags.put(Declared.TABLE_TAG, table);
+    }
+    return Optional.of(
+        Event.retraction(rowIdOf(id), stored.map(Event::revision).orElse(0L) + 1)
+            .with(Details.NONE.withTags(tags.buildOrThrow()).withSource(source)));
+  }
+
+  private static String digest(String... texts) {
+    return RowIds.digits(RowIds.hash(texts), DIGEST_CHARS);
+  }
+}

@@ -1,0 +1,133 @@
+package org.halvern.site.source;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.halvern.formats.source.Original;
+import org.halvern.formats.source.StoredIds;
+import org.halvern.model.Event;
+import org.halvern.model.Refusal;
+import org.halvern.storage.NewestRows;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds which events of a FHIR resource were corrected by id under one name of its source. An id
+ * holds the event's place in the version that was corrected, and later versions may have more
+ * events or fewer.
+ */
+final class CorrectedResource {
+  /** How many more events an earlier version is taken to have had, at most. */
+  private static final int MOST_EVENTS_LOST = 64;
+
+  private record Slot(int ordinal, Event correction, @Nullable Original original) {
+    /** Null for a retraction that release 0.2 stored. */
+    @Nullable String code() {
+      return original != null
+          ? original.code()
+          : correction.deleted() ? null : Original.codeOf(correction);
+    }
+  }
+
+  private final List<Event> events;
+  private final List<Slot> slots = new ArrayList<>();
+
+  /** The ordinals of the events that are not known to be any stored row or correction. */
+  private final NavigableSet<Integer> open = new TreeSet<>();
+
+  private final Map<Integer, Event> matches = new HashMap<>();
+  private boolean hasShifted;
+
+  /**
+   * @param events all of the resource's, in order
+   */
+  CorrectedResource(
+      List<Event> events,
+      String resource,
+      StoredCorrections corrections,
+      NewestRows.Finder finder) {
+    this.events = events;
+    IntStream.range(0, events.size()).forEach(open::add);
+    for (int ordinal = 0; ordinal < events.size() + MOST_EVENTS_LOST; ordinal++) {
+      String id = StoredIds.ofResource(resource, ordinal);
+      Optional<Event> found = corrections.find(finder, id);
+      while (found.isPresent()) {
+        slots.add(
+            new Slot(
+                ordinal, found.get(), StoredCorrections.storedOriginal(finder, id).orElse(null)));
+        id += StoredIds.DISPLACED;
+        found = corrections.find(finder, id);
+      }
+    }
+  }
+
+  /** Rules out the event that is a later version of this stored and uncorrected one. */
+  void passOver(Event stored) {
+    int ordinal = StoredIds.ordinalOf(stored.id());
+    Optional<Integer> same = best(Original.codeOf(stored), Original.contentOf(stored), ordinal);
+    same.ifPresent(open::remove);
+    hasShifted |= same.filter(place -> place != ordinal).isPresent();
+  }
+
+  /** The corrections, by the ordinals of their events. */
+  Map<Integer, Event> match(LoadRequest request) {
+    List<Slot> unknown = new ArrayList<>();
+    List<Slot> recoded = new ArrayList<>();
+    for (Slot slot : slots) {
+      String code = slot.code();
+      String content = slot.original == null ? "" : slot.original.content();
+      Optional<Integer> same = code == null ? Optional.empty() : best(code, content, slot.ordinal);
+      if (same.isPresent()) {
+        take(same.get(), slot);
+      } else {
+        (slot.original == null ? unknown : recoded).add(slot);
+      }
+    }
+    if (isOneHappening()) {
+      recoded.forEach(slot -> take(slot.ordinal, slot));
+    }
+    if (hasShifted && open.size() <= unknown.size()) {
+      unknown.subList(0, open.size()).forEach(slot -> take(open.getFirst(), slot));
+    } else if (hasShifted && !unknown.isEmpty() && !request.order().confirmed()) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT,
+          ("at site %s, the event %s was corrected by id, and its %s has gained events since, so"
+                  + " nothing says which of them it was. With --yes the load leaves out the one in"
+                  + " the same place; check that resource's events afterwards")
+              .formatted(
+                  request.site(),
+                  unknown.getFirst().correction.id(),
+                  Differences.tableOf(events.getFirst())));
+    } else {
+      unknown.forEach(slot -> take(slot.ordinal, slot));
+    }
+    return matches;
+  }
+
+  /** Such a resource stays the same happening when the server gives it another code. */
+  private boolean isOneHappening() {
+    Event first = events.getFirst();
+    return !Differences.tableOf(first).equals("Patient")
+        && Math.max(1, first.details().rowCodes().size()) == events.size();
+  }
+
+  private Optional<Integer> best(String code, String content, int ordinal) {
+    return open.stream()
+        .filter(place -> Original.codeOf(events.get(place)).equals(code))
+        .min(
+            Comparator.comparing(
+                    (Integer place) -> !Original.contentOf(events.get(place)).equals(content))
+                .thenComparingInt(place -> Math.abs(place - ordinal)));
+  }
+
+  private void take(int ordinal, Slot slot) {
+    if (open.remove(ordinal)) {
+      matches.put(ordinal, slot.correction);
+    }
+  }
+}

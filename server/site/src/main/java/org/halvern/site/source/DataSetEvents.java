@@ -1,0 +1,424 @@
+package org.halvern.site.source;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.halvern.formats.dataset.Codes;
+import org.halvern.formats.source.LegacyClaim;
+import org.halvern.formats.source.LoadOrder;
+import org.halvern.formats.source.Memos;
+import org.halvern.formats.source.NeededRows;
+import org.halvern.formats.source.Notice;
+import org.halvern.formats.source.Original;
+import org.halvern.formats.source.ResourceVersion;
+import org.halvern.formats.source.SourceNames;
+import org.halvern.formats.source.StoredIds;
+import org.halvern.formats.source.StoredIds.Ids;
+import org.halvern.formats.source.Withdrawals;
+import org.halvern.model.End;
+import org.halvern.model.Event;
+import org.halvern.model.Refusal;
+import org.halvern.storage.NewestRows.Row;
+import org.halvern.storage.PatientTable;
+import org.jspecify.annotations.Nullable;
+
+/** Says what each event, notice and memo in a batch of a data set means. For one thread. */
+final class DataSetEvents {
+  private final BatchComparison.Shared shared;
+  private final LoadRequest request;
+  private final StoredCorrections corrections;
+  private final BatchComparison batch;
+  private final Differences findings;
+  private final StoredResources resources;
+  private String lastPatient = "";
+  private int lastNumber = PatientTable.ABSENT;
+  private String lastAskedOfMerge = "";
+  private Optional<Row> lastMemoOfMerge = Optional.empty();
+
+  DataSetEvents(BatchComparison.Shared shared, BatchComparison batch) {
+    this.shared = shared;
+    this.request = shared.request();
+    this.corrections = shared.corrections();
+    this.batch = batch;
+    findings = batch.findings;
+    resources = new StoredResources(shared, batch);
+  }
+
+  void take(Event sent) {
+    if (takeMessage(sent)) {
+      return;
+    }
+    if (sent.revision() != 1 || !shared.tables().hasTable(sent.details())) {
+      throw new Refusal(Refusal.Kind.BAD_INPUT, "a data set's events have revision 1 and a table");
+    }
+    findings.events += sent.deleted() ? 0 : 1;
+    Ids ids = shared.ids().of(sent.id());
+    if (sent.deleted() || corrections.isEmpty()) {
+      take(sent, ids, null);
+    } else if (ids.resource().isEmpty()) {
+      take(sent, ids, correctionAmong(corrections.idsOf(sent.id()), ids));
+    } else if (corrections.mayConcernResourceOf(sent.id())) {
+      findings.ofCorrectedResources.add(sent);
+    } else {
+      take(sent, ids, correctionAmong(ids.former().stream(), ids));
+    }
+  }
+
+  /** Takes all the events of a resource that may have corrections. */
+  void takeResource(List<Event> sent) {
+    Map<Integer, Event> corrected = new HashMap<>();
+    for (StoredIds naming : corrections.namings()) {
+      String resource = naming.of(sent.getFirst().id()).resource();
+      var matcher = new CorrectedResource(sent, resource, corrections, batch.finder);
+      if (naming.equals(corrections.namings().getFirst())) {
+        resources.rowsOf(resource).stream()
+            .map(Row::event)
+            .filter(row -> !row.deleted())
+            .forEach(matcher::passOver);
+      }
+      matcher.match(request).forEach(corrected::putIfAbsent);
+    }
+    for (int ordinal = 0; ordinal < sent.size(); ordinal++) {
+      Ids ids = shared.ids().of(sent.get(ordinal).id());
+      Event correction = corrected.get(ordinal);
+      take(
+          sent.get(ordinal),
+          ids,
+          correction == null ? correctionAmong(ids.former().stream(), ids) : correction);
+    }
+  }
+
+  private @Nullable Event correctionAmong(Stream<String> candidates, Ids ids) {
+    Event first = null;
+    for (String id : candidates.toList()) {
+      if (!id.equals(ids.stored())) {
+        corrections.requireNoPartFor(id);
+      }
+      Event found = corrections.find(batch.finder, id).orElse(null);
+      if (found != null) {
+        corrections.noteMet(id);
+        first = first == null ? found : first;
+      }
+    }
+    return first;
+  }
+
+  /**
+   * @param correction one that outranks the event
+   */
+  private void take(Event sent, Ids ids, @Nullable Event correction) {
+    boolean isOfResource = !ids.resource().isEmpty();
+    Event event =
+        batch.asStored(
+            sent, isOfResource ? corrections.freeSlot(batch.finder, ids.stored()) : ids.stored());
+    if (Memos.isOfLacking(event)) {
+      takeLacking(event);
+    } else if (isOfResource && !resources.overtakes(event, ids, sent.id())) {
+      takeOutdated(event, ids);
+    } else if (Memos.isMemo(event)) {
+      batch
+          .findOwnId(event.id())
+          .map(Row::event)
+          .filter(old -> ids.isFirstOfResource() && changesMeaning(old, event))
+          .ifPresent(findings.dependents::noteChanged);
+      compare(event, ids);
+    } else if (event.deleted() && !isOfResource) {
+      // Release 0.2 made this event of a row that the load gives under other ids.
+      batch.findOwnId(event.id()).filter(batch::isOwn).ifPresent(shared.overtaken()::add);
+    } else if (event.deleted()) {
+      noteIfUnmerged(event);
+      takeWithdrawal(event, ids);
+    } else if (correction != null) {
+      noteIfUnmerged(event);
+      leaveOut(event, ids, correction);
+    } else {
+      noteIfUnmerged(event);
+      takeLive(withCorrectedEnd(event, ids), ids);
+    }
+  }
+
+  private void takeLive(Event event, Ids ids) {
+    if (shared.isFresh()) {
+      batch.compare(event);
+      return;
+    }
+    Row stored = storedAs(event, ids).orElse(null);
+    boolean keepsDates = stored != null && !request.replaces();
+    if (DatedDeaths.isOne(event)) {
+      // The events that moved the stored one may be at another site.
+      Event death =
+          stored != null && keepsDates ? StoredDates.laterOf(event, stored.event()) : event;
+      postpone(death, ids, stored, findings.datedDeaths);
+    } else if (stored == null || !keepsDates || ids.resource().isEmpty()) {
+      noteStanding(event);
+      compare(event, ids);
+    } else if (ids.isUndated()
+        && UndatedDeaths.isOne(event)
+        && UndatedDeaths.isOne(stored.event())
+        && event.patient().equals(stored.event().patient())) {
+      postpone(
+          StoredDates.undatedDeath(event, stored.event()), ids, stored, findings.deathsWithoutDate);
+    } else {
+      Event dated = StoredDates.keptIn(event, ids.isUndated(), stored.event());
+      noteStanding(dated);
+      compare(dated, ids);
+    }
+  }
+
+  /** The source's row that said the same, if the event's date may depend on it. */
+  private Optional<Row> storedAs(Event event, Ids ids) {
+    if (ids.resource().isEmpty()) {
+      return DatedDeaths.isOne(event)
+          ? batch.findOwnId(event.id()).filter(batch::isOwn)
+          : Optional.empty();
+    }
+    return request.replaces() && !DatedDeaths.isOne(event)
+        ? Optional.empty()
+        : StoredDates.counterpart(event.code(), resources.rowsOf(ids.resource()));
+  }
+
+  private void postpone(Event death, Ids ids, @Nullable Row stored, List<PendingDeath> pending) {
+    batch.findOwnId(death.id()).filter(batch::isOwn).ifPresent(shared.overtaken()::add);
+    if (stored == null) {
+      batch.noteNew(death);
+    } else {
+      batch.keep(stored);
+    }
+    if (stored == null || !stored.event().equals(death)) {
+      noteChange(death, ids);
+    }
+    pending.add(new PendingDeath(death, stored));
+  }
+
+  private void compare(Event event, Ids ids) {
+    int before = batch.newEvents.size();
+    batch.compare(event);
+    if (batch.newEvents.size() > before) {
+      noteChange(event, ids);
+    }
+  }
+
+  private void noteChange(Event event, Ids ids) {
+    if (ids.resource().isEmpty() || !request.addsToDataSet()) {
+      return;
+    }
+    // A memo that a resource leaves beside its events has no version of its own.
+    if (!Memos.isMemo(event) || ResourceVersion.of(event).hasTime()) {
+      resources.requireNotStale(event, ids.resource());
+    }
+    if (!event.deleted()) {
+      findings.dependents.noteNew(event);
+      if (batch.wasMerged(event.patient())) {
+        findings.merges.noteNamed(event.patient());
+      }
+    }
+  }
+
+  private void leaveOut(Event event, Ids ids, Event correction) {
+    noteStanding(event);
+    findings.outranked++;
+    batch.findOwnId(event.id()).filter(batch::isOwn).ifPresent(shared.overtaken()::add);
+    batch.relyOn(correction);
+    String holder = correction.details().source();
+    Original original = corrections.noteMet(batch.finder, correction, event);
+    Optional<Event> movedBack =
+        original.fate() == Original.Fate.MOVED
+            ? PatientMerges.move(correction, original, event.patient(), corrections)
+            : Optional.empty();
+    if (movedBack.isPresent()) {
+      batch.newEvents.add(movedBack.get());
+    } else if (!holder.isEmpty() && holder.equals(request.order().insteadOf())) {
+      // Release 0.2 stored it under the name of the source that now goes.
+      batch.newEvents.add(
+          correction.with(correction.details().withSource(SourceNames.correctionsOf(holder))));
+    }
+    if (!ids.resource().isEmpty()) {
+      // A resource's rows are found by counting up, and keep its version.
+      batch.compare(request.placeholder(event, ResourceVersion.of(event)));
+    }
+  }
+
+  /** Release 0.1 had no spans, so only the event at this one's end could be corrected. */
+  private Event withCorrectedEnd(Event span, Ids ids) {
+    Event closing =
+        span.details().end() == null
+            ? null
+            : corrections.find(batch.finder, ids.formerEnd()).orElse(null);
+    if (closing == null) {
+      return span;
+    }
+    batch.relyOn(closing);
+    End end = span.code().equals(Codes.OBSERVATION_PERIOD) ? End.OPEN : null;
+    if (!closing.deleted() && closing.time() >= span.time()) {
+      end = new End(closing.time(), closing.details().dayShift(), closing.details().dateAlone());
+    }
+    return span.with(span.details().withEnd(end));
+  }
+
+  private void takeOutdated(Event event, Ids ids) {
+    findings.outdated += event.deleted() ? 0 : 1;
+    if (!ids.isFirstOfResource()) {
+      return;
+    }
+    if (Differences.tableOf(event).equals("Patient")) {
+      findings.merges.noteOutdated(ids.resource());
+    } else if (Memos.isMemo(event)
+        && batch
+            .findOwnId(event.id())
+            .filter(now -> !Memos.isMemo(now.event()) || changesMeaning(now.event(), event))
+            .isPresent()) {
+      findings.dependents.noteOutdated(event);
+    }
+  }
+
+  private void takeWithdrawal(Event withdrawal, Ids ids) {
+    boolean keepsAny = false;
+    List<Row> rows =
+        request.replaces() || Withdrawals.undatedOf(withdrawal).isEmpty()
+            ? List.of()
+            : resources.rowsOf(ids.resource());
+    ResourceVersion version = ResourceVersion.of(withdrawal);
+    List<Event> placeholders = new ArrayList<>();
+    for (Row row : rows) {
+      Event stored = row.event();
+      Optional<String> code =
+          Withdrawals.undatedOf(withdrawal).stream()
+              .filter(told -> StoredDates.counterpart(told, List.of(row)).isPresent())
+              .findAny();
+      keepsAny |= code.isPresent();
+      if (code.isEmpty()) {
+        placeholders.add(request.placeholder(stored, version));
+      } else if (UndatedDeaths.isOne(stored)) {
+        postpone(version.onto(stored), ids, row, findings.deathsWithoutDate);
+      } else {
+        compare(version.onto(stored.withCode(code.get())), ids);
+      }
+    }
+    if (keepsAny) {
+      placeholders.forEach(batch::compare);
+    } else {
+      resources
+          .versionToLeave(withdrawal, ids.resource())
+          .ifPresentOrElse(
+              left -> compare(request.placeholder(withdrawal, left), ids),
+              () -> noteChange(withdrawal, ids));
+    }
+  }
+
+  /** A Patient whose own version has no link files its events under itself. */
+  private void noteIfUnmerged(Event event) {
+    if (request.addsToDataSet() && Differences.tableOf(event).equals("Patient")) {
+      String patient = request.patientOf(event);
+      Optional<Row> memo = memoOfMerge(patient);
+      if (memo.isPresent()) {
+        findings.merges.noteUnmerged(patient);
+        shared.overtaken().add(memo.get());
+      }
+    }
+  }
+
+  Optional<Row> memoOfMerge(String patient) {
+    if (!patient.equals(lastAskedOfMerge)) {
+      lastAskedOfMerge = patient;
+      lastMemoOfMerge =
+          batch.findOwnId(shared.ids().of(Memos.idOfMerge(request.idOf(patient))).stored());
+    }
+    return lastMemoOfMerge;
+  }
+
+  private void noteStanding(Event event) {
+    if (shared.isFresh()) {
+      return;
+    }
+    if (!event.patient().equals(lastPatient)) {
+      lastPatient = event.patient();
+      lastNumber = shared.patients().numberOf(lastPatient);
+    }
+    findings.undatedDeaths.noteStanding(lastNumber, event);
+    findings.borrowedDates.noteStanding(event);
+    if (shared.datedDeaths().precedesStored(lastNumber, event)) {
+      findings.noteBeforeDeath(lastNumber, event.time());
+    }
+  }
+
+  /** Returns whether the event stands for one of those things that are never stored. */
+  private boolean takeMessage(Event sent) {
+    NeededRows need = NeededRows.of(sent);
+    Notice notice = Notice.of(sent);
+    LegacyClaim claim = LegacyClaim.of(sent);
+    if (need != null) {
+      takeNeed(need, sent);
+    } else if (notice != null) {
+      takeNotice(notice, sent);
+    } else if (claim != null) {
+      Optional.ofNullable(shared.legacy()).ifPresent(rows -> rows.take(claim, sent, batch.finder));
+    }
+    return need != null || notice != null || claim != null;
+  }
+
+  private void takeNeed(NeededRows need, Event sent) {
+    String patient = request.patient(sent.patient());
+    findings.omissions.note(need, shared.patients().numberOf(patient), sent.time());
+    // The load lacks this Patient, and so any link to another.
+    if (need == NeededRows.BIRTH
+        && request.order().kind() == LoadOrder.Kind.RESOURCES
+        && !request.replaces("Patient")
+        && batch.wasMerged(patient)) {
+      findings.omissions.noteMergedPatient();
+    }
+  }
+
+  private void takeNotice(Notice notice, Event sent) {
+    int patient = shared.patients().numberOf(request.patient(sent.patient()));
+    if (patient == PatientTable.ABSENT) {
+      return;
+    }
+    // A dealt load may have none of this patient's rows for this site any more.
+    findings.patients.add(patient);
+    switch (notice) {
+      case LAST_EVENT -> {
+        findings.undatedDeaths.noteDealt(patient, sent);
+        Event last = sent.with(sent.details().withDating(sent.details().dayShift(), false));
+        if (sent.time() != sent.localDate() && shared.datedDeaths().precedesStored(patient, last)) {
+          findings.noteBeforeDeath(patient, sent.time());
+        }
+      }
+      case DEATH -> {
+        findings.undatedDeaths.noteDeath(patient);
+        batch
+            .findOwnId(shared.ids().of(Memos.idOfDealtDeath(sent.patient())).stored())
+            .ifPresent(shared.overtaken()::add);
+      }
+      case VISIT_ELSEWHERE ->
+          findings.dependents.noteVisitElsewhere(patient, sent.details().visit());
+      case STAY_ELSEWHERE -> findings.omissions.noteNewStay(patient, sent);
+    }
+  }
+
+  /** A Medication's lack is stored, since it may come later without what referred to it. */
+  private void takeLacking(Event memo) {
+    boolean isKnown =
+        !request.replaces(Differences.tableOf(memo))
+            && batch
+                .findOwnId(memo.id())
+                .filter(row -> !Memos.isOfLacking(row.event()))
+                .isPresent();
+    if (request.order().kind() == LoadOrder.Kind.TABLES) {
+      if (isKnown) {
+        findings.omissions.noteEarlierProvider();
+      }
+    } else if (!isKnown) {
+      batch.compare(memo);
+    }
+  }
+
+  private static boolean changesMeaning(Event old, Event memo) {
+    return Memos.isMemo(old)
+        && !Differences.tableOf(memo).equals("Patient")
+        && !Memos.meaningOf(old).equals(Memos.meaningOf(memo))
+        && !(Memos.gaveNothing(old) && Memos.gaveNothing(memo));
+  }
+}

@@ -1,0 +1,113 @@
+package org.halvern.site.source;
+
+import com.carrotsearch.hppc.IntLongHashMap;
+import java.util.List;
+import java.util.function.Consumer;
+import org.halvern.formats.dataset.DatesAlone;
+import org.halvern.formats.dataset.Tags;
+import org.halvern.model.Details;
+import org.halvern.model.Event;
+import org.halvern.storage.NewestRows;
+import org.halvern.storage.PatientTable;
+import org.halvern.storage.SourceRows;
+
+/**
+ * Keeps a death that has a date alone after the timed events of that date, whichever loads bring
+ * them. Any thread may ask it.
+ */
+final class DatedDeaths {
+  private static final long NEVER = Long.MIN_VALUE;
+
+  /** By patient, the local date of a stored death. */
+  private final IntLongHashMap storedDates = new IntLongHashMap();
+
+  DatedDeaths(LoadRequest request, NewestRows stored, PatientTable patients) {
+    if (request.isDataSet()) {
+      stored.scan(
+          SourceRows.named(request.name()).where(DatedDeaths::mayBeOne),
+          stored.new Marks(),
+          _ -> true,
+          row -> {
+            if (isOne(row.event())) {
+              storedDates.put(patients.numberOf(row.event().patient()), row.event().localDate());
+            }
+          });
+    }
+  }
+
+  static boolean isOne(Event event) {
+    return !event.deleted() && UndatedDeaths.isDeath(event) && mayBeOne(event.details());
+  }
+
+  private static boolean mayBeOne(Details details) {
+    return details.dateAlone()
+        && !details.tags().containsKey(Tags.WRITTEN_DATE)
+        && UndatedDeaths.TABLES.contains(Differences.tableOf(details));
+  }
+
+  /** Whether the patient has such a death stored, which must follow the event. */
+  boolean precedesStored(int patient, Event event) {
+    return precedes(event, storedDates.getOrDefault(patient, NEVER));
+  }
+
+  /** The evening before a date may lie after its 00:00 UTC. */
+  private static boolean precedes(Event event, long date) {
+    return !event.deleted()
+        && !event.details().dateAlone()
+        && event.localDate() <= date
+        && event.time() >= date;
+  }
+
+  /**
+   * Moves the stored deaths that the load lacks, and stores its own.
+   *
+   * @param moved stored events that a merge has given to another patient
+   */
+  void place(
+      Differences findings,
+      List<Event> moved,
+      BatchComparison.Shared shared,
+      Difference difference) {
+    PatientTable patients = shared.patients();
+    if (!findings.beforeDeath.isEmpty()) {
+      difference.scanStanding(
+          shared,
+          DatedDeaths::mayBeOne,
+          findings.beforeDeath::containsKey,
+          row -> {
+            if (isOne(row.event())) {
+              difference.settle(row, after(findings.beforeDeath, row.event(), patients));
+            }
+          });
+    }
+    var dates = new IntLongHashMap();
+    for (PendingDeath death : findings.datedDeaths) {
+      dates.put(patients.numberOf(death.event().patient()), death.event().localDate());
+    }
+    dates.remove(PatientTable.ABSENT);
+    var lastTimes = new IntLongHashMap();
+    Consumer<Event> note =
+        event -> {
+          int patient = patients.numberOf(event.patient());
+          if (precedes(event, dates.getOrDefault(patient, NEVER))) {
+            lastTimes.put(patient, Math.max(event.time(), lastTimes.getOrDefault(patient, NEVER)));
+          }
+        };
+    if (!dates.isEmpty()) {
+      moved.forEach(note);
+      difference.scanStanding(
+          shared,
+          details -> !details.dateAlone(),
+          dates::containsKey,
+          row -> note.accept(row.event()));
+    }
+    for (PendingDeath death : findings.datedDeaths) {
+      difference.settle(death.stored(), after(lastTimes, death.event(), patients));
+    }
+  }
+
+  private static Event after(IntLongHashMap lastTimes, Event death, PatientTable patients) {
+    long last = lastTimes.getOrDefault(patients.numberOf(death.patient()), NEVER);
+    return last < death.time() ? death : DatesAlone.movedTo(death, death.localDate(), last + 1);
+  }
+}

@@ -1,0 +1,70 @@
+package org.halvern.site.source;
+
+import com.google.common.collect.Streams;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.halvern.formats.source.LoadOrder;
+import org.halvern.formats.source.SourceNames;
+import org.halvern.site.proto.Source;
+import org.halvern.site.state.Sources;
+
+/**
+ * The names that a source's events have been stored under.
+ *
+ * @param insteadOf the source whose place it is about to take, or empty
+ * @param sources all that the site knows, by name
+ */
+public record SourceLineage(String name, String insteadOf, Map<String, Source> sources) {
+  /** What the command calls an event file that was given no name. */
+  private static final Pattern OF_FILE = Pattern.compile("file-[0-9a-f]{12}");
+
+  /**
+   * Its own first. The id of a table's row is a hash of its content, which is the same row under
+   * any name. That of a resource is not, since another server may have one with the same id.
+   */
+  public List<String> names(LoadOrder.Kind kind) {
+    Stream<String> others = kind == LoadOrder.Kind.TABLES ? named() : Stream.empty();
+    return Streams.concat(Stream.of(name), formerNames().stream(), others).distinct().toList();
+  }
+
+  /** A new source is also taken to follow those that were unloaded, and have no successor. */
+  SortedSet<String> formerNames() {
+    SortedSet<String> names = new TreeSet<>(get(name).getFormerNamesList());
+    Stream<String> followed = Stream.of(insteadOf).filter(SourceLineage::isNamed);
+    if (!name.isEmpty() && get(name).getGeneration() == 0) {
+      followed = Stream.concat(followed, named().filter(this::isAbandoned));
+    }
+    followed.forEach(
+        old -> {
+          names.add(old);
+          names.addAll(get(old).getFormerNamesList());
+        });
+    names.remove(name);
+    return names;
+  }
+
+  private boolean isAbandoned(String old) {
+    return get(old).getEmptiedAt() > 0
+        && !Sources.holdsRows(get(old))
+        && sources.values().stream().noneMatch(other -> other.getFormerNamesList().contains(old));
+  }
+
+  private Stream<String> named() {
+    return sources.keySet().stream().filter(SourceLineage::isNamed).sorted();
+  }
+
+  private static boolean isNamed(String source) {
+    return !source.isEmpty()
+        && !source.equals(SourceNames.LEGACY)
+        && SourceNames.shown(source).equals(source)
+        && !OF_FILE.matcher(source).matches();
+  }
+
+  private Source get(String source) {
+    return sources.getOrDefault(source, Source.getDefaultInstance());
+  }
+}

@@ -1,0 +1,149 @@
+package org.halvern.site.source;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.halvern.formats.source.CorrectedIds;
+import org.halvern.formats.source.Original;
+import org.halvern.formats.source.RowIds;
+import org.halvern.formats.source.StoredIds;
+import org.halvern.model.Event;
+import org.halvern.model.Refusal;
+import org.halvern.storage.NewestRows;
+import org.halvern.storage.NewestRows.Row;
+
+/**
+ * The corrections by id that outrank one load of a data set. An event's stored id depends on its
+ * source's name, so each is looked for under every name that it may have had. Safe for many
+ * threads.
+ */
+public final class StoredCorrections {
+  private final LoadRequest request;
+  private final CorrectedIds keys;
+  private final Set<String> waiting = new HashSet<>();
+
+  /** The load's own come first. */
+  private final List<StoredIds> namings;
+
+  /** The ids of the corrections whose events the load has. */
+  private final Set<String> met = ConcurrentHashMap.newKeySet();
+
+  /** What is to be stored, by the id of the correction. */
+  private final Map<String, Original> originals = new ConcurrentHashMap<>();
+
+  StoredCorrections(LoadRequest request, NewestRows stored) {
+    this.request = request;
+    keys = request.isDataSet() ? keysIn(stored, waiting::add) : CorrectedIds.NONE;
+    namings = request.lineage().names(request.order().kind()).stream().map(StoredIds::new).toList();
+    if (!waiting.isEmpty() && !request.order().insteadOf().isEmpty()) {
+      throw partWaits();
+    }
+  }
+
+  /** Those that wait for another site's part count too. */
+  public static CorrectedIds keysIn(NewestRows stored, Consumer<String> waiting) {
+    var keys = new CorrectedIds.Builder();
+    stored.scanCorrections(
+        CorrectedIds::mayBeOfDataSet,
+        row -> keys.add(row.event().id()),
+        waiting.andThen(keys::add));
+    return keys.build();
+  }
+
+  boolean isEmpty() {
+    return keys.isEmpty();
+  }
+
+  List<StoredIds> namings() {
+    return namings;
+  }
+
+  /** Whether any event of this one's resource may be corrected. */
+  boolean mayConcernResourceOf(String sentId) {
+    return !isEmpty()
+        && namings.stream().anyMatch(naming -> keys.mayHave(naming.of(sentId).stored()));
+  }
+
+  /** Every id under which the event of a table's row may be stored, or have been. */
+  Stream<String> idsOf(String sentId) {
+    return namings.stream().flatMap(naming -> naming.of(sentId).all());
+  }
+
+  Optional<Event> find(NewestRows.Finder finder, String id) {
+    return keys.mayHave(id)
+        ? finder.find(id).map(Row::event).filter(row -> row.revision() > 1)
+        : Optional.empty();
+  }
+
+  /** A part that waits would correct only the id that it names, and not the one that is stored. */
+  void requireNoPartFor(String otherId) {
+    if (waiting.contains(otherId)) {
+      throw partWaits();
+    }
+  }
+
+  /** The first id at or after a resource's usual one that no correction has taken. */
+  String freeSlot(NewestRows.Finder finder, String id) {
+    String slot = id;
+    while (find(finder, slot).isPresent()) {
+      slot += StoredIds.DISPLACED;
+    }
+    return slot;
+  }
+
+  static Optional<Original> storedOriginal(NewestRows.Finder finder, String id) {
+    return finder.find(Original.rowIdOf(id)).map(Row::event).flatMap(Original::in);
+  }
+
+  /** The load has the event that was corrected under this id. */
+  void noteMet(String id) {
+    met.add(id);
+  }
+
+  /** Likewise, and remembers what that event is, unless the site knows. */
+  Original noteMet(NewestRows.Finder finder, Event correction, Event event) {
+    String id = correction.id();
+    noteMet(id);
+    Original stored = storedOriginal(finder, id).orElse(null);
+    if (stored != null && stored.fate() != Original.Fate.LEFT) {
+      return stored;
+    }
+    Original original = Original.of(id, event);
+    // Several events may stand for one of release 0.1, whose id says what it was.
+    if (RowIds.ofFirstRelease(id).isEmpty() || id.length() <= RowIds.CONTENT_CHARS) {
+      note(original);
+    }
+    return original;
+  }
+
+  boolean wasMet(String id) {
+    return met.contains(id);
+  }
+
+  void note(Original original) {
+    originals.put(original.id(), original);
+  }
+
+  void forEachNewRow(NewestRows stored, Consumer<Event> action) {
+    try (NewestRows.Finder finder = stored.new Finder()) {
+      for (Original original : originals.values()) {
+        original
+            .rowAfter(finder.find(Original.rowIdOf(original.id())).map(Row::event))
+            .ifPresent(action);
+      }
+    }
+  }
+
+  private Refusal partWaits() {
+    return new Refusal(
+        Refusal.Kind.BAD_INPUT,
+        ("at site %s, a correction of an event whose id this load would change waits for another"
+                + " site's part. Complete or withdraw it, and then run the load again")
+            .formatted(request.site()));
+  }
+}

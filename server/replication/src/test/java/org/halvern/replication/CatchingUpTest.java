@@ -8,6 +8,7 @@ import static org.halvern.replication.TestGroup.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
 import org.halvern.replication.files.Disk;
+import org.halvern.replication.state.ReplicaContext;
 import org.halvern.replication.state.Tuning;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -92,6 +94,18 @@ class CatchingUpTest {
 
       group.awaitAgreement();
       assertThat(openings).hasValue(2);
+    }
+  }
+
+  @Test
+  void forgettingHistoryDeletesWhatAnUnfinishedCopyHasLeft() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 1, Tuning.DEFAULT)) {
+      Path incoming = ReplicaContext.folderIn(group.dataDir("a")).resolve("incoming");
+      Path left = Mishaps.randomFile(Disk.createFolder(incoming).resolve("100-0.partial"), 50);
+
+      group.replica("a").forgetHistory(group.write(1).position());
+
+      await("the file is gone", () -> !Files.exists(left));
     }
   }
 

@@ -20,7 +20,9 @@ public final class TestNetwork {
   /** One request on its way. */
   public record Packet(String from, String to, PeerRequest request) {}
 
-  private final List<String> group;
+  /** The nodes that the configuration names. */
+  volatile List<String> group;
+
   private final Map<String, Peers.Handler> handlers = new ConcurrentHashMap<>();
   final AtomicLong chunkBytes = new AtomicLong();
   public volatile Predicate<Packet> lost = _ -> false;

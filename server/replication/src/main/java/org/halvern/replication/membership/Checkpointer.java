@@ -154,6 +154,7 @@ final class Checkpointer {
         checkpoint(running);
       }
       if (prune(running, forgets) && forgets) {
+        context.catchUp().abandon(); // A copy pauses this work.
         raftFolder.forgetDamage(forgetting);
       }
     } catch (CorruptFileException e) {

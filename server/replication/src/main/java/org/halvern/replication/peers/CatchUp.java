@@ -119,6 +119,11 @@ public final class CatchUp {
     }
   }
 
+  /** Deletes what an unfinished copy has left. No copy may be under way. */
+  public void abandon() throws IOException {
+    Disk.delete(incoming);
+  }
+
   /** Makes the gathered files the newest checkpoint. */
   public void install(Manifest wanted) throws IOException {
     CheckpointFolder draft = new CheckpointFolder(checkpoints.newDraft(), wanted);

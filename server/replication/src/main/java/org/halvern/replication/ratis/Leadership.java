@@ -3,7 +3,6 @@ package org.halvern.replication.ratis;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -14,9 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientRequest;
-import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -25,7 +22,6 @@ import org.halvern.node.Deadline;
 import org.halvern.replication.Applied;
 import org.halvern.replication.files.Formats;
 import org.halvern.replication.peers.LeaderLatency;
-import org.halvern.replication.peers.MemberIds;
 import org.halvern.replication.peers.Timing;
 import org.halvern.replication.peers.Waits;
 import org.halvern.replication.state.GroupSurvey;
@@ -54,6 +50,7 @@ public final class Leadership {
   private final RaftStateMachine machine;
   private final long run;
   private final LeaderLatency latency;
+  private final Seats seats;
   private final ClientId client = ClientId.randomId();
   private volatile long verifiedTerm = -1;
   private volatile CompletableFuture<Void> successorCalled = new CompletableFuture<>();
@@ -69,21 +66,21 @@ public final class Leadership {
     this.context = member.context();
     this.machine = machine;
     this.run = run;
+    this.seats = new Seats(member);
     this.latency = new LeaderLatency(context.peers());
   }
 
-  /** Whether it may take proposals: its commits must be on a majority of the configured nodes. */
+  /** Whether it may take proposals: most of the configured nodes must have seats. */
   public boolean isLeading() {
     return isVerified() && hasEnoughSeats();
   }
 
   public boolean hasEnoughSeats() {
-    return GroupSurvey.areEnoughSeats(
-        member.configuration().getCurrentPeers().size(), context.peers().group().size());
+    return seats.areEnough();
   }
 
   /** The supervisor's regular check: verifies a new leader, and makes an unfit one step down. */
-  void checkPeriodically() {
+  void checkPeriodically() throws IOException {
     long term = member.term(); // Read first, or it could be that of an election yet to be won.
     if (!member.info().isLeader()) {
       diskHungAt = Deadline.after(HUNG_DISK);
@@ -108,6 +105,9 @@ public final class Leadership {
       LOG.warn("{} steps down, since its group answers but takes no entries from it", member.id());
       resign();
       return;
+    }
+    if (isVerified()) {
+      seats.dropRemovedNodes();
     }
     if (isLeading() && !context.space().isLow() && context.digests().takeDue()) {
       Command barrier = Command.newBuilder().setBarrier(true).setTakeDigest(true).build();
@@ -217,13 +217,21 @@ public final class Leadership {
     if (!member.isLogSynced()) {
       return tryAgain("the leader is restarting");
     }
+    boolean commitsEarly = seats.commitEarly();
+    if (commitsEarly && !seats.mostNodesAnswer()) {
+      return tryAgain("most of " + context.peers().group() + " must be up and have caught up");
+    }
     List<FileInfo> files = command.getAttachmentsList();
     if (!context.attachments().pin(files)) {
       var _ = Waits.done(context.attachments().fetch(files, proposer), Timing.HEARTBEAT);
       return tryAgain("the leader is still copying the files");
     }
     try {
+      Deadline deadline = Deadline.after(timeout);
       Applied applied = commit(command, timeout);
+      if (commitsEarly || seats.commitEarly()) {
+        seats.awaitMostNodes(context.applier().progress().last().index(), deadline);
+      }
       return Proposed.newBuilder()
           .setPosition(applied.mark().position())
           .setHash(applied.mark().hash())
@@ -265,27 +273,7 @@ public final class Leadership {
     if (!isVerified()) {
       throw Waits.unavailable(context.peers().self() + " does not lead");
     }
-    Collection<RaftPeer> seated = member.configuration().getCurrentPeers();
-    List<RaftPeer> next = new ArrayList<>(List.of(RaftPeers.of(newcomer)));
-    for (RaftPeer peer : seated) {
-      String node = MemberIds.node(peer.getId().toString());
-      if (!node.equals(MemberIds.node(newcomer)) && context.peers().group().contains(node)) {
-        next.add(peer);
-      }
-    }
-    SetConfigurationRequest request =
-        new SetConfigurationRequest(
-            client,
-            member.server().getId(),
-            RaftFolder.GROUP_ID,
-            CallId.getAndIncrement(),
-            SetConfigurationRequest.Arguments.newBuilder()
-                .setServersInCurrentConf(List.copyOf(seated))
-                .setServersInNewConf(next)
-                .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
-                .build());
-    // The newcomer sees the outcome in its own log, and asks again if the leader gives up on it.
-    var _ = member.server().setConfigurationAsync(request).thenRun(context.signals()::wake);
+    seats.admit(newcomer);
   }
 
   /**

@@ -220,7 +220,7 @@ public final class RatisMember implements FloorGate.Candidate, AutoCloseable {
   }
 
   /** The regular checks, for the supervisor's thread. */
-  public void checkPeriodically() {
+  public void checkPeriodically() throws IOException {
     leadership.checkPeriodically();
   }
 

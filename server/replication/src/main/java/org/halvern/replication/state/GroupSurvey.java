@@ -132,9 +132,9 @@ public record GroupSurvey(List<Standing> answers, Map<String, Problem> unheard) 
         .filter(node -> own.getLeader() && !node.equals(own.getNode()));
   }
 
-  /** Whether a majority of the seats is one of the nodes too. */
+  /** Whether a group with that many seats can put an entry on most of the nodes. */
   public static boolean areEnoughSeats(int seats, int nodes) {
-    return seats / 2 >= nodes / 2;
+    return seats > nodes / 2;
   }
 
   /** Whether a replica whose folder is proved has this origin. The others say that they start. */

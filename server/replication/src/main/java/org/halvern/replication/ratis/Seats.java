@@ -1,0 +1,117 @@
+package org.halvern.replication.ratis;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.rpc.CallId;
+import org.halvern.node.Deadline;
+import org.halvern.replication.peers.MemberIds;
+import org.halvern.replication.peers.Peers;
+import org.halvern.replication.peers.Waits;
+import org.halvern.replication.state.GroupSurvey;
+
+/**
+ * A leader's view of Raft's members beside the configured nodes. A node has a seat only once it has
+ * caught up, so a majority of the seats need not be one of the nodes.
+ */
+final class Seats {
+  private static final Duration POLL = Duration.ofMillis(1);
+
+  private final RatisMember member;
+  private final Peers nodes;
+  private final ClientId client = ClientId.randomId();
+  private CompletableFuture<?> removal = CompletableFuture.completedFuture(null);
+
+  Seats(RatisMember member) {
+    this.member = member;
+    this.nodes = member.context().peers();
+  }
+
+  boolean areEnough() {
+    return GroupSurvey.areEnoughSeats(seated().size(), nodes.group().size());
+  }
+
+  /** Whether Ratis commits an entry before most nodes have it, as in a group that is growing. */
+  boolean commitEarly() {
+    return seated().size() / 2 + 1 < nodes.majority();
+  }
+
+  boolean mostNodesAnswer() {
+    return mostNodes(Appender::isAnswering);
+  }
+
+  /** Waits until most nodes have synced the log up to a committed index. */
+  void awaitMostNodes(long index, Deadline deadline) {
+    while (!mostNodes(follower -> follower.getFollower().getMatchIndex() >= index)) {
+      if (deadline.passed() || !member.isElected()) {
+        throw Waits.unavailable("the entry has not reached most nodes");
+      }
+      Waits.sleep(POLL);
+    }
+  }
+
+  /** Starts to add a new member in place of its node's earlier one, once it has caught up. */
+  void admit(String newcomer) throws IOException {
+    List<RaftPeer> seated = seated();
+    List<RaftPeer> next = new ArrayList<>(configured(seated));
+    next.removeIf(peer -> nodeOf(peer).equals(MemberIds.node(newcomer)));
+    next.add(RaftPeers.of(newcomer));
+    // The newcomer sees the outcome in its own log, and asks again if the leader gives up on it.
+    var _ = change(seated, next).thenRun(member.context().signals()::wake);
+  }
+
+  /** Starts to unseat the nodes that are no longer configured, which count against a majority. */
+  void dropRemovedNodes() throws IOException {
+    List<RaftPeer> seated = seated();
+    List<RaftPeer> staying = configured(seated);
+    if (staying.size() < seated.size() && staying.size() >= nodes.majority() && removal.isDone()) {
+      removal = change(seated, staying);
+    }
+  }
+
+  private boolean mostNodes(Predicate<Appender> test) {
+    List<String> ids = RaftPeers.ids(configured(seated()));
+    long followers =
+        ids.stream()
+            .map(member.appenders()::get)
+            .filter(each -> each != null && test.test(each))
+            .count();
+    return followers + 1 >= nodes.majority();
+  }
+
+  private List<RaftPeer> seated() {
+    return List.copyOf(member.configuration().getCurrentPeers());
+  }
+
+  private List<RaftPeer> configured(List<RaftPeer> peers) {
+    List<String> group = nodes.group();
+    return peers.stream().filter(peer -> group.contains(nodeOf(peer))).toList();
+  }
+
+  private static String nodeOf(RaftPeer peer) {
+    return MemberIds.node(peer.getId().toString());
+  }
+
+  /** It takes a majority of both lists, and fails if another change came first. */
+  private CompletableFuture<?> change(List<RaftPeer> from, List<RaftPeer> to) throws IOException {
+    return member
+        .server()
+        .setConfigurationAsync(
+            new SetConfigurationRequest(
+                client,
+                member.server().getId(),
+                RaftFolder.GROUP_ID,
+                CallId.getAndIncrement(),
+                SetConfigurationRequest.Arguments.newBuilder()
+                    .setServersInCurrentConf(from)
+                    .setServersInNewConf(to)
+                    .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+                    .build()));
+  }
+}

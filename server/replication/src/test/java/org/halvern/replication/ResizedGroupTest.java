@@ -1,0 +1,68 @@
+package org.halvern.replication;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.halvern.replication.TestGroup.await;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.halvern.model.Refusal;
+import org.halvern.replication.state.Tuning;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Nodes that are added to the configuration, or taken out of it. */
+class ResizedGroupTest {
+  private static final List<String> THREE = List.of("a", "b", "c");
+  private static final List<String> FIVE = List.of("a", "b", "c", "d", "e");
+
+  @TempDir Path root;
+
+  @Test
+  void aGroupCutFromFiveToThreeCanSpareOne() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 5, Tuning.DEFAULT)) {
+      group.kill("d", "e");
+
+      group.network.group = THREE;
+
+      await(
+          "the two have lost their seats",
+          () -> THREE.stream().allMatch(node -> group.knownMembers(node).size() == 3));
+      group.write(1);
+      group.awaitAgreement();
+      group.kill(group.leader());
+      group.write(1);
+      group.awaitAgreement();
+
+      // The two come back on their old disks, under ids that have no seat.
+      group.network.group = FIVE;
+      group.start(FIVE.stream().filter(node -> !group.runningNodes().contains(node)).toList());
+      group.write(1);
+      group.awaitAgreement();
+    }
+  }
+
+  @Test
+  void threeOfFiveAcknowledgeWhatAllThreeHaveUntilTheOthersJoin() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      group.network.group = FIVE;
+      group.write(1);
+
+      String leader = group.leader();
+      String lacking =
+          group.nodes.stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
+      group.network.lost =
+          packet ->
+              packet.to().equals(lacking) && packet.request().getAppend().getRaft().size() > 300;
+      assertThatThrownBy(() -> group.writeAt(leader, Duration.ofSeconds(2)))
+          .isInstanceOf(Refusal.class);
+
+      group.kill(lacking);
+      group.network.heal();
+      group.start("d", "e");
+      group.write(1);
+      group.awaitAgreement();
+    }
+  }
+}

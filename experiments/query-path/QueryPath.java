@@ -109,7 +109,7 @@ public final class QueryPath {
     ParsedQuery query = ParsedQuery.parse(item.text());
     var stages = Boolean.getBoolean("attrition") ? query.stages().stream().map(Stage::cohort).toList() : List.of(query.query().cohort());
     Planner.Output output = Boolean.getBoolean("index") ? Planner.Output.INDEX : Planner.Output.NONE;
-    PreparedPlan plan = PreparedPlan.of(Planner.plan(stages, query.query().timing(), output, query.dataChecks().probes(), sites::eventsPerPatient));
+    PreparedPlan plan = PreparedPlan.of(Planner.plan(stages, query.query().scale(), output, query.dataChecks().probes(), sites::eventsPerPatient));
     long[] siteNanos = new long[2];
     List<Findings> parts = new ArrayList<>();
     long start = threadNanos();

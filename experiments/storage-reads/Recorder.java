@@ -35,7 +35,7 @@ public final class Recorder {
 
   private static Trace trace(LocalSites sites, String text, int parts) {
     ParsedQuery query = ParsedQuery.parse(text);
-    PreparedPlan plan = PreparedPlan.of(Planner.plan(List.of(query.query().cohort()), query.query().timing(), Planner.Output.NONE, query.dataChecks().probes(), sites::eventsPerPatient));
+    PreparedPlan plan = PreparedPlan.of(Planner.plan(List.of(query.query().cohort()), query.query().scale(), Planner.Output.NONE, query.dataChecks().probes(), sites::eventsPerPatient));
     Strategy.Chooser chooser = (_, unit, sizes) -> Strategy.cheapest(plan, unit, new Strategy.Sizes(18e6, SCALE * sizes.patients(), SCALE * sizes.fragments(), sizes.sites(), sizes.trial()));
     var trace = new Trace();
     Map<String, SiteMatcher> matchers = new HashMap<>();

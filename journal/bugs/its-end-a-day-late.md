@@ -3,6 +3,6 @@
 - **Found by** a model running studies from start to finish.
 - **How it showed.** Stays of at most one day were 0 people in GiBleed, where 785 are right, and person-years were a day too long for each period. West of UTC, `DURING` also missed the evening of a span's last date, and east of it took in the next morning.
 - **Cause.** An end that is a date alone was one instant, 23:59:59 UTC, whatever it was compared with. The reference did the same.
-- **Fix.** Rows that need it now carry a `Dating`: whether each edge is a date alone, and its local time. Every comparison with an end that is a date alone goes by local clocks, and others by instants as before. Snapshots of earlier releases keep their rules. One instant for each end cannot serve: the two orders disagree across zones. So united spans keep all their ends, which keeps `DURING` monotone. A single order by local date and then instant was rejected, since it turns two timed events of different zones around.
+- **Fix.** Rows that need it now carry a dating: whether each edge is a date alone, and its local time. Every comparison with an end that is a date alone goes by local clocks, and others by instants as before. Snapshots of earlier releases keep their rules. One instant for each end cannot serve: the two orders disagree across zones. So united spans keep all their ends, which keeps `DURING` monotone. A single order by local date and then instant was rejected, since it turns two timed events of different zones around.
 - **Cost.** A step with `AGE`, `DURING`, `ITS END`, `ENDING` or a span's place, and the first step of an export, is read as whole rows and not as bare instants, and sends one or two more numbers a row. `BY DAY` and ATLAS read no more than before. The records of `summaries.v2` go from version 4 to 5. `IN THE SAME SPAN OF` is no longer monotone without `BY DAY`, so an incomplete answer is certain of fewer members. In a window of hours, a local time of day is a stated guess, as offsets are not stored.
 - **Test.** `LocalDatesTest`; `StudyFormsTest.byDayChangesNothingWhereEveryTimeIsADateAlone`; `SnapshotRulesTest` for the ledger's replay.

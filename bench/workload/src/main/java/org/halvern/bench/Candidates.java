@@ -16,7 +16,7 @@ final class Candidates {
   /** The query whose cohort they are. */
   static Query of(Query query) {
     Selector any = new Selector.AnyOf(selectors(query.cohort()).distinct().toList());
-    return new Query(new Cohort.Matching(new Pattern.Each(any)), query.timing());
+    return new Query(new Cohort.Matching(new Pattern.Each(any)), query.scale());
   }
 
   private static Stream<Selector> selectors(Cohort cohort) {

@@ -20,7 +20,7 @@ import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Patterns;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Selectors;
-import org.halvern.model.query.Timing;
+import org.halvern.model.query.TimeScale;
 
 /** Gives each phrase of one parsed query its meaning, or refuses it at the offending token. */
 final class Analyzer {
@@ -45,9 +45,9 @@ final class Analyzer {
 
   /** The stages' trees are as written: a name shares its definition, and nothing is flattened. */
   record Analysis(
-      List<Stage> stages, Timing timing, boolean asWritten, Rules rules, Origins origins) {
+      List<Stage> stages, TimeScale scale, boolean asWritten, Rules rules, Origins origins) {
     boolean byDay() {
-      return timing == Timing.BY_DAY;
+      return scale == TimeScale.BY_DAY;
     }
 
     Cohort cohort() {
@@ -71,7 +71,7 @@ final class Analyzer {
     }
     chain(query.cohort(), attrition);
     return new Analysis(
-        attrition.stages(), filters.timing(), filters.asWritten(), filters.rules(), origins);
+        attrition.stages(), filters.scale(), filters.asWritten(), filters.rules(), origins);
   }
 
   /** Adds to {@code rows} each phrase that narrows the chain, with the meaning up to there. */
@@ -79,7 +79,7 @@ final class Analyzer {
     Meaning entries = links(chain, rows);
     ParserRuleContext clause = Exits.firstOf(chain);
     if (clause != null) {
-      Meaning periods = new Exits(this, filters.timing()).apply(entries, chain, clause.getStart());
+      Meaning periods = new Exits(this, filters.scale()).apply(entries, chain, clause.getStart());
       if (periods.asCohort().periods().filter(Exits::canRemove).isPresent()) {
         rows.add(() -> source.excerpt(clause.getStart(), chain.getStop()), periods);
       } else {

@@ -19,11 +19,11 @@ import org.halvern.model.query.Cohort;
 import org.halvern.model.query.Exit;
 import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Range;
-import org.halvern.model.query.Timing;
+import org.halvern.model.query.TimeScale;
 import org.jspecify.annotations.Nullable;
 
 /** Gives LASTING UNTIL, JOINED WITHIN and CLIPPED their meaning. */
-record Exits(Analyzer analyzer, Timing timing) {
+record Exits(Analyzer analyzer, TimeScale scale) {
   /** The first of those clauses, if the chain has any. */
   static @Nullable ParserRuleContext firstOf(CohortContext chain) {
     return chain.lasting() != null
@@ -98,10 +98,10 @@ record Exits(Analyzer analyzer, Timing timing) {
   }
 
   private boolean isLocalDate(@Nullable Token limit) {
-    return timing == Timing.LOCAL_DATES && limit != null && Literals.isDateAlone(limit);
+    return scale == TimeScale.LOCAL_DATES && limit != null && Literals.isDateAlone(limit);
   }
 
   private long onClock(long time) {
-    return timing == Timing.BY_DAY ? Times.startOfDay(time) : time;
+    return scale == TimeScale.BY_DAY ? Times.startOfDay(time) : time;
   }
 }

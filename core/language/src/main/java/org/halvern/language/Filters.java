@@ -16,13 +16,13 @@ import org.halvern.model.query.Measure;
 import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Range;
 import org.halvern.model.query.Selector;
-import org.halvern.model.query.Timing;
+import org.halvern.model.query.TimeScale;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the filters of one query their meaning. */
 record Filters(Origins origins, boolean byDay, boolean asWritten, Rules rules) {
-  Timing timing() {
-    return rules.timing(byDay);
+  TimeScale scale() {
+    return rules.scale(byDay);
   }
 
   /**

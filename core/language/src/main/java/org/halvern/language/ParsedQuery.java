@@ -77,7 +77,7 @@ public final class ParsedQuery {
 
   /** It holds {@link Selector.Under} until {@link #expand} has been called. */
   public Query query() {
-    return new Query(stages.getLast().cohort(), analysis.timing());
+    return new Query(stages.getLast().cohort(), analysis.scale());
   }
 
   /** The query in plain words, with every boundary and what happens on a tie. */

@@ -12,7 +12,7 @@ import org.halvern.model.query.Guard;
 import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Range;
 import org.halvern.model.query.Selector;
-import org.halvern.model.query.Timing;
+import org.halvern.model.query.TimeScale;
 
 /**
  * A query in plain words, as indented lines. It is made from the tree and not from the text, so it
@@ -25,6 +25,8 @@ final class Reading {
     EDGE("First and last are taken over the patient's whole history, before any guard applies."),
     COUNT("Events at the same %s count as one."),
     VALUE("An event without a value fails every comparison."),
+    MAPPED(
+        "The codes below a code include those that the vocabulary maps to it or to one of them."),
     AGE("A patient with no PERSON:birth event fails every test of age; the earliest one counts."),
     BIRTH(
         "A year or month of birth alone counts only if no site has a more exact birth inside it."),
@@ -53,11 +55,11 @@ final class Reading {
   private final SelectorWords selectors;
   private final TimeWords times;
   private final Origins origins;
-  private final Timing timing;
+  private final TimeScale scale;
 
   private Reading(Analysis analysis) {
     origins = analysis.origins();
-    timing = analysis.timing();
+    scale = analysis.scale();
     selectors = new SelectorWords(analysis.origins());
     times = new TimeWords(analysis.byDay());
   }
@@ -67,6 +69,11 @@ final class Reading {
     reading.cohort(analysis.cohort(), 0, "Patients who have ");
     if (reading.selectors.comparedValues()) {
       reading.notes.add(Note.VALUE);
+    }
+    if (reading.selectors.namedDescendants()
+        && !analysis.asWritten()
+        && !analysis.rules().areFirst()) {
+      reading.notes.add(Note.MAPPED);
     }
     reading.notes.forEach(note -> reading.add(0, note.text.replace("%s", reading.times.tick())));
     if (analysis.byDay()) {
@@ -205,7 +212,7 @@ final class Reading {
 
   void spans(Pattern spans, int depth, String lead) {
     notes.add(Note.SPANS);
-    noteByTiming(Note.LOCAL_END, Note.UTC_END);
+    noteByScale(Note.LOCAL_END, Note.UTC_END);
     if (spans instanceof Pattern.Each(Selector selector)) {
       add(depth, lead + "among the spans " + selectors.of(selector));
     } else {
@@ -216,7 +223,7 @@ final class Reading {
   String edgeWords(Anchor edge) {
     if (edge == Anchor.END) {
       notes.add(Note.OWN_END);
-      noteByTiming(Note.LOCAL_END, Note.UTC_END);
+      noteByScale(Note.LOCAL_END, Note.UTC_END);
     }
     return edge == Anchor.END ? "its end" : "it";
   }
@@ -243,12 +250,12 @@ final class Reading {
   void noteAge() {
     notes.add(Note.AGE);
     notes.add(Note.BIRTH);
-    noteByTiming(Note.LOCAL_AGE, Note.UTC_AGE);
+    noteByScale(Note.LOCAL_AGE, Note.UTC_AGE);
   }
 
-  private void noteByTiming(Note local, Note utc) {
-    if (timing != Timing.BY_DAY) {
-      notes.add(timing == Timing.LOCAL_DATES ? local : utc);
+  private void noteByScale(Note local, Note utc) {
+    if (scale != TimeScale.BY_DAY) {
+      notes.add(scale == TimeScale.LOCAL_DATES ? local : utc);
     }
   }
 

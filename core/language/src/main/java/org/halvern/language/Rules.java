@@ -3,7 +3,7 @@ package org.halvern.language;
 import java.util.stream.Stream;
 import org.halvern.model.Qualifiers;
 import org.halvern.model.Texts;
-import org.halvern.model.query.Timing;
+import org.halvern.model.query.TimeScale;
 
 /**
  * What depends on the release that made a snapshot: see {@link org.halvern.model.Snapshot#rules}.
@@ -14,8 +14,8 @@ record Rules(int version) {
     return version == 0;
   }
 
-  Timing timing(boolean byDay) {
-    return byDay ? Timing.BY_DAY : version < 2 ? Timing.INSTANTS : Timing.LOCAL_DATES;
+  TimeScale scale(boolean byDay) {
+    return byDay ? TimeScale.BY_DAY : version < 2 ? TimeScale.INSTANTS : TimeScale.LOCAL_DATES;
   }
 
   /** A query's text as it is stored. */

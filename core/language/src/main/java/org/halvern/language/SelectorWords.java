@@ -24,9 +24,14 @@ final class SelectorWords {
   private final Origins origins;
   private final Set<String> namesExplained = new HashSet<>();
   private boolean comparedValues;
+  private boolean namedDescendants;
 
   SelectorWords(Origins origins) {
     this.origins = origins;
+  }
+
+  boolean namedDescendants() {
+    return namedDescendants;
   }
 
   boolean comparedValues() {
@@ -55,6 +60,8 @@ final class SelectorWords {
   }
 
   private String spelledOut(Selector selector) {
+    namedDescendants |=
+        selector instanceof Selector.Under under && under.reach() == Selector.Under.Reach.BELOW;
     return switch (selector) {
       case Selector.Code(String text) -> "with code " + quoted(text);
       case Selector.Prefix(String text) ->

@@ -111,7 +111,7 @@ public final class MemoryNetwork {
     return PreparedPlan.of(
         Planner.plan(
             stages,
-            query.query().timing(),
+            query.query().scale(),
             output,
             query.dataChecks().probes(),
             Planner::guessEventsPerPatient));

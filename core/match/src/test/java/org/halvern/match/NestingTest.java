@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import org.halvern.language.ParsedQuery;
 import org.halvern.match.plan.Planner;
+import org.halvern.match.wire.PreparedPlan;
 import org.halvern.model.Cancellation;
 import org.halvern.model.Event;
 import org.halvern.testkit.SiteEvent;
@@ -115,6 +116,28 @@ class NestingTest {
               .formatted(text);
     }
     assertCount(text, "a", 1);
+  }
+
+  @Test
+  void attritionMayHaveMoreRowsThanAByteCounts() {
+    String text =
+        "(FIRST ('a' AND 'b' EVER AFTER IT CALLED 'named'))" + " SINCE '1970-01-01'".repeat(100);
+    for (int depth = 0; depth < 55; depth++) {
+      text =
+          "(%s AND 'b' EVER AFTER IT ALL WITHIN 9 DAYS LASTING UNTIL IT CLIPPED FROM '1970-01-01')"
+              .formatted(text);
+    }
+    ParsedQuery query = ParsedQuery.parse(text.replace('\'', '"'));
+    PreparedPlan plan = MemoryNetwork.plan(query, true, Planner.Output.NONE);
+    for (int seed = 0; seed < 8; seed++) {
+      MemoryNetwork network =
+          new MemoryNetwork(
+              days("a.b").stream().map(each -> new SiteEvent("only", each.event())).toList());
+      network.chooser = MemoryNetwork.anyStrategy(seed);
+      assertThat(network.run(plan, Set.of()).stageCounts())
+          .hasSizeGreaterThan(256)
+          .containsOnly(1L);
+    }
   }
 
   @Test

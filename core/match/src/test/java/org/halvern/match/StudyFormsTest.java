@@ -21,7 +21,7 @@ import org.halvern.model.Snapshot;
 import org.halvern.model.Times;
 import org.halvern.model.query.Cohort;
 import org.halvern.model.query.Query;
-import org.halvern.model.query.Timing;
+import org.halvern.model.query.TimeScale;
 import org.halvern.reference.Reference;
 import org.halvern.testkit.SiteEvent;
 import org.halvern.testkit.StudyGenerator;
@@ -54,7 +54,7 @@ class StudyFormsTest {
     }
 
     SortedMap<String, Long> expected(Cohort cohort) {
-      return new Reference(new Query(cohort, query.query().timing()))
+      return new Reference(new Query(cohort, query.query().scale()))
           .members(SiteEvent.pooled(events));
     }
 
@@ -154,7 +154,7 @@ class StudyFormsTest {
     cases(1)
         .filter(
             each ->
-                each.query.query().timing() == Timing.LOCAL_DATES
+                each.query.query().scale() == TimeScale.LOCAL_DATES
                     && !each.query.text().contains("T12:00Z"))
         .forEach(
             each -> {

@@ -148,6 +148,7 @@ final class ViewCheck {
         lane,
         row.time(),
         row.localDate(),
+        row.isDateAlone(),
         row.end(),
         row.code(),
         row.rowCodes(),

@@ -77,7 +77,10 @@ record CohortExport(QueryBody query, CohortTable table) {
     for (Member member : answer.findings().eachMember()) {
       if (hasExits) {
         // OHDSI's tools refuse a person's rows that overlap, or count their time twice.
- for (Period period : table instanceof CohortTable.Omop ? Period.joinedByDate(member.periods()) : member.periods()) {
+        for (Period period :
+            table instanceof CohortTable.Omop
+                ? Period.joinedByDate(member.periods())
+                : member.periods()) {
           rows.write(member.name(), period);
         }
       } else {

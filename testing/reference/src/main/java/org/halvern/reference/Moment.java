@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.halvern.model.Times;
-import org.halvern.model.query.Timing;
+import org.halvern.model.query.TimeScale;
 
 /**
  * An edge of an event or a period.
@@ -38,9 +38,9 @@ record Moment(long time, long local, Kind kind) {
     return new Moment(time, time, Kind.TIMED);
   }
 
-  static Moment of(long time, long date, Kind kind, Timing timing) {
+  static Moment of(long time, long date, Kind kind, TimeScale scale) {
     long shift = date - Times.startOfDay(time);
-    return switch (timing) {
+    return switch (scale) {
       case BY_DAY -> utc(date);
       case INSTANTS -> new Moment(time, time + shift, Kind.TIMED);
       case LOCAL_DATES -> {

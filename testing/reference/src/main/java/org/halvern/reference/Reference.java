@@ -56,7 +56,7 @@ public final class Reference {
   }
 
   private Search search(Collection<Event> patientEvents) {
-    return new Search(new Timeline(patientEvents, tests, query.timing()));
+    return new Search(new Timeline(patientEvents, tests, query.scale()));
   }
 
   /** A member's periods in order. The query must have exits. */

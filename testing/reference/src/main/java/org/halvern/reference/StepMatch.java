@@ -3,7 +3,7 @@ package org.halvern.reference;
 import org.halvern.model.End;
 import org.halvern.model.Event;
 import org.halvern.model.query.Anchor;
-import org.halvern.model.query.Timing;
+import org.halvern.model.query.TimeScale;
 import org.halvern.reference.Moment.Kind;
 
 /**
@@ -13,13 +13,13 @@ import org.halvern.reference.Moment.Kind;
  * @param visit empty for none
  */
 record StepMatch(Moment from, Moment to, boolean isSpan, String code, long date, String visit) {
-  static StepMatch of(Event event, Timing timing) {
+  static StepMatch of(Event event, TimeScale scale) {
     Moment from =
         Moment.of(
             event.time(),
             event.localDate(),
             event.details().dateAlone() ? Kind.DATE : Kind.TIMED,
-            timing);
+            scale);
     End end = event.details().end();
     Moment to = from;
     if (end != null) {
@@ -30,7 +30,7 @@ record StepMatch(Moment from, Moment to, boolean isSpan, String code, long date,
                   end.lastSecond(),
                   end.localDate(),
                   end.dateAlone() ? Kind.DATE_END : Kind.TIMED,
-                  timing);
+                  scale);
       // Only a row as written ends before it starts. Another may seem to, by its two zones.
       to = end.time() < event.time() || from.isAtOrBefore(own) ? own : from;
     }

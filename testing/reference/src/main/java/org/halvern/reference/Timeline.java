@@ -13,21 +13,21 @@ import java.util.stream.Stream;
 import org.halvern.model.Event;
 import org.halvern.model.query.Guard;
 import org.halvern.model.query.Selector;
-import org.halvern.model.query.Timing;
+import org.halvern.model.query.TimeScale;
 
 /** One patient's events, as the selectors of a query see them. */
 final class Timeline {
   private final List<Event> events;
   private final EventTests tests;
-  private final Timing timing;
+  private final TimeScale scale;
   private final IdentityHashMap<Selector, Instants> instants = new IdentityHashMap<>();
 
   private final IdentityHashMap<Selector, Optional<Event>> earliestBirths = new IdentityHashMap<>();
 
-  Timeline(Collection<Event> events, EventTests tests, Timing timing) {
+  Timeline(Collection<Event> events, EventTests tests, TimeScale scale) {
     this.events = events.stream().filter(event -> !event.deleted()).toList();
     this.tests = tests;
-    this.timing = timing;
+    this.scale = scale;
   }
 
   Instants instants(Selector selector) {
@@ -59,7 +59,7 @@ final class Timeline {
   private Stream<StepMatch> rows(List<Event> seen, boolean once) {
     return seen.stream()
         .filter(event -> !once || standsForItsRow(event, seen))
-        .map(event -> StepMatch.of(event, timing));
+        .map(event -> StepMatch.of(event, scale));
   }
 
   private static boolean standsForItsRow(Event event, List<Event> seen) {
@@ -78,10 +78,10 @@ final class Timeline {
     if (born == null) {
       return false;
     }
-    int years = years(born, timing == Timing.LOCAL_DATES ? at.date() : at.time(), age.turns());
+    int years = years(born, scale == TimeScale.LOCAL_DATES ? at.date() : at.time(), age.turns());
     boolean isBorn =
         years < 0
-            && timing == Timing.LOCAL_DATES
+            && scale == TimeScale.LOCAL_DATES
             && births(age.births()).stream()
                 .anyMatch(each -> isExact(each) && each.time() <= at.time());
     return age.comparison().holds(isBorn ? 0 : years, age.years());

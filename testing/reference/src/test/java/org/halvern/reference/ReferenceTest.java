@@ -13,7 +13,7 @@ import org.halvern.language.ParsedQuery;
 import org.halvern.language.Stage;
 import org.halvern.model.Event;
 import org.halvern.model.query.Query;
-import org.halvern.model.query.Timing;
+import org.halvern.model.query.TimeScale;
 import org.halvern.testkit.QueryGenerator;
 import org.halvern.testkit.SiteEvent;
 import org.halvern.testkit.TimelineGenerator;
@@ -104,7 +104,8 @@ class ReferenceTest {
   private static boolean assertAgrees(String text, List<Event> events, int seed) {
     Query parsed = TinyDomain.parse(text).query();
     // The listing knows instants alone, and so no age by local date.
-    Query query = new Query(parsed.cohort(), parsed.byDay() ? Timing.BY_DAY : Timing.INSTANTS);
+    Query query =
+        new Query(parsed.cohort(), parsed.byDay() ? TimeScale.BY_DAY : TimeScale.INSTANTS);
     Reference reference = new Reference(query);
     OptionalLong found = reference.indexInstant(events.stream().filter(reference::reads).toList());
     assertThat(found.stream().boxed().findAny())

@@ -13,7 +13,7 @@ final class Clipping {
 
   static Rows clipped(Rows rows, Range times, Range dates, Scratch scratch) {
     RowsBuilder clipped = new RowsBuilder(scratch);
-    long ofLastDate = Dating.of(Dating.DATE_END, dates.max(), Times.startOfDay(dates.max()));
+    long ofLastDate = Datings.of(Datings.DATE_END, dates.max(), Times.startOfDay(dates.max()));
     for (int row = 0; row < rows.size; row++) {
       long origin = Keys.origin(rows.starts[row]);
       long start = rows.starts[row] - origin;
@@ -24,26 +24,26 @@ final class Clipping {
         start = times.min();
         ofStart = 0;
       }
-      if (!Dating.inOrder(end, ofEnd, times.max(), 0)) {
+      if (!Datings.inOrder(end, ofEnd, times.max(), 0)) {
         end = times.max();
         ofEnd = 0;
       }
-      if (dates.max() < FOREVER && !Dating.inOrder(end, ofEnd, dates.max(), ofLastDate)) {
-        if (!Dating.inOrder(start, ofStart, end, ofEnd)) {
+      if (dates.max() < FOREVER && !Datings.inOrder(end, ofEnd, dates.max(), ofLastDate)) {
+        if (!Datings.inOrder(start, ofStart, end, ofEnd)) {
           continue;
         }
         end = dates.max();
         ofEnd = ofLastDate;
       }
-      if (!Dating.inOrder(start, ofStart, end, ofEnd) || Dating.local(end, ofEnd) < dates.min()) {
+      if (!Datings.inOrder(start, ofStart, end, ofEnd) || Datings.local(end, ofEnd) < dates.min()) {
         continue;
       }
-      if (Dating.local(start, ofStart) < dates.min()) {
+      if (Datings.local(start, ofStart) < dates.min()) {
         // East of UTC, a period can end on the first date before that date's 00:00 UTC.
-        start = Math.min(Math.max(start, dates.min()), Dating.isDateEnd(ofEnd) ? FOREVER : end);
-        ofStart = Dating.of(Dating.DATE, start, dates.min());
+        start = Math.min(Math.max(start, dates.min()), Datings.isDateEnd(ofEnd) ? FOREVER : end);
+        ofStart = Datings.of(Datings.DATE, start, dates.min());
       }
-      clipped.add(origin + start, origin + end, 0, 0, Dating.ofRow(ofStart, ofEnd));
+      clipped.add(origin + start, origin + end, 0, 0, Datings.ofRow(ofStart, ofEnd));
     }
     return clipped.build();
   }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * A time for each of some rows, as {@link Keys}: each value plus the offset.
  *
  * @param sorted whether they never fall from one row to the next
- * @param datings null if every {@link Dating} is 0
+ * @param datings null if all {@link Datings} are 0
  */
 @SuppressWarnings("ArrayRecordComponent") // Columns are never compared.
 public record Column(long[] values, long offset, boolean sorted, long @Nullable [] datings) {

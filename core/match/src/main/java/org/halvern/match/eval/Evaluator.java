@@ -157,7 +157,7 @@ public final class Evaluator {
     long[] datings =
         start.datings() == null && end.datings() == null ? null : scratch.longs(rows.size);
     for (int row = 0; datings != null && row < rows.size; row++) {
-      datings[row] = Dating.ofRow(start.dating(row), end.dating(row));
+      datings[row] = Datings.ofRow(start.dating(row), end.dating(row));
     }
     return new Rows(
         frame.values(start), rows.size, frame.values(end), rows.keys, rows.visits, datings);
@@ -257,7 +257,7 @@ public final class Evaluator {
         long origin = Keys.origin(rows.starts[row]);
         dates[row] =
             origin
-                + Times.startOfDay(Dating.local(rows.starts[row] - origin, rows.startDating(row)));
+                + Times.startOfDay(Datings.local(rows.starts[row] - origin, rows.startDating(row)));
       }
       return new Column(dates, 0, false);
     }
@@ -351,7 +351,7 @@ public final class Evaluator {
       boolean isDated = earlier.datings() != null || later.datings() != null;
       for (int row = 0; isDated && row < size; row++) {
         passes[row] =
-            Dating.inOrder(passes[row], earlier.dating(row), later.get(row), later.dating(row))
+            Datings.inOrder(passes[row], earlier.dating(row), later.get(row), later.dating(row))
                 ? 1
                 : 0;
       }

@@ -107,7 +107,7 @@ final class NarrowCounts {
   }
 
   private boolean hasDateEnd(int counted) {
-    return Dating.isDateEnd(among.endDating(counted));
+    return Datings.isDateEnd(among.endDating(counted));
   }
 
   private void addDimensions(boolean ofEnds) {
@@ -121,7 +121,7 @@ final class NarrowCounts {
       long[] clocks = scratch.longs(among.size);
       for (int row = 0; row < among.size; row++) {
         clocks[row] =
-            Dating.clock(instants[row], ofEnds ? among.endDating(row) : among.startDating(row));
+            Datings.clock(instants[row], ofEnds ? among.endDating(row) : among.startDating(row));
       }
       coordinates.add(clocks);
     }
@@ -134,8 +134,8 @@ final class NarrowCounts {
       long time = times.get(i).get(row);
       long dating = times.get(i).dating(row);
       int low = 2 * dimensions[limit.ofEnd() ? 1 : 0];
-      if (Dating.isDateEnd(dating) || (limit.ofEnd() && ofDateEnds)) {
-        time = Dating.clock(time, dating);
+      if (Datings.isDateEnd(dating) || (limit.ofEnd() && ofDateEnds)) {
+        time = Datings.clock(time, dating);
         low += 2;
       }
       if (limit.high()) {

@@ -27,7 +27,7 @@ final class RowTree {
   private int found;
 
   /** Some rows that lie together. */
-  final class Node {
+  static final class Node {
     private final int from;
     private final int to;
     private final int depth;

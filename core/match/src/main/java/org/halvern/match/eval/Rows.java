@@ -27,7 +27,7 @@ public final class Rows {
   public final long @Nullable [] visits;
 
   /**
-   * Null if every {@link Dating} is 0. Rows that start together are sorted by that of the start.
+   * Null if all {@link Datings} are 0. Rows that start together are sorted by that of the start.
    */
   public final long @Nullable [] datings;
 
@@ -57,11 +57,11 @@ public final class Rows {
   }
 
   long startDating(int row) {
-    return Dating.ofStart(dating(row));
+    return Datings.ofStart(dating(row));
   }
 
   long endDating(int row) {
-    return Dating.ofEnd(dating(row));
+    return Datings.ofEnd(dating(row));
   }
 
   public long[] endsOrStarts() {

@@ -60,7 +60,7 @@ public final class RowsBuilder {
             size(),
             (a, b) ->
                 isDated && unsorted[a] == unsorted[b]
-                    ? Long.compare(Dating.ofStart(datings.get(a)), Dating.ofStart(datings.get(b)))
+                    ? Long.compare(Datings.ofStart(datings.get(a)), Datings.ofStart(datings.get(b)))
                     : Long.compare(unsorted[a], unsorted[b]));
     return new Rows(
         sorted(starts, order),

@@ -35,7 +35,7 @@ public final class SpanSweeps {
           starts[at] = rows.starts[from];
           ends[at] = end.time();
           if (datings != null) {
-            datings[at] = Dating.ofRow(rows.startDating(from), end.dating());
+            datings[at] = Datings.ofRow(rows.startDating(from), end.dating());
           }
         });
     return new Rows(starts, count[0], ends, null, null, datings);
@@ -56,9 +56,9 @@ public final class SpanSweeps {
             for (int row = from; row < to; row++) {
               clock = Math.min(clock, startClock(rows, row));
             }
-            long ofStart = Dating.of(Dating.TIMED, starts[from], clock);
+            long ofStart = Datings.of(Datings.TIMED, starts[from], clock);
             for (int row = from; row < to; row++) {
-              datings[row] = Dating.ofRow(ofStart, rows.endDating(row));
+              datings[row] = Datings.ofRow(ofStart, rows.endDating(row));
             }
           }
         });
@@ -81,8 +81,8 @@ public final class SpanSweeps {
     long latestClock = -Keys.SENTINEL;
     for (int row = 0, from = 0; row < rows.size; row++) {
       latest = Math.max(latest, rows.starts[row] - gap);
-      if (Dating.isDateEnd(rows.endDating(row))) {
-        latestClock = Math.max(latestClock, Dating.clock(ends[row], rows.endDating(row)));
+      if (Datings.isDateEnd(rows.endDating(row))) {
+        latestClock = Math.max(latestClock, Datings.clock(ends[row], rows.endDating(row)));
       } else {
         latest = Math.max(latest, ends[row]);
       }
@@ -94,7 +94,7 @@ public final class SpanSweeps {
   }
 
   private static long startClock(Rows rows, int row) {
-    return Dating.clock(rows.starts[row], rows.startDating(row));
+    return Datings.clock(rows.starts[row], rows.startDating(row));
   }
 
   /** See {@link Op.Cover}. */
@@ -128,7 +128,7 @@ public final class SpanSweeps {
     for (int span = 0; span < spans.size; span++) {
       int best = (int) latest[span];
       boolean isBetter =
-          Dating.isDateEnd(spans.endDating(span)) == ofDateEnds
+          Datings.isDateEnd(spans.endDating(span)) == ofDateEnds
               && (best < 0 || endsBefore(spans, best, span));
       latest[span + 1] = isBetter ? span : best;
     }
@@ -137,12 +137,12 @@ public final class SpanSweeps {
 
   private static boolean endsBefore(Rows spans, int one, int other) {
     long[] ends = spans.endsOrStarts();
-    return Dating.isBefore(ends[one], spans.endDating(one), ends[other], spans.endDating(other));
+    return Datings.isBefore(ends[one], spans.endDating(one), ends[other], spans.endDating(other));
   }
 
   private static int ifHolds(Rows spans, int span, Column at, int row) {
     return span >= 0
-            && Dating.inOrder(
+            && Datings.inOrder(
                 at.get(row), at.dating(row), spans.endsOrStarts()[span], spans.endDating(span))
         ? span
         : -1;

@@ -3,7 +3,7 @@ package org.halvern.match.eval;
 import java.util.function.IntFunction;
 import org.halvern.match.plan.Op;
 
-/** The latest or earliest of some times with {@link Dating}s, in whatever order they come. */
+/** The latest or earliest of some times with {@link Datings}, in whatever order they come. */
 final class Utmost {
   private final boolean latest;
 
@@ -22,8 +22,8 @@ final class Utmost {
   }
 
   void add(long time, long dating) {
-    int kind = Dating.isDateEnd(dating) ? 1 : 0;
-    if (!found[kind] || Dating.isBefore(times[kind], datings[kind], time, dating) == latest) {
+    int kind = Datings.isDateEnd(dating) ? 1 : 0;
+    if (!found[kind] || Datings.isBefore(times[kind], datings[kind], time, dating) == latest) {
       found[kind] = true;
       times[kind] = time;
       datings[kind] = dating;
@@ -40,7 +40,7 @@ final class Utmost {
 
   private int winner() {
     return found[1]
-            && (!found[0] || Dating.isBefore(times[0], datings[0], times[1], datings[1]) == latest)
+            && (!found[0] || Datings.isBefore(times[0], datings[0], times[1], datings[1]) == latest)
         ? 1
         : 0;
   }
@@ -55,12 +55,12 @@ final class Utmost {
       for (int row = 0; row < size; row++) {
         // Each half holds the extreme of one kind of end, or else any of the times.
         for (int half = 0; half < 2; half++) {
-          boolean wanted = Dating.isDateEnd(next.dating(row)) == (half == 1);
-          boolean held = Dating.isDateEnd(datings[half][row]) == (half == 1);
+          boolean wanted = Datings.isDateEnd(next.dating(row)) == (half == 1);
+          boolean held = Datings.isDateEnd(datings[half][row]) == (half == 1);
           if (i == 0
               || (wanted
                   && (!held
-                      || Dating.isBefore(
+                      || Datings.isBefore(
                               times[half][row], datings[half][row], next.get(row), next.dating(row))
                           == op.greatest()))) {
             times[half][row] = next.get(row);

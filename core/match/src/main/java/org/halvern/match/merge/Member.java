@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
-import org.halvern.match.eval.Dating;
+import org.halvern.match.eval.Datings;
 import org.halvern.match.plan.Births;
 import org.halvern.match.plan.Planner;
 import org.halvern.match.wire.ByteSource;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * A patient of a cohort.
  *
  * @param outputs the rows of each output of the unit that gave the index, each as its start, end
- *     and {@link Dating}. First come its matches or periods, and then what a breakdown needs.
+ *     and {@link Datings}. First come its matches or periods, and then what a breakdown needs.
  */
 public record Member(String name, List<long[]> outputs) {
   private static final int COLUMNS = 3;
@@ -34,7 +34,7 @@ public record Member(String name, List<long[]> outputs) {
 
   /** Its local date, as 00:00 UTC, if the plan is of {@link Planner.Output#DATED_INDEX}. */
   public long indexDate() {
-    return Times.startOfDay(Dating.local(index(), Dating.ofStart(outputs.getFirst()[2])));
+    return Times.startOfDay(Datings.local(index(), Datings.ofStart(outputs.getFirst()[2])));
   }
 
   /** In order. The query must have exits, and the plan more than {@link Planner.Output#INDEX}. */
@@ -43,19 +43,20 @@ public record Member(String name, List<long[]> outputs) {
     List<Period> periods = new ArrayList<>(rows.length / COLUMNS);
     for (int at = 0; at < rows.length; at += COLUMNS) {
       periods.add(
-          period(rows[at], Dating.ofStart(rows[at + 2]), rows[at + 1], Dating.ofEnd(rows[at + 2])));
+          period(
+              rows[at], Datings.ofStart(rows[at + 2]), rows[at + 1], Datings.ofEnd(rows[at + 2])));
     }
     return periods;
   }
 
   private static Period period(long start, long ofStart, long end, long ofEnd) {
-    long localStart = Dating.local(start, ofStart);
-    long localEnd = Dating.local(end, ofEnd);
+    long localStart = Datings.local(start, ofStart);
+    long localEnd = Datings.local(end, ofEnd);
     long last = end;
-    if (Dating.isDateEnd(ofEnd) && Dating.kind(ofStart) == Dating.DATE) {
+    if (Datings.isDateEnd(ofEnd) && Datings.kind(ofStart) == Datings.DATE) {
       last = start + localEnd - localStart;
-    } else if (Dating.isDateEnd(ofEnd)) {
-      localEnd = Dating.clock(end, ofEnd);
+    } else if (Datings.isDateEnd(ofEnd)) {
+      localEnd = Datings.clock(end, ofEnd);
     }
     return new Period(
         start,
@@ -107,7 +108,7 @@ public record Member(String name, List<long[]> outputs) {
       for (int at = 0; at < rows.length; at += COLUMNS) {
         rows[at] = in.readSigned();
         rows[at + 1] = rows[at] + in.readSigned();
-        rows[at + 2] = Dating.ofRow(in.readSigned(), in.readSigned());
+        rows[at + 2] = Datings.ofRow(in.readSigned(), in.readSigned());
       }
       outputs.add(rows);
     }

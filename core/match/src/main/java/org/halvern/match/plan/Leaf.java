@@ -49,7 +49,7 @@ public record Leaf(
     DATE
   }
 
-  /** What a row's {@link org.halvern.match.eval.Dating} says. */
+  /** What a row's {@link org.halvern.match.eval.Datings dating} says. */
   public enum Dates {
     NONE,
     /** Its local dates, by which nothing is compared. */

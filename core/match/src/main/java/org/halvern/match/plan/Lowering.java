@@ -16,7 +16,7 @@ import org.halvern.model.query.Guard;
 import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Range;
 import org.halvern.model.query.Selector;
-import org.halvern.model.query.Timing;
+import org.halvern.model.query.TimeScale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,9 +70,9 @@ final class Lowering {
   private final StepLowering steps;
   private final Reads reads;
 
-  Lowering(ProgramBuilder ops, Timing timing, Reads reads) {
+  Lowering(ProgramBuilder ops, TimeScale scale, Reads reads) {
     this.ops = ops;
-    this.steps = new StepLowering(ops, timing, reads, this);
+    this.steps = new StepLowering(ops, scale, reads, this);
     this.reads = reads;
   }
 

@@ -24,7 +24,7 @@ record Need(Leaf.Ends ends, Leaf.Key key, boolean visits, boolean dated) {
     return new Need(ends, key, visits, dated || isDated);
   }
 
-  /** Whether the guard compares by local dates, where the query's timing does. */
+  /** Whether the guard compares by local dates, where the query's scale does. */
   static boolean readsDates(Guard guard) {
     return switch (guard) {
       case Guard.Around _, Guard.Between _, Guard.Intervening _ -> false;

@@ -11,7 +11,7 @@ import org.halvern.model.query.Cohort;
 import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Probes;
 import org.halvern.model.query.Selector;
-import org.halvern.model.query.Timing;
+import org.halvern.model.query.TimeScale;
 
 /** Turns a query into a {@link Plan}. */
 public final class Planner {
@@ -36,8 +36,8 @@ public final class Planner {
 
   private boolean listsPeriods;
 
-  private Planner(Timing timing, ToDoubleFunction<Selector> eventsPerPatient) {
-    unitPlanner = new UnitPlanner(ops, timing, eventsPerPatient);
+  private Planner(TimeScale scale, ToDoubleFunction<Selector> eventsPerPatient) {
+    unitPlanner = new UnitPlanner(ops, scale, eventsPerPatient);
   }
 
   /**
@@ -46,16 +46,18 @@ public final class Planner {
    */
   public static Plan plan(
       List<Cohort> stages,
-      Timing timing,
+      TimeScale scale,
       Output output,
       Probes probes,
       ToDoubleFunction<Selector> eventsPerPatient) {
-    return new Planner(timing, eventsPerPatient).plan(stages, output, probes);
+    return new Planner(scale, eventsPerPatient).plan(stages, output, probes);
   }
 
   private Plan plan(List<Cohort> stages, Output output, Probes probes) {
     List<Formula> formulas = new ArrayList<>();
-    if (stages.size() > 1 && stages.stream().allMatch(Cohort.Matching.class::isInstance)) {
+    if (stages.size() > 1
+        && stages.size() <= Unit.MOST_GOALS
+        && stages.stream().allMatch(Cohort.Matching.class::isInstance)) {
       // The stages of one sequence are prefixes of it, and share their operators and summaries.
       units.add(
           unitPlanner.counted(

@@ -10,7 +10,7 @@ import org.halvern.model.Times;
 import org.halvern.model.query.Guard;
 import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Range;
-import org.halvern.model.query.Timing;
+import org.halvern.model.query.TimeScale;
 import org.jspecify.annotations.Nullable;
 
 /** The ways in which a chain can be decided, or narrowed down, before all of it is summarized. */
@@ -18,13 +18,13 @@ final class Shortcuts {
   private static final int CELL_SHIFT_WITHIN_A_WEEK = 16;
 
   private final ProgramBuilder ops;
-  private final Timing timing;
+  private final TimeScale scale;
   private final Lowering home;
   private final List<Integer> anchorSteps;
 
-  Shortcuts(ProgramBuilder ops, Timing timing, Lowering home, List<Integer> anchorSteps) {
+  Shortcuts(ProgramBuilder ops, TimeScale scale, Lowering home, List<Integer> anchorSteps) {
     this.ops = ops;
-    this.timing = timing;
+    this.scale = scale;
     this.home = home;
     this.anchorSteps = anchorSteps;
   }
@@ -35,7 +35,7 @@ final class Shortcuts {
    * @param mayConfirm whether finding any match of the chain is all that is wanted
    */
   List<Unit.Anchor> anchors(Chain chain, Reductions reductions, boolean mayConfirm) {
-    Lowering merged = new Lowering(ops, timing, reductions);
+    Lowering merged = new Lowering(ops, scale, reductions);
     List<Unit.Anchor> anchors = new ArrayList<>();
     for (int window = 0; window < anchorSteps.size(); window++) {
       int number = anchorSteps.get(window);
@@ -78,7 +78,7 @@ final class Shortcuts {
     }
     return new Unit.Anchor(
         anchorSteps.indexOf(kept.getLast()),
-        new Lowering(ops, timing, reductions).ends(Chain.sequenceOf(steps)),
+        new Lowering(ops, scale, reductions).ends(Chain.sequenceOf(steps)),
         Unit.NONE,
         false,
         cellShift(chain, steps));
@@ -149,7 +149,7 @@ final class Shortcuts {
 
   /** Follows a match back from its end, each time by the latest step that fits. */
   Unit.@Nullable Witness witness(Chain chain, Reductions reductions) {
-    Lowering merged = new Lowering(ops, timing, reductions);
+    Lowering merged = new Lowering(ops, scale, reductions);
     List<Integer> earliest = new ArrayList<>();
     List<Integer> latest = new ArrayList<>();
     List<Integer> rivals = new ArrayList<>();

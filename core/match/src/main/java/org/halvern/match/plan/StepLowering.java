@@ -18,7 +18,7 @@ import org.halvern.model.query.Measure;
 import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Range;
 import org.halvern.model.query.Selector;
-import org.halvern.model.query.Timing;
+import org.halvern.model.query.TimeScale;
 
 /** What one step and its guards mean, as operators. See {@link Pattern} for steps and spans. */
 final class StepLowering {
@@ -26,7 +26,7 @@ final class StepLowering {
   private static final int ANY_AGE = 10_001;
 
   private final ProgramBuilder ops;
-  private final Timing timing;
+  private final TimeScale scale;
   private final boolean byLocalDates;
   private final Lowering.Reads reads;
   private final PeriodLowering periods;
@@ -34,10 +34,10 @@ final class StepLowering {
   /** A FIRST and a period each read their operand twice, which would double with every level. */
   private final IdentityHashMap<Pattern, Map<Need, Integer>> lowered = new IdentityHashMap<>();
 
-  StepLowering(ProgramBuilder ops, Timing timing, Lowering.Reads reads, Lowering sequences) {
+  StepLowering(ProgramBuilder ops, TimeScale scale, Lowering.Reads reads, Lowering sequences) {
     this.ops = ops;
-    this.timing = timing;
-    this.byLocalDates = timing == Timing.LOCAL_DATES;
+    this.scale = scale;
+    this.byLocalDates = scale == TimeScale.LOCAL_DATES;
     this.reads = reads;
     this.periods = new PeriodLowering(ops, this, sequences);
   }
@@ -317,7 +317,7 @@ final class StepLowering {
   }
 
   Leaf leaf(Selector selector, Timelines.Extent extent, Need need) {
-    Leaf.Clock clock = timing == Timing.BY_DAY ? Leaf.Clock.DATE : Leaf.Clock.TIME;
+    Leaf.Clock clock = scale == TimeScale.BY_DAY ? Leaf.Clock.DATE : Leaf.Clock.TIME;
     Leaf.Dates dates =
         !need.dated() ? Leaf.Dates.NONE : byLocalDates ? Leaf.Dates.COMPARED : Leaf.Dates.SHOWN;
     return new Leaf(

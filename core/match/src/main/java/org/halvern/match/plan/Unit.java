@@ -32,6 +32,9 @@ public record Unit(
     int cellShift) {
   public static final int NONE = -1;
 
+  /** A site counts the goals that a patient meets in a byte. */
+  public static final int MOST_GOALS = 255;
+
   /** The lists that one summary can hold. */
   public static final int MOST_CHANNELS = 1 << 13;
 

@@ -18,7 +18,7 @@ import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Patterns;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Selectors;
-import org.halvern.model.query.Timing;
+import org.halvern.model.query.TimeScale;
 import org.jspecify.annotations.Nullable;
 
 /** Works out the {@link Unit} of one pattern. */
@@ -37,15 +37,15 @@ final class UnitPlanner {
   private static final int MOST_ANCHORS = 3;
 
   private final ProgramBuilder ops;
-  private final Timing timing;
+  private final TimeScale scale;
   private final Lowering home;
   private final ToDoubleFunction<Selector> eventsPerPatient;
   private final Map<Integer, Double> densities = new HashMap<>();
 
-  UnitPlanner(ProgramBuilder ops, Timing timing, ToDoubleFunction<Selector> eventsPerPatient) {
+  UnitPlanner(ProgramBuilder ops, TimeScale scale, ToDoubleFunction<Selector> eventsPerPatient) {
     this.ops = ops;
-    this.timing = timing;
-    this.home = new Lowering(ops, timing, (leaf, _, _) -> ops.home(leaf));
+    this.scale = scale;
+    this.home = new Lowering(ops, scale, (leaf, _, _) -> ops.home(leaf));
     this.eventsPerPatient = eventsPerPatient;
   }
 
@@ -66,14 +66,14 @@ final class UnitPlanner {
       reductions.add(new Reductions(ops, home, chain, anchorSteps, false));
       goals.add(
           goal(
-              new Lowering(ops, timing, reductions.getLast()).ends(chain.pattern()),
+              new Lowering(ops, scale, reductions.getLast()).ends(chain.pattern()),
               chain.pattern()));
     }
     if (open.isEmpty()) {
       return unit(goals, List.of(), false, List.of(), Unit.NONE, Unit.NONE, reductions, null, 0);
     }
     Chain whole = open.getLast();
-    Shortcuts shortcuts = new Shortcuts(ops, timing, home, anchorSteps);
+    Shortcuts shortcuts = new Shortcuts(ops, scale, home, anchorSteps);
     boolean alone = open.size() == 1;
     // One stage's thinned instants say nothing of where a later stage can match.
     Reductions leading =
@@ -120,8 +120,8 @@ final class UnitPlanner {
         !listsPeriods && chain.step(0).operand() instanceof Pattern.Each
             ? reductions.wantEarliestOnly(goal(home.starts(chain.pattern()), pattern).monotone())
             : Unit.NONE;
-    Lowering lowering = new Lowering(ops, timing, reductions);
-    boolean dated = output != Planner.Output.INDEX && timing != Timing.BY_DAY;
+    Lowering lowering = new Lowering(ops, scale, reductions);
+    boolean dated = output != Planner.Output.INDEX && scale != TimeScale.BY_DAY;
     int starts =
         listsPeriods
             ? lowering.periods((Pattern.Periods) pattern, dated)
@@ -135,7 +135,7 @@ final class UnitPlanner {
       goal = new Unit.Goal(starts, presence(chain), true, goal.required());
     }
     List<Unit.Anchor> anchors =
-        anchors(new Shortcuts(ops, timing, home, anchorSteps), chain, reductions, false);
+        anchors(new Shortcuts(ops, scale, home, anchorSteps), chain, reductions, false);
     return unit(
         List.of(goal),
         outputs,

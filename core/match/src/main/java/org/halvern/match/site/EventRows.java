@@ -10,7 +10,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.halvern.match.eval.Dating;
+import org.halvern.match.eval.Datings;
 import org.halvern.match.eval.Rows;
 import org.halvern.match.eval.RowsBuilder;
 import org.halvern.match.eval.Scratch;
@@ -105,8 +105,8 @@ final class EventRows implements Timelines.EventSink {
             start,
             date,
             leaf.dates() == Leaf.Dates.COMPARED && event.isDateAlone()
-                ? Dating.DATE
-                : Dating.TIMED);
+                ? Datings.DATE
+                : Datings.TIMED);
     long last = start;
     long ofLast = ofStart;
     switch (leaf.ends()) {
@@ -120,9 +120,10 @@ final class EventRows implements Timelines.EventSink {
           long ofOwn =
               end.isOpen()
                   ? 0
-                  : dating(own, end.localDate(), end.dateAlone() ? Dating.DATE_END : Dating.TIMED);
+                  : dating(
+                      own, end.localDate(), end.dateAlone() ? Datings.DATE_END : Datings.TIMED);
           // Only a row as written ends before it starts. Another may seem to, by its two zones.
-          if (end.time() < event.time() || Dating.inOrder(start, ofStart, own, ofOwn)) {
+          if (end.time() < event.time() || Datings.inOrder(start, ofStart, own, ofOwn)) {
             last = own;
             ofLast = ofOwn;
           }
@@ -140,15 +141,15 @@ final class EventRows implements Timelines.EventSink {
         Keys.of(lane, last),
         key,
         leaf.visits() ? event.visit() : 0,
-        Dating.ofRow(ofStart, ofLast));
+        Datings.ofRow(ofStart, ofLast));
   }
 
   private long dating(long time, long date, int kind) {
     return switch (leaf.dates()) {
       case NONE -> 0;
-      case SHOWN -> Dating.of(Dating.TIMED, Times.startOfDay(time), date);
+      case SHOWN -> Datings.of(Datings.TIMED, Times.startOfDay(time), date);
       case COMPARED ->
-          kind == Dating.TIMED ? Dating.ofTimed(time, date) : Dating.of(kind, time, date);
+          kind == Datings.TIMED ? Datings.ofTimed(time, date) : Datings.of(kind, time, date);
     };
   }
 

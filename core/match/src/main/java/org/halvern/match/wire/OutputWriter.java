@@ -1,7 +1,7 @@
 package org.halvern.match.wire;
 
 import java.util.List;
-import org.halvern.match.eval.Dating;
+import org.halvern.match.eval.Datings;
 import org.halvern.match.eval.Evaluator;
 import org.halvern.match.eval.Rows;
 import org.halvern.match.plan.Unit;
@@ -37,8 +37,8 @@ public final class OutputWriter {
       for (int row = from; row < to; row++) {
         out.writeSigned(Keys.time(rows.starts[row]))
             .writeSigned(rows.endsOrStarts()[row] - rows.starts[row])
-            .writeSigned(Dating.ofStart(rows.dating(row)))
-            .writeSigned(Dating.ofEnd(rows.dating(row)));
+            .writeSigned(Datings.ofStart(rows.dating(row)))
+            .writeSigned(Datings.ofEnd(rows.dating(row)));
       }
       written += to - from;
     }

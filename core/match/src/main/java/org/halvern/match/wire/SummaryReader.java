@@ -8,7 +8,7 @@ import com.google.common.base.Suppliers;
 import java.util.Arrays;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.halvern.match.eval.Dating;
+import org.halvern.match.eval.Datings;
 import org.halvern.match.eval.Evaluator;
 import org.halvern.match.eval.Rows;
 import org.halvern.match.eval.RowsBuilder;
@@ -85,7 +85,7 @@ public final class SummaryReader {
           end,
           key,
           visit == 0 ? 0 : ((long) site << Integer.SIZE) | visit,
-          Dating.ofRow(ofStart, ofEnd));
+          Datings.ofRow(ofStart, ofEnd));
     }
   }
 

@@ -8,7 +8,7 @@ import com.carrotsearch.hppc.LongIntHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.halvern.match.eval.Dating;
+import org.halvern.match.eval.Datings;
 import org.halvern.match.eval.Merges;
 import org.halvern.match.eval.Rows;
 import org.halvern.match.eval.Scratch;
@@ -160,9 +160,9 @@ public final class SummaryWriter {
         out.writeUnsigned(visitNumbers.get(visit));
       }
       if (leaf.dates() != Leaf.Dates.NONE) {
-        out.writeSigned(Dating.ofStart(rows.dating(row)));
+        out.writeSigned(Datings.ofStart(rows.dating(row)));
         if (leaf.ends() != Leaf.Ends.NONE) {
-          out.writeSigned(Dating.ofEnd(rows.dating(row)));
+          out.writeSigned(Datings.ofEnd(rows.dating(row)));
         }
       }
     }

@@ -4,8 +4,8 @@ package org.halvern.model.query;
 public enum Anchor {
   START,
   /**
-   * Where it ends, as its {@link Timing} compares that, or {@link org.halvern.model.Times#FOREVER}
-   * if it is open.
+   * Where it ends, as its {@link TimeScale} compares that, or {@link
+   * org.halvern.model.Times#FOREVER} if it is open.
    */
   END
 }

@@ -34,7 +34,7 @@ public sealed interface Pattern {
   record Picked(boolean first, Pattern of, Pattern kept) implements Pattern {
     /** Mostly the two patterns are one, and comparing it twice would double with every level. */
     @Override
-    @SuppressWarnings("ReferenceEquality")
+    @SuppressWarnings({"ReferenceEquality", "EqualsWrongThing"})
     public boolean equals(@Nullable Object object) {
       return this == object
           || (object instanceof Picked other

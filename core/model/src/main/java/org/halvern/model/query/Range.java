@@ -17,6 +17,8 @@ public record Range(long min, long max) {
 
   /** What lies in both. It may be empty. */
   public Range intersection(Range other) {
-    return new Range(Math.max(min, other.min), Math.min(max, other.max));
+    long from = Math.max(min, other.min);
+    long to = Math.min(max, other.max);
+    return new Range(from, to);
   }
 }

@@ -44,7 +44,7 @@ public record Question(
             : List.of(query.query().cohort());
     Plan plan =
         Planner.plan(
-            stages, query.query().timing(), output, query.dataChecks().probes(), eventsPerPatient);
+            stages, query.query().scale(), output, query.dataChecks().probes(), eventsPerPatient);
     return new Question(
         query,
         PreparedPlan.of(adapt.apply(plan)),

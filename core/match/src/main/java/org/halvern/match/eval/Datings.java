@@ -12,7 +12,7 @@ import org.halvern.model.Times;
  * <p>Two times are compared as instants, unless one is a {@link #DATE_END}. Then they are compared
  * by their {@link #clock}s. Those orders can disagree, so not every set of times can be sorted.
  */
-public final class Dating {
+public final class Datings {
   public static final int TIMED = 0;
 
   /** A date alone that is no span's end. */
@@ -29,11 +29,12 @@ public final class Dating {
 
   private static final long LOCAL_TIME_AHEAD = 3 * 3600;
 
-  private Dating() {}
+  private Datings() {}
 
   /** Of a time whose local time, or local date as its 00:00, is {@code local}. */
   public static long of(int kind, long time, long local) {
-    return ((local - time + (kind == DATE_END ? REST_OF_DAY : 0)) << KIND_BITS) | kind;
+    long ahead = local - time + (kind == DATE_END ? REST_OF_DAY : 0);
+    return (ahead << KIND_BITS) | kind;
   }
 
   /** Of a time of day with this local date. */
@@ -57,28 +58,31 @@ public final class Dating {
   }
 
   public static int kind(long dating) {
-    return (int) dating & ((1 << KIND_BITS) - 1);
+    return (int) (dating & ((1 << KIND_BITS) - 1));
   }
 
   public static boolean isDateEnd(long dating) {
     return kind(dating) == DATE_END;
   }
 
+  private static long ahead(long dating) {
+    return dating >> KIND_BITS;
+  }
+
   /** The local time, with a date alone at its day's 00:00. */
   public static long local(long time, long dating) {
-    return time + (dating >> KIND_BITS) - (isDateEnd(dating) ? REST_OF_DAY : 0);
+    return time + ahead(dating) - (isDateEnd(dating) ? REST_OF_DAY : 0);
   }
 
   /** The local time, with a date alone at its day's last second. */
   public static long clock(long time, long dating) {
-    return time + (dating >> KIND_BITS) + (kind(dating) == DATE ? REST_OF_DAY : 0);
+    return time + ahead(dating) + (kind(dating) == DATE ? REST_OF_DAY : 0);
   }
 
   /** Whether one time is at or before another. */
   public static boolean inOrder(long one, long ofOne, long other, long ofOther) {
-    return isDateEnd(ofOne) || isDateEnd(ofOther)
-        ? clock(one, ofOne) <= clock(other, ofOther)
-        : one <= other;
+    boolean byClocks = isDateEnd(ofOne) || isDateEnd(ofOther);
+    return byClocks ? clock(one, ofOne) <= clock(other, ofOther) : one <= other;
   }
 
   /**
@@ -90,6 +94,6 @@ public final class Dating {
       return one != other ? one < other : ofOne < ofOther;
     }
     long lead = clock(other, ofOther) - clock(one, ofOne);
-    return lead != 0 ? lead > 0 : isDateEnd(ofOther) && (!isDateEnd(ofOne) || one < other);
+    return lead != 0 ? lead > 0 : (isDateEnd(ofOther) && (!isDateEnd(ofOne) || one < other));
   }
 }

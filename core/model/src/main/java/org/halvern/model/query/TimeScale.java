@@ -1,7 +1,7 @@
 package org.halvern.model.query;
 
 /** How a query compares events' times. */
-public enum Timing {
+public enum TimeScale {
   /** Every event counts as being at its local date. Time filters then test that. */
   BY_DAY,
 

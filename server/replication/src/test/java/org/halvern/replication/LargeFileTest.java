@@ -68,8 +68,10 @@ class LargeFileTest {
       assertThat(group.replica("a").backUp(root.resolve("second"))).isEqualTo(mark);
 
       group.freeBytes.clear();
-      group.write(1);
+      Mark later = group.write(1);
       group.freeBytes.put("a", 0L);
+      assertThat(group.replica("a").backUp(root.resolve("third"))).isEqualTo(later);
+      // A backup that does fail then, here for its folder, is put down to the disk.
       assertThatThrownBy(() -> group.replica("a").backUp(root.resolve("third")))
           .isInstanceOf(Refusal.class)
           .hasMessageContaining("the disk of a is full");

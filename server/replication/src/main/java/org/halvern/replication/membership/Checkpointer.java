@@ -103,15 +103,12 @@ final class Checkpointer {
       if (!Disk.list(Disk.createFolder(backup)).isEmpty()) {
         throw new IOException(backup + " is not empty");
       }
-      if (!context.space().isFull()) {
+      long checkpointed =
+          context.checkpoints().newest().map(newest -> newest.history().position()).orElse(0L);
+      // A checkpoint links what is on disk, and writes only the rest, which the reserve is for.
+      if (!context.space().isFull()
+          || checkpointed < context.applier().progress().history().position()) {
         checkpoint(running);
-      } else if (context
-              .checkpoints()
-              .newest()
-              .map(newest -> newest.history().position())
-              .orElse(0L)
-          < context.applier().progress().history().position()) {
-        throw new IOException("it has no room for a checkpoint");
       }
       CheckpointFolder newest =
           context

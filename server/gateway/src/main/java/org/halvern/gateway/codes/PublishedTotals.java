@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ import org.halvern.node.summaries.Totals;
 import org.halvern.node.summaries.TotalsCall;
 import org.halvern.node.summaries.TotalsReuse;
 import org.halvern.node.summaries.TotalsWanted;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +44,10 @@ final class PublishedTotals {
 
   /** Bounds the replies in memory at once. */
   private static final int SITES_AT_ONCE = 8;
+
+  /** A rebuilt ledger uses sequences again, but its versions lie in a later epoch. */
+  private static final Comparator<Snapshot> BY_AGE =
+      Comparator.comparingLong(PublishedTotals::epochOf).thenComparingLong(Snapshot::sequence);
 
   /** What is on disk for a site. */
   record Held(TotalsReuse reuse, int codeCount) {
@@ -60,7 +66,7 @@ final class PublishedTotals {
   private final Semaphore places = new Semaphore(SITES_AT_ONCE);
   private final Cache<String, Optional<SiteTotals>> opened =
       CacheBuilder.newBuilder().softValues().build();
-  private long newestSequence;
+  private @Nullable Snapshot newest;
 
   PublishedTotals(NodeContext node, long heapBytesPerSite) throws IOException {
     this.node = node;
@@ -122,8 +128,9 @@ final class PublishedTotals {
   }
 
   private synchronized Map<String, Fetch> startDue(Snapshot snapshot) {
-    if (snapshot.sequence() >= newestSequence) {
-      newestSequence = snapshot.sequence();
+    boolean isNewest = newest == null || BY_AGE.compare(snapshot, newest) >= 0;
+    if (isNewest) {
+      newest = snapshot;
       for (String retired : Sets.difference(held().keySet(), snapshot.sites().keySet())) {
         held.remove(retired);
         folder.delete(retired);
@@ -136,12 +143,16 @@ final class PublishedTotals {
         .forEach(
             (site, version) -> {
               Held known = held.get(site);
-              if (snapshot.sequence() == newestSequence
-                  && (known == null || !known.reuse.covers(version))) {
+              if (isNewest && (known == null || !known.reuse.covers(version))) {
                 due.put(site, fetches.computeIfAbsent(site, _ -> start(site, version)));
               }
             });
     return due;
+  }
+
+  private static long epochOf(Snapshot snapshot) {
+    return snapshot.sites().values().stream().mapToLong(SiteVersion::version).max().orElse(0)
+        / SiteVersion.EPOCH_SPAN;
   }
 
   private Fetch start(String site, SiteVersion version) {

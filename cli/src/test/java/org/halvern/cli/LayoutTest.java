@@ -30,6 +30,8 @@ class LayoutTest {
       --hosts=n1,s1 --replicas=1 --ledgers=1
       --hosts=n1,n2,s1,s2 --allow-majority-on-one-host
       --hosts=n1,s1 --allow-majority-on-one-host
+      --hosts=n1,n1,n1,s1,s2,s3 --allow-majority-on-one-host
+      --hosts=n1,n1,s1,s2 --allow-majority-on-one-host
       """)
   void aSitesReplicasStayOnItsOwnHosts(String options) {
     layOut("--sites=north,south " + options).succeeded();

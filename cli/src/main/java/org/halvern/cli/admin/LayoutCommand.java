@@ -107,7 +107,7 @@ public final class LayoutCommand extends HalvernCommand {
       List<HostConfig> machines = parse(hosts);
       shared = sitesShare(machines, wanted);
       List<List<HostConfig>> bySite =
-          shared ? Collections.nCopies(wanted.sites().size(), machines) : divide(machines, wanted);
+          shared ? Collections.nCopies(wanted.sites().size(), machines) : divide(wanted);
       Layout.Hosts choices =
           (role, site) ->
               switch (role) {
@@ -140,23 +140,24 @@ public final class LayoutCommand extends HalvernCommand {
   }
 
   private boolean sitesShare(List<HostConfig> machines, Layout.Shape wanted) {
-    boolean tooFewForEach = machines.size() < wanted.sites().size() * wanted.replicas();
-    boolean eachOnAll = machines.size() == wanted.replicas();
+    boolean tooFewForEach = hosts.size() < wanted.sites().size() * wanted.replicas();
+    boolean eachOnAll = machines.size() == wanted.replicas() && hosts.size() == machines.size();
     return shareHosts
         || machines.size() == 1
         || (tooFewForEach
             && (eachOnAll || shape.isNumbered() || HostConfig.areOneMachine(machines)));
   }
 
-  private static List<List<HostConfig>> divide(List<HostConfig> machines, Layout.Shape wanted) {
+  /** By the list as it was given, where a hospital may name one machine several times. */
+  private List<List<HostConfig>> divide(Layout.Shape wanted) {
     int sites = wanted.sites().size();
-    if (machines.size() % sites != 0) {
+    if (hosts.size() % sites != 0) {
       throw new Refusal(
           Refusal.Kind.BAD_INPUT,
           "%s cannot be divided evenly among %d sites; list as many for each, in the order of --sites, or give --share-hosts if any may hold any site's events"
-              .formatted(counted(machines.size(), "host"), sites));
+              .formatted(counted(hosts.size(), "host"), sites));
     }
-    return Lists.partition(machines, machines.size() / sites);
+    return Lists.partition(hosts, hosts.size() / sites).stream().map(this::parse).toList();
   }
 
   private static List<HostConfig> hostsOf(List<NodeConfig> group) {

@@ -75,8 +75,8 @@ public final class RestartCommand extends HalvernCommand {
       Inspector inspector, NodeConfig node, Duration limit, String consequence)
       throws InterruptedException {
     ClusterHealth health =
-        inspector.await(groupOf(inspector.config(), node), ClusterHealth::isWhole, limit);
-    if (!health.isWhole()) {
+        inspector.await(groupOf(inspector.config(), node), group -> group.canSpare(node), limit);
+    if (!health.canSpare(node)) {
       throw new Refusal(
           Refusal.Kind.UNAVAILABLE,
           "stopping here: %s %s, and not all of %s serves:%n  %s"

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.halvern.language.LaggingSites;
 import org.halvern.node.Problem;
+import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
 
 /** What the reports of all nodes add up to: what works, what is wrong, and what to do. */
@@ -36,6 +37,17 @@ public record ClusterHealth(List<NodeReport> reports) {
   public boolean isWhole() {
     return reports.stream().allMatch(NodeReport::serving)
         && groups().stream().allMatch(group -> group.ownOutage().isEmpty());
+  }
+
+  /**
+   * Whether one group could spare this node. One that serves may yet be cut off, or still warming
+   * up. If none is ready the cause lies in another group, and stopping it costs nothing.
+   */
+  public boolean canSpare(NodeConfig node) {
+    return isWhole()
+        && (reports.stream().noneMatch(NodeReport::ready)
+            || reports.stream()
+                .allMatch(report -> report.ready() || report.node().name().equals(node.name())));
   }
 
   /** Whether a write or a query would succeed at every node. */

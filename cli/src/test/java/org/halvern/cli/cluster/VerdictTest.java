@@ -52,6 +52,17 @@ class VerdictTest {
   }
 
   @Test
+  void noNodeIsRestartedWhileAnotherOfItsGroupIsCutOff() throws IOException {
+    List<NodeReport> ledger =
+        health(Map.of("ledger-3", CUT_OFF)).reports().stream()
+            .filter(report -> report.node().name().startsWith("ledger"))
+            .toList();
+
+    assertThat(new ClusterHealth(ledger).canSpare(ledger.getFirst().node())).isFalse();
+    assertThat(new ClusterHealth(ledger).canSpare(ledger.getLast().node())).isTrue();
+  }
+
+  @Test
   void nodesThatRefusedToStartSayWhyAndAreNotWaitedFor() throws IOException {
     ClusterHealth health =
         health(Map.of("a-1", FOREIGN, "a-2", FOREIGN, "a-3", FOREIGN, "gateway-1", SITE_DOWN));

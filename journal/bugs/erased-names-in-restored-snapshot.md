@@ -1,13 +1,15 @@
-# Two backups could bring back a snapshot whose patients the ledger had erased
+# A ledger backup brought back a snapshot whose patients had been erased
 
-**Found by** a model testing the operator's tools, by reading. It was shown on the ledger's state machine, and not on a real cluster.
+**Found by** a model testing the operator's tools.
 
-**How it showed.** A ledger backup brings back a pin from before an erasure, and the site then reports that erasure. If the site is next restored from before it too, it serves the pinned version again, while the ledger has blanked some of its names. Those patients would not be joined with other sites.
+**How it showed.** After a rebuild from a backup that was older than an erasure, a pinned snapshot had a false certain member while the site was down. With the site restored from that time too, it gave a complete, wrong cohort.
 
-**Cause.** An erasure is safe because every snapshot with those patients has expired, which a ledger backup undoes. Only the site's refusal then guarded the snapshot.
+**Cause.** An erasure is safe because every snapshot with those patients has expired, which a ledger backup undoes. The site reported the erasure again, the names went, and only the site's own 410 guarded the snapshot.
 
-**Fix.** The ledger notes which snapshots it had when it learned of a forgotten erasure. Once the site has had a loss after that, it is missing from them.
+**Fix.** A report says before which position the site has given up its versions. When a rebuilt ledger learns of an erasure, its older snapshots from before that position get 410.
 
-**Cost.** Those snapshots answer incomplete, also where they had no erased patient.
+**Cost.** One more field in a report.
 
-**Test.** `RecoveryTest.aSnapshotFromTwoBackupsIsNotAnsweredWithNamesThatWereErasedBetween`.
+**Test.** `RecoveryTest.aSnapshotThatABackupBringsBackFromBeforeAnErasureStaysExpired`.
+
+**Also.** A first fix marked the site missing once it had been restored. That left the outage, and a missing site with blank names gives false certain members.

@@ -1,6 +1,6 @@
 # A repeated vocabulary, or another act of an admin, undid a later one
 
-**Found by** a model testing loads and clients, for the vocabulary; the other acts by reading every route that changes the ledger.
+**Found by** a model testing loads and clients, for the vocabulary, and one testing the core, for a late release and expiry; the other acts by reading every route that changes the ledger.
 
 **How it showed.** `vocabulary` lost its reply while a second admin loaded a newer one. It sent its own again, which became version 3, and a patient left an `UNDER` cohort. Both commands exited 0.
 

@@ -5,8 +5,7 @@ All are from reading, unless they say otherwise.
 ## Open
 
 - **Pseudonyms that only a lost history had stay in the directory.** The site no longer knows them, so it cannot erase them. They could be blanked once the last snapshot of that history expires. The same holds for a name that a site erased while the ledger had also forgotten a loss.
-- **After two accepted losses, or one that the ledger forgot, snapshots of 0.1.0 are not renumbered.** If 0.1.0 once refused a load at that site, they answer incomplete for good. No answer is wrong.
-- **A site that is laid out and has never started** is missing from every answer after most ledger nodes restart. The ledger cannot tell it from one that it has forgotten. Starting it, or taking it out of `cluster.yaml`, ends that.
+- **After a loss that the ledger forgot, snapshots of 0.1.0 are not renumbered.** If 0.1.0 once refused a load at that site, they answer incomplete for good. No answer is wrong.
 - **A late copy of `rebuild/allow`** lets one ledger node lead without its witnesses for two minutes. It does harm only if the ledger is also rolled back in that time.
 - **`accept-loss` on a ledger that has not heard the site since a rebuild** compares the replicas with that ledger's floor, which may be old, and so may say that nothing was lost.
 - **A site is confirmed by any majority of its replicas after the ledger restarts.** If the ledger and one of those were both rolled back, and the other lagged, a write that only the silent third holds is missed. After a rebuild this is closed. Closing it here would make every restart of the ledger wait for each restarted site's dead replica.

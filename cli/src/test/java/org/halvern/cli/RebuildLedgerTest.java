@@ -14,6 +14,7 @@ import org.halvern.cli.common.ExitCode;
 import org.halvern.client.Correction;
 import org.halvern.client.HalvernClient;
 import org.halvern.model.Event;
+import org.halvern.model.SiteVersion;
 import org.halvern.node.Deadline;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
@@ -76,6 +77,20 @@ class RebuildLedgerTest {
   }
 
   @Test
+  void aRebuildThatNoOtherNodeWitnessesStillStartsALaterEpoch() throws Exception {
+    CLUSTER.run("rebuild-ledger").succeeded();
+    long before = CLUSTER.client().write("a", List.of(event("r1", "EPOCH")));
+    CLUSTER.kill(CLUSTER.config().nodes());
+    emptyLedger();
+
+    String said = CLUSTER.run("rebuild-ledger").succeeded().out();
+
+    assertThat(said).contains("as epoch " + (before / SiteVersion.EPOCH_SPAN + 1) + ".");
+    CLUSTER.run("up").succeeded();
+    assertThat(members(ask("\"EPOCH\"").succeeded().json())).containsExactly("r1");
+  }
+
+  @Test
   void aLostLedgerComesBackWithOrWithoutItsBackupAndCorrectionsStayWhole() throws Exception {
     HalvernClient client = CLUSTER.client();
     client.write("a", List.of(event("q1", "MOVED")));
@@ -113,6 +128,9 @@ class RebuildLedgerTest {
     CLUSTER.run("rebuild-ledger").succeeded();
     assertThat(members(ask("\"MOVED\"").succeeded().json())).containsExactlyInAnyOrder("q2", "q3");
     askAt(old, "\"MOVED\"").expect(ExitCode.FAILED);
+    // The gateways have seen higher sequences than this ledger has made.
+    client.write("a", List.of(event("q4", "NEWCODE")));
+    assertThat(CLUSTER.run("codes", "NEWCODE").succeeded().out()).contains("NEWCODE");
     assertThatThrownBy(() -> client.writePart("b", List.of(event("q8", "MOVED")), withdrawn))
         .hasMessageContaining("withdrawn");
 

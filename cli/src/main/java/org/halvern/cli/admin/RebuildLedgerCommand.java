@@ -62,6 +62,8 @@ public final class RebuildLedgerCommand extends LedgerCommand {
             : selection.onThisMachine(config).stream()
                 .filter(node -> node.role() == Role.LEDGER)
                 .toList();
+    EpochRecord epochs = EpochRecord.in(cluster.directory());
+    Map<String, Object> confirmed = Map.of("voidTokens", true, "afterEpoch", epochs.read());
     try (Inspector inspector = cluster.inspector()) {
       if (backup != null) {
         restore(InputFiles.requireReadable(backup), inspector, here);
@@ -82,8 +84,15 @@ public final class RebuildLedgerCommand extends LedgerCommand {
             .callNode(config.url(node), "POST", "/v1/admin/rebuild/allow", null, CALL_TIMEOUT)
             .requireSuccess();
       }
-      long epoch = admin("POST", Map.of("voidTokens", true), "rebuild").path("epoch").asLong();
+      long epoch = admin("POST", confirmed, "rebuild").path("epoch").asLong();
       out().printf("Rebuilt the ledger, as epoch %d.%n", epoch);
+      try {
+        epochs.write(epoch);
+      } catch (IOException e) {
+        err()
+            .printf(
+                "Could not write %s, so start the sites before another rebuild.%n", epochs.file());
+      }
       Set<String> missing = awaitSites(inspector);
       if (!missing.isEmpty()) {
         out()

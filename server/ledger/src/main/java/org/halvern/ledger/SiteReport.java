@@ -13,6 +13,7 @@ import org.halvern.ledger.wire.Standing;
  *
  * @param inheritedPatients how many of the first ordinals the last release's ledger named alike
  * @param rowsChanged how many rows were stored or removed so far
+ * @param expiredBefore the site has given up its versions before this position
  */
 public record SiteReport(
     long position,
@@ -22,7 +23,8 @@ public record SiteReport(
     int inheritedPatients,
     long noteCount,
     long rowsChanged,
-    Facts facts) {
+    Facts facts,
+    long expiredBefore) {
   /** A page takes the ledger a few milliseconds, which is all that it can delay a report by. */
   private static final int PAGE_BYTES = 256 << 10;
 
@@ -33,6 +35,41 @@ public record SiteReport(
 
     /** Empty for the arrival of a part that was settled by the position. */
     Optional<Note> note(long number, long position);
+  }
+
+  public SiteReport(
+      long position,
+      long hash,
+      Enrolment enrolment,
+      int patientCount,
+      int inheritedPatients,
+      long noteCount,
+      long rowsChanged,
+      Facts facts) {
+    this(
+        position,
+        hash,
+        enrolment,
+        patientCount,
+        inheritedPatients,
+        noteCount,
+        rowsChanged,
+        facts,
+        0);
+  }
+
+  /** Expiry may have gone on past the report's position. */
+  public SiteReport withExpiredBefore(long expired) {
+    return new SiteReport(
+        position,
+        hash,
+        enrolment,
+        patientCount,
+        inheritedPatients,
+        noteCount,
+        rowsChanged,
+        facts,
+        expired);
   }
 
   Point point() {
@@ -63,6 +100,7 @@ public record SiteReport(
             .setInheritedPatients(inheritedPatients)
             .setNoteCount(noteCount)
             .setRowsChanged(rowsChanged)
+            .setExpiredBefore(expiredBefore)
             .setFirstPatient(firstPatient)
             .setNames(names.build())
             .setFirstNote(Math.min(standing.getNoteCount(), noteCount));

@@ -246,8 +246,8 @@ class DirectoryTest extends ThreeSites {
   void anErasureReachesTheListsOfEarlierHistories() {
     name(a, "kept", "secret");
     SiteLog restored = a.fork(new RemoteSiteLedger(ledger, "a"));
+    Snapshot before = ledger.newest();
     name(a, "lost");
-    String before = ledger.newest().id();
     ledger.admin.acceptLoss(
         "admin",
         "a",
@@ -259,12 +259,20 @@ class DirectoryTest extends ThreeSites {
     restored.erase(1);
     restored.report();
 
-    Snapshot earlier = ledger.snapshots.find(before, Ledger.TIMEOUT).join().snapshot();
+    // As it was first handed out, in the numbering of its own history.
+    Snapshot earlier =
+        new Snapshot(
+            before.id(),
+            before.sequence(),
+            before.sites(),
+            0,
+            before.rules(),
+            ledger.newest().directory());
     try (DirectoryFollower late = new DirectoryFollower(ledger)) {
       for (DirectoryFollower each : List.of(follower, late)) {
         assertThat(namesIn(each.covering(earlier, Ledger.TIMEOUT).join(), "a"))
-            .hasSize(3)
-            .contains("kept", "lost")
+            .hasSize(2)
+            .contains("kept")
             .doesNotContain("secret");
       }
     }

@@ -157,28 +157,77 @@ class RecoveryTest extends ThreeSites {
   }
 
   @Test
-  void aSnapshotFromTwoBackupsIsNotAnsweredWithNamesThatWereErasedBetween() {
-    a.write();
-    SiteLog first = a.fork(new RemoteSiteLedger(ledger, "a"));
-    a.write();
-    acceptLoss(first);
-    first.appendPatients(List.of("shared"));
-    first.report();
-    Snapshot pinned = ledger.newest();
-    Path ledgerBackup = ledger.copy();
-    SiteLog siteBackup = first.fork(new RemoteSiteLedger(ledger, "a"));
-    first.erase(0);
-    first.report();
+  void aSnapshotThatABackupBringsBackFromBeforeAnErasureStaysExpired() {
+    a.appendPatients(List.of("shared"));
+    a.report();
+    Snapshot expired = ledger.newest();
+    a.expire();
+    a.report();
+    Snapshot kept = ledger.newest();
+    Path backup = ledger.copy();
+    a.erase(0);
+    a.report();
 
-    ledger.rollBackTo(ledgerBackup);
+    ledger.rollBackTo(backup);
     ledger.rebuild(0, "a", "b", "c");
-    Stream.of(first, b, c).forEach(SiteLog::write);
-    assertThat(gone(pinned)).isEmpty();
-    acceptLoss(siteBackup);
-    siteBackup.write();
+    Stream.of(a, b, c).forEach(SiteLog::write);
 
-    assertThat(gone(pinned)).containsExactly("a");
-    assertThat(gone(ledger.newest())).isEmpty();
+    assertRefused(EXPIRED, () -> gone(expired));
+    assertThat(gone(kept)).isEmpty();
+  }
+
+  @Test
+  void aLostVersionMayKnowAnyoneOnceAnErasureHasReachedItsPatients() {
+    a.write();
+    Snapshot kept = ledger.newest();
+    SiteLog restored = a.fork(new RemoteSiteLedger(ledger, "a"));
+    a.appendPatients(List.of("p"));
+    a.report();
+    Snapshot lost = ledger.newest();
+    acceptLoss(restored);
+    restored.appendPatients(List.of("other", "p"));
+    restored.erase(0);
+    restored.report();
+    assertThat(again(lost).hasUnknownSites()).isFalse();
+
+    restored.erase(1);
+    restored.report();
+
+    assertThat(again(lost).sites().get("a").unknown()).isTrue();
+    assertThat(gone(lost)).containsExactly("a");
+    assertThat(again(kept).hasUnknownSites()).isFalse();
+  }
+
+  @Test
+  void aVersionThatTwoLossesLeftAloneGetsTheSitesPresentNumbering() {
+    a.write();
+    Snapshot kept = ledger.newest();
+    SiteLog restored = a;
+    for (int loss = 1; loss <= 2; loss++) {
+      SiteLog backup = restored.fork(new RemoteSiteLedger(ledger, "a"));
+      restored.write();
+      acceptLoss(backup);
+      backup.write();
+      restored = backup;
+      ledger.restartFromCheckpoint();
+    }
+
+    assertThat(again(kept).sites().get("a").history()).isEqualTo(2);
+  }
+
+  @Test
+  void aSiteThatWasNeverAddedIsNotMissingOnceEnoughWitnessesHaveAnswered() {
+    Review.Builder laidOut = review().addConfiguredSites("d");
+    ledger.review(laidOut.clone().setAfterRestart(true).addConfirmedSites("a").setWitnessed(false));
+    assertThat(gone(ledger.newest())).contains("d");
+
+    ledger.review(laidOut.addAllConfirmedSites(List.of("b", "c")).setWitnessed(true));
+
+    assertThat(ledger.newest().sites()).containsOnlyKeys("a", "b", "c");
+  }
+
+  private Snapshot again(Snapshot snapshot) {
+    return ledger.snapshots.find(snapshot.id(), Ledger.TIMEOUT).join().snapshot();
   }
 
   private void acceptLoss(SiteLog restored) {

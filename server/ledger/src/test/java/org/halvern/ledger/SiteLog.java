@@ -26,6 +26,7 @@ public final class SiteLog implements SiteLedger.Lineage, SiteReport.Facts {
   private final Map<Long, Note> arrivals = new HashMap<>();
   private final Map<Long, Note> settlements = new HashMap<>();
   private final Random random;
+  private long expiredBefore;
   private Enrolment enrolment = Enrolment.getDefaultInstance();
 
   public SiteLog(String name, SiteLedger ledger) {
@@ -60,6 +61,11 @@ public final class SiteLog implements SiteLedger.Lineage, SiteReport.Facts {
   public synchronized void appendPatients(List<String> patients) {
     append();
     names.addAll(patients);
+  }
+
+  /** Commits an entry that gives up all earlier versions. */
+  public synchronized void expire() {
+    expiredBefore = append();
   }
 
   public synchronized void erase(int... ordinals) {
@@ -105,7 +111,15 @@ public final class SiteLog implements SiteLedger.Lineage, SiteReport.Facts {
 
   public synchronized SiteReport now() {
     return new SiteReport(
-        hashes.size() - 1L, hashes.getLast(), enrolment, names.size(), 0, notes.size(), 0, this);
+        hashes.size() - 1L,
+        hashes.getLast(),
+        enrolment,
+        names.size(),
+        0,
+        notes.size(),
+        0,
+        this,
+        expiredBefore);
   }
 
   /** Enrols first if need be, which here takes no entry. */

@@ -608,7 +608,14 @@ paths:
       tags: [ledger]
       requestBody:
         required: true
-        content: {application/json: {schema: {type: object, required: [voidTokens], properties: {voidTokens: {const: true}}}}}
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [voidTokens]
+              properties:
+                voidTokens: {const: true}
+                afterEpoch: {type: integer, description: "The last rebuild's epoch, in case no running node remembers it."}
       responses:
         "200":
           description: The new epoch.

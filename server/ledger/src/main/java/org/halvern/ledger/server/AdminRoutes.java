@@ -92,6 +92,7 @@ final class AdminRoutes {
               + "; add its replicas there first");
     }
     admin.under(RequestKey.of(request)).addSite(who.name(), site);
+    WitnessQuorum.tell(node, SiteWitness.LONG_TIMEOUT).requireEnoughFor("the site is added");
     Json.send(request, 200, describe(admin.standing(site)));
   }
 

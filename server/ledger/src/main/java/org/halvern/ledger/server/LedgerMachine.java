@@ -9,6 +9,8 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -168,6 +170,18 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
 
   boolean isKnown(String site) {
     return locked(() -> open().isKnown(site));
+  }
+
+  OptionalLong unscrubbedErasures() {
+    return locked(() -> open().unscrubbedErasures());
+  }
+
+  long scrubs() {
+    return locked(() -> open().scrubs());
+  }
+
+  CompletableFuture<Boolean> compactNames() {
+    return locked(() -> open().compactNames());
   }
 
   Doubts doubts() {

@@ -68,7 +68,9 @@ public final class LedgerNode {
     reviewer.start();
     Timekeeper timekeeper =
         new Timekeeper(replica, machine, commands, () -> node.cluster().sites(), timing);
+    LogScrubber scrubber = new LogScrubber(replica, machine, reviewer, timing.tick());
     return () -> {
+      scrubber.close();
       timekeeper.close();
       reviewer.close();
       client.close();

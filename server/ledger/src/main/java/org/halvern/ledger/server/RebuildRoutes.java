@@ -1,5 +1,6 @@
 package org.halvern.ledger.server;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -62,7 +63,15 @@ record RebuildRoutes(
   }
 
   private void rebuild(Context request, Principal who) throws IOException {
-    if (!Json.readObject(request, MAX_BODY_BYTES).path("voidTokens").booleanValue()) {
+    JsonNode body = Json.readObject(request, MAX_BODY_BYTES);
+    JsonNode after = body.path("afterEpoch");
+    if (!after.isMissingNode()
+        && !(after.isInt() && after.asInt() >= 0 && after.asInt() < MAX_EPOCH)) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT,
+          "\"afterEpoch\" must be a whole number from 0 to " + (MAX_EPOCH - 1));
+    }
+    if (!body.path("voidTokens").booleanValue()) {
       throw new Refusal(
           Refusal.Kind.BAD_INPUT,
           "a rebuild voids every issued token; to go on, give \"voidTokens\": true");
@@ -77,8 +86,7 @@ record RebuildRoutes(
             .flatMapToInt(
                 heard -> IntStream.of(heard.getSeen().getEpoch(), heard.getEnrolment().getEpoch()))
             .filter(epoch -> epoch < MAX_EPOCH)
-            .max()
-            .orElse(0);
+            .reduce(after.asInt(), Math::max);
     Act act =
         new Act(
             who.name(),

@@ -148,14 +148,14 @@ final class Reviewer implements AutoCloseable {
     Set<String> unconfirmed =
         Sets.difference(
             doubts.getDoubtedFromMap().keySet(), Set.copyOf(doubts.getForgottenSitesList()));
-    boolean tokensWait = doubts.getUnwitnessed() && doubts.getDoubtedFromCount() > 0;
+    boolean awaitsQuorum = doubts.getUnwitnessed() && doubts.getDoubtedFromCount() > 0;
     List<NodeConfig> asked =
         cluster.nodes().stream()
             .filter(
                 witness ->
                     suspects.remove(witness)
                         || afterRestart
-                        || (tokensWait && witness.role() == Role.GATEWAY)
+                        || (awaitsQuorum && witness.role() == Role.GATEWAY)
                         || unconfirmed.stream().anyMatch(site -> site.equals(witness.site())))
             .toList();
     Map<NodeConfig, Testimony> heard = testimonies.gather(asked);
@@ -167,7 +167,7 @@ final class Reviewer implements AutoCloseable {
     }
     if (!isNews(review, doubts)
         && !afterRestart
-        && !(tokensWait && review.getTokensWitnessed())
+        && !(awaitsQuorum && review.getWitnessed())
         && review.getConfirmedSitesList().stream().noneMatch(unconfirmed::contains)
         && unconfirmed.stream()
             .allMatch(site -> cluster.sites().contains(site) || machine.isKnown(site))) {
@@ -233,7 +233,7 @@ final class Reviewer implements AutoCloseable {
         .setAfterRestart(afterRestart)
         .addAllForgottenSites(forgotten)
         .addAllConfirmedSites(confirmed)
-        .setTokensWitnessed(new TokenWitnesses(cluster, witnessing, answered).sufficeToTrust())
+        .setWitnessed(new WitnessQuorum(cluster, witnessing, answered).sufficesToTrust())
         .build();
   }
 

@@ -10,7 +10,6 @@ import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.halvern.ledger.BlurKeys;
 import org.halvern.ledger.IssuedTokens;
 import org.halvern.ledger.LedgerAdmin;
@@ -23,7 +22,6 @@ import org.halvern.node.auth.Permission;
 import org.halvern.node.auth.Principal;
 import org.halvern.node.auth.TokenFiles;
 import org.halvern.node.auth.TokenRole;
-import org.halvern.node.config.ClusterConfig;
 import org.halvern.node.http.HttpServer;
 import org.halvern.node.http.Json;
 import org.halvern.node.http.Parameters;
@@ -79,16 +77,9 @@ record TokenRoutes(NodeContext node, LedgerAdmin admin) {
     admin.under(RequestKey.of(request)).revokeToken(who.name(), name);
     Deadline leasesEnd = Deadline.after(IssuedTokens.LEASE.plus(LEASE_MARGIN));
     // Any node can then tell if the ledger loses the revocation.
-    Set<String> told = SiteWitness.tellAllNodes(node, IssuedTokens.LEASE);
+    WitnessQuorum told = WitnessQuorum.tell(node, IssuedTokens.LEASE);
     Thread.sleep(leasesEnd.left());
-    ClusterConfig cluster = node.cluster();
-    if (!new TokenWitnesses(cluster, SiteWitness.heardSites(cluster, told), told)
-        .sufficeToRevoke()) {
-      throw new Refusal(
-          Refusal.Kind.UNAVAILABLE,
-          "the token is refused from now on, but too few nodes know that to notice a ledger which"
-              + " forgets it; revoke it again once a site, and half of all sites and gateways, are up");
-    }
+    told.requireEnoughFor("the token is refused from now on");
     Json.send(request, 200, Map.of("revoked", name));
   }
 

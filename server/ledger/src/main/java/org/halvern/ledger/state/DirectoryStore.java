@@ -9,9 +9,12 @@ import com.google.common.primitives.Ints;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.halvern.ledger.wire.Blanking;
 import org.halvern.ledger.wire.Cut;
@@ -29,6 +32,8 @@ import org.halvern.model.Ranges;
  */
 final class DirectoryStore {
   private static final byte[] PLACE = KeySpace.HEAD.key("directory place");
+  private static final byte[] SCRUBBED = KeySpace.HEAD.key("scrubbed erasures");
+  private static final byte[] SCRUBS = KeySpace.HEAD.key("scrubs");
   private static final int REPLY_BYTES = 512 << 10;
 
   /** Bounds how long a reading of tiny pages holds up the commands behind it. */
@@ -62,7 +67,11 @@ final class DirectoryStore {
                         : sites.named(version.getSite()).renumbered(version, cut.getSequence()))
             .toList();
     boolean ownPlace = cut.hasDirectory() && versions.equals(cut.getVersionsList());
+    Set<String> gone = new LinkedHashSet<>(cut.getGoneSitesList());
+    versions.stream().filter(Version::getUnknown).map(Version::getSite).forEach(gone::add);
     return cut.toBuilder()
+        .clearGoneSites()
+        .addAllGoneSites(gone)
         .clearVersions()
         .addAllVersions(versions)
         .setDirectory(
@@ -127,8 +136,10 @@ final class DirectoryStore {
   /**
    * Blanks the names of these ordinals, and the same names in the site's earlier histories. A
    * patient who has come back since has a later ordinal in this history, and keeps the name there.
+   *
+   * @return whether an earlier history had any of the names
    */
-  void erase(Site site, List<Integer> ordinals) {
+  boolean erase(Site site, List<Integer> ordinals) {
     BitSet given = new BitSet();
     ordinals.forEach(given::set);
     Set<ByteBuffer> erased = new HashSet<>();
@@ -136,7 +147,7 @@ final class DirectoryStore {
     blank(site, site.history, given, erased::add);
     blank(site, site.history - 1, kept, erased::add);
     if (erased.isEmpty()) {
-      return;
+      return false;
     }
     Blanking.Builder blanking = Blanking.newBuilder().setSite(site.name);
     blanking.addListsBuilder().setHistory(site.history).addAllOrdinals(ordinals);
@@ -158,6 +169,29 @@ final class DirectoryStore {
     blanking.setErasures(erasures.hash().asLong());
     store.put(KeySpace.BLANKINGS.key(place.getErasures()), blanking.build());
     moveTo(place.toBuilder().setErasures(blanking.getErasures()));
+    return blanking.getListsList().stream().skip(1).anyMatch(list -> list.getOrdinalsCount() > 0);
+  }
+
+  /** The directory's erasures, if names of them may still lie in the log. */
+  OptionalLong unscrubbedErasures() {
+    return place.getErasures() == store.getLong(SCRUBBED)
+        ? OptionalLong.empty()
+        : OptionalLong.of(place.getErasures());
+  }
+
+  void noteScrub(long erasures) {
+    store.putLong(SCRUBBED, erasures);
+    store.putLong(SCRUBS, scrubs() + 1);
+  }
+
+  /** How often the nodes were told to drop their history. */
+  long scrubs() {
+    return store.getLong(SCRUBS);
+  }
+
+  /** Has the store rewrite the files that hold the old values of names. */
+  CompletableFuture<Boolean> compactNames() {
+    return store.compact(KeySpace.NAMES.start(), KeySpace.NAMES.end());
   }
 
   /** Rewrites the pages that have these ordinals, each once, and passes on the names that go. */

@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.halvern.ledger.wire.AcceptLoss;
@@ -143,6 +145,21 @@ public final class LedgerState implements AutoCloseable {
 
   private int rules() {
     return (int) Math.max(1, store.getLong(RULES_KEY));
+  }
+
+  /** What to put in a {@code scrub} command, if one is due. */
+  public OptionalLong unscrubbedErasures() {
+    return directory.unscrubbedErasures();
+  }
+
+  /** How many {@code scrub} commands were applied. */
+  public long scrubs() {
+    return directory.scrubs();
+  }
+
+  /** Completes with true once the store's files have no name that was erased before the call. */
+  public CompletableFuture<Boolean> compactNames() {
+    return directory.compactNames();
   }
 
   public Doubts doubts() {
@@ -305,7 +322,8 @@ public final class LedgerState implements AutoCloseable {
       case VOCABULARY_BLOB ->
           result.setData(
               ByteString.copyFromUtf8(blobs.vocabularyBlob(command.getVocabularyBlob())));
-      case NOTE -> {}
+      case NOTE, FILLER -> {}
+      case SCRUB -> directory.noteScrub(command.getScrub());
       case READ_AUDIT -> result.setAuditPage(audit.read(site, command.getReadAudit()));
       case READ_AUDIT_AFTER -> result.setAuditPage(audit.readAfter(command.getReadAuditAfter()));
       case ARCHIVE_AUDIT -> audit.archive(command.getArchiveAudit());
@@ -344,11 +362,12 @@ public final class LedgerState implements AutoCloseable {
       long knownErasures = directory.place().getErasures();
       reports().take(recovery.undoubted(site), report);
       if (site.losses > knownLosses && format == FORMAT) {
-        // The ledger had forgotten this loss, and the report does not say how far back it went.
-        site.lossPosition = 0;
+        site.takeLastLossForTotal();
       }
       if (wasUnheard && directory.place().getErasures() != knownErasures && format == FORMAT) {
         site.blankedThrough = chain.newestSequence();
+        site.blankedBeforePosition =
+            Math.max(site.blankedBeforePosition, report.getExpiredBefore());
       }
       if (wasUnheard && !site.unheard) {
         publish();

@@ -56,7 +56,9 @@ record Reports(DirectoryStore directory, Corrections corrections, SnapshotChain 
           continue;
         }
         if (!note.hasOutcome()) {
-          directory.erase(site, note.getErasedPatientsList());
+          if (directory.erase(site, note.getErasedPatientsList())) {
+            site.lostNamesBlankedThrough = chain.newestSequence();
+          }
         } else if (note.getOutcome().getState() == Outcome.State.WAITING) {
           corrections.admit(site, note.getOutcome());
           arrived.add(note.getOutcome());

@@ -11,6 +11,7 @@ import org.halvern.ledger.wire.Outcome;
 import org.halvern.ledger.wire.Point;
 import org.halvern.ledger.wire.Report;
 import org.halvern.ledger.wire.Standing;
+import org.halvern.ledger.wire.StoredLoss;
 import org.halvern.ledger.wire.StoredSite;
 import org.halvern.ledger.wire.Version;
 import org.halvern.model.SiteVersion;
@@ -69,6 +70,15 @@ final class Site {
    */
   long blankedThrough;
 
+  /** Of those, the ones with a version before this position. */
+  long blankedBeforePosition;
+
+  /** The last snapshot from before an erasure blanked names in an earlier history. */
+  long lostNamesBlankedThrough;
+
+  /** Oldest first. While {@link #lossPending}, the last also takes every later snapshot. */
+  final List<StoredLoss> lossList = new ArrayList<>();
+
   long lossPosition;
   long lossSequence;
   OptionalLong latestLossPosition = OptionalLong.empty();
@@ -101,6 +111,13 @@ final class Site {
     lossPending = stored.getLossPending();
     lossPosition = stored.getLossPosition();
     lossSequence = stored.getLossSequence();
+    blankedBeforePosition = stored.getBlankedBeforePosition();
+    lostNamesBlankedThrough = stored.getLostNamesBlankedThrough();
+    lossList.addAll(stored.getLossListList());
+    if (losses > 0 && lossList.isEmpty()) {
+      // Earlier formats do not say how far back the first of several losses went.
+      addLoss(losses == 1 ? lossPosition : 0);
+    }
     if (stored.hasLatestLossPosition()) {
       latestLossPosition = OptionalLong.of(stored.getLatestLossPosition());
     }
@@ -143,15 +160,17 @@ final class Site {
   /**
    * A version of this site, with its patients numbered as the site's replicas now number them.
    * Release 0.1.0 also numbered the patients of refused loads, whom the site never stored, so the
-   * first history may not be theirs. A version that may have been lost keeps its own patients.
+   * first history may not be theirs. A version that may have been lost keeps its own patients, and
+   * is unknown once some of them are erased.
    *
    * @param sequence that of the snapshot which names it
    */
   Version renumbered(Version old, long sequence) {
-    boolean kept =
-        losses == 0
-            || (!lossPending && sequence > lossSequence)
-            || (losses == 1 && old.getPoint().getPosition() <= lossPosition);
+    boolean kept = hasKept(old, sequence);
+    if (!kept && sequence <= lostNamesBlankedThrough) {
+      // It may have had events of those patients, so nothing says any more whom it knew.
+      return old.toBuilder().setUnknown(true).build();
+    }
     if (old.getHistory() > 0 || version.getHistory() == 0 || !kept) {
       return old;
     }
@@ -160,6 +179,30 @@ final class Site {
         .setPatientCount(Math.min(old.getPatientCount(), version.getPatientCount()))
         .setRowsChanged(SiteVersion.UNCOUNTED)
         .build();
+  }
+
+  /** Notes a loss that took what lay past the position, up to {@link #lossSequence}. */
+  void addLoss(long position) {
+    lossList.add(StoredLoss.newBuilder().setSequence(lossSequence).setPosition(position).build());
+  }
+
+  /** Notes that snapshots up to this one named the last loss's versions. */
+  void extendLoss(long sequence) {
+    lossSequence = sequence;
+    lossList.add(lossList.removeLast().toBuilder().setSequence(sequence).build());
+  }
+
+  /** For a loss that the ledger had forgotten: no report says how far back it went. */
+  void takeLastLossForTotal() {
+    lossPosition = 0;
+    lossList.add(lossList.removeLast().toBuilder().setPosition(0).build());
+  }
+
+  private boolean hasKept(Version old, long sequence) {
+    long position = old.getPoint().getPosition();
+    return !(lossPending && position > lossList.getLast().getPosition())
+        && lossList.stream()
+            .noneMatch(loss -> sequence <= loss.getSequence() && position > loss.getPosition());
   }
 
   private Stream<Long> releasedStamps() {
@@ -205,6 +248,9 @@ final class Site {
         .setKeptPatients(keptPatients)
         .setAbandoning(abandoning)
         .setBlankedThrough(blankedThrough)
+        .setBlankedBeforePosition(blankedBeforePosition)
+        .setLostNamesBlankedThrough(lostNamesBlankedThrough)
+        .addAllLossList(lossList)
         .setUnheard(unheard)
         .setUpgraded(upgraded)
         .setLossPending(lossPending)

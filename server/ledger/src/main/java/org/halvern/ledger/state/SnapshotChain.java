@@ -85,6 +85,12 @@ final class SnapshotChain {
     if (hasUnknownSites(cut) && !hasUnknownSites(newest)) {
       throw madeVoid();
     }
+    if (cut.getVersionsList().stream().anyMatch(version -> lacksNames(cut, version))) {
+      throw new Refusal(
+          Refusal.Kind.EXPIRED,
+          "that snapshot had expired before the ledger was rebuilt, and a site has erased patients"
+              + " since; run the query on the newest");
+    }
     return handOut(cut);
   }
 
@@ -99,8 +105,7 @@ final class SnapshotChain {
       if (version.getUnknown()
           || !sites.isActive(site)
           || cut.getSequence() >= recovery.doubtedFrom().getOrDefault(site, Long.MAX_VALUE)
-          || isKnownLost(cut, version)
-          || mayLackNames(cut, sites.active(site))) {
+          || isKnownLost(cut, version)) {
         found.addGoneSites(site);
       }
     }
@@ -145,9 +150,14 @@ final class SnapshotChain {
         && version.getPoint().getPosition() > keptPosition;
   }
 
-  /** The site refuses a version whose patients it has erased, unless a restore brings it back. */
-  private static boolean mayLackNames(Cut cut, Site site) {
-    return cut.getSequence() <= site.blankedThrough && site.blankedThrough <= site.lossSequence;
+  /** A backup of the ledger can bring back a snapshot that had expired before an erasure. */
+  private boolean lacksNames(Cut cut, Version version) {
+    if (!sites.isKnown(version.getSite())) {
+      return false;
+    }
+    Site site = sites.named(version.getSite());
+    return cut.getSequence() <= site.blankedThrough
+        && version.getPoint().getPosition() < site.blankedBeforePosition;
   }
 
   void pin(Pin pin) {
@@ -212,12 +222,16 @@ final class SnapshotChain {
     long position = site.point.getPosition();
     site.lossPosition = lossIsRetained(site) ? Math.min(site.lossPosition, position) : position;
     site.latestLossPosition = OptionalLong.of(position);
+    if (site.lossPending) {
+      extendLoss(site);
+    }
     site.lossSequence = newest.getSequence();
+    site.addLoss(position);
   }
 
   /** Notes that snapshots named the lost version until now. */
   void extendLoss(Site site) {
-    site.lossSequence = newest.getSequence();
+    site.extendLoss(newest.getSequence());
   }
 
   long oldestReadablePosition(Site site) {

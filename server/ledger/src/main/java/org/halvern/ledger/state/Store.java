@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiPredicate;
@@ -122,16 +123,24 @@ final class Store implements AutoCloseable {
 
   /** Starts giving back the disk space of what was deleted in the range. */
   void reclaim(byte[] from, byte[] until) {
-    compactor.execute(
+    var _ = compact(from, until);
+  }
+
+  /** Likewise, and tells whether it was done. */
+  CompletableFuture<Boolean> compact(byte[] from, byte[] until) {
+    return CompletableFuture.supplyAsync(
         () -> {
           try {
             db.compactRange(from, until);
+            return true;
           } catch (RocksDBException e) {
             if (!compactor.isShutdown()) {
               LoggerFactory.getLogger(Store.class).warn("Could not reclaim disk space", e);
             }
+            return false;
           }
-        });
+        },
+        compactor);
   }
 
   /** Visits keys and values in order for as long as the visitor returns true. */

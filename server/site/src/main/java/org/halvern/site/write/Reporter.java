@@ -140,8 +140,7 @@ public final class Reporter {
     SiteReport progress = position > reportable.position() ? contents.progress() : reportable;
     long number = ++sentReports;
     CompletableFuture<Standing> answer =
-        ledger
-            .report(progress, this::holds)
+        send(progress)
             .thenCompose(
                 standing ->
                     progress.isEnrolledAt(standing)
@@ -177,11 +176,15 @@ public final class Reporter {
     byte[] entry = Commands.encode(Command.newBuilder().setEnrolment(next.toByteString()));
     replica.await(replica.propose(entry, EventWriter.TIMEOUT).mark(), EventWriter.TIMEOUT);
     SiteReport progress = state.contents().progress();
-    Standing answer = ledger.report(progress, this::holds).join();
+    Standing answer = send(progress).join();
     if (!progress.isEnrolledAt(answer)) {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "the ledger is being rebuilt");
     }
     return answer;
+  }
+
+  private CompletableFuture<Standing> send(SiteReport progress) {
+    return ledger.report(progress.withExpiredBefore(state.contents().expiredBefore()), this::holds);
   }
 
   private synchronized Standing noteAnswer(long reportNumber, Standing coverage) {

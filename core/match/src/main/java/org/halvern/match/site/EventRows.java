@@ -85,7 +85,26 @@ final class EventRows implements Timelines.EventSink {
               .filter(event -> event.code().equals(code))
               .forEach(event -> add(row.lane(), event));
         });
-    return leaf.isPlain() ? Sweeps.distinctStarts(rows.build(), scratch) : rows.build();
+    Rows all = rows.build();
+    return leaf.isPlain()
+        ? Sweeps.distinctStarts(all, scratch)
+        : leaf.key() == Leaf.Key.NONE ? withoutRepeats(all) : all;
+  }
+
+  /** The results of one panel are alike in all that is read of them, and one of them will do. */
+  private Rows withoutRepeats(Rows all) {
+    long[] isNew = scratch.longs(all.size);
+    long[] ends = all.endsOrStarts();
+    for (int row = 0; row < all.size; row++) {
+      boolean repeats =
+          row > 0
+              && all.starts[row] == all.starts[row - 1]
+              && ends[row] == ends[row - 1]
+              && all.dating(row) == all.dating(row - 1)
+              && (all.visits == null || all.visits[row] == all.visits[row - 1]);
+      isNew[row] = repeats ? 0 : 1;
+    }
+    return Sweeps.kept(all, isNew, scratch);
   }
 
   private void add(int lane, Timelines.Row event) {

@@ -32,6 +32,9 @@ final class Admission {
     final Consumer<Runnable> start;
     final long rank;
 
+    /** Timers cannot be cancelled and may be due in an hour, so they reach it only by this. */
+    final long ticket = tickets++;
+
     Entry(Demand demand, double places, CompletableFuture<?> outcome, Consumer<Runnable> start) {
       this.demand = demand;
       this.places = places;
@@ -54,6 +57,7 @@ final class Admission {
   private final List<Entry> running = new ArrayList<>();
   private final Multiset<String> runningByToken = HashMultiset.create();
   private long overloadEnd;
+  private long tickets;
 
   Admission(Loop loop, FlowSettings settings) {
     this.loop = loop;
@@ -85,9 +89,9 @@ final class Admission {
       ifWaitingAfter(
           demand.nanosOf(OVERLOAD_WAIT_SHARE),
           entry,
-          () -> {
+          late -> {
             overloadEnd = loop.now() + OVERLOAD;
-            refuse(entry);
+            refuse(late);
           });
       return;
     }
@@ -95,12 +99,12 @@ final class Admission {
     ifWaitingAfter(
         Math.max(OVERLOAD, demand.nanosOf(0.5)),
         entry,
-        () -> {
+        _ -> {
           if (waiting.size() > queued) {
             overloadEnd = loop.now() + OVERLOAD;
           }
         });
-    ifWaitingAfter(demand.nanosOf(LONGEST_WAIT_SHARE), entry, () -> refuse(entry));
+    ifWaitingAfter(demand.nanosOf(LONGEST_WAIT_SHARE), entry, this::refuse);
   }
 
   void roundEnded(long waitNanos) {
@@ -113,14 +117,11 @@ final class Admission {
         .stream().filter(e -> new Priority(0, e.demand.costNanos()).isHeavy() == heavy).count();
   }
 
-  private void ifWaitingAfter(long nanos, Entry entry, Runnable event) {
+  private void ifWaitingAfter(long nanos, Entry entry, Consumer<Entry> event) {
+    long ticket = entry.ticket;
     loop.after(
         nanos,
-        () -> {
-          if (waiting.contains(entry)) {
-            event.run();
-          }
-        });
+        () -> waiting.stream().filter(each -> each.ticket == ticket).findAny().ifPresent(event));
   }
 
   private void leave(Entry entry) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.halvern.gateway.flow.SimulatedTime.MS;
 import static org.halvern.gateway.flow.SimulatedTime.SECOND;
 
+import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -81,6 +82,25 @@ class AdmissionTest {
     assertThat(enter("t", LIGHT).isRefused()).isFalse();
     running.getFirst().end();
     assertThat(waiting).filteredOn(Query::hasStarted).containsExactly(waiting.get(1));
+  }
+
+  @Test
+  void theAnswerOfAQueryThatQueuedIsNotKeptUntilItsTimersAreDue() {
+    List<Query> running = enter(PLACES, "t", LIGHT);
+    WeakReference<?> outcome = new WeakReference<>(answerAfterQueueing(running.getFirst()));
+    for (int tries = 0; tries < 5 && !outcome.refersTo(null); tries++) {
+      System.gc();
+    }
+    assertThat(outcome.get()).isNull();
+    time.pass(9 * SECOND);
+  }
+
+  private CompletableFuture<?> answerAfterQueueing(Query ahead) {
+    Query queued = enter("t", LIGHT);
+    ahead.end();
+    assertThat(queued.hasStarted()).isTrue();
+    queued.end();
+    return queued.outcome;
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.halvern.storage.read.EventFilter.either;
 import static org.halvern.storage.read.EventFilter.not;
 
 import com.google.common.base.Suppliers;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -98,13 +99,21 @@ final class FilterResolver {
           new FilterResolver(details.shape(series, form), () -> unit, texts).resolve(filter);
       formsOf.computeIfAbsent(resolved, _ -> new BitSet()).set(form);
     }
-    EventFilter union = Constant.NONE;
-    for (Map.Entry<EventFilter, BitSet> group : formsOf.entrySet()) {
-      EventFilter forms =
-          formsOf.size() == 1 ? Constant.ALL : new EventFilter.FormIn(group.getValue());
-      union = either(union, both(forms, group.getKey()));
+    List<EventFilter> groups = new ArrayList<>();
+    formsOf.forEach(
+        (resolved, forms) ->
+            groups.add(
+                formsOf.size() == 1 ? resolved : both(new EventFilter.FormIn(forms), resolved)));
+    return anyOf(groups);
+  }
+
+  /** A balanced tree, since readers recurse and each form may have a threshold of its own. */
+  private static EventFilter anyOf(List<EventFilter> filters) {
+    int half = filters.size() / 2;
+    if (half == 0) {
+      return filters.isEmpty() ? Constant.NONE : filters.getFirst();
     }
-    return union;
+    return either(anyOf(filters.subList(0, half)), anyOf(filters.subList(half, filters.size())));
   }
 
   private EventFilter resolve(EventFilter filter) {

@@ -7,6 +7,7 @@ import static org.halvern.gateway.flow.FlowSettings.TICK;
 
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -62,6 +63,10 @@ final class HedgedRequest<R> {
   private final List<Peer> failed = new ArrayList<>(0);
 
   private final List<Peer> lacking = new ArrayList<>(0);
+
+  /** A node once for each time that its handler threw. */
+  private final List<Peer> faults = new ArrayList<>(0);
+
   private long pauseEnd;
   private long lastSign;
   private boolean open;
@@ -267,9 +272,31 @@ final class HedgedRequest<R> {
     batch.answered(this);
   }
 
+  /** Such a site is not missing. A single fault may be that of a node which is stopping. */
+  private boolean failsEverywhere() {
+    List<Peer> able =
+        group.stream().filter(peer -> !peer.isDown() && !lacking.contains(peer)).toList();
+    return !able.isEmpty()
+        && able.stream().allMatch(peer -> Collections.frequency(faults, peer) > 1);
+  }
+
   private void failed(Attempt attempt, Throwable failure) {
     Peer peer = attempt.peer;
+    if (failure instanceof RpcException rpc && rpc.kind() == RpcException.Kind.FAILED) {
+      faults.add(peer);
+      if (failsEverywhere()) {
+        batch.end(
+            new Refusal(
+                ErrorCode.INTERNAL,
+                "the query failed at %s, whose log has the fault".formatted(peer.node.name())));
+        return;
+      }
+    }
     switch (failure) {
+      case Refusal refusal when refusal.code() == ErrorCode.INTERNAL && peer.isSelf -> {
+        batch.end(failure);
+        return;
+      }
       case Refusal refusal when refusal.code() == SiteCalls.NEVER_HERE -> {
         lacking.add(peer);
         loop.run(batch::review);

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
+import org.halvern.node.rpc.RpcException;
 import org.halvern.node.summaries.SiteCalls;
 import org.halvern.node.work.Priority;
 import org.junit.jupiter.api.Test;
@@ -124,6 +125,16 @@ class FailingSitesTest extends SmallNetwork {
     each(C, SmallNetwork::hang);
     after(SECOND, A, node -> node.refusal = new Refusal(ErrorCode.EXPIRED, "expired"));
     assertThat(ask().refusal()).isEqualTo(ErrorCode.EXPIRED);
+  }
+
+  @Test
+  void aQueryThatFailsInTheHandlerOfEveryReplicaIsAFaultAndNamesNoSite() {
+    each(B, node -> node.refusal = new RpcException(RpcException.Kind.FAILED, "it threw"));
+    SimulatedNetwork.Result result = ask();
+    assertThat(result.refusal()).isEqualTo(ErrorCode.INTERNAL);
+    assertThat(result.took()).isLessThan(2 * SECOND);
+    replicas(B).getLast().refusal = null;
+    assertThat(ask().missing()).isEmpty();
   }
 
   @Test

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.halvern.model.Refusal;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
 import org.halvern.node.rpc.RpcException;
@@ -61,7 +60,7 @@ final class SimulatedNode implements Clock {
   double slowness = 1;
 
   /** What it says to every call or part, if anything. */
-  Refusal refusal;
+  RuntimeException refusal;
 
   /** What a replica says to pings. */
   boolean servesReads = true;

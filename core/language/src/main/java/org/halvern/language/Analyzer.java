@@ -293,7 +293,7 @@ final class Analyzer {
 
   private Meaning atom(AtomContext atom) {
     if (atom.QUOTED() != null) {
-      return new Events(code(atom), Size.CODE, filters);
+      return new Events(code(atom), Size.ofCode(Literals.text(atom.getStop())), filters);
     }
     Meaning inner =
         atom.name() != null

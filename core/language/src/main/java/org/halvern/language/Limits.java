@@ -18,6 +18,9 @@ public final class Limits {
   /** It also holds for the codes that UNDER brings. */
   public static final int CODES = 1_000_000;
 
+  /** Of codes and prefixes in UTF-8. A replica holds each of them twice wherever it is used. */
+  public static final int CODE_BYTES = 32 << 20;
+
   /** Comparisons and time filters. */
   public static final int FILTERS = 50_000;
 

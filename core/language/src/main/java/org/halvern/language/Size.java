@@ -1,18 +1,25 @@
 package org.halvern.language;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.halvern.language.Limits.grouped;
 
 import org.antlr.v4.runtime.Token;
 
 /** How large a phrase would be with its names expanded, worked out without expanding them. */
-record Size(int steps, int codes, int filters, int stackedFilters, int nesting) {
+record Size(int steps, int codes, int filters, int stackedFilters, int nesting, long codeBytes) {
   static final Size NOTHING = new Size(0, 0, 0, 0, 0);
   static final Size STEP = new Size(1, 0, 0, 0, 0);
 
   /** A window, a place or an offset. Each costs about as much as a filter. */
   static final Size PLACE = new Size(0, 0, 1, 0, 0);
 
-  static final Size CODE = new Size(1, 1, 0, 0, 0);
+  Size(int steps, int codes, int filters, int stackedFilters, int nesting) {
+    this(steps, codes, filters, stackedFilters, nesting, 0);
+  }
+
+  static Size ofCode(String text) {
+    return new Size(1, 1, 0, 0, 0, text.getBytes(UTF_8).length);
+  }
 
   Size plus(Size other) {
     return new Size(
@@ -20,20 +27,21 @@ record Size(int steps, int codes, int filters, int stackedFilters, int nesting) 
         codes + other.codes,
         filters + other.filters,
         Math.max(stackedFilters, other.stackedFilters),
-        Math.max(nesting, other.nesting));
+        Math.max(nesting, other.nesting),
+        codeBytes + other.codeBytes);
   }
 
   /** For what is part of a step or a guard, and no step of its own. */
   Size lessOneStep() {
-    return new Size(steps - 1, codes, filters, stackedFilters, nesting);
+    return new Size(steps - 1, codes, filters, stackedFilters, nesting, codeBytes);
   }
 
   Size nested() {
-    return new Size(steps, codes, filters, stackedFilters, nesting + 1);
+    return new Size(steps, codes, filters, stackedFilters, nesting + 1, codeBytes);
   }
 
   Size filtered() {
-    return new Size(steps, codes, filters + 1, stackedFilters + 1, nesting);
+    return new Size(steps, codes, filters + 1, stackedFilters + 1, nesting, codeBytes);
   }
 
   /** The size of a selector made of these parts: it is one step, however many they are. */
@@ -45,7 +53,7 @@ record Size(int steps, int codes, int filters, int stackedFilters, int nesting) 
           "codes in one selector",
           "Use a prefix such as \"ICD10CM:E11*\", or UNDER.");
     }
-    return new Size(1, codes, filters, stackedFilters, nesting).checked(at);
+    return new Size(1, codes, filters, stackedFilters, nesting, codeBytes).checked(at);
   }
 
   /** Called after each addition, so no count can overflow. */
@@ -55,6 +63,9 @@ record Size(int steps, int codes, int filters, int stackedFilters, int nesting) 
     }
     if (codes > Limits.CODES) {
       throw past(at, Limits.CODES, "codes", "Use prefixes such as \"ICD10CM:E11*\".");
+    }
+    if (codeBytes > Limits.CODE_BYTES) {
+      throw past(at, Limits.CODE_BYTES, "bytes of codes", "Use shorter prefixes, or fewer codes.");
     }
     if (filters > Limits.FILTERS) {
       throw past(at, Limits.FILTERS, "comparisons", "Compare a whole list at once: (a OR b) > 5.");

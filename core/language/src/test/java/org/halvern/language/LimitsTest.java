@@ -2,6 +2,7 @@ package org.halvern.language;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.concurrent.FutureTask;
@@ -33,6 +34,18 @@ class LimitsTest {
     String text = "DEFINE x = " + codes(15_000) + "; x" + " THEN x".repeat(59);
     List<Selector> steps = Selectors.of(ParsedQuery.parse(text).query().cohort());
     assertThat(steps).hasSize(60).allSatisfy(step -> assertThat(step).isSameAs(steps.getFirst()));
+  }
+
+  @Test
+  void longCodesCountWhereverTheirNameIsUsed() {
+    String prefix = '"' + "x".repeat(1023) + "*\"";
+    ParsedQuery.parse(doubling(15, "%1$s OR %1$s").replace(A, prefix));
+    assertThatThrownBy(() -> ParsedQuery.parse(doubling(16, "%1$s OR %1$s").replace(A, prefix)))
+        .hasMessageContaining("33,554,432 bytes of codes");
+    String set = "DEFINE s = \"" + "x".repeat(200_000) + "\";";
+    assertThatThrownBy(
+            () -> ParsedQuery.parse(set + list(200, "(\"L%d\" WHERE \"k\" IN s)"::formatted)))
+        .hasMessageContaining("33,554,432 bytes of codes");
   }
 
   @Test

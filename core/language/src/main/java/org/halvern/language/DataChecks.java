@@ -162,7 +162,7 @@ public final class DataChecks {
   }
 
   public Probes probes() {
-    return new Probes(List.copyOf(eventProbes), List.copyOf(unitProbes));
+    return new Probes(List.copyOf(eventProbes), List.copyOf(unitProbes), 1);
   }
 
   /** The codes and prefixes, as written, that no site which answered has. */
@@ -176,7 +176,11 @@ public final class DataChecks {
   /** Refuses, at its place, a comparison that breaks the {@link UnitRules}. */
   public void checkUnits(Census census, boolean ofAllSites) {
     for (Compared compared : comparisons) {
-      UnitRules.objection(compared.comparison(), census.units(compared.probe()), ofAllSites)
+      UnitRules.objection(
+              compared.comparison(),
+              census.units(compared.probe()),
+              ofAllSites,
+              census.isOfManyOnly())
           .ifPresent(
               message -> {
                 throw refuse.apply(compared.comparison(), message);
@@ -204,19 +208,26 @@ public final class DataChecks {
             notes.add(note);
           }
         });
-    if (readsAbsence) {
+    // A site's latest event is one patient's.
+    if (readsAbsence && !census.isOfManyOnly()) {
       notes.addAll(LaggingSites.notes(census.latestTimes()));
     }
     boundSearches.forEach(
         (probe, comparison) -> {
           if (census.hasEvents(probe)) {
             notes.add(
-                "Some values are bounds or ranges, such as <5, that may or may not be %s. They fail that comparison."
+                (census.isOfManyOnly()
+                        ? "Some values are bounds or ranges, such as <5. Any that may or may not be %s fail that comparison."
+                        : "Some values are bounds or ranges, such as <5, that may or may not be %s. They fail that comparison.")
                     .formatted(comparison));
           }
         });
     for (Compared compared : comparisons) {
       notePassedUnits(compared.comparison(), census.units(compared.probe()), notes);
+      if (census.isOfManyOnly() && compared.comparison().unit() instanceof Selector.Unit.Unstated) {
+        notes.add(
+            "This token is not told of units that few patients have, so any values in those are compared as they are. Write the unit after the number to leave them out.");
+      }
     }
     return notes.stream().limit(MOST_NOTES).toList();
   }

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
 
 /** What the sites that answered said to some {@link Probes}. For one thread. */
 public final class Census {
@@ -16,9 +15,11 @@ public final class Census {
   private final Map<String, Long> latestTimes = new TreeMap<>();
 
   private final int eventProbes;
+  private final boolean ofManyOnly;
 
   public Census(Probes probes) {
     eventProbes = probes.events().size();
+    ofManyOnly = probes.leastPatients() > 1;
     probes.units().forEach(_ -> units.add(new TreeMap<>()));
   }
 
@@ -30,10 +31,14 @@ public final class Census {
     units.get(probe).merge(unit, code, (one, other) -> one.compareTo(other) <= 0 ? one : other);
   }
 
-  public void renameUnits(int probe, UnaryOperator<String> name) {
-    units
-        .set(probe, new TreeMap<>())
-        .forEach((unit, code) -> addUnit(probe, name.apply(unit), code));
+  /** Removes a probe's units, and returns them. */
+  public Map<String, String> takeUnits(int probe) {
+    return units.set(probe, new TreeMap<>());
+  }
+
+  /** Whether it leaves out what only a few patients have. */
+  public boolean isOfManyOnly() {
+    return ofManyOnly;
   }
 
   public void addLatestTime(String site, long time) {

@@ -3,7 +3,7 @@ package org.halvern.model.query;
 import static java.util.stream.Collectors.joining;
 
 import java.util.Collection;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,12 +16,7 @@ import org.halvern.model.Units;
  * several, and one that names a unit which those values never have. Having no unit is a unit.
  */
 public final class UnitRules {
-  /** Stand for the first unit whose text the asker may not see, and for all further ones. */
-  public static final List<String> HIDDEN = List.of("(a hidden unit)", "(more hidden units)");
-
   private static final int UNITS_SHOWN = 50;
-
-  private static final String ANY_UNIT = "Write ANY UNIT after the number.";
 
   private UnitRules() {}
 
@@ -51,56 +46,49 @@ public final class UnitRules {
    */
   public static Optional<String> objection(
       Selector.Valued comparison, Map<String, String> stored, boolean ofAllSites) {
+    return objection(comparison, stored, ofAllSites, /* ofManyOnly= */ false);
+  }
+
+  /** The same, where {@code stored} may lack the units that few patients have. */
+  public static Optional<String> objection(
+      Selector.Valued comparison,
+      Map<String, String> stored,
+      boolean ofAllSites,
+      boolean ofManyOnly) {
     if (stored.isEmpty()) {
       return Optional.empty();
     }
     boolean cutShort = stored.size() >= Timelines.MOST_UNITS;
     String subject = subject(stored.values());
-    Optional<String> example =
-        stored.keySet().stream()
-            .filter(unit -> !HIDDEN.contains(unit))
-            .max(String::compareTo)
-            .map(Selectors::quote);
+    String example = Selectors.quote(Collections.max(stored.keySet()));
     if (comparison.unit() instanceof Selector.Unit.Unstated) {
       return cutShort || stored.keySet().stream().map(Units::canonical).distinct().count() > 1
           ? Optional.of(
-              "%s stored in several units: %s. %s"
-                  .formatted(
-                      subject,
-                      list(stored.keySet()),
-                      example
-                          .map(
-                              "Write the unit after the number, such as %s, or write ANY UNIT there to compare them all."
-                                  ::formatted)
-                          .orElse(ANY_UNIT)))
+              "%s stored in several units: %s. Write the unit after the number, such as %s, or write ANY UNIT there to compare them all."
+                  .formatted(subject, list(stored.keySet()), example))
           : Optional.empty();
     }
     return ofAllSites && !cutShort && stored.keySet().stream().noneMatch(comparison.unit()::admits)
         ? Optional.of(
-            "%s never stored in this unit, but in: %s. %s"
+            "%s never stored in this unit, but in: %s. Write one of those, such as %s.%s"
                 .formatted(
                     subject,
                     list(stored.keySet()),
-                    example.map("Write one of those, such as %s."::formatted).orElse(ANY_UNIT)))
+                    example,
+                    ofManyOnly
+                        ? " This token cannot name a unit that few patients have; ANY UNIT includes those."
+                        : ""))
         : Optional.empty();
   }
 
   /** Texts in quotes and in order, for a message. */
   public static String list(Collection<String> units) {
-    return units.stream()
-            .sorted(
-                Comparator.<String, Boolean>comparing(HIDDEN::contains).thenComparing(unit -> unit))
-            .limit(UNITS_SHOWN)
-            .map(UnitRules::shown)
-            .distinct()
-            .collect(joining(", "))
+    return units.stream().sorted().limit(UNITS_SHOWN).map(UnitRules::shown).collect(joining(", "))
         + (units.size() > UNITS_SHOWN ? " and more" : "");
   }
 
   private static String shown(String unit) {
-    return HIDDEN.contains(unit)
-        ? "some that few patients have"
-        : Selectors.quote(unit) + (unit.isEmpty() ? " (none)" : "");
+    return Selectors.quote(unit) + (unit.isEmpty() ? " (none)" : "");
   }
 
   private static String subject(Collection<String> codes) {

@@ -1,10 +1,14 @@
 package org.halvern.gateway.codes;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import org.halvern.gateway.privacy.Disclosure;
 import org.halvern.model.AsWritten;
 import org.halvern.model.ErrorCode;
@@ -15,7 +19,6 @@ import org.halvern.model.query.CodeCounts;
 import org.halvern.model.query.Measure;
 import org.halvern.model.query.Probes;
 import org.halvern.model.query.Selector;
-import org.halvern.model.query.UnitRules;
 import org.halvern.node.Deadline;
 
 /**
@@ -25,6 +28,9 @@ import org.halvern.node.Deadline;
 public final class CommonCodes {
   /** More codes than this would add nothing to a note or to a check of units. */
   private static final int MOST_PROBED = 1000;
+
+  /** The probes of one query share this many codes, however many they are. */
+  private static final int MOST_PROBED_IN_ALL = 100_000;
 
   final Map<String, StoredCode> byCode;
   private final CodeCounts sorted;
@@ -37,22 +43,37 @@ public final class CommonCodes {
     sorted = new CodeCounts(byCode.keySet(), code -> code, _ -> 1);
   }
 
-  /** The same probes, of common codes alone and without the query's own filters. */
+  /**
+   * The same probes, of common codes alone and without the query's own filters or numbers. Even if
+   * many patients had to pass it, halving a number would find the value of one.
+   */
   public Probes limit(Probes probes, Deadline deadline) {
+    long lists =
+        probes.units().size()
+            + probes.events().stream().filter(probe -> filterOf(probe).isPresent()).count();
+    int most = Math.clamp(MOST_PROBED_IN_ALL / Math.max(1, lists), 1, MOST_PROBED);
     return new Probes(
-        probes.events().stream().map(probe -> limit(probe, deadline)).toList(),
-        probes.units().stream().map(probe -> commonest(probe, MOST_PROBED, deadline)).toList());
+        probes.events().stream()
+            .map(
+                probe ->
+                    filterOf(probe)
+                        .<Selector>map(filter -> filter.on(commonest(filter.of(), most, deadline)))
+                        .orElseGet(() -> commonest(probe, 1, deadline)))
+            .toList(),
+        probes.units().stream().map(probe -> commonest(probe, most, deadline)).toList(),
+        (int) Disclosure.MANY);
   }
 
-  private Selector limit(Selector probe, Deadline deadline) {
+  /** The part of a probe that asks how events were recorded. */
+  private static Optional<Selector.Filtered> filterOf(Selector probe) {
     return switch (probe) {
-      case Selector.Having having -> having.on(commonest(having.of(), MOST_PROBED, deadline));
-      case Selector.Measured(Selector of, Measure.TagNotIn tables)
-          when tables.values().equals(AsWritten.TABLES) ->
-          new Selector.Measured(commonest(of, MOST_PROBED, deadline), tables);
-      case Selector.Except(Selector.Having having, Selector rejected) ->
-          new Selector.Except(limit(having, deadline), rejected);
-      default -> commonest(probe, 1, deadline);
+      case Selector.Having having -> Optional.of(having);
+      case Selector.Measured measured
+          when measured.measure() instanceof Measure.TagNotIn tables
+              && tables.values().equals(AsWritten.TABLES) ->
+          Optional.of(measured);
+      case Selector.Except(Selector.Having having, Selector _) -> Optional.of(having);
+      default -> Optional.empty();
     };
   }
 
@@ -71,24 +92,23 @@ public final class CommonCodes {
             .toList());
   }
 
-  /**
-   * A rare unit still makes a comparison mixed, but its text is not shown and cannot be guessed.
-   */
+  /** Keeps the common units, each with a spelling and a code under which it is common. */
   public void hideRareUnits(Census census, Probes limited) {
     for (int probe = 0; probe < limited.units().size(); probe++) {
-      Map<String, String> spellings = new HashMap<>(Map.of(Units.canonical(""), ""));
-      sorted
-          .codesOf(limited.units().get(probe))
-          .flatMap(code -> usageOf(code).units().entrySet().stream())
-          .filter(unit -> unit.getValue() >= Disclosure.MANY)
-          .forEach(unit -> spellings.putIfAbsent(Units.canonical(unit.getKey()), unit.getKey()));
-      int common = spellings.size();
-      census.renameUnits(
-          probe,
-          unit ->
-              spellings.computeIfAbsent(
-                  Units.canonical(unit),
-                  _ -> UnitRules.HIDDEN.get(spellings.size() == common ? 0 : 1)));
+      Map<String, String> found = census.takeUnits(probe);
+      // The totals do not count values with no unit, so the sites have judged those.
+      if (found.containsKey("")) {
+        census.addUnit(probe, "", found.get(""));
+      }
+      Set<String> stored = found.keySet().stream().map(Units::canonical).collect(toSet());
+      for (String code : sorted.codesOf(limited.units().get(probe)).toList()) {
+        for (var unit : usageOf(code).units().entrySet()) {
+          if (unit.getValue() >= Disclosure.MANY
+              && stored.contains(Units.canonical(unit.getKey()))) {
+            census.addUnit(probe, unit.getKey(), code);
+          }
+        }
+      }
     }
   }
 

@@ -1,6 +1,6 @@
 package org.halvern.storage.read;
 
-import java.util.BitSet;
+import java.util.List;
 import java.util.Set;
 import org.halvern.model.query.Comparison;
 import org.halvern.model.query.Measure;
@@ -45,8 +45,8 @@ public sealed interface EventFilter {
 
   record Period(long since, long until) implements EventFilter {}
 
-  /** The row's form has one of these places in the list of its series. */
-  record FormIn(BitSet forms) implements EventFilter {}
+  /** The row passes the resolved filter at the place of its form in the list of its series. */
+  record ByForm(List<EventFilter> filters) implements EventFilter {}
 
   /** The row's local date is so many days from its UTC date. It is resolved. */
   record Shifted(int days) implements EventFilter {}

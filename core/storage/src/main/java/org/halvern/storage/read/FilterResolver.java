@@ -7,9 +7,7 @@ import static org.halvern.storage.read.EventFilter.not;
 
 import com.google.common.base.Suppliers;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -91,29 +89,16 @@ final class FilterResolver {
     if (details == null) {
       return new FilterResolver(PLAIN, () -> unit, PLAIN::details).resolve(filter);
     }
-    Map<EventFilter, BitSet> formsOf = new LinkedHashMap<>();
+    Map<EventFilter, EventFilter> distinct = new HashMap<>();
+    List<EventFilter> filters = new ArrayList<>();
     for (int next = 0; next < details.formCount(series); next++) {
       int form = next;
       Supplier<Details> texts = Suppliers.memoize(() -> details.variant(series, form));
       EventFilter resolved =
           new FilterResolver(details.shape(series, form), () -> unit, texts).resolve(filter);
-      formsOf.computeIfAbsent(resolved, _ -> new BitSet()).set(form);
+      filters.add(distinct.computeIfAbsent(resolved, _ -> resolved));
     }
-    List<EventFilter> groups = new ArrayList<>();
-    formsOf.forEach(
-        (resolved, forms) ->
-            groups.add(
-                formsOf.size() == 1 ? resolved : both(new EventFilter.FormIn(forms), resolved)));
-    return anyOf(groups);
-  }
-
-  /** A balanced tree, since readers recurse and each form may have a threshold of its own. */
-  private static EventFilter anyOf(List<EventFilter> filters) {
-    int half = filters.size() / 2;
-    if (half == 0) {
-      return filters.isEmpty() ? Constant.NONE : filters.getFirst();
-    }
-    return either(anyOf(filters.subList(0, half)), anyOf(filters.subList(half, filters.size())));
+    return distinct.size() == 1 ? filters.getFirst() : new EventFilter.ByForm(filters);
   }
 
   private EventFilter resolve(EventFilter filter) {
@@ -121,7 +106,7 @@ final class FilterResolver {
       case Constant _,
           EventFilter.Values _,
           EventFilter.Period _,
-          EventFilter.FormIn _,
+          EventFilter.ByForm _,
           EventFilter.Shifted _ ->
           filter;
       case EventFilter.Both(var a, var b) -> {

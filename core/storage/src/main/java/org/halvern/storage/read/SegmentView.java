@@ -2,10 +2,12 @@ package org.halvern.storage.read;
 
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.halvern.storage.codec.Bitsets;
 import org.halvern.storage.codec.PackedColumn;
+import org.halvern.storage.segment.DetailColumns;
 import org.halvern.storage.segment.Segment;
 import org.halvern.storage.state.Kills;
 import org.halvern.storage.state.Layer;
@@ -130,13 +132,26 @@ public final class SegmentView {
       case EventFilter.Either(var a, var b) -> passing(a, block, lanes) | passing(b, block, lanes);
       case EventFilter.Not(var rejected) -> lanes & ~passing(rejected, block, lanes);
       case EventFilter.Period period -> during(period, block, lanes);
-      case EventFilter.FormIn(var forms) ->
-          Objects.requireNonNull(segment.details).lanesIn(block, lanes, forms);
+      case EventFilter.ByForm(var filters) -> passingByForm(filters, block, lanes);
       case EventFilter.Shifted(int days) ->
           lanes & Objects.requireNonNull(segment.details).lanesShifted(block, days);
       case EventFilter.Constant constant -> constant == EventFilter.Constant.ALL ? lanes : 0;
       default -> throw new IllegalStateException("the filter is not resolved");
     };
+  }
+
+  /** Each form may have a threshold of its own, so only those in the block are looked at. */
+  private long passingByForm(List<EventFilter> filters, int block, long lanes) {
+    DetailColumns details = Objects.requireNonNull(segment.details);
+    long passed = 0;
+    for (long rest = lanes; rest != 0; ) {
+      int first = block * PackedColumn.BLOCK + Long.numberOfTrailingZeros(rest);
+      EventFilter filter = filters.get(details.formOf(first));
+      long alike = details.lanesIn(block, rest, form -> filters.get(form) == filter);
+      passed |= passing(filter, block, alike);
+      rest &= ~alike;
+    }
+    return passed;
   }
 
   private long during(EventFilter.Period period, int block, long lanes) {

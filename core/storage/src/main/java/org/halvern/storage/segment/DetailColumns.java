@@ -2,7 +2,6 @@ package org.halvern.storage.segment;
 
 import com.carrotsearch.hppc.IntIntHashMap;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -119,14 +118,18 @@ public final class DetailColumns {
   }
 
   /** Those of a block's given lanes whose forms have one of these places. */
-  public long lanesIn(int block, long lanes, BitSet places) {
+  public long lanesIn(int block, long lanes, IntPredicate places) {
     long inside = 0;
     for (long rest = lanes; rest != 0; rest &= rest - 1) {
       int lane = Long.numberOfTrailingZeros(rest);
-      inside |=
-          (places.get((int) formOfRow.get(block * PackedColumn.BLOCK + lane)) ? 1L : 0L) << lane;
+      inside |= (places.test(formOf(block * PackedColumn.BLOCK + lane)) ? 1L : 0L) << lane;
     }
     return inside;
+  }
+
+  /** The place of the row's form in the list of its series. */
+  public int formOf(int row) {
+    return (int) formOfRow.get(row);
   }
 
   public Details variant(int series, int form) {

@@ -66,6 +66,15 @@ class AuditArchiveTest {
     assertThat(atSite.out().lines()).hasSize(1);
     assertThat(atSite.err()).contains("up to number 3");
 
+    Path foreign = folder.resolve("audit-000000000000004-000000000000005.jsonl.gz");
+    save(foreign, oldest);
+    assertThat(
+            CLUSTER
+                .run("archive-audit", "--before=2999-01-01", folder)
+                .expect(ExitCode.FAILED)
+                .err())
+        .contains("holds other entries");
+    Files.delete(foreign);
     assertThat(CLUSTER.run("archive-audit", "--before=2999-01-01", folder).succeeded().out())
         .contains("entries 4 to 5");
     assertThat(CLUSTER.run("audit").succeeded().out().lines())

@@ -82,6 +82,11 @@ public final class ArchiveAuditCommand extends HalvernCommand {
       Contents contents = Contents.of(draft.path());
       if (contents.last > 0) {
         Path file = fileOf(contents.first, contents.last);
+        if (Files.exists(file) && !Contents.of(file).equals(contents)) {
+          throw new Refusal(
+              Refusal.Kind.CONFLICT,
+              file + " holds other entries, as of another network; name another folder");
+        }
         draft.saveAs(file);
         client.callLedger("PUT", ARCHIVES + "/" + contents.last, Map.of("sha256", contents.sha256));
         out().printf("Moved entries %d to %d to %s%n", contents.first, contents.last, file);

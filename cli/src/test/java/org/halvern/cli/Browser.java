@@ -122,6 +122,37 @@ final class Browser implements AutoCloseable {
         fileName);
   }
 
+  /**
+   * Changes the page's requests to a path until {@link #release}: "hold" delays them, "hang" never
+   * answers, and JSON with an HTTP status in "http" is the reply. Their bodies go to {@link #sent}.
+   */
+  void intercept(String path, String how) {
+    driver.executeScript(
+        """
+        window.traps ??= {}; window.sent ??= []; window.held ??= [];
+        traps[arguments[0]] = arguments[1];
+        window.realFetch ??= window.fetch;
+        window.fetch = async (url, init) => {
+          const how = traps[url.split("?")[0]];
+          if (how !== undefined) sent.push(init.body ?? "");
+          if (how === "hold") await new Promise((go) => held.push(go));
+          if (how === "hang") await new Promise((_, fail) => init.signal.addEventListener("abort", fail));
+          if (how?.startsWith("{")) return new Response(how, { status: JSON.parse(how).http });
+          return realFetch(url, init);
+        };
+        """,
+        path,
+        how);
+  }
+
+  void release() {
+    driver.executeScript("for (const path in traps) traps[path] = ''; held.forEach((go) => go())");
+  }
+
+  String sent() {
+    return String.valueOf(driver.executeScript("return sent.join('\\n')"));
+  }
+
   /** A new tab has the browser's history of queries, but no token. */
   void openInANewTab(String address, String token) {
     String old = driver.getWindowHandle();

@@ -61,6 +61,13 @@ abstract class WorkbenchFixture {
     return CLUSTER.run("token create", name, "--role", role).succeeded().out().strip();
   }
 
+  static void signOutAndIn(String token) {
+    browser.click("Signed in as");
+    browser.click("Sign out");
+    browser.sees("#show-token", "Enter a token");
+    browser.signIn(token);
+  }
+
   static String rows(int patients, String event) {
     return IntStream.rangeClosed(1, patients)
         .mapToObj(patient -> patient + "," + event + "\n")

@@ -5,6 +5,7 @@ import static org.halvern.cli.Browser.eventually;
 
 import java.util.List;
 import org.halvern.model.Event;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +46,47 @@ class WorkbenchOutageTest extends WorkbenchFixture {
     }
     browser.sees(".count", "25");
     assertThat(browser.text(".snapshot code")).isEqualTo(snapshot);
+  }
+
+  @Test
+  void aWaitOutlastsANewTokenOnItsSnapshotAndSaysWhatIsInItsWay() throws Exception {
+    CLUSTER.kill(List.of(CLUSTER.node("b-1")));
+    String snapshot;
+    try {
+      browser.run(BLEEDS);
+      browser.sees(".incomplete", "once they are back");
+      snapshot = browser.text(".snapshot code");
+      load("a", "39,OTHER:1,2024-01-02,,\n");
+      browser.click("Signed in as");
+      browser.intercept("/v1/queries", "");
+      browser.press(newToken("renewed", "members"), Keys.ENTER);
+      eventually(() -> assertThat(browser.sent()).contains(snapshot, "waitMs"));
+      browser.intercept("/v1/queries", "{\"http\": 503, \"error\": \"no ledger\"}");
+      browser.sees(".incomplete", "No ledger", "at most", "once they are back");
+      browser.intercept("/v1/queries", "{\"http\": 403, \"error\": \"used up\"}");
+      browser.sees(".incomplete", "Used up", "at most", "Finish on the same snapshot");
+      browser.release();
+    } finally {
+      CLUSTER.run("up").succeeded();
+    }
+    browser.click("Finish on the same snapshot");
+    browser.sees(".complete .snapshot", snapshot);
+  }
+
+  @Test
+  @KnownBug("It cannot be finished now")
+  void aTokensLastQueryOfTheDayIsFinished() throws Exception {
+    Run token = CLUSTER.run("token create", "last", "--role=counts", "--queries-per-day=1");
+    browser.openInANewTab(page, token.succeeded().out().strip());
+    CLUSTER.kill(List.of(CLUSTER.node("b-1")));
+    try {
+      browser.run(BLEEDS);
+      browser.sees(".incomplete", "this is not the cohort");
+    } finally {
+      CLUSTER.run("up").succeeded();
+    }
+    eventually(() -> assertThat(browser.text("#result")).doesNotContain("once they are back"));
+    assertThat(browser.text("#result")).contains("Complete");
   }
 
   @Test

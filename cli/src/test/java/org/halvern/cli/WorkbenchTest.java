@@ -36,7 +36,8 @@ class WorkbenchTest extends WorkbenchFixture {
     browser.sees("#reading", "exactly 30 days counts");
     browser.sees("#timeline", "RXNORM:1", "up to 30 days later", "no SNOMED:typo", "in between");
     browser.click("Export OMOP cohort");
-    Path file = downloads.resolve("cohort-omop-" + browser.text(".snapshot code") + ".zip");
+    browser.sees(".remark", "Saved cohort-omop-" + browser.text(".snapshot code"));
+    Path file = downloads.resolve(browser.text(".remark").split("[ :]", 3)[1]);
     eventually(() -> assertThat(file).isNotEmptyFile());
     try (FileSystem zip = FileSystems.newFileSystem(file)) {
       assertThat(Files.readAllLines(zip.getPath("cohort.csv")))
@@ -160,18 +161,21 @@ class WorkbenchTest extends WorkbenchFixture {
   }
 
   @Test
-  void aRevokedTokenIsNoticedAndItsRenewalKeepsTheHistory() {
+  void aRevokedTokenIsNoticedAndNoOtherTokenSeesItsHistory() {
     browser.openInANewTab(page, newToken("cy", "members"));
     browser.run(BLEEDS);
     browser.sees("#history strong", "25");
     browser.openInANewTab(page, newToken("cy-2", "members"));
+    browser.sees("#history", "Queries that you run appear here");
+    browser.run(BLEEDS);
     browser.sees("#history strong", "25");
     browser.write("\"RXNORM:1\"");
     CLUSTER.run("token revoke", "cy-2").succeeded();
     browser.sees("#show-token", "stopped working");
     browser.click("Run");
-    browser.signIn(newToken("cyrus", "members"));
-    browser.sees("#history strong", "40", "25");
+    browser.signIn(newToken("cyrus", "counts"));
+    browser.sees("#history strong", "≈");
+    assertThat(browser.all("#history button")).hasSize(1);
   }
 
   @Test
@@ -285,12 +289,5 @@ class WorkbenchTest extends WorkbenchFixture {
     String literal = QueryLexer.VOCABULARY.getLiteralName(type);
     return type > QueryLexer.VOCABULARY.getMaxTokenType()
         || (literal != null && literal.matches("'[A-Z]+'"));
-  }
-
-  private static void signOutAndIn(String token) {
-    browser.click("Signed in as");
-    browser.click("Sign out");
-    browser.sees("#show-token", "Enter a token");
-    browser.signIn(token);
   }
 }

@@ -5,6 +5,10 @@
 const TOKEN_KEY = "halvern.token";
 const LONGEST_PAUSE_MILLIS = 5000;
 
+/** The gateway's own limit for a request that states none, and what it is allowed beyond any. */
+const USUAL_LIMIT_MILLIS = 9000;
+const GRACE_MILLIS = 6000;
+
 /** An error body of the API, or status 0 if the gateway could not be reached. */
 export class Refusal extends Error {
   /**
@@ -57,7 +61,7 @@ export const token = {
   onRejected: () => {},
 };
 
-/** @typedef {{body?: object, signal?: AbortSignal, secret?: string}} Options */
+/** @typedef {{body?: Record<string, unknown>, signal?: AbortSignal, secret?: string}} Options */
 
 /**
  * An incomplete answer is returned, though its status is 503. Any other error is thrown.
@@ -65,12 +69,15 @@ export const token = {
  * @param {Options} options
  */
 async function call(path, { body, signal, secret = token.get() }) {
+  const limit = Number(body?.timeoutMs ?? USUAL_LIMIT_MILLIS) + Number(body?.waitMs ?? 0);
+  const hung = new AbortController();
+  const timer = setTimeout(() => hung.abort(), limit + GRACE_MILLIS);
   const response = await fetch(path, {
     method: body ? "POST" : "GET",
     headers: { Authorization: `Bearer ${secret}`, "Content-Type": "application/json" },
     body: body && JSON.stringify(body),
-    signal,
-  });
+    signal: signal ? AbortSignal.any([signal, hung.signal]) : hung.signal,
+  }).finally(() => clearTimeout(timer));
   if (response.headers.get("Content-Type") === "application/zip") return response.blob();
   const reply = await response.json();
   if (response.ok || reply.status === "incomplete") return reply;
@@ -142,4 +149,9 @@ export function findCodes(search, signal) {
 /** @returns {Promise<Sites>} */
 export async function sites() {
   return (await call("/v1/sites", { signal: AbortSignal.timeout(5000) })).sites;
+}
+
+/** Whether the gateway can start a query, which takes the ledger too. */
+export async function isReady() {
+  return (await fetch("/ready", { signal: AbortSignal.timeout(5000) })).ok;
 }

@@ -20,7 +20,11 @@ export function drawBreakdown(answer) {
   return [
     chart("Sex", breakdown.sex.filter(isWorthShowing), answer),
     chart("Age at the index", breakdown.age.filter(isWorthShowing), answer),
-    chart("Year of the index", withEmptyYears(breakdown.year, answer.blurred ? FEW : 0), answer),
+    chart(
+      answer.blurred ? "Year of the index, less years with few patients" : "Year of the index",
+      withEmptyYears(breakdown.year, answer.blurred ? FEW : 0),
+      answer,
+    ),
   ];
 }
 

@@ -2,7 +2,7 @@
 
 import { autocompletion } from "@codemirror/autocomplete";
 import { hoverTooltip } from "@codemirror/view";
-import { findCodes } from "./api.js";
+import { asRefusal, findCodes } from "./api.js";
 import { counted, element } from "./dom.js";
 import { NAME, UNITS } from "./highlighting.js";
 import { KEYWORDS, PHRASES } from "./keywords.js";
@@ -19,9 +19,15 @@ const DEFINITION = new RegExp(`\\bDEFINE\\s+(${NAME.source})`, "giu");
  * @param {number} position
  */
 function enclosure(state, position) {
-  for (const { from, to, closed, code } of quotedIn(state.doc.toString())) {
+  const all = [...quotedIn(state.doc.toString())];
+  const lineEnd = state.doc.lineAt(position).to;
+  // With a quote missing, what seems to close one code opens the next.
+  const lacksQuote = all.some(
+    ({ from, to, closed }) => to === lineEnd && !closed && state.sliceDoc(from, from + 1) === '"',
+  );
+  for (const { from, to, closed, code } of all) {
     if (from < position && position <= to - (closed ? 1 : 0)) {
-      return { from, to: closed ? to : position, code };
+      return { from, to: closed && (!lacksQuote || position === to - 1) ? to : position, code };
     }
   }
   return undefined;
@@ -64,14 +70,21 @@ async function completeCode(context) {
   if (typed.endsWith("*")) return null;
   const search = new AbortController();
   context.addEventListener("abort", () => search.abort(), { onDocChange: true });
-  // A search that fails offers nothing; the reading beside the editor says what is wrong.
-  const found = await findCodes(typed, search.signal).catch(() => undefined);
-  if (!found) return null;
+  const found = await findCodes(typed, search.signal).catch(asRefusal);
+  if (found instanceof Error) {
+    const failure = { label: "Codes cannot be searched", detail: found.message, apply: () => {} };
+    return { from: quoted.from, filter: false, options: [failure] };
+  }
   const { nearMisses } = found;
   const none = found.codes.length === 0;
   const options = (nearMisses ?? found).codes.map((code) => ({
     label: code.name || code.code,
-    detail: [code.name && code.code, facts(code, found)].filter(Boolean).join(" · "),
+    detail: [
+      code.name && code.code,
+      code.code.endsWith("*") ? "as a query, every code that starts so" : facts(code, found),
+    ]
+      .filter(Boolean)
+      .join(" · "),
     apply: quote(code.code),
     section: gaps(found) || undefined,
   }));

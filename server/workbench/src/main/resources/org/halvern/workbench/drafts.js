@@ -1,7 +1,5 @@
 // What was being typed: kept in the tab over a reload, and put away for whoever signs out.
 
-import { ownerOf } from "./history.js";
-
 const KEY = "halvern.draft";
 
 export class Drafts {
@@ -13,11 +11,17 @@ export class Drafts {
     this.#editor = editor;
     const keep = () =>
       sessionStorage.setItem(KEY, JSON.stringify({ hash: location.hash, text: editor.text }));
-    addEventListener("beforeunload", keep, { signal: this.#leaving.signal });
+    // A phone may discard a hidden tab without unloading it.
+    for (const event of ["beforeunload", "visibilitychange"]) {
+      addEventListener(event, keep, { signal: this.#leaving.signal });
+    }
   }
 
-  /** Even if the address still links to an earlier result. */
+  /** Even if the address still links to an earlier result, unless that link was opened anew. */
   restoreAfterReload() {
+    const [arrival] = performance.getEntriesByType("navigation");
+    const isNew = arrival instanceof PerformanceNavigationTiming && arrival.type === "navigate";
+    if (isNew && location.hash) return;
     const draft = JSON.parse(sessionStorage.getItem(KEY) ?? "{}");
     if (draft.hash === location.hash) this.#editor.text = draft.text;
   }
@@ -26,14 +30,14 @@ export class Drafts {
   putAway(holder) {
     this.#leaving.abort();
     sessionStorage.removeItem(KEY);
-    if (holder) sessionStorage.setItem(`${KEY}.${ownerOf(holder)}`, this.#editor.text);
+    if (holder) sessionStorage.setItem(`${KEY}.${holder}`, this.#editor.text);
   }
 
   /** @param {string} holder */
-  giveBack(holder) {
-    const key = `${KEY}.${ownerOf(holder)}`;
+  takeBack(holder) {
+    const key = `${KEY}.${holder}`;
     const text = sessionStorage.getItem(key);
     sessionStorage.removeItem(key);
-    if (text) this.#editor.text = text;
+    return text;
   }
 }

@@ -35,10 +35,10 @@ export class Editor {
         highlighting,
         completion,
         codeNames,
-        // Ctrl+Enter runs the query, wherever the focus is.
+        // Ctrl+Enter runs the query and Escape cancels it, wherever the focus is.
         keymap.of(
           [...closeBracketsKeymap, ...defaultKeymap, ...historyKeymap].filter(
-            (binding) => binding.key !== "Mod-Enter",
+            (binding) => !["Mod-Enter", "Escape"].includes(binding.key ?? ""),
           ),
         ),
       ],
@@ -55,6 +55,12 @@ export class Editor {
       changes: { from: 0, to: this.#view.state.doc.length, insert },
       annotations: isolateHistory.of("full"),
     });
+  }
+
+  /** Whether the cursor follows "DEFINE name =". */
+  get awaitsDefinition() {
+    const { state } = this.#view;
+    return /\bDEFINE\s+\S+\s*=\s*$/i.test(state.sliceDoc(0, state.selection.main.from));
   }
 
   /**

@@ -1,4 +1,4 @@
-// Each person's latest questions, kept in this browser. They name no patient.
+// Each token's latest questions, kept in this browser. They name no patient.
 
 import { button, byId, element } from "./dom.js";
 import { lookUp, showNames } from "./names.js";
@@ -13,15 +13,6 @@ const MOST_ENTRIES = 50;
 const MOST_CODES = 3;
 const INCOMPLETE = "incomplete";
 
-/**
- * A token's name is used once, so ada's next is ada-2. But lab-1 and lab-2, with no lab, differ.
- * @param {string} holder
- */
-export function ownerOf(holder) {
-  const first = holder.replace(/-\d+$/, "");
-  return localStorage.getItem(PREFIX + first) === null ? holder : first;
-}
-
 export class History {
   #key = "";
   #open;
@@ -35,13 +26,13 @@ export class History {
   }
 
   /**
+   * The network knows tokens and not people, so no token sees another's history.
    * @param {string} holder
-   * @param {string} [renews] the holder of a token that stopped working in this tab
+   * @param {boolean} seesExactCounts release 0.2.0 may have copied such counts to one who does not
    */
-  belongsTo(holder, renews) {
-    this.#key = PREFIX + ownerOf(holder);
-    const own = this.#entries();
-    this.#save(own.length === 0 && renews ? this.#entries(PREFIX + ownerOf(renews)) : own);
+  belongsTo(holder, seesExactCounts) {
+    this.#key = PREFIX + holder;
+    this.#save(this.#entries().filter(({ outcome }) => seesExactCounts || !/^\d/.test(outcome)));
     // Without their names the entries still show their codes.
     lookUp(this.#list.textContent ?? "").catch(() => {});
   }
@@ -74,8 +65,8 @@ export class History {
   }
 
   /** @returns {Entry[]} */
-  #entries(key = this.#key) {
-    return JSON.parse(localStorage.getItem(key) ?? "[]");
+  #entries() {
+    return JSON.parse(localStorage.getItem(this.#key) ?? "[]");
   }
 
   #draw() {

@@ -1,15 +1,17 @@
 // Takes an ATLAS definition or concept set, or a saved query, that is pasted, dropped or chosen.
 
 import { asRefusal, read } from "./api.js";
-import { byId } from "./dom.js";
+import { button, byId } from "./dom.js";
 
-/** No query starts with a brace or a bracket. */
-const JSON_START = /^\s*[{[]/;
+/** No query starts so, and nor does a unit such as [U]/L or {cells}/uL. */
+const JSON_START = /^\s*(\[\s*)?\{\s*["}]/;
 const MOST_BYTES = 8 << 20;
 
 export class Importer {
   #editor;
   #latest = new AbortController();
+  /** Text that can be had again, from the history or the examples. */
+  #kept = "";
   #remark = byId("imported", HTMLElement);
 
   /** @param {import("./editor.js").Editor} editor */
@@ -27,8 +29,31 @@ export class Importer {
     addEventListener("dragover", (event) => event.preventDefault());
   }
 
+  /** For any change of the text, which a translation that is under way must not overwrite. */
   clearRemark() {
+    this.#latest.abort();
     this.#remark.hidden = true;
+  }
+
+  noteKept() {
+    this.#kept = this.#editor.text;
+  }
+
+  /**
+   * Offers a way back if that loses text which was never run. A phone has no Ctrl+Z.
+   * @param {string} text
+   */
+  replaceText(text) {
+    const before = this.#editor.text;
+    const isLost = before.trim() && before !== this.#kept && before !== text;
+    this.#editor.text = text;
+    this.noteKept();
+    if (!isLost) return;
+    this.#say("This replaced text that you had not run. ", "good");
+    const restore = () => {
+      this.#editor.text = before;
+    };
+    this.#remark.append(button(["Bring it back"], restore, "quiet"));
   }
 
   /**
@@ -56,7 +81,7 @@ export class Importer {
       return this.#say(`${file.name} could not be read as text. Save it as UTF-8.`, "bad");
     }
     if (JSON_START.test(text)) this.#translate(text, file.name);
-    else this.#editor.text = text;
+    else this.replaceText(text);
   }
 
   /**
@@ -72,6 +97,10 @@ export class Importer {
       atlas = JSON.parse(json.trim());
     } catch (thrown) {
       return this.#say(`${source} looks like ATLAS's JSON, but is not whole. ${thrown}`, "bad");
+    }
+    if (this.#editor.awaitsDefinition) {
+      // Its translation begins with AS WRITTEN, which would change what the rest means.
+      return this.#say(`${source} is a whole query. Empty the editor to use it.`, "bad");
     }
     this.#say("Translating…", "good");
     try {

@@ -29,9 +29,12 @@ const drafts = new Drafts(editor);
 const past = new History(open);
 const health = new SiteHealth();
 const session = new Session({
-  signedIn(name, renews) {
-    past.belongsTo(name, renews);
-    if (!waiting) drafts.giveBack(name);
+  signedIn(name) {
+    past.belongsTo(name, session.has("members"));
+    const draft = drafts.takeBack(name);
+    if (draft) editor.text = draft;
+    if (draft && waiting) importer.replaceText(waiting.query);
+    waiting ??= runner.unfinished;
     health.watch(session.has("status"));
     meaning.refresh();
     runner.reset();
@@ -56,12 +59,13 @@ function run(question) {
 
 /** @param {Question} question */
 function open(question) {
-  editor.text = question.query;
+  importer.replaceText(question.query);
   // The editor makes line ends uniform, and the result is compared with its text.
   run({ ...question, query: editor.text });
 }
 
 function runTheEditor() {
+  importer.noteKept();
   run({ query: editor.text });
 }
 
@@ -75,6 +79,8 @@ addEventListener("keydown", (event) => {
     runner.cancel();
   }
 });
+// A page that the browser kept in memory may be that of someone who has signed out since.
+addEventListener("pageshow", (event) => event.persisted && location.reload());
 addEventListener("hashchange", () => {
   const linked = linkedQuestion();
   if (linked) open(linked);
@@ -86,7 +92,7 @@ byId("examples", HTMLElement).append(
       "li",
       "",
       button([title], () => {
-        editor.text = query;
+        importer.replaceText(query);
         editor.focus();
       }),
     ),
@@ -96,6 +102,7 @@ byId("examples", HTMLElement).append(
 waiting = linkedQuestion();
 editor.text = waiting?.query ?? EXAMPLES[0].query;
 if (waiting) waiting.query = editor.text;
+importer.noteKept();
 drafts.restoreAfterReload();
 runner.reset();
 session.resume();

@@ -19,7 +19,7 @@ export class Meaning {
   #timer = 0;
   /** @type {{query: string, refusal: Refusal} | undefined} */
   #errorOfRun;
-  /** Whether each code of the last complete answer matched. @type {Map<string, boolean>} */
+  /** Whether each code matched, in an answer to the editor's text. @type {Map<string, boolean>} */
   #matched = new Map();
   #card = byId("meaning", HTMLElement);
   #problem = byId("problem", HTMLElement);
@@ -32,6 +32,7 @@ export class Meaning {
   /** Reads the query again once typing has paused. Until then the old reading is dimmed. */
   refresh() {
     clearTimeout(this.#timer);
+    this.#matched = new Map();
     this.#reading.abort();
     this.#reading = new AbortController();
     this.#card.classList.add("stale");
@@ -57,8 +58,10 @@ export class Meaning {
    * @param {string[]} unmatchedCodes
    */
   learnFromAnswer(query, unmatchedCodes) {
+    if (query !== this.#editor.text) return;
     const unmatched = new Set(unmatchedCodes);
     this.#matched = new Map([...codesIn(query)].map(({ code }) => [code, !unmatched.has(code)]));
+    if (this.#errorOfRun) this.#showError();
     this.#errorOfRun = undefined;
     this.#checkCodes(this.#reading.signal);
   }

@@ -1,7 +1,7 @@
 // Draws an answer. An incomplete one shares no element with a count, and has no export.
 
 import { asRefusal, exportCohort } from "./api.js";
-import { button, counted, element, shown } from "./dom.js";
+import { button, byId, counted, element, shown } from "./dom.js";
 import { linkTo } from "./link.js";
 
 /** @import { Answer, Complete, Count, Incomplete, Question, Snapshot } from "./types.js" */
@@ -53,7 +53,7 @@ export function drawComplete(answer, setting) {
     blurring(answer),
     snapshot(answer.snapshot),
     setting.earlier && onNewest(setting),
-    actions(setting),
+    actions(answer, setting),
   );
 }
 
@@ -86,8 +86,9 @@ function personTime({ breakdown }) {
  * @param {Incomplete} answer
  * @param {Setting} setting
  * @param {boolean} waiting whether the page is finishing it
+ * @param {string} [obstacle] why the last try at that was refused
  */
-export function drawIncomplete(answer, { question, run }, waiting) {
+export function drawIncomplete(answer, { question, run }, waiting, obstacle) {
   const { missingSites, certainCount, maxCount, reachableCount } = answer;
   const next =
     maxCount === undefined
@@ -97,7 +98,8 @@ export function drawIncomplete(answer, { question, run }, waiting) {
     "div",
     "incomplete",
     element("h3", "", "Incomplete: this is not the cohort"),
-    element("p", "", `No answer from ${counted(missingSites.length, "site")}:`),
+    !!obstacle && element("p", "notice bad verbatim", `It cannot be finished now. ${obstacle}`),
+    element("p", "", `No answer from ${counted(missingSites.length, "site")}, when last asked:`),
     element("ul", "chips", ...missingSites.map((site) => element("li", "", site))),
     element(
       "dl",
@@ -213,8 +215,11 @@ function onNewest({ question, run }) {
   );
 }
 
-/** @param {Setting} setting */
-function actions({ question, mayExport, timeoutMs }) {
+/**
+ * @param {Complete} answer
+ * @param {Setting} setting
+ */
+function actions(answer, { question, mayExport, timeoutMs }) {
   const remark = element("p", "hint remark", !mayExport && "This token may count, but not export.");
 
   /** @type {(label: string, format: "csv" | "omop") => HTMLButtonElement} */
@@ -225,7 +230,7 @@ function actions({ question, mayExport, timeoutMs }) {
       control.ariaDisabled = "true";
       remark.replaceChildren("Exporting…");
       try {
-        const name = `cohort-${format}-${question.snapshot}.zip`;
+        const name = `cohort-${format}-${question.snapshot}-${digest(question.query)}.zip`;
         save(await exportCohort(question, format, timeoutMs()), name);
         remark.replaceChildren(`Saved ${name}: the table, and the record of how it was made.`);
       } catch (thrown) {
@@ -234,6 +239,10 @@ function actions({ question, mayExport, timeoutMs }) {
         );
       }
       control.ariaDisabled = null;
+      if (!remark.isConnected) {
+        remark.prepend(`Of an earlier result, with ${counted(answer.count, "patient")}: `);
+        byId("earlier-exports", HTMLElement).append(remark);
+      }
     });
     control.disabled = !mayExport;
     return control;
@@ -266,4 +275,14 @@ function save(content, name) {
   anchor.download = name;
   anchor.click();
   setTimeout(() => URL.revokeObjectURL(anchor.href), 60_000);
+}
+
+/**
+ * Tells the files of two queries apart. It is FNV-1a, since plain HTTP has no `crypto.subtle`.
+ * @param {string} text
+ */
+function digest(text) {
+  const bytes = new TextEncoder().encode(text);
+  const hash = bytes.reduce((sum, byte) => Math.imul(sum ^ byte, 0x01000193), 0x811c9dc5);
+  return (hash >>> 0).toString(16).padStart(8, "0");
 }

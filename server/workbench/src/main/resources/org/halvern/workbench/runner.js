@@ -3,7 +3,7 @@
 import { ask, asRefusal, persist } from "./api.js";
 import { drawBreakdown } from "./breakdown.js";
 import { byId, element } from "./dom.js";
-import { linkTo } from "./link.js";
+import { linkTo, showInAddressBar } from "./link.js";
 import { lookUp, showNames } from "./names.js";
 import { drawComplete, drawIncomplete, drawRefusal } from "./result.js";
 
@@ -18,9 +18,12 @@ import { drawComplete, drawIncomplete, drawRefusal } from "./result.js";
  * @property {(question: Question) => void} run runs it once there is a token
  */
 
-const WAIT_MILLIS = 600_000;
+/** How long one request waits for missing sites. Each costs a blurred token one of its queries. */
+const WAIT_MILLIS = { exact: 10_000, blurred: 600_000 };
 
 export class Runner {
+  /** The question that is being finished, with its snapshot. @type {Question | undefined} */
+  unfinished;
   #page;
   #running = new AbortController();
   /** The query that the result belongs to. @type {string | undefined} */
@@ -37,13 +40,18 @@ export class Runner {
   }
 
   reset(remark = "Run the query to see its cohort.") {
-    this.#running.abort();
+    this.#stop();
     this.#show(element("p", "idle", remark));
   }
 
   cancel() {
-    this.#running.abort();
+    this.#stop();
     this.#onCancel?.();
+  }
+
+  #stop() {
+    this.#running.abort();
+    this.unfinished = undefined;
   }
 
   markIfOutdated() {
@@ -55,7 +63,7 @@ export class Runner {
 
   /** @param {Question} question */
   async run(question) {
-    this.#running.abort();
+    this.#stop();
     this.#running = new AbortController();
     const { signal } = this.#running;
     const { query } = question;
@@ -63,12 +71,13 @@ export class Runner {
     const breakdown = byId("with-breakdown", HTMLInputElement).checked;
     const cancelled = () => this.#show(element("p", "idle", "Cancelled."));
     this.#show(element("p", "idle busy", "Asking the sites…"), undefined, cancelled);
+    byId("earlier-exports", HTMLElement).replaceChildren();
     this.#bringIntoView();
     // The editor's own query is looked up as it is typed.
     if (query !== editor.text) lookUp(query, signal).catch(() => {});
     let waited = false;
     try {
-      let answer = await persist(
+      const answer = await persist(
         () => ask({ ...question, breakdown, timeoutMs: timeoutMs() }, signal),
         signal,
         (refusal) => {
@@ -79,11 +88,7 @@ export class Runner {
       );
       this.#present(question, answer);
       if (!waited) this.#bringIntoView();
-      const again = { query, snapshot: answer.snapshot.id, breakdown, waitMs: WAIT_MILLIS };
-      while (canBeFinished(answer)) {
-        answer = await persist(() => ask({ ...again, timeoutMs: timeoutMs() }, signal), signal);
-        this.#present(again, answer);
-      }
+      if (canBeFinished(answer)) await this.#finish(query, answer, breakdown, signal);
     } catch (thrown) {
       if (signal.aborted) return;
       const refusal = asRefusal(thrown);
@@ -94,10 +99,48 @@ export class Runner {
   }
 
   /**
+   * Asks on the answer's snapshot until its sites are back. Its bounds stay whatever goes wrong.
+   * @param {string} query
+   * @param {Answer} first
+   * @param {boolean} breakdown
+   * @param {AbortSignal} signal
+   */
+  async #finish(query, first, breakdown, signal) {
+    const question = { query, snapshot: first.snapshot.id };
+    const waitMs = first.blurred ? WAIT_MILLIS.blurred : WAIT_MILLIS.exact;
+    let answer = first;
+    let shown = `${missingIn(answer)}`;
+    this.unfinished = question;
+    try {
+      while (canBeFinished(answer)) {
+        answer = await persist(
+          () => ask({ ...question, breakdown, waitMs, timeoutMs: timeoutMs() }, signal),
+          signal,
+          ({ message }) => {
+            if (shown !== message) this.#present(question, answer, message);
+            shown = message;
+          },
+        );
+        if (shown !== `${missingIn(answer)}`) this.#present(question, answer);
+        shown = `${missingIn(answer)}`;
+      }
+    } catch (thrown) {
+      if (signal.aborted) return;
+      const refusal = asRefusal(thrown);
+      this.#present(question, answer, refusal.message);
+      this.cancel();
+      if (refusal.status === 401) this.#page.run(question);
+      return;
+    }
+    this.unfinished = undefined;
+  }
+
+  /**
    * @param {Question} asked
    * @param {Answer} answer
+   * @param {string} [obstacle] why an incomplete one was not finished at the last try
    */
-  #present({ query, snapshot }, answer) {
+  #present({ query, snapshot }, answer, obstacle) {
     const { meaning, past, session, run } = this.#page;
     const question = { query, snapshot: answer.snapshot.id };
     const mayExport = session.has("members");
@@ -107,13 +150,13 @@ export class Runner {
       this.#showBreakdown(drawBreakdown(answer));
       meaning.learnFromAnswer(query, answer.unmatchedCodes);
     } else if (canBeFinished(answer)) {
-      const stopped = () => this.#show(drawIncomplete(answer, setting, false), query);
-      this.#show(drawIncomplete(answer, setting, true), query, stopped);
+      const stopped = () => this.#show(drawIncomplete(answer, setting, false, obstacle), query);
+      this.#show(drawIncomplete(answer, setting, true, obstacle), query, stopped);
     } else {
       this.#show(drawIncomplete(answer, setting, false), query);
     }
     past.add(question, answer);
-    history.replaceState(null, "", linkTo(question) ?? location.pathname);
+    showInAddressBar(linkTo(question));
   }
 
   /**
@@ -154,6 +197,11 @@ export class Runner {
  */
 function canBeFinished(answer) {
   return answer.status === "incomplete" && answer.maxCount !== undefined;
+}
+
+/** @param {Answer} answer */
+function missingIn(answer) {
+  return answer.status === "incomplete" ? [...answer.missingSites, answer.maxCount] : [];
 }
 
 function timeoutMs() {

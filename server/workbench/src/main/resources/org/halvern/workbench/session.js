@@ -2,14 +2,15 @@
 
 import { asRefusal, identify, persist, token } from "./api.js";
 import { byId } from "./dom.js";
+import { forgetLinks } from "./link.js";
 
-/** Outlasts a token that stops working, so that the next one is known for a renewal. */
+/** Outlasts a token that stops working, so that its holder can still sign out. */
 const NAME_KEY = "halvern.holder";
 const CHECK_MILLIS = 5000;
 
 /**
  * @typedef {object} Listener
- * @property {(name: string, renews?: string) => void} signedIn
+ * @property {(name: string) => void} signedIn
  * @property {() => void} rejected
  * @property {(name?: string) => void} signingOut
  */
@@ -34,7 +35,7 @@ export class Session {
     byId("sign-out", HTMLButtonElement).addEventListener("click", () => this.#signOut());
     byId("token-form", HTMLFormElement).addEventListener("submit", (event) => {
       event.preventDefault();
-      this.#signIn(this.#input.value.trim(), (refusal) => this.ask(refusal.message));
+      this.#signIn(this.#input.value.trim(), (refusal) => this.#tell(refusal.message));
     });
     // Only a rejection matters here, and every call reports that.
     setInterval(() => {
@@ -56,6 +57,15 @@ export class Session {
     if (!this.#dialog.open) this.#dialog.showModal();
   }
 
+  /**
+   * A dialog that was closed stays so, since it would take the keys of someone who is typing.
+   * @param {string} problem
+   */
+  #tell(problem) {
+    if (this.#dialog.open) this.ask(problem);
+    else if (!this.holder) this.#describe(problem, "light warn");
+  }
+
   /** @param {string} role */
   has(role) {
     return this.holder?.roles.some((held) => held === role || held === "admin") ?? false;
@@ -72,17 +82,19 @@ export class Session {
     try {
       this.holder = await persist(() => identify(secret, signal), signal, onOutage);
     } catch (thrown) {
-      if (!signal.aborted) this.ask(asRefusal(thrown).message);
+      if (signal.aborted) return;
+      // A token from before a reload has no dialog yet.
+      if (secret === this.#input.value.trim()) this.#tell(asRefusal(thrown).message);
+      else this.ask(asRefusal(thrown).message);
       return;
     }
     const { name } = this.holder;
-    const renews = token.get() ? undefined : (sessionStorage.getItem(NAME_KEY) ?? undefined);
     token.set(secret);
     sessionStorage.setItem(NAME_KEY, name);
     this.#rejection = this.#input.value = "";
     this.#describe(`Signed in as ${name}`);
     this.#dialog.close();
-    this.#listener.signedIn(name, renews);
+    this.#listener.signedIn(name);
   }
 
   /**
@@ -102,7 +114,7 @@ export class Session {
     this.#listener.signingOut(sessionStorage.getItem(NAME_KEY) ?? undefined);
     token.forget();
     sessionStorage.removeItem(NAME_KEY);
-    history.replaceState(null, "", location.pathname);
+    forgetLinks();
     location.reload();
   }
 

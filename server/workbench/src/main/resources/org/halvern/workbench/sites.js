@@ -1,6 +1,6 @@
 // The sites' health: one line in the header, and every replica in a dialog.
 
-import { asRefusal, sites } from "./api.js";
+import { asRefusal, isReady, sites } from "./api.js";
 import { byId, counted, element } from "./dom.js";
 
 /** @import { Sites } from "./types.js" */
@@ -29,7 +29,10 @@ export class SiteHealth {
 
   async #refresh() {
     if (!this.#allowed) return;
-    const report = await sites().catch(asRefusal);
+    const [report, ready] = await Promise.all([
+      sites().catch(asRefusal),
+      isReady().catch(() => false),
+    ]);
     if (!this.#allowed) return;
     if (report instanceof Error) {
       this.#show("bad", "Sites unknown", report.message);
@@ -39,7 +42,9 @@ export class SiteHealth {
     const down = all.filter((state) => state === "down").length;
     const tone = down > 0 ? "bad" : all.includes("degraded") ? "warn" : "good";
     const total = counted(all.length, "site");
-    this.#show(tone, down > 0 ? `${down} of ${total} down` : `${total} up`, table(report));
+    if (down > 0) this.#show(tone, `${down} of ${total} down`, table(report));
+    else if (ready) this.#show(tone, `${total} up`, table(report));
+    else this.#show("bad", `${total} up, but no query can start`, table(report));
   }
 
   /** @type {(tone: string, summary: string, details: Node | string) => void} */

@@ -11,6 +11,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.halvern.formats.vocabulary.VocabularyFile;
 import org.halvern.formats.vocabulary.VocabularyFile.Concept;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +58,12 @@ final class CodeLookup {
 
   private Optional<String> inVocabulary(String code) {
     VocabularyFile all = catalogue.names().vocabulary();
-    return all == null ? Optional.empty() : all.find(code).map(Concept::name);
+    return all == null
+        ? Optional.empty()
+        : Stream.concat(Stream.of(code), all.synonyms(code).stream())
+            .flatMap(spelling -> all.find(spelling).stream())
+            .map(Concept::name)
+            .findFirst();
   }
 
   private @Nullable String suggestion(String code) {

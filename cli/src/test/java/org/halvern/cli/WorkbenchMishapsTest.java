@@ -1,0 +1,218 @@
+package org.halvern.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.halvern.cli.Browser.eventually;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import org.halvern.node.http.Json;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebElement;
+
+/** Slow and failing replies, and slips of the hand: the page stays true, and loses no text. */
+@EnabledIf(
+    value = "org.halvern.cli.Browser#isInstalled",
+    disabledReason = "needs chromium and chromedriver on the path")
+class WorkbenchMishapsTest extends WorkbenchFixture {
+  private static final String NO_LEDGER =
+      "{\"http\": 503, \"code\": \"no_ledger\", \"error\": \"no ledger\"}";
+
+  @Test
+  void backAfterSigningOutShowsNothingOfTheLastPerson() {
+    browser.run("\"RXNORM:1\" -- private");
+    browser.sees(".count", "40");
+    browser.driver.get(page + "#query=%22LAB:1%22");
+    browser.sees(".count", "2");
+    signOutAndIn(newToken("next", "members"));
+    browser.driver.navigate().back();
+    eventually(() -> assertThat(browser.driver.getCurrentUrl()).isEqualTo(page));
+    assertThat(browser.text("body")).doesNotContain("private");
+  }
+
+  @Test
+  void anExportThatOutlivesItsResultSaysWhoseItIs() {
+    browser.run(BLEEDS);
+    browser.sees(".count", "25");
+    browser.intercept("/v1/cohorts", "hold");
+    browser.click("Export CSV");
+    browser.run("\"RXNORM:1\"");
+    browser.sees(".count", "40");
+    browser.release();
+    browser.sees("#result-card", "earlier result, with 25 patients", "Saved");
+    browser.click("Export CSV");
+    browser.sees("#result .remark", "Saved");
+    assertThat(browser.text("#earlier-exports")).doesNotContain(browser.text("#result .remark"));
+  }
+
+  @Test
+  void aConceptsIdIsNoMisspelling() {
+    browser.write("UNDER \"OMOP:4\" OR \"OMOP:999\"");
+    browser.sees("#unknown-codes", "OMOP:999");
+    assertThat(browser.text("#unknown-codes")).doesNotContain("OMOP:4");
+  }
+
+  @Test
+  void anUnmatchedCodeIsNotHeldAgainstTheNextQuery() {
+    browser.run("\"SNOMED:3\"");
+    browser.sees("#unknown-codes", "SNOMED:3");
+    browser.press(Keys.HOME, "UNDER ");
+    browser.sees("#meaning:not(.stale) #reading", "SNOMED:3");
+    eventually(() -> assertThat(browser.text("#unknown-codes")).isEmpty());
+  }
+
+  @Test
+  void anErrorOfARunGoesWithAGoodAnswer() {
+    browser.intercept(
+        "/v1/queries", "{\"http\": 400, \"error\": \"units\", \"line\": 1, \"column\": 1}");
+    browser.run(BLEEDS);
+    browser.sees("#meaning:not(.stale) #reading", "Celecoxib");
+    browser.sees("#problem", "Units");
+    browser.release();
+    browser.click("Run");
+    browser.sees(".count", "25");
+    assertThat(browser.text("#problem")).isEmpty();
+  }
+
+  @Test
+  void aBlurredChartSaysThatYearsAreLeftOut() {
+    browser.openInANewTab(page, newToken("blurred", "counts"));
+    browser.run("\"RXNORM:1\"");
+    browser.sees("#breakdown", "less years with few patients");
+  }
+
+  @Test
+  void withoutTheLedgerTheHeaderAndTheSearchSaySo() {
+    browser.intercept("/ready", NO_LEDGER);
+    browser.intercept("/v1/codes", NO_LEDGER);
+    browser.sees("#show-sites.bad", "no query can start");
+    browser.press(Keys.chord(Keys.CONTROL, "a"), Keys.DELETE, "\"bleed");
+    browser.sees(".cm-tooltip-autocomplete", "cannot be searched", "No ledger");
+  }
+
+  @Test
+  void aStoredCodeThatEndsInAStarIsOfferedAsThePrefixThatItIs() throws IOException {
+    load("a", "1,STAR:x*,2024-01-01,,\n");
+    eventually(() -> assertThat(CLUSTER.run("codes", "STAR:").out()).contains("STAR:x*"));
+    browser.press(Keys.chord(Keys.CONTROL, "a"), Keys.DELETE, "\"STAR:");
+    browser.sees(".cm-tooltip-autocomplete", "STAR:x*", "every code that starts so");
+  }
+
+  @Test
+  void aHungGatewayIsReported() {
+    browser.intercept("/v1/queries", "hang");
+    browser.run(BLEEDS);
+    browser.sees("#result", "The gateway did not answer");
+  }
+
+  @Test
+  void choosingACodeWhoseQuoteIsMissingDeletesNothing() {
+    browser.write("\" THEN \"SNOMED:2\"");
+    browser.press(Keys.HOME, Keys.ARROW_RIGHT, "celec");
+    browser.sees(".cm-tooltip-autocomplete li", "Celecoxib");
+    eventually(() -> browser.all(".cm-tooltip-autocomplete li").getFirst().click());
+    assertThat(editorText()).isEqualTo("\"RXNORM:1\" THEN \"SNOMED:2\"");
+  }
+
+  @Test
+  void aDraftOutlastsSigningInThroughALink() {
+    browser.write("-- my draft");
+    browser.click("Signed in as");
+    browser.click("Sign out");
+    browser.sees("#show-token", "Enter a token");
+    browser.driver.get(page + "#query=%22LAB:1%22");
+    browser.signIn(admin);
+    browser.sees(".count", "2");
+    browser.click("Bring it back");
+    assertThat(editorText()).isEqualTo("-- my draft");
+  }
+
+  @Test
+  void aClosedTokenDialogStaysClosedDuringAnOutage() {
+    browser.intercept("/v1/token", NO_LEDGER);
+    browser.click("Signed in as");
+    browser.press("another", Keys.ENTER);
+    browser.sees("#token-problem", "No ledger");
+    browser.click("Close");
+    int tries = browser.sent().length();
+    eventually(() -> assertThat(browser.sent().length()).isGreaterThan(tries + 2));
+    assertThat(browser.all("dialog[open]")).isEmpty();
+  }
+
+  @Test
+  void pastingAUnitOrADefinitionsConceptSetKeepsTheQuery() throws IOException {
+    browser.write("-- ");
+    browser.receive("paste", "[U]/L", "");
+    assertThat(editorText()).isEqualTo("-- [U]/L");
+    browser.write("DEFINE b = ");
+    browser.receive("paste", conceptSet(), "");
+    browser.sees("#imported", "is a whole query");
+    assertThat(editorText()).startsWith("DEFINE b =");
+  }
+
+  @Test
+  void aSlowTranslationOverwritesNothing() throws IOException {
+    browser.intercept("/v1/readings", "hold");
+    browser.receive("paste", conceptSet(), "");
+    browser.sees("#imported", "Translating");
+    browser.write(BLEEDS);
+    browser.release();
+    browser.sees("#meaning:not(.stale) #reading", "Celecoxib");
+    assertThat(editorText()).isEqualTo(BLEEDS);
+  }
+
+  @Test
+  void textThatAnExampleReplacedCanBeBroughtBack() {
+    browser.write("-- never run");
+    browser.all("#examples button").getLast().click();
+    browser.click("Bring it back");
+    assertThat(editorText()).isEqualTo("-- never run");
+  }
+
+  @Test
+  void aLinkThatIsOpenedAgainShowsItsOwnQuery() {
+    browser.run("\"LAB:1\"");
+    browser.sees(".count", "2");
+    String link = browser.driver.getCurrentUrl();
+    browser.write("-- an edit");
+    browser.driver.get(page + "health");
+    browser.driver.get(link);
+    browser.sees(".count", "2");
+    assertThat(editorText()).isEqualTo("\"LAB:1\"");
+    // The plain page between has no icon.
+    assertThat(browser.errors()).allMatch(error -> error.contains("favicon"));
+  }
+
+  @Test
+  void escapeCancelsWhileTextIsSelected() {
+    browser.intercept("/v1/queries", "hang");
+    browser.run(BLEEDS);
+    browser.sees("#result", "Asking the sites");
+    browser.press(Keys.chord(Keys.CONTROL, "a"), Keys.ESCAPE);
+    assertThat(browser.text("#result")).isEqualTo("Cancelled.");
+  }
+
+  @Test
+  void onAPhoneTheAgesLabelsDoNotOverlap() {
+    browser.resize(320, 700);
+    browser.run("\"RXNORM:1\"");
+    browser.sees("#breakdown", "Age at the index");
+    List<WebElement> labels = browser.all("#breakdown figure:nth-child(2) .label");
+    assertThat(labels).hasSizeGreaterThan(8);
+    for (int i = 1; i < labels.size(); i++) {
+      var before = labels.get(i - 1).getRect();
+      assertThat(before.x + before.width).isLessThanOrEqualTo(labels.get(i).getRect().x);
+    }
+  }
+
+  private static String editorText() {
+    return browser.text(".cm-content").replace("\n", "");
+  }
+
+  private static String conceptSet() throws IOException {
+    String definition = Files.readString(AtlasSample.DEFINITION);
+    return Json.MAPPER.readTree(definition).at("/ConceptSets/0/expression").toString();
+  }
+}

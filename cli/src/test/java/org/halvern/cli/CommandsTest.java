@@ -79,12 +79,10 @@ class CommandsTest {
                   .allValues("Halvern-Working");
       try (var halfSent = new Socket(gateway.getHost(), gateway.getPort())) {
         String head =
-            "POST /v1/readings HTTP/1.1\r\nHost: h\r\nIdempotency-Key: k\r\nContent-Length: 9\r\nAuthorization: Bearer %s\r\n\r\n{";
-        halfSent
-            .getOutputStream()
-            .write(
-                head.formatted(CLUSTER.directory().readAdminToken())
-                    .getBytes(StandardCharsets.UTF_8));
+            "POST /v1/readings HTTP/1.1\r\nHost: h\r\nIdempotency-Key: k\r\nContent-Length: 9\r\n"
+                + "Authorization: Bearer %s\r\n\r\n{"
+                    .formatted(CLUSTER.directory().readAdminToken());
+        halfSent.getOutputStream().write(head.getBytes(StandardCharsets.UTF_8));
         Browser.eventually(() -> assertThat(working.get()).containsExactly("true"));
       }
       Browser.eventually(() -> assertThat(working.get()).containsExactly("false"));

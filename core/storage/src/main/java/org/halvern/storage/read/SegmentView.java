@@ -141,6 +141,7 @@ public final class SegmentView {
   }
 
   /** Each form may have a threshold of its own, so only those in the block are looked at. */
+  @SuppressWarnings("ReferenceEquality") // Equal filters of the list are one instance.
   private long passingByForm(List<EventFilter> filters, int block, long lanes) {
     DetailColumns details = Objects.requireNonNull(segment.details);
     long passed = 0;

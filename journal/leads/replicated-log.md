@@ -1,0 +1,35 @@
+# Leads in the replicated log
+
+## Open, by reading only
+
+- **Ratis discards a vote from an empty log** once the candidate has committed anything (`LeaderElection.nonEmptyLog`). A founder that never got a first entry thus cannot help elect a leader, until a third replica is back. It was left, since the check also guards against a founder's disk that was rolled back to empty.
+- **Ratis formats its folder if it can see neither the vote nor the folder** (`RaftStorageImpl.analyzeAndRecoverStorage`). That takes errors which begin after our own reading and end within the same start. The replica then gives up its id and rejoins, but its log is gone. No test shows it.
+- **A truncation of a closed segment that fails before its rename** leaves a file shorter than its name says. The repair takes that for damage, so the replica rejoins, though it has lost nothing acknowledged.
+- **A failed sync of a folder is tried again, and then trusted.** That is sound only where the file system stops or retries after such a failure.
+- **`DataFolder.ownerOf` takes a label that it cannot `stat` for none.** The folder must then be proved like one of 0.1.0.
+- **A lagging replica drops its log before it has opened the checkpoint that it copied**, so damage that the leader has sealed could reach it.
+- **RocksDB's source** was not read beside the ledger's store.
+- Ratis's file calls were gone through in its source, but only some are failed in a test of the project's own: those of a start, a truncation and the vote.
+
+## Settled
+
+Each has its file in `journal/bugs`.
+
+| Lead | File |
+| --- | --- |
+| A resumed copy trusts a failed sync | `failed-sync-trusted.md` |
+| A file left by a purge keeps erased events | `failed-purge-loses-log.md` |
+| A truncation forgets the members of its batch | `truncation-forgets-members.md` |
+| A hand-over that fails at once is never cleared | `failed-hand-over-never-cleared.md` |
+| An unreadable list of members is taken for none | `failed-stat-cuts-log.md` |
+
+## Runs of the checker
+
+Both were on a shared machine of 32 cores, with `--sites 2 --slips 1 --pace 0.5`. No other seed was run on these fixes.
+
+| Seed | Faults | Code | Load a core | Result |
+| --- | --- | --- | --- | --- |
+| 3001 | 8 | Before the fixes for added and removed nodes | 0.57 | Every promise held. Writes resumed within 1.41 s of losing a site's leader, and 3.27 s of losing the ledger's, three times each |
+| 3002 | 14 | With them | 1.74 | Every promise held. It timed no failover |
+
+A tester's random I/O errors on ten kinds of file call, under whole groups, ran for 150 s. After each of 21 spells service was back within 5 s, and nothing was lost.

@@ -39,6 +39,7 @@ public final class UnloadCommand extends HalvernCommand {
           .printf(
               "Removed %s of the source %s; site %s is at version %d.%n",
               counted(unloaded.removed(), "event"), source, site, unloaded.version());
+      unloaded.remarks().forEach(remark -> out().println(printable(remark)));
       out()
           .println(
               "Older snapshots hold them until they expire, in 7 days or by 'halvern snapshots expire'; the site then erases them. Backups made before that keep them.");

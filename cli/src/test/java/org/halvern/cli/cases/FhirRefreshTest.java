@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.halvern.cli.Run;
 import org.halvern.model.Event;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -70,6 +71,23 @@ final class FhirRefreshTest {
     load(patient("p1", 2, dead), Fhir.observation("2", 1, "p2", MORNING, result)).succeeded();
     assertThat(sites.only("p1", "PERSON:death").time()).isEqualTo(time(MORNING) + 1);
     assertThat(sites.only("p2", "PERSON:death").time()).isEqualTo(time(MORNING) + 1);
+  }
+
+  @Test
+  @KnownBug("the death comes first")
+  void aDealtDeathFollowsTheEventsOfItsDateAtOtherSites() throws IOException {
+    List<String> results = new ArrayList<>();
+    List<String> deaths = new ArrayList<>();
+    for (int number = 0; number < 8; number++) {
+      results.add(Fhir.observation("r" + number, 1, "p" + number, MORNING, Fhir.loinc("2823-3")));
+      deaths.add(patient("p" + number, 2, ",'deceasedDateTime':'2021-03-01'"));
+    }
+    for (List<String> export : List.of(results, deaths)) {
+      sites.run("load", "--deal", export(export.toArray(String[]::new))).succeeded();
+    }
+    assertThat(sites.events())
+        .as("the death comes first")
+        .noneMatch(event -> event.code().equals("PERSON:death") && event.time() < time(MORNING));
   }
 
   @Test

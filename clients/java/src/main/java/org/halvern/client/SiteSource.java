@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.net.UrlEscapers;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.function.Function;
 import org.halvern.client.HalvernClient.BodyWriter;
 import org.halvern.formats.EventStream;
@@ -31,8 +32,12 @@ public record SiteSource(HalvernClient client, String site, String name) {
    */
   public record State(long generation, LoadOrder.PatientIds ids, boolean siteHasCorrections) {}
 
-  /** The version without the source, and how many live events it had. */
-  public record Unloaded(long version, long removed) {}
+  /**
+   * The version without the source, and how many live events went.
+   *
+   * @param remarks say how many stay, and who holds them
+   */
+  public record Unloaded(long version, long removed, List<String> remarks) {}
 
   public SiteSource {
     SourceNames.check(name);

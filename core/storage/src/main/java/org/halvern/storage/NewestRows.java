@@ -176,6 +176,10 @@ public final class NewestRows implements AutoCloseable {
       return (words.getAndAccumulate(row.number / Long.SIZE, bit, (a, b) -> a | b) & bit) == 0;
     }
 
+    public boolean contains(Row row) {
+      return has(row.source, row.number);
+    }
+
     public void addAll(Marks other) {
       other.bits.forEach(
           (source, words) -> {

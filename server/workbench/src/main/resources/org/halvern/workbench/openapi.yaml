@@ -372,7 +372,7 @@ paths:
               schema:
                 type: object
                 required: [version, removed]
-                properties: {version: {type: integer}, removed: {type: integer}}
+                properties: {version: {type: integer}, removed: {type: integer}, remarks: {type: array, items: {type: string}, description: "How many events stay, and who holds them."}}
         default: {$ref: "#/components/responses/Error"}
   /v1/sources/{name}/corrections:
     get:

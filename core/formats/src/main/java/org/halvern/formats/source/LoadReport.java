@@ -11,7 +11,8 @@ import java.util.List;
  * @param removed how many stored ones went
  * @param outranked how many were left out, since their ids had been corrected or retracted
  * @param outdated how many were left out, since the site has a later version of their resource
- * @param comparison lines that set the source {@code legacy} against the load that took its place
+ * @param comparison lines that set the source {@code legacy} against the load that took its place,
+ *     or that say which events stay with another holder
  */
 public record LoadReport(
     long version,

@@ -1,6 +1,5 @@
 package org.halvern.formats.source;
 
-import com.google.common.base.Enums;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSortedMap;
 import java.util.List;
@@ -14,6 +13,8 @@ import org.halvern.model.Event;
  * among the {@link SourceNames#correctionsOf corrections} of the event's source.
  *
  * @param id that of the corrected event
+ * @param patient whom the source last gave it to
+ * @param hasLeft whether its row has left the extract
  */
 public record Original(
     String id,
@@ -22,16 +23,7 @@ public record Original(
     String patient,
     String code,
     String content,
-    Fate fate) {
-  /** What loads have done with the corrected event since. */
-  public enum Fate {
-    NONE,
-    /** Its row has left the extract. */
-    LEFT,
-    /** A merge has moved it to another patient, whom {@link Original#patient} then names. */
-    MOVED
-  }
-
+    boolean hasLeft) {
   private static final String TAG = "original";
   private static final String ID_END = "!";
   private static final String SEX = "PERSON:sex:";
@@ -46,7 +38,7 @@ public record Original(
         patientOf(event),
         codeOf(event),
         contentOf(event),
-        Fate.NONE);
+        false);
   }
 
   /** Whether a higher revision of this stored row corrects a data set's event. */
@@ -71,18 +63,18 @@ public record Original(
       return Optional.empty();
     }
     List<String> words = Splitter.on(' ').splitToList(row.details().tags().getOrDefault(TAG, ""));
-    return Optional.ofNullable(
-            words.size() == 4 ? Enums.getIfPresent(Fate.class, words.getLast()).orNull() : null)
-        .map(
-            fate ->
-                new Original(
-                    row.id().substring(0, row.id().length() - ID_END.length()),
-                    row.details().source(),
-                    row.details().tags().getOrDefault(Declared.TABLE_TAG, ""),
-                    words.get(0),
-                    words.get(1),
-                    words.get(2),
-                    fate));
+    if (words.size() != 4) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Original(
+            row.id().substring(0, row.id().length() - ID_END.length()),
+            row.details().source(),
+            row.details().tags().getOrDefault(Declared.TABLE_TAG, ""),
+            words.get(0),
+            words.get(1),
+            words.get(2),
+            Boolean.parseBoolean(words.get(3))));
   }
 
   public static String patientOf(Event event) {
@@ -98,8 +90,12 @@ public record Original(
     return digest(event.code(), Long.toString(event.localDate()), Double.toString(event.value()));
   }
 
-  public Original with(Fate newFate, String newPatient) {
-    return new Original(id, source, table, newPatient, code, content, newFate);
+  public Original asLeft() {
+    return new Original(id, source, table, patient, code, content, true);
+  }
+
+  public Original ofPatientOf(Event moved) {
+    return new Original(id, source, table, patientOf(moved), code, content, hasLeft);
   }
 
   /**
@@ -112,7 +108,7 @@ public record Original(
       return Optional.empty();
     }
     var tags = ImmutableSortedMap.<String, String>naturalOrder();
-    tags.put(TAG, String.join(" ", patient, code, content, fate.name()));
+    tags.put(TAG, String.join(" ", patient, code, content, Boolean.toString(hasLeft)));
     if (!table.isEmpty()) {
       tags.put(Declared.TABLE_TAG, table);
     }

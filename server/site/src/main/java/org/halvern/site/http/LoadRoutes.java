@@ -152,7 +152,15 @@ final class LoadRoutes {
     ChangeRequest change = changeIn(request, nameIn(request));
     LoadReport report = loads.run(() -> loader.unload(change));
     Json.send(
-        request, 200, ImmutableMap.of("version", report.version(), "removed", report.removed()));
+        request,
+        200,
+        ImmutableMap.of(
+            "version",
+            report.version(),
+            "removed",
+            report.removed(),
+            "remarks",
+            report.comparison()));
   }
 
   private <T> T upload(Context request, String type, Upload<T> upload) throws IOException {

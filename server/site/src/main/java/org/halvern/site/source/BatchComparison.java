@@ -9,6 +9,7 @@ import java.util.Optional;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.source.CorrectedIds;
+import org.halvern.formats.source.HolderRows;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.RowIds;
@@ -33,6 +34,7 @@ final class BatchComparison {
    *     Adopting the load settles any repeats and conflicts, and far more cheaply
    * @param kept the source's rows that the load has too
    * @param overtaken the source's rows that go unless they are kept, even with no replace
+   * @param retold rows that go, whose events the load stores again
    * @param mayHaveGaps whether an unloaded correction may have left a gap in a resource's ids
    * @param contained see {@link ContainedRows}
    * @param legacy null unless the load takes its place
@@ -45,6 +47,7 @@ final class BatchComparison {
       PatientTable patients,
       NewestRows.Marks kept,
       NewestRows.Marks overtaken,
+      NewestRows.Marks retold,
       TableCheck tables,
       StoredCorrections corrections,
       boolean mayHaveGaps,
@@ -65,6 +68,7 @@ final class BatchComparison {
           ids,
           stored,
           patients,
+          stored.new Marks(),
           stored.new Marks(),
           stored.new Marks(),
           new TableCheck(),
@@ -130,7 +134,12 @@ final class BatchComparison {
   }
 
   void compare(Event event) {
-    Optional<Row> found = findOwnId(event.id()).filter(row -> !goesWithItsSource(row));
+    Optional<Row> stored = findOwnId(event.id());
+    stored
+        .filter(row -> !request.isDataSet() && request.removesRows())
+        .filter(row -> event.revision() > row.event().revision() || event.sameContent(row.event()))
+        .ifPresent(shared.retold::add);
+    Optional<Row> found = stored.filter(row -> !goesWithItsSource(row));
     if (found.isEmpty()) {
       add(request.holdsRows() ? asCorrection(event) : event);
     } else if (!isOwn(found.get())) {
@@ -188,6 +197,18 @@ final class BatchComparison {
           Refusal.Kind.CONFLICT, new BatchOutcome.Conflict(event.id(), event.revision()).message());
     }
     relyOn(stored);
+    HolderRows.of(asCorrection(event), stored).ifPresent(hold -> hold(hold, stored));
+  }
+
+  private void hold(Event hold, Event stored) {
+    Optional<Row> known =
+        finder.find(hold.id()).filter(row -> row.event().revision() >= hold.revision());
+    if (known.isPresent()) {
+      keep(known.get());
+    } else {
+      newEvents.add(hold);
+      findings.held.add(stored.details().source());
+    }
   }
 
   /** Only an extract's rows are the source's own at any revision. */

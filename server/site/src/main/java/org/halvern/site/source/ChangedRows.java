@@ -55,7 +55,7 @@ final class ChangedRows {
       original = Original.of(correction.id(), request.asOwn(correction));
     }
     if (original != null
-        && original.fate() != Original.Fate.LEFT
+        && !original.hasLeft()
         && request.isOwn(original)
         && (original.table().isEmpty() || request.order().tables().contains(original.table()))) {
       corrected.put(original.patient() + original.code(), original);
@@ -85,7 +85,7 @@ final class ChangedRows {
           }
           // With no option, the load may be a further part of the table.
           if (newcomer != null || (request.replaces() && !ofAnySource.contains(original.id()))) {
-            corrections.note(original.with(Original.Fate.LEFT, original.patient()));
+            corrections.note(original.asLeft());
           }
         });
   }

@@ -224,12 +224,12 @@ final class DataSetEvents {
     batch.relyOn(correction);
     String holder = correction.details().source();
     Original original = corrections.noteMet(batch.finder, correction, event);
-    Optional<Event> movedBack =
-        original.fate() == Original.Fate.MOVED
+    Optional<Event> moved =
+        request.isOwn(original)
             ? PatientMerges.move(correction, original, event.patient(), corrections)
             : Optional.empty();
-    if (movedBack.isPresent()) {
-      batch.newEvents.add(movedBack.get());
+    if (moved.isPresent()) {
+      batch.newEvents.add(moved.get());
     } else if (!holder.isEmpty() && holder.equals(request.order().insteadOf())) {
       // Release 0.2 stored it under the name of the source that now goes.
       batch.newEvents.add(

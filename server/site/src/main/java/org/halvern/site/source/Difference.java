@@ -8,20 +8,24 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.halvern.formats.EventSource;
 import org.halvern.formats.Pipeline;
 import org.halvern.formats.dataset.Spool;
+import org.halvern.formats.source.HolderRows;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadReport;
 import org.halvern.formats.source.Original;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
+import org.halvern.site.proto.SourceChange;
 import org.halvern.storage.EventStore;
 import org.halvern.storage.NewestRows;
 import org.halvern.storage.NewestRows.Row;
@@ -59,6 +63,8 @@ public final class Difference implements Closeable {
   private final Spool removed;
   private final Differences findings = new Differences();
   private final ObjectLongHashMap<String> removedByTable = new ObjectLongHashMap<>();
+  private final HandOver handOver = new HandOver();
+  private NewestRows.@Nullable Marks gone;
   private List<String> legacyComparison = List.of();
   private long addedCount;
   private long addedPlaceholders;
@@ -88,6 +94,7 @@ public final class Difference implements Closeable {
     try (NewestRows stored = store.newestRows();
         var legacy = request.replacesLegacy() ? new LegacyRows(stored, folder) : null) {
       var shared = BatchComparison.Shared.of(request, stored, store.patients(), legacy);
+      gone = stored.new Marks();
       compare(load, shared, progress);
       if (legacy == null) {
         LegacyEvents.requireChoice(request, stored, findings);
@@ -112,6 +119,9 @@ public final class Difference implements Closeable {
       if (request.isDataSet() && !shared.isFresh()) {
         placeDeaths(shared, moved);
       }
+      if (request.removesRows()) {
+        handOver.make(stored, row -> goes(row, shared), this::add);
+      }
       shared.corrections().forEachNewRow(stored, this::add);
     }
     added.finish();
@@ -132,29 +142,26 @@ public final class Difference implements Closeable {
     return removed.read();
   }
 
-  /** The sources whose rows made some of the load's events unnecessary. */
-  public Set<String> reliedOn() {
-    return findings.reliedOn;
-  }
-
-  /** The sources of the data sets' events that the load corrects. */
-  public Set<String> correctedSources() {
-    return findings.corrected;
-  }
-
-  public boolean removes() {
-    return removes;
+  /** Adds what the load takes for granted, and what it does to other sources. */
+  public void describeIn(SourceChange.Builder change) {
+    change
+        .setRemoves(removes)
+        .addAllReliedOn(findings.reliedOn)
+        .addAllCorrected(findings.corrected)
+        .addAllHeld(findings.held);
+    handOver.describeIn(change);
   }
 
   public LoadReport report(long version, long stored, long removedEvents) {
     return new LoadReport(
         version,
         findings.events,
-        Math.max(0, stored - addedPlaceholders),
-        removedEvents,
+        Math.max(0, stored - addedPlaceholders - handOver.rows()),
+        Math.max(0, removedEvents - HandOver.count(handOver.events())),
         findings.outranked,
         findings.outdated,
-        legacyComparison);
+        Stream.concat(legacyComparison.stream(), HandOver.remarks(handOver.events()).stream())
+            .toList());
   }
 
   private void compare(Events load, BatchComparison.Shared shared, Progress progress)
@@ -323,7 +330,12 @@ public final class Difference implements Closeable {
       write(added, event);
     }
     addedCount++;
-    addedPlaceholders += event.deleted() && (request.isDataSet() || Original.isRow(event)) ? 1 : 0;
+    boolean isNoEvent =
+        event.deleted()
+            && (request.isDataSet()
+                || Original.isRow(event)
+                || !HolderRows.heldId(event).isEmpty());
+    addedPlaceholders += isNoEvent ? 1 : 0;
   }
 
   /** Puts the event in the place of a stored row, if there is one, unless they are equal. */
@@ -349,10 +361,18 @@ public final class Difference implements Closeable {
   void remove(Row row) {
     Event event = row.event();
     list(row);
+    Objects.requireNonNull(gone).add(row);
     removes = true;
     if (!event.deleted()) {
       removedByTable.addTo(Differences.tableOf(event), 1);
     }
+  }
+
+  private boolean goes(Row row, BatchComparison.Shared shared) {
+    String emptied = request.order().insteadOf();
+    return !shared.retold().contains(row)
+        && (Objects.requireNonNull(gone).contains(row)
+            || (!emptied.isEmpty() && emptied.equals(row.event().details().source())));
   }
 
   private void list(Row row) {

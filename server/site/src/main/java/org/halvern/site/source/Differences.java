@@ -43,6 +43,9 @@ final class Differences {
   /** The sources of the data sets' events that an event file corrects. */
   final Set<String> corrected = new HashSet<>();
 
+  /** The sources whose events gain the load's as another holder. */
+  final Set<String> held = new HashSet<>();
+
   /** As sent, the events of resources with corrections, which are compared a resource at a time. */
   final List<Event> ofCorrectedResources = new ArrayList<>();
 
@@ -80,6 +83,7 @@ final class Differences {
     reliedOn.addAll(more.reliedOn);
     merges.add(more.merges);
     corrected.addAll(more.corrected);
+    held.addAll(more.held);
     ofCorrectedResources.addAll(more.ofCorrectedResources);
     datedDeaths.addAll(more.datedDeaths);
     deathsWithoutDate.addAll(more.deathsWithoutDate);

@@ -89,6 +89,10 @@ public record LoadRequest(
     return Sources.holdsRows(source());
   }
 
+  boolean removesRows() {
+    return replaces() || !order.insteadOf().isEmpty();
+  }
+
   boolean replacesLegacy() {
     return order.insteadOf().equals(SourceNames.LEGACY);
   }
@@ -116,10 +120,13 @@ public record LoadRequest(
     return isDataSet() && !replaces() && holdsRows();
   }
 
-  /** Whether it adds new events, or is the first load of a data set's source. */
+  /**
+   * Whether it adds new events that no source can hold, or is the first load of a data set's
+   * source.
+   */
   boolean isFreshAmong(Set<String> storedSources) {
     return name.isEmpty()
-        ? !seemsRepeated
+        ? !seemsRepeated && storedSources.isEmpty()
         : isDataSet() && source().getGeneration() == 0 && !storedSources.contains(name);
   }
 

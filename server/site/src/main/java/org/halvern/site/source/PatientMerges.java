@@ -161,12 +161,11 @@ final class PatientMerges {
             && !correction.code().equals(Codes.DEATH))) {
       return Optional.empty();
     }
+    Optional<Original> known = StoredCorrections.storedOriginal(finder, correction.id());
     Original original =
-        StoredCorrections.storedOriginal(finder, correction.id())
-            .orElseGet(() -> Original.of(correction.id(), request.asOwn(correction)));
-    // The load has moved it already if it has its resource, and an earlier merge had moved it.
-    boolean isMoved =
-        original.fate() == Original.Fate.MOVED && shared.corrections().wasMet(correction.id());
+        known.orElseGet(() -> Original.of(correction.id(), request.asOwn(correction)));
+    // One whose resource is in the load has moved with that.
+    boolean isMoved = known.isPresent() && shared.corrections().wasMet(correction.id());
     return request.isOwn(original) && !isMoved
         ? move(correction, original, successor, shared.corrections())
         : Optional.empty();
@@ -181,7 +180,7 @@ final class PatientMerges {
       return Optional.empty();
     }
     Event moved = ofPatient(correction, correction.revision() + 1, patient);
-    corrections.note(original.with(Original.Fate.MOVED, Original.patientOf(moved)));
+    corrections.note(original.ofPatientOf(moved));
     return Optional.of(moved);
   }
 

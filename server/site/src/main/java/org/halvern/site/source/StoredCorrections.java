@@ -110,7 +110,7 @@ public final class StoredCorrections {
     String id = correction.id();
     noteMet(id);
     Original stored = storedOriginal(finder, id).orElse(null);
-    if (stored != null && stored.fate() != Original.Fate.LEFT) {
+    if (stored != null && !stored.hasLeft()) {
       return stored;
     }
     Original original = Original.of(id, event);

@@ -86,6 +86,16 @@ public final class Sources {
       return Optional.of(
           WriteApplier.tryAgain("an event was corrected while the load ran; send it again"));
     }
+    // The events that it removes were not handed over to a holder that came meanwhile.
+    Stream<String> losing =
+        Stream.concat(
+            change.getEmptiedList().stream(),
+            Stream.of(change.getSource()).filter(_ -> change.getRemoves()));
+    if (losing.anyMatch(name -> get(name).getHeldAt() > comparedAt)) {
+      return Optional.of(
+          WriteApplier.tryAgain(
+              "events that would go were written again meanwhile; send it again"));
+    }
     return namesErasedAt > comparedAt
             || reliedOn.stream().anyMatch(other -> get(other).getRemovedAt() > comparedAt)
         ? Optional.of(
@@ -101,6 +111,7 @@ public final class Sources {
   void noteAdopted(long stamp, SourceChange change, boolean removedEvents) {
     change.getEmptiedList().forEach(name -> noteEmptied(stamp, name, removedEvents));
     noteCorrected(stamp, change.getCorrectedList());
+    noteHeld(stamp, change.getHeldList());
     String name = change.getSource();
     if (!name.isEmpty() && !change.getEmptiedList().contains(name)) {
       Source.Builder source =
@@ -115,6 +126,10 @@ public final class Sources {
       }
       sources.put(name, (change.getRemoves() ? source.setRemovedAt(stamp) : source).build());
     }
+  }
+
+  void noteHeld(long stamp, Collection<String> names) {
+    names.forEach(name -> sources.put(name, get(name).toBuilder().setHeldAt(stamp).build()));
   }
 
   void noteCorrected(long stamp, Collection<String> names) {

@@ -50,8 +50,18 @@ final class WriteApplier {
     if (precedent.isPresent()) {
       return precedent.get();
     }
-    Verdict verdict = apply(stamp, format, write, events -> verdict(store.apply(stamp, events)));
+    Verdict verdict = apply(stamp, format, write, events -> save(stamp, format, events));
     return finished.note(stamp, write.getChange(), verdict);
+  }
+
+  private Verdict save(long stamp, int format, List<Event> events) {
+    Verdict verdict = verdict(store.apply(stamp, events));
+    if (format > Commands.SECOND_FORMAT
+        && verdict.hasStored()
+        && verdict.getStored() < events.size()) {
+      sources.noteHeld(stamp, RepeatedEvents.hold(stamp, events, store));
+    }
+    return verdict;
   }
 
   Verdict writePart(long stamp, int format, PartWrite write) throws IOException {

@@ -28,6 +28,7 @@ import org.halvern.site.proto.Source;
 import org.halvern.site.proto.SourceChange;
 import org.halvern.site.proto.Verdict;
 import org.halvern.site.source.Difference;
+import org.halvern.site.source.HandOver;
 import org.halvern.site.source.LegacyEvents;
 import org.halvern.site.source.LoadRequest;
 import org.halvern.site.source.LocalIds;
@@ -234,9 +235,8 @@ public final class BulkLoader {
             if (checkOnly) {
               return new LoadOutcome(expected);
             }
-            change.addAllReliedOn(difference.reliedOn()).setRemoves(difference.removes());
-            change.addAllCorrected(difference.correctedSources());
             change.setCounts(countsOf(expected, difference.addedCount()));
+            difference.describeIn(change);
             return erasingNamesIfRefused(
                 () -> {
                   build(bulk, difference);
@@ -298,10 +298,18 @@ public final class BulkLoader {
     requireKnown(name);
     return inScratchFolder(
         folder -> {
-          try (BulkWriter nothing = newWriter(folder)) {
-            nothing.finish();
+          var handOver = new HandOver();
+          try (BulkWriter staying = newWriter(folder);
+              NewestRows stored = state.contents().store().newestRows()) {
+            List<String> emptied = change.getEmptiedList();
+            handOver.make(
+                stored, row -> emptied.contains(row.event().details().source()), staying::add);
+            staying.finish();
           }
-          return commits.report(commits.commit(Folders.list(folder.resolve(FILES)), change));
+          SourceChange.Builder withHolders = change.toBuilder();
+          handOver.describeIn(withHolders);
+          return commits.report(
+              commits.commit(Folders.list(folder.resolve(FILES)), withHolders.build()));
         });
   }
 

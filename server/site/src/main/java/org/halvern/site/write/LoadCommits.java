@@ -17,6 +17,7 @@ import org.halvern.site.proto.Logged;
 import org.halvern.site.proto.SourceChange;
 import org.halvern.site.proto.StagedLoad;
 import org.halvern.site.proto.Verdict;
+import org.halvern.site.source.HandOver;
 import org.halvern.site.state.Commands;
 import org.halvern.site.state.SiteState;
 import org.slf4j.Logger;
@@ -113,10 +114,10 @@ record LoadCommits(SiteLog log, SiteState state) {
         log.acknowledge(logged, Deadline.after(COMMIT_TIMEOUT)).version(),
         counts.getEvents(),
         Math.max(0, verdict.getStored() - counts.getPlaceholders()),
-        verdict.getRemoved(),
+        Math.max(0, verdict.getRemoved() - HandOver.count(counts.getStayingMap())),
         counts.getOutranked(),
         counts.getOutdated(),
-        List.of());
+        HandOver.remarks(counts.getStayingMap()));
   }
 
   private Logged adopt(long loadId, Duration timeout) {

@@ -1,0 +1,152 @@
+package org.halvern.cli.cases;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
+
+/** An invented FHIR server, whose records are changed, merged, unmerged, deleted and restored. */
+final class FhirServerModel {
+  private static final int PATIENTS = 6;
+  private static final String DAY = "2021-03-01";
+  private static final List<String> COMPONENTS = List.of("8867-4", "8480-6", "8462-4");
+
+  /** A resource's newest version. Its text is made from its number. */
+  private static final class Stored {
+    long version;
+    int changedOn;
+    boolean isDeleted;
+    LongFunction<String> text = _ -> "";
+  }
+
+  private final Random random;
+  private final long versionStep;
+  private final Map<String, Stored> resources = new TreeMap<>();
+  private final Map<String, String> deaths = new HashMap<>();
+  private final Map<String, String> links = new TreeMap<>();
+  private int day;
+  private int unmergedOn = -1;
+
+  FhirServerModel(Random random) {
+    this.random = random;
+    versionStep = random.nextBoolean() ? 1 : 10_007;
+    putDrug();
+    for (int number = 0; number < PATIENTS; number++) {
+      putPatient("p" + number);
+      putResult(number);
+    }
+  }
+
+  int day() {
+    return day;
+  }
+
+  /** Whether a delta since that day cannot say whose the earlier events are. */
+  boolean hasUnmergedAfter(int since) {
+    return unmergedOn > since;
+  }
+
+  void passDay() {
+    day++;
+    for (int left = 1 + random.nextInt(3); left > 0; left--) {
+      int number = random.nextInt(3 * PATIENTS);
+      // The first records only ever survive, so that no merges make a ring.
+      String patient = "p" + number % PATIENTS;
+      switch (random.nextInt(9)) {
+        case 0, 1 -> putResult(number);
+        case 2 ->
+            put(
+                "MedicationRequest/o" + number,
+                v -> Fhir.order("o" + number, v, patient, timeOf(100 + number), "m"));
+        case 3 -> putDrug();
+        case 4, 5 -> toggle("Observation/r" + number);
+        case 6 -> {
+          deaths.merge(patient, ",'deceasedDateTime':'" + DAY + "'", (_, _) -> null);
+          putPatient(patient);
+        }
+        default -> toggleMerge("p" + (2 + number % (PATIENTS - 2)));
+      }
+    }
+  }
+
+  /** All resources. */
+  String whole() {
+    return export(-1, false);
+  }
+
+  /** What the manual advises: the changes, and all Patient and Medication resources. */
+  String deltaSince(int since) {
+    return export(since, true);
+  }
+
+  private String export(int since, boolean isDelta) {
+    boolean drugChanged = Objects.requireNonNull(resources.get("Medication/m")).changedOn > since;
+    List<String> lines = new ArrayList<>();
+    resources.forEach(
+        (key, stored) -> {
+          boolean isSentAlong =
+              key.matches("(Patient|Medication)/.*")
+                  || (drugChanged && key.startsWith("Medication"));
+          if (!stored.isDeleted && (stored.changedOn > since || isSentAlong)) {
+            lines.add(stored.text.apply(stored.version));
+          } else if (isDelta && stored.changedOn > since) {
+            lines.add(Fhir.deletion(key));
+          }
+        });
+    return Fhir.lines(lines);
+  }
+
+  private void toggleMerge(String patient) {
+    if (links.remove(patient) == null) {
+      links.put(patient, Fhir.mergedInto("p" + random.nextInt(2)));
+    } else {
+      unmergedOn = day;
+    }
+    putPatient(patient);
+  }
+
+  private void putPatient(String id) {
+    String more = deaths.getOrDefault(id, ",'deceasedBoolean':false") + links.getOrDefault(id, "");
+    put("Patient/" + id, version -> Fhir.patient(id, version, more));
+  }
+
+  private void putDrug() {
+    String code = Integer.toString(11_000 + day);
+    put("Medication/m", version -> Fhir.medication("m", version, code));
+  }
+
+  private void putResult(int number) {
+    String parts = Fhir.components(COMPONENTS.stream().filter(_ -> random.nextBoolean()).toList());
+    String id = "r" + number;
+    put(
+        "Observation/" + id,
+        v -> Fhir.observation(id, v, "p" + number % PATIENTS, timeOf(number), parts));
+  }
+
+  /** Each resource has a time of its own, by which its events are known. */
+  private static String timeOf(int number) {
+    return Instant.parse(DAY + "T08:00:00Z").plusSeconds(60L * number).toString();
+  }
+
+  private void toggle(String key) {
+    Stored stored = resources.get(key);
+    if (stored != null) {
+      boolean wasDeleted = stored.isDeleted;
+      put(key, stored.text);
+      stored.isDeleted = !wasDeleted;
+    }
+  }
+
+  private void put(String key, LongFunction<String> text) {
+    Stored stored = resources.computeIfAbsent(key, _ -> new Stored());
+    stored.version += versionStep;
+    stored.changedOn = day;
+    stored.isDeleted = false;
+    stored.text = text;
+  }
+}

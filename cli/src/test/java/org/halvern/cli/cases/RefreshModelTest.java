@@ -1,0 +1,337 @@
+package org.halvern.cli.cases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.halvern.cli.Run;
+import org.halvern.model.Event;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * After any series of loads, a source holds what a first load of the newest rows would give, less
+ * what was corrected by id; or the load stopped, and saved nothing. {@code -Drefresh.seeds=N} and
+ * {@code -Drefresh.firstSeed=N} make a longer run.
+ */
+final class RefreshModelTest {
+  private static final int STEPS = 20;
+
+  @TempDir private Path folder;
+
+  static LongStream seeds() {
+    long first = Long.getLong("refresh.firstSeed", 0);
+    return LongStream.range(first, first + Long.getLong("refresh.seeds", 2));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aFhirServer(long seed) throws IOException {
+    try (var sites = new Hospitals(folder.resolve("live"));
+        var fresh = new Hospitals(folder.resolve("fresh"))) {
+      new FhirStory(seed, sites, fresh).tell();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void anOmopWarehouse(long seed) throws IOException {
+    try (var sites = new Hospitals(folder)) {
+      new OmopStory(seed, sites).tell();
+    }
+  }
+
+  /** Loads one source, at one site or dealt, and under a name that changes now and then. */
+  private abstract static class Story {
+    final Random random;
+    final Hospitals sites;
+    final boolean isDealt;
+    final List<String> told = new ArrayList<>();
+    int name;
+    int dealSeed = 1;
+
+    Story(long seed, Hospitals sites) {
+      this.random = new Random(seed * 7919);
+      this.sites = sites;
+      isDealt = seed % 2 == 1;
+    }
+
+    /** Returns whether it was saved. */
+    boolean load(String what, Path data, Object... options) {
+      List<Object> words = new ArrayList<>(List.of("load", data, "--source", "s" + name));
+      words.addAll(isDealt ? List.of("--deal", "--seed", dealSeed) : List.of("--site", "a"));
+      words.addAll(List.of(options));
+      List<Event> before = sites.events();
+      Run run = sites.run(words.toArray());
+      told.add(what + " " + List.of(options) + " " + data.getFileName() + " " + run.err());
+      if (run.exitCode() != 0) {
+        run.expect(2);
+        assertThat(sites.events()).as(story()).containsExactlyInAnyOrderElementsOf(before);
+      }
+      return run.exitCode() == 0;
+    }
+
+    /** Loads a whole extract in one of the ways that take the place of all earlier loads. */
+    boolean replace(Path whole, Object... options) {
+      dealSeed = 1 + random.nextInt(3);
+      List<Object> words = new ArrayList<>(List.of(options));
+      int way = random.nextInt(3);
+      words.addAll(way == 0 ? List.of("--instead-of", "s" + name++) : List.of("--replace"));
+      boolean isSaved = load("whole", whole, words.toArray());
+      name -= way == 0 && !isSaved ? 1 : 0;
+      return isSaved;
+    }
+
+    /** Corrects or retracts a stored event that has a value. Returns it, and its correction. */
+    Optional<Map.Entry<Event, Event>> correctOne(double value) {
+      String site = Hospitals.SITES.get(isDealt ? random.nextInt(2) : 0);
+      List<Event> events =
+          sites.events(site).stream()
+              .filter(event -> event.hasValue() && event.revision() == 1)
+              .sorted(Comparator.comparing(Event::id))
+              .toList();
+      if (events.isEmpty()) {
+        return Optional.empty();
+      }
+      Event event = events.get(random.nextInt(events.size()));
+      Event correction =
+          random.nextBoolean()
+              ? Hospitals.retraction(event)
+              : Hospitals.corrected(event, event.time(), value);
+      sites.write(site, correction);
+      told.add("correct " + event.code() + " " + event.time() + " " + correction.deleted());
+      return Optional.of(Map.entry(event, correction));
+    }
+
+    String story() {
+      return String.join("\n", told).replace("%", "%%");
+    }
+  }
+
+  private static final class FhirStory extends Story {
+    private final Hospitals fresh;
+    private final FhirServerModel server = new FhirServerModel(random);
+    private final List<Path> exports = new ArrayList<>();
+
+    /** By the time and code of the corrected event. */
+    private final Map<String, Event> corrections = new HashMap<>();
+
+    private int loadedThrough;
+
+    FhirStory(long seed, Hospitals sites, Hospitals fresh) {
+      super(seed, sites);
+      this.fresh = fresh;
+    }
+
+    void tell() throws IOException {
+      assertThat(load("first", export(server.whole(), false))).isTrue();
+      for (int step = 0; step < STEPS; step++) {
+        switch (random.nextInt(8)) {
+          case 0 ->
+              correctOne(-step).ifPresent(it -> corrections.put(keyOf(it.getKey()), it.getValue()));
+          case 1, 2 -> load("again", exports.get(random.nextInt(exports.size())));
+          case 3 -> {
+            server.passDay();
+            replaceByWhole();
+          }
+          case 4 -> loadTwoDeltasInReverse();
+          default -> {
+            server.passDay();
+            loadDelta(export(server.deltaSince(loadedThrough), true));
+          }
+        }
+        compare();
+      }
+    }
+
+    /** Only an undone merge may stop the delta that the manual advises. */
+    private void loadDelta(Path delta) throws IOException {
+      if (load("delta", delta)) {
+        loadedThrough = server.day();
+      } else {
+        assertThat(server.hasUnmergedAfter(loadedThrough)).as(story()).isTrue();
+        replaceByWhole();
+      }
+    }
+
+    private void loadTwoDeltasInReverse() throws IOException {
+      server.passDay();
+      Path earlier = export(server.deltaSince(loadedThrough), true);
+      server.passDay();
+      Path later = export(server.deltaSince(server.day() - 1), true);
+      if (load("early", later) && load("late", earlier)) {
+        loadedThrough = server.day();
+      } else {
+        replaceByWhole();
+      }
+    }
+
+    private void replaceByWhole() throws IOException {
+      assertThat(replace(export(server.whole(), false), "--yes")).as(story()).isTrue();
+      loadedThrough = server.day();
+    }
+
+    private Path export(String resources, boolean isDelta) throws IOException {
+      exports.add(
+          sites.folder(
+              "all.ndjson", resources, "manifest.json", Fhir.manifest(server.day(), isDelta)));
+      return exports.getLast();
+    }
+
+    private void compare() throws IOException {
+      fresh.load(fresh.folder("all.ndjson", server.whole())).succeeded();
+      List<Event> first = fresh.events("a");
+      fresh.run("unload", "--site", "a", "--source", "fhir").succeeded();
+      Map<Boolean, List<Event>> stored =
+          sites.events().stream().collect(Collectors.partitioningBy(event -> event.revision() > 1));
+      List<Event> uncorrected =
+          first.stream().filter(event -> !corrections.containsKey(keyOf(event))).toList();
+      assertThat(described(stored.get(false))).as(story()).isEqualTo(described(uncorrected));
+      assertThat(stored.get(true).stream().map(Event::value))
+          .as(story())
+          .containsExactlyInAnyOrderElementsOf(
+              corrections.values().stream().filter(Event::hasValue).map(Event::value).toList());
+      // A corrected event is its resource's patient's, through merges too.
+      for (Event correction : stored.get(true)) {
+        first.stream()
+            .filter(event -> keyOf(event).equals(keyOf(correction)))
+            .forEach(
+                event -> assertThat(correction.patient()).as(story()).isEqualTo(event.patient()));
+      }
+      if (!isDealt) {
+        for (Event death : stored.get(false)) {
+          if (death.code().equals("PERSON:death")) {
+            assertThat(stored.get(false))
+                .as(story())
+                .noneMatch(e -> e.patient().equals(death.patient()) && e.time() > death.time());
+          }
+        }
+      }
+    }
+
+    private static String keyOf(Event event) {
+      return event.time() + " " + event.code();
+    }
+
+    /** A death may lie later on its date than the events that are left would put it. */
+    private static List<String> described(List<Event> events) {
+      return events.stream()
+          .map(
+              event ->
+                  String.join(
+                      " ",
+                      event.patient(),
+                      event.code(),
+                      Long.toString(
+                          event.code().equals("PERSON:death") ? event.localDate() : event.time()),
+                      event.details().tags().toString()))
+          .sorted()
+          .toList();
+    }
+  }
+
+  private static final class OmopStory extends Story {
+    private static final int PATIENTS = 40;
+
+    /** Each row's value by its key. No value comes twice. */
+    private final NavigableMap<Integer, Integer> rows = new TreeMap<>();
+
+    /** The values of the corrected rows, and those that corrections gave. */
+    private final Set<Integer> corrected = new HashSet<>();
+
+    private final List<String> corrections = new ArrayList<>();
+    private int lastValue;
+
+    /** Whether an unload has erased that a corrected row had left, which may stop a load again. */
+    private boolean hasForgotten;
+
+    OmopStory(long seed, Hospitals sites) {
+      super(seed, sites);
+    }
+
+    void tell() throws IOException {
+      IntStream.range(0, PATIENTS / 2).forEach(key -> rows.put(key, ++lastValue));
+      assertThat(load("first", extract(rows))).isTrue();
+      for (int step = 0; step < STEPS; step++) {
+        switch (random.nextInt(7)) {
+          case 0, 1 ->
+              correctOne(++lastValue).ifPresent(it -> noteCorrected(it.getKey(), it.getValue()));
+          case 2 -> {
+            int key = rows.lastKey() + 1;
+            rows.put(key, ++lastValue);
+            assertThat(load("delta", extract(rows.tailMap(key)), "--add")).as(story()).isTrue();
+          }
+          case 3 -> assertThat(load("again", extract(rows))).as(story()).isTrue();
+          case 4 -> unloadAndLoadAgain();
+          default -> refresh();
+        }
+        List<String> expected = new ArrayList<>(corrections);
+        Maps.filterValues(rows, value -> !corrected.contains(value))
+            .forEach((key, value) -> expected.add("p" + key % PATIENTS + " " + (double) value));
+        assertThat(sites.with(Hospitals.POTASSIUM))
+            .as(story())
+            .containsExactlyInAnyOrderElementsOf(expected);
+      }
+    }
+
+    private void noteCorrected(Event event, Event correction) {
+      corrected.add((int) event.value());
+      if (!correction.deleted()) {
+        corrections.add(correction.patient() + " " + correction.value());
+      }
+    }
+
+    /** It may stop only if a corrected row has changed, and at one site it then must. */
+    private void refresh() throws IOException {
+      List<Integer> keys = new ArrayList<>(rows.keySet());
+      Collections.shuffle(keys, random);
+      boolean changesCorrected = corrected.contains(rows.put(keys.getFirst(), ++lastValue));
+      if (!corrected.contains(rows.get(keys.getLast()))) {
+        rows.remove(keys.getLast());
+      }
+      Path extract = extract(rows);
+      boolean isSaved = isDealt ? replace(extract, "--yes") : replace(extract);
+      assertThat(isSaved && !isDealt && changesCorrected).as(story()).isFalse();
+      assertThat(isSaved || changesCorrected || hasForgotten).as(story()).isTrue();
+      assertThat(isSaved || replace(extract, "--yes")).as(story()).isTrue();
+    }
+
+    private void unloadAndLoadAgain() throws IOException {
+      for (String site : isDealt ? Hospitals.SITES : List.of("a")) {
+        sites.run("unload", "--site", site, "--source", "s" + name).succeeded();
+      }
+      name += random.nextInt(2);
+      hasForgotten |= !rows.values().containsAll(corrected);
+      Path extract = extract(rows);
+      assertThat(
+              load("after unload", extract)
+                  || (hasForgotten && load("confirmed", extract, "--yes")))
+          .as(story())
+          .isTrue();
+    }
+
+    private Path extract(Map<Integer, Integer> some) throws IOException {
+      return sites.omop(
+          some.entrySet().stream()
+              .map(row -> row.getKey() + ",p" + row.getKey() % PATIENTS + "," + row.getValue())
+              .toList());
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package org.halvern.cli.cases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.halvern.cli.cases.Hospitals.POTASSIUM;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.halvern.cli.Run;
+import org.halvern.client.SiteSource;
+import org.halvern.formats.EventFields;
+import org.halvern.formats.EventStreamWriter;
+import org.halvern.formats.source.LoadOrder;
+import org.halvern.model.Event;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An event that was acknowledged twice stays until each holder has taken it back. */
+final class TwoHoldersTest {
+  private Hospitals sites;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws IOException {
+    sites = new Hospitals(folder);
+  }
+
+  @AfterEach
+  void stop() {
+    sites.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itOutlivesItsFirstSource(boolean isUnloaded) throws IOException {
+    sites.load(file(1, 2, 3, 4, 5), "--source", "monthly").succeeded();
+    sites.write("a", event(1));
+    sites.load(file(2, 3), "--source", "registry").succeeded();
+    sites.load(file(3, 4), "--source", "third").succeeded();
+    sites.write("a", Event.retraction("e4", 2));
+
+    Run change =
+        isUnloaded
+            ? unload("monthly")
+            : sites.load(file(), "--source", "monthly", "--replace", "--yes");
+    assertThat(change.succeeded().out())
+        .contains("1 event ", "over HTTP: 1", "the source registry: 2");
+    assertThat(ids()).containsExactly("e1", "e2", "e3");
+    unload("registry");
+    assertThat(ids()).containsExactly("e1", "e3");
+    unload("third");
+    assertThat(ids()).containsExactly("e1");
+  }
+
+  @Test
+  void aHolderMayTakeItBackFirst() throws IOException {
+    sites.load(file(1, 2, 3), "--source", "monthly").succeeded();
+    sites.load(file(1, 2), "--source", "registry", "--replace").succeeded();
+    assertThat(sites.load(file(2), "--source", "registry", "--replace").succeeded().out())
+        .contains("0 new events", "0 events removed");
+    String name =
+        sites.load(file(3, 4)).succeeded().out().replaceAll("(?s).*--source (\\S+).*", "$1");
+    unload("monthly");
+    assertThat(ids()).containsExactly("e2", "e3", "e4");
+    unload(name);
+    assertThat(ids()).containsExactly("e2");
+  }
+
+  @Test
+  void aRepeatWhileTheReplaceRunsIsKept() throws IOException {
+    sites.load(file(1), "--source", "monthly").succeeded();
+    var order =
+        new LoadOrder(
+            LoadOrder.Kind.EVENTS,
+            LoadOrder.Mode.REPLACE,
+            "",
+            true,
+            LoadOrder.PatientIds.UNSAID,
+            List.of(),
+            Map.of(),
+            0);
+    // The check runs once the site has compared the load with its events.
+    new SiteSource(sites.client(), "a", "monthly")
+        .load(
+            order, body -> new EventStreamWriter(body).finish(), () -> sites.write("a", event(1)));
+    assertThat(ids()).containsExactly("e1");
+  }
+
+  @Test
+  void aDataSetsEventGainsNoHolder() throws IOException {
+    sites.load(sites.omop("1,p1,7.1")).succeeded();
+    sites.write("a", sites.only("p1", POTASSIUM));
+    sites
+        .load(sites.file(sites.run("export", "--site", "a").out()), "--source", "copy")
+        .succeeded();
+    unload("omop");
+    assertThat(ids()).isEmpty();
+  }
+
+  private Run unload(String source) {
+    return sites.run("unload", "--site", "a", "--source", source).succeeded();
+  }
+
+  private List<String> ids() {
+    return sites.events().stream().map(Event::id).sorted().toList();
+  }
+
+  private static Event event(int number) {
+    return EventFields.of("e" + number, 1, "p" + number, "X", 60, Double.NaN, "");
+  }
+
+  private Path file(int... numbers) throws IOException {
+    return sites.file(
+        Stream.concat(
+                Stream.of("id,patient,code,time"),
+                IntStream.of(numbers).mapToObj(n -> "e" + n + ",p" + n + ",X,1970-01-01T00:01:00Z"))
+            .toArray(String[]::new));
+  }
+}

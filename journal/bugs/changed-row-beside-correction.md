@@ -1,0 +1,9 @@
+# A corrected row that changed in the extract was live twice
+
+- **Found by** the manual, which admitted it.
+- **How it showed.** The changed row stood beside its correction, or undid its retraction, with exit code 0.
+- **Cause.** A table's ids are hashes of content, and a retraction did not say what it had retracted.
+- **Fix.** When a data set's event is corrected, the site stores digests of its patient and code (`Original`), which go when the source is unloaded. `ChangedRows` stops an extract that lacks a corrected row and has a new one of that patient and code.
+- **Cost.** One more row for each correction, and one more look-up when it is applied. A retraction that 0.2.0 stored is known only once a load has met its row.
+- **Test.** `CorrectedRowsTest.aRowThatMayHaveChangedStopsOneLoad`, `RefreshModelTest`.
+- **What failed.** Keeping the digests with no source would have outlived `unload`, but a digest of a short pseudonym can be guessed, so they are erased with it.

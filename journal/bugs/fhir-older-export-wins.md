@@ -1,0 +1,8 @@
+# An older FHIR export won where versions are no numbers
+
+- **Found by** a model testing the clients and loaders.
+- **How it showed.** January's export, loaded after March's, replaced its values, though both had `lastUpdated`.
+- **Cause.** The site was told only the `versionId`.
+- **Fix.** Such a copy has the tag `updated`. The source also remembers its newest manifest, and stops an older export that changes what nothing else orders.
+- **Cost.** As for [long versions](fhir-long-version.md). The first load after 0.2.0 stores these events anew.
+- **Test.** `FhirRefreshTest.longVersionsAndTimesOrderCopies` and `anOlderManifestStopsWhatNoVersionOrders`.

@@ -1,0 +1,8 @@
+# A new name for a source undid its corrections
+
+- **Found by** a model testing the clients and loaders.
+- **How it showed.** After `--source warehouse --instead-of omop` with the same extract, a retracted result was back and a corrected one was doubled.
+- **Cause.** Stored ids are salted with the source's name, and a load looked for corrections only under its own.
+- **Fix.** `SourceLineage` gives every name to look under. A table's id is a hash of its content, so all of the site's names count. A resource's id may be another server's too, so only the names count that the source has succeeded, which the log now keeps. A load that gives events new ids is sent again if one of them is corrected while it runs.
+- **Cost.** A site with corrections scans them once for each load of a data set, and mixes each id once for each name. Not measured.
+- **Test.** `CorrectedRowsTest.underAnotherName`, `FhirRefreshTest.anotherServersCorrectionDoesNotCount`, `RefreshModelTest`.

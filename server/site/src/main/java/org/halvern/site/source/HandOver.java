@@ -1,0 +1,100 @@
+package org.halvern.site.source;
+
+import com.google.common.collect.Iterables;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.halvern.formats.source.HolderRows;
+import org.halvern.formats.source.SourceNames;
+import org.halvern.model.Event;
+import org.halvern.site.proto.SourceChange;
+import org.halvern.storage.NewestRows;
+import org.halvern.storage.NewestRows.Row;
+import org.halvern.storage.SourceRows;
+
+/** Gives the events that a source loses to the other {@link HolderRows holders} that they have. */
+public final class HandOver {
+  private static final String OVER_HTTP = "";
+
+  /** Live events, by the name of their new source. */
+  private final SortedMap<String, Long> events = new TreeMap<>();
+
+  private final Set<String> holders = new TreeSet<>();
+  private long rows;
+
+  /**
+   * @param goes which stored rows the change removes, holders' rows among them
+   * @param add is given each event that stays, under its new source
+   */
+  public void make(NewestRows stored, Predicate<Row> goes, Consumer<Event> add) {
+    NewestRows.Marks given = stored.new Marks();
+    try (NewestRows.Finder finder = stored.new Finder()) {
+      for (String holder : Iterables.concat(List.of(OVER_HTTP), stored.sources())) {
+        stored.scan(
+            SourceRows.named(holder).where(HolderRows::mayBeOne),
+            stored.new Marks(),
+            _ -> true,
+            hold -> {
+              String id = goes.test(hold) ? "" : HolderRows.heldId(hold.event());
+              Optional<Row> held = id.isEmpty() ? Optional.empty() : finder.find(id);
+              held.filter(row -> row.event().revision() == hold.event().revision())
+                  .filter(row -> goes.test(row) && given.add(row))
+                  .ifPresent(row -> add.accept(give(row.event(), holder)));
+            });
+      }
+    }
+  }
+
+  private Event give(Event event, String holder) {
+    rows++;
+    if (!holder.equals(OVER_HTTP)) {
+      holders.add(holder);
+    }
+    if (!event.deleted()) {
+      events.merge(SourceNames.shown(holder), 1L, Long::sum);
+    }
+    return event.with(event.details().withSource(holder));
+  }
+
+  /** How many rows it has added, retractions too. */
+  long rows() {
+    return rows;
+  }
+
+  /** The change counts only while the holders' sources keep their rows. */
+  public void describeIn(SourceChange.Builder change) {
+    change.addAllReliedOn(holders).addAllHeld(holders);
+    change.getCountsBuilder().putAllStaying(events);
+  }
+
+  Map<String, Long> events() {
+    return events;
+  }
+
+  public static long count(Map<String, Long> staying) {
+    return staying.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** Says how many events stay, and who holds them. */
+  public static List<String> remarks(Map<String, Long> staying) {
+    return new TreeMap<>(staying)
+        .entrySet().stream()
+            .map(
+                held ->
+                    String.format(
+                        Locale.ROOT,
+                        "  Events that stay, as they were also %s: %,d",
+                        held.getKey().equals(OVER_HTTP)
+                            ? "written over HTTP"
+                            : "loaded as the source " + held.getKey(),
+                        held.getValue()))
+            .toList();
+  }
+}

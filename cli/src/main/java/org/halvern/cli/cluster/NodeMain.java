@@ -15,6 +15,7 @@ import org.halvern.node.Problem;
 import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.config.ConfigException;
 import org.halvern.node.config.Role;
+import org.halvern.node.work.NodeThreads;
 import org.halvern.site.SiteNode;
 
 /** The process of one node. It runs until it is told to end, and then stops in good order. */
@@ -38,6 +39,7 @@ public final class NodeMain {
         System.exit(ALREADY_RUNNING);
       }
       startOwnProcessGroup();
+      NodeThreads.exitOnFatalFailures();
       StartRefusal.of(directory, args[1]).clear();
       Node node = start(directory, args[1]);
       Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));

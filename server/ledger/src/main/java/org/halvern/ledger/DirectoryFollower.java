@@ -17,6 +17,7 @@ import org.halvern.model.Directory;
 import org.halvern.model.Refusal;
 import org.halvern.model.Snapshot;
 import org.halvern.node.Deadline;
+import org.halvern.node.work.NodeThreads;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -55,7 +56,11 @@ final class DirectoryFollower implements Directories, AutoCloseable {
 
   DirectoryFollower(Ledger ledger) {
     this.ledger = ledger;
-    follower = Thread.ofPlatform().name("directory-follower").daemon().start(this::follow);
+    follower =
+        Thread.ofPlatform()
+            .name("directory-follower")
+            .daemon()
+            .start(NodeThreads.vital(this::follow));
   }
 
   @Override
@@ -167,6 +172,9 @@ final class DirectoryFollower implements Directories, AutoCloseable {
               .getDirectoryPages());
     } catch (Refusal ledgerIsAway) {
       // Waiting callers are refused at their own deadlines.
+      return Optional.empty();
+    } catch (RuntimeException e) {
+      LoggerFactory.getLogger(DirectoryFollower.class).warn("Could not read the directory", e);
       return Optional.empty();
     }
   }

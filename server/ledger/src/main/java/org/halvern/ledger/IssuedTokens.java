@@ -27,6 +27,7 @@ import org.halvern.node.auth.Permission;
 import org.halvern.node.auth.Principal;
 import org.halvern.node.auth.TokenRole;
 import org.halvern.node.config.ClusterDirectory;
+import org.halvern.node.work.NodeThreads;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,7 +77,7 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
     this.file = file;
     this.clock = clock;
     this.copy = copyOf(load(), Deadline.now());
-    this.checker = Thread.startVirtualThread(this::keepChecking);
+    this.checker = Thread.startVirtualThread(NodeThreads.vital(this::keepChecking));
   }
 
   @Override

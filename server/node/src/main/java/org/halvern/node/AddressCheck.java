@@ -13,6 +13,7 @@ import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
 import org.halvern.node.rpc.Codec;
 import org.halvern.node.rpc.RpcMethod;
+import org.halvern.node.work.NodeThreads;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +48,8 @@ public final class AddressCheck {
     node.rpcServer().handle(PROCESS, (_, _) -> CompletableFuture.completedFuture(process));
     ScheduledFuture<?> asking =
         node.timer()
-            .scheduleWithFixedDelay(this::ask, 0, RETRY_PAUSE.toNanos(), TimeUnit.NANOSECONDS);
+            .scheduleWithFixedDelay(
+                NodeThreads.repeatable(this::ask), 0, RETRY_PAUSE.toNanos(), TimeUnit.NANOSECONDS);
     var _ = passed.thenRun(() -> asking.cancel(false));
   }
 

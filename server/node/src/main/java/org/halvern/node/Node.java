@@ -22,6 +22,7 @@ import org.halvern.node.rpc.PeerSecurity;
 import org.halvern.node.rpc.RpcClient;
 import org.halvern.node.rpc.RpcServer;
 import org.halvern.node.rpc.Transport;
+import org.halvern.node.work.NodeThreads;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -97,7 +98,9 @@ public final class Node implements NodeContext, AutoCloseable {
     role = starter.start(this);
     rpcServer.start();
     http.start();
-    var _ = timer.scheduleWithFixedDelay(this::refreshConfig, 1, 1, TimeUnit.SECONDS);
+    var _ =
+        timer.scheduleWithFixedDelay(
+            NodeThreads.repeatable(this::refreshConfig), 1, 1, TimeUnit.SECONDS);
     LOG.info("{} listens at {}", self.name(), cluster().url(self));
   }
 

@@ -5,13 +5,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.halvern.model.Refusal;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.halvern.node.work.NodeThreads;
 
 /** A task that repeats on a thread of its own, may block, and outlives its failures. */
 final class Chore implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Chore.class);
-
   private final ScheduledExecutorService executor;
   private volatile boolean closed;
 
@@ -21,7 +18,10 @@ final class Chore implements AutoCloseable {
             Thread.ofPlatform().name(name).daemon().factory());
     var _ =
         executor.scheduleWithFixedDelay(
-            () -> attempt(task), pause.toNanos(), pause.toNanos(), TimeUnit.NANOSECONDS);
+            NodeThreads.repeatable(() -> attempt(task)),
+            pause.toNanos(),
+            pause.toNanos(),
+            TimeUnit.NANOSECONDS);
   }
 
   private void attempt(Runnable task) {
@@ -31,7 +31,7 @@ final class Chore implements AutoCloseable {
       // No leader or no ledger for now. The node's status says so, and the next turn tries again.
     } catch (RuntimeException e) {
       if (!closed) {
-        LOG.warn("A background task failed, and will be tried again", e);
+        throw e;
       }
     }
   }

@@ -206,7 +206,7 @@ public final class Maintenance implements Compactor.Disk, AutoCloseable {
           } catch (CancellationException e) {
             LOG.debug("compaction stopped, for a removal or since the store is closing", e);
             next = TICK;
-          } catch (RuntimeException | OutOfMemoryError e) {
+          } catch (RuntimeException | Error e) {
             LOG.warn("background work in {} failed, and will be tried again", folder, e);
           }
           repeat(task, next);

@@ -19,6 +19,7 @@ import org.halvern.model.SiteVersion;
 import org.halvern.model.Snapshot;
 import org.halvern.node.Deadline;
 import org.halvern.node.NodeContext;
+import org.halvern.node.work.NodeThreads;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,7 +53,7 @@ public final class CodeCensus implements KnownTotals, AutoCloseable {
   public CodeCensus(NodeContext node, Snapshots snapshots, Consumer<Snapshot> onNewest)
       throws IOException {
     published = new PublishedTotals(node, HEAP_BYTES / 2);
-    follower = Thread.ofVirtual().start(() -> follow(snapshots, onNewest));
+    follower = Thread.ofVirtual().start(NodeThreads.vital(() -> follow(snapshots, onNewest)));
   }
 
   private void follow(Snapshots snapshots, Consumer<Snapshot> onNewest) {
@@ -133,8 +134,7 @@ public final class CodeCensus implements KnownTotals, AutoCloseable {
   private synchronized CompletableFuture<?> sumAgain() {
     if (summing.isDone()) {
       summing =
-          CompletableFuture.runAsync(
-              this::sumHeld, Thread.ofPlatform().name("census").daemon()::start);
+          CompletableFuture.runAsync(this::sumHeld, task -> NodeThreads.start("census", task));
     }
     return summing;
   }

@@ -23,6 +23,7 @@ import org.halvern.model.Refusal;
 import org.halvern.model.Snapshot;
 import org.halvern.model.Vocabulary;
 import org.halvern.node.Deadline;
+import org.halvern.node.work.NodeThreads;
 
 /**
  * The vocabularies, which live in the ledger, and this gateway's unpacked copies of the few that
@@ -33,7 +34,7 @@ public final class VocabularyStore implements Vocabularies {
   private static final int VERSIONS_KEPT = 3;
 
   /** Unpacking takes seconds of a core, which a virtual thread would not give up. */
-  private static final Executor FETCHER = Thread.ofPlatform().name("vocabulary").daemon()::start;
+  private static final Executor FETCHER = task -> NodeThreads.start("vocabulary", task);
 
   /** A vocabulary that has just been loaded. */
   record Loaded(long version, int codes, int links) {}

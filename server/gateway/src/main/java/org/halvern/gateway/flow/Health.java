@@ -161,6 +161,8 @@ public final class Health {
   }
 
   void tick() {
+    // First, so that a failure below does not end the pings.
+    loop.after(TICK, this::tick);
     long now = loop.now();
     for (Peer peer : peers.values()) {
       if (peer.pinging) {
@@ -176,7 +178,6 @@ public final class Health {
         ping(peer);
       }
     }
-    loop.after(TICK, this::tick);
   }
 
   void heard(Peer peer) {

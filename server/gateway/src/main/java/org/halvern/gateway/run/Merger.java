@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -32,6 +31,7 @@ import org.halvern.node.summaries.SiteCalls;
 import org.halvern.node.summaries.SummaryCall;
 import org.halvern.node.summaries.SummaryReply;
 import org.halvern.node.work.MemoryBudget;
+import org.halvern.node.work.NodeThreads;
 import org.halvern.node.work.Scheduler;
 
 /** Merges parts on this gateway's connections, cores and memory. */
@@ -51,8 +51,7 @@ public final class Merger {
    * Virtual threads are not preempted, so on those a few merges would hold every carrier, and with
    * them the threads that must answer by a deadline. Admission bounds how many there are.
    */
-  private static final Executor THREADS =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("merge-", 1).daemon().factory());
+  private static final Executor THREADS = NodeThreads.pool("merge-");
 
   /** On a test's small data, the cheapest strategy never reaches the later rounds. */
   private static final Strategy.Chooser CHOOSER =

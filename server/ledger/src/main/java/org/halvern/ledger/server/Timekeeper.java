@@ -9,6 +9,7 @@ import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Genesis;
 import org.halvern.ledger.wire.Tick;
 import org.halvern.model.Refusal;
+import org.halvern.node.work.NodeThreads;
 import org.halvern.replication.Replica;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +37,7 @@ final class Timekeeper implements AutoCloseable {
     this.commands = commands;
     this.sites = sites;
     this.timing = timing;
-    thread = Thread.startVirtualThread(this::run);
+    thread = Thread.startVirtualThread(NodeThreads.vital(this::run));
   }
 
   @Override

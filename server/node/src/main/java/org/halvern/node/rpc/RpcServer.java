@@ -19,6 +19,7 @@ import org.halvern.node.config.ClusterConfig;
 import org.halvern.node.config.Group;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
+import org.halvern.node.work.NodeThreads;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -125,7 +126,11 @@ public final class RpcServer implements AutoCloseable {
   /** Opens the port. */
   public synchronized void start() throws IOException {
     ServerSocket socket = bind();
-    acceptor = Thread.ofPlatform().name("rpc-accept").daemon().start(() -> accept(socket));
+    acceptor =
+        Thread.ofPlatform()
+            .name("rpc-accept")
+            .daemon()
+            .start(NodeThreads.vital(() -> accept(socket)));
   }
 
   /** When it returns the port is free, and every call has been cancelled. */

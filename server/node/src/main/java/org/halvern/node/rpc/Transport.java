@@ -10,11 +10,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.halvern.node.Problem;
 import org.halvern.node.config.NodeConfig;
+import org.halvern.node.work.NodeThreads;
 
 /**
  * The threads and credentials that a node's RPC server and client share.
@@ -43,8 +43,7 @@ public final class Transport implements AutoCloseable {
   /**
    * For reading and writing sockets: a virtual thread would need a second wake-up for each read.
    */
-  final Executor socketThreads =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("rpc-", 1).daemon().factory());
+  final Executor socketThreads = NodeThreads.pool("rpc-");
 
   final Executor virtualThreads = Thread::startVirtualThread;
   private final Set<Watched> watched = ConcurrentHashMap.newKeySet();
@@ -59,7 +58,8 @@ public final class Transport implements AutoCloseable {
 
   public Transport(PeerSecurity security) {
     this.security = security;
-    this.watchdog = Thread.ofPlatform().name("rpc-watchdog").daemon().start(this::keepWatch);
+    this.watchdog =
+        Thread.ofPlatform().name("rpc-watchdog").daemon().start(NodeThreads.vital(this::keepWatch));
   }
 
   /** Why peers that are up, and were called lately, would not connect: one of each cause. */

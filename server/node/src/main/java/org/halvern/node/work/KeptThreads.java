@@ -1,7 +1,6 @@
 package org.halvern.node.work;
 
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 
 /**
  * Platform threads for a bounded number of tasks that mostly wait. On a quiet node, a virtual
@@ -10,8 +9,7 @@ import java.util.concurrent.Executors;
  */
 public final class KeptThreads {
   /** It neither queues nor refuses. */
-  public static final Executor POOL =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("kept-", 1).daemon().factory());
+  public static final Executor POOL = NodeThreads.pool("kept-");
 
   private KeptThreads() {}
 }

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
@@ -155,8 +154,7 @@ public final class Scheduler implements AutoCloseable {
     @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
     Lane(String name, int priority) {
       threads =
-          Executors.newCachedThreadPool(
-              Thread.ofPlatform().name(name, 1).priority(priority).daemon().factory());
+          NodeThreads.pool(Thread.ofPlatform().name(name, 1).priority(priority).daemon().factory());
     }
   }
 

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Optional;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
+import org.halvern.node.work.NodeThreads;
 import org.halvern.replication.peers.Waits;
 import org.halvern.replication.state.ReplicaContext;
 import org.halvern.replication.wire.Loan;
@@ -28,8 +29,7 @@ final class LoanKeeper implements AutoCloseable {
 
   static LoanKeeper keep(ReplicaContext context, String lender, Optional<Loan> loan) {
     LoanKeeper keeper = new LoanKeeper(context, lender);
-    loan.ifPresent(
-        lent -> Thread.ofPlatform().daemon().name("replica-loan").start(() -> keeper.run(lent)));
+    loan.ifPresent(lent -> NodeThreads.start("replica-loan", () -> keeper.run(lent)));
     return keeper;
   }
 

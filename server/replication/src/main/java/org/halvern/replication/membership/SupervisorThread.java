@@ -1,6 +1,7 @@
 package org.halvern.replication.membership;
 
 import java.time.Duration;
+import org.halvern.node.work.NodeThreads;
 import org.halvern.replication.ReplicaStatus;
 import org.halvern.replication.state.SupervisorSignals;
 
@@ -19,7 +20,11 @@ final class SupervisorThread {
     this.supervisor = supervisor;
     this.signals = signals;
     this.afterEachStep = afterEachStep;
-    this.thread = Thread.ofPlatform().daemon().name("replica-supervisor").unstarted(this::run);
+    this.thread =
+        Thread.ofPlatform()
+            .daemon()
+            .name("replica-supervisor")
+            .unstarted(NodeThreads.vital(this::run));
   }
 
   void start() {

@@ -11,6 +11,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.halvern.node.Deadline;
 import org.halvern.node.Problem;
+import org.halvern.node.work.NodeThreads;
 import org.halvern.replication.ReplicatedState;
 import org.halvern.replication.peers.Peers;
 import org.halvern.replication.wire.DigestAt;
@@ -65,7 +66,7 @@ public final class Digests {
     Optional<ReplicatedState.Digest> frozen = state.digest();
     if (frozen.isPresent()) {
       computing.set(true);
-      Thread.ofPlatform().daemon().name("replica-digest").start(() -> share(index, frozen.get()));
+      NodeThreads.start("replica-digest", () -> share(index, frozen.get()));
     }
   }
 

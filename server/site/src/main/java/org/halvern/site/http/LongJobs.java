@@ -11,6 +11,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
+import org.halvern.node.work.NodeThreads;
 
 /**
  * Runs a few loads or exports at a time, each on a platform thread. On a virtual thread such a job
@@ -38,7 +39,7 @@ final class LongJobs {
     }
     try {
       FutureTask<T> task = new FutureTask<>(job);
-      Thread.ofPlatform().name(kind).daemon().start(task);
+      NodeThreads.start(kind, task);
       return Objects.requireNonNull(Uninterruptibles.getUninterruptibly(task));
     } catch (ExecutionException e) {
       Throwable cause = e.getCause() == null ? e : e.getCause();

@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.halvern.match.site.SiteMatcher;
@@ -30,6 +29,7 @@ import org.halvern.node.summaries.SiteCalls;
 import org.halvern.node.summaries.SummaryCall;
 import org.halvern.node.summaries.SummaryReply;
 import org.halvern.node.work.MemoryBudget;
+import org.halvern.node.work.NodeThreads;
 import org.halvern.node.work.Priority;
 import org.halvern.node.work.Scheduler;
 import org.halvern.site.state.SiteViews;
@@ -68,8 +68,7 @@ public final class SiteQueries implements AutoCloseable {
    * A light call is answered on its own thread. A virtual one would cost more to wake, and keep its
    * carrier from replication meanwhile. The budget bounds how many there are.
    */
-  private final Executor callThreads =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("query-", 1).daemon().factory());
+  private final Executor callThreads = NodeThreads.pool("query-");
 
   private final Counter calls;
   private final Counter seconds;
@@ -82,7 +81,9 @@ public final class SiteQueries implements AutoCloseable {
     node.metrics().gauge("halvern.site.query.backlog", held);
     long interval = WorkingCalls.INTERVAL.toMillis();
     reports =
-        node.timer().scheduleWithFixedDelay(working::report, interval, interval, MILLISECONDS);
+        node.timer()
+            .scheduleWithFixedDelay(
+                NodeThreads.repeatable(working::report), interval, interval, MILLISECONDS);
   }
 
   public static SiteQueries serve(NodeContext node, SiteViews views) {

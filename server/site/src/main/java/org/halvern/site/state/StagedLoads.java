@@ -15,6 +15,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.halvern.node.work.NodeThreads;
 import org.halvern.site.proto.SourceChange;
 import org.halvern.site.proto.StagedLoad;
 import org.halvern.site.proto.Verdict;
@@ -87,7 +88,8 @@ public final class StagedLoads {
     }
     CompletableFuture<PreparedBulk> prepared =
         CompletableFuture.supplyAsync(
-            () -> store.prepare(folder, Sources.removalOf(load.getChange())), preparers);
+            () -> store.prepare(folder, Sources.removalOf(load.getChange())),
+            NodeThreads.waitingForThreads(preparers));
     staged.put(load.getLoadId(), new Staged(load, folder, prepared));
   }
 

@@ -31,6 +31,9 @@ public record Details(
   public static final Details NONE =
       new Details(0, false, null, Bound.EXACT, ImmutableSortedMap.of(), "", List.of(), "");
 
+  private static final int OBJECTS_BYTES = 200;
+  private static final int STRING_BYTES = 48;
+
   public Details {
     rowCodes = List.copyOf(rowCodes);
   }
@@ -118,7 +121,29 @@ public record Details(
             && rowCodes.isEmpty());
   }
 
-  /** About the bytes of heap that these take, if they share their tags' keys with others. */
+  /** About the most bytes of heap that these take, which is if they share nothing with others. */
+  public int heapBytes() {
+    if (isNone()) {
+      return 0;
+    }
+    int bytes = OBJECTS_BYTES + heapBytesOf(visit);
+    for (String key : tags.keySet()) {
+      bytes += heapBytesOf(key);
+    }
+    for (String value : tags.values()) {
+      bytes += heapBytesOf(value);
+    }
+    for (String code : rowCodes) {
+      bytes += heapBytesOf(code);
+    }
+    return bytes;
+  }
+
+  static int heapBytesOf(String text) {
+    return text.isEmpty() ? 0 : STRING_BYTES + Character.BYTES * text.length();
+  }
+
+  /** A rough size that decides when an event stream empties its table, so it must never change. */
   public int weight() {
     int chars = 128 + 16 * (tags.size() + rowCodes.size()) + visit.length() + source.length();
     for (String key : tags.keySet()) {

@@ -24,6 +24,7 @@ public record Event(
     double value,
     String unit,
     Details details) {
+  private static final int OBJECTS_BYTES = 128;
 
   public Event {
     value += 0.0; // -0.0 compares equal to 0.0, so it is the same content.
@@ -105,6 +106,16 @@ public record Event(
   /** The local date, as its 00:00 UTC. */
   public long localDate() {
     return Times.localDate(time, details.dayShift());
+  }
+
+  /** About the most bytes of heap that it takes, with its place in a list or an index. */
+  public int heapBytes() {
+    return OBJECTS_BYTES
+        + Details.heapBytesOf(id)
+        + Details.heapBytesOf(patient)
+        + Details.heapBytesOf(code)
+        + Details.heapBytesOf(unit)
+        + details.heapBytes();
   }
 
   public boolean hasValue() {

@@ -18,9 +18,11 @@ import org.halvern.storage.compaction.Maintenance;
 import org.halvern.storage.files.StoreFiles;
 import org.halvern.storage.ids.IdGroups;
 import org.halvern.storage.read.ReadCache;
+import org.halvern.storage.state.Layer;
 import org.halvern.storage.state.Stamps;
 import org.halvern.storage.state.StoreHead;
 import org.halvern.storage.state.StoreState;
+import org.halvern.storage.state.Tail;
 import org.halvern.storage.state.Visibility;
 import org.halvern.storage.write.LiveBatch;
 import org.roaringbitmap.RoaringBitmap;
@@ -36,6 +38,8 @@ import org.roaringbitmap.RoaringBitmap;
 public final class EventStore implements AutoCloseable {
   /** With more tails than this awaiting a flush, a write flushes them itself to bound the heap. */
   private static final int MAX_FULL_TAILS = 4;
+
+  private static final long MAX_FULL_TAIL_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
   private final Path folder;
   private final StoreOptions options;
@@ -104,6 +108,20 @@ public final class EventStore implements AutoCloseable {
     return patients;
   }
 
+  /** An empty batch to fill and then apply. This first makes room for it, if that is due. */
+  public EventBatch newBatch() {
+    flushIfBehind();
+    return new EventBatch();
+  }
+
+  private void flushIfBehind() {
+    List<Layer> full = head.state().fullTails();
+    long bytes = full.stream().mapToLong(layer -> layer.tail().heapBytes()).sum();
+    if (full.size() > MAX_FULL_TAILS || bytes > MAX_FULL_TAIL_BYTES) {
+      maintenance.flush();
+    }
+  }
+
   /** Stores a batch, whose patients are registered, whole or not at all. Stamps may be shared. */
   public BatchOutcome apply(long stamp, List<Event> events) {
     return store(stamp, events, false);
@@ -120,26 +138,26 @@ public final class EventStore implements AutoCloseable {
   /** What {@link #apply} would refuse the batch for. Its patients need not be registered. */
   public Optional<BatchOutcome> conflictIn(List<Event> events) {
     synchronized (head) {
-      return Optional.of(new LiveBatch(head.state(), patients, events).outcome())
+      return Optional.of(new LiveBatch(head.state(), patients, EventBatch.of(events)).outcome())
           .filter(BatchOutcome.Conflict.class::isInstance);
     }
   }
 
   private BatchOutcome store(long stamp, List<Event> events, boolean isPart) {
-    if (head.state().fullTails().size() > MAX_FULL_TAILS) {
-      maintenance.flush();
-    }
+    flushIfBehind();
     synchronized (head) {
       if (isPart && stamp == head.state().stamp()) {
         throw new IllegalArgumentException("a part needs a stamp of its own, not " + stamp);
       }
       StoreState state = head.state().at(stamp);
-      var batch = new LiveBatch(state, patients, events);
+      var batch = new LiveBatch(state, patients, EventBatch.of(events));
       if (batch.outcome() instanceof BatchOutcome.Applied) {
         state = batch.store();
         state = isPart ? state.withParts(state.waiting().with(stamp), state.withdrawn()) : state;
       }
-      boolean tailIsFull = state.tails().getLast().rows() >= options.tailRows();
+      Layer open = state.tails().getLast();
+      boolean tailIsFull =
+          open.rows() >= options.tailRows() || open.tail().heapBytes() >= Tail.FULL_BYTES;
       head.publish(tailIsFull ? state.withFreshTail() : state);
       if (tailIsFull) {
         noteFullTail();

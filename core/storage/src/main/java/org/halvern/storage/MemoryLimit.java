@@ -6,14 +6,23 @@ import org.halvern.model.Refusal;
 
 /**
  * How much of a machine's memory a store may fill. Its timelines and id locators cannot be paged
- * out, so without a limit a large load would end with the process being killed.
+ * out, so without a limit a large load would end with the process being killed. Its patients are on
+ * the heap, of which they likewise have a share.
  */
-public record MemoryLimit(long machineBytes) {
+public record MemoryLimit(long machineBytes, long heapBytes) {
   private static final double STORE_SHARE = 0.6;
   private static final double MERGE_SHARE = 0.1;
   private static final double COPIES_SHARE = 0.125;
   private static final double TIMELINE_BYTES_PER_EVENT = 6.1;
   private static final double LOCATOR_BYTES_PER_ROW = 2.5;
+
+  /** An erasure and a restart each hold most of that a second time. */
+  private static final double PATIENTS_SHARE = 1 / 3.0;
+
+  /** With the heap of this process. */
+  public MemoryLimit(long machineBytes) {
+    this(machineBytes, Runtime.getRuntime().maxMemory());
+  }
 
   /** In a container, the container's. */
   public static MemoryLimit ofThisMachine() {
@@ -42,6 +51,22 @@ public record MemoryLimit(long machineBytes) {
           ("the site's events would take more than %d MiB of this replica's %d MiB of memory;"
                   + " give its replicas larger machines")
               .formatted((long) (STORE_SHARE * machineBytes) >> 20, machineBytes >> 20));
+    }
+  }
+
+  /** The part of the patients' share of the heap that is taken, once so many bytes are added. */
+  public double fullness(PatientTable patients, long newBytes) {
+    return (patients.heapBytes() + newBytes) / (PATIENTS_SHARE * heapBytes);
+  }
+
+  /** Refuses a load whose new patients take this much, if they would not fit. */
+  public void requireRoomForPatients(PatientTable patients, long newBytes) {
+    if (fullness(patients, newBytes) > 1) {
+      throw new Refusal(
+          Refusal.Kind.TOO_LARGE,
+          ("the site's patients would take more than %d MiB of this replica's heap of %d MiB;"
+                  + " give its replicas a larger heap in cluster.yaml")
+              .formatted((long) (PATIENTS_SHARE * heapBytes) >> 20, heapBytes >> 20));
     }
   }
 

@@ -3,6 +3,7 @@ package org.halvern.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.carrotsearch.hppc.IntArrayList;
+import com.google.common.base.Utf8;
 import java.io.DataInputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -29,6 +30,9 @@ public final class PatientTable {
   /** In memory an erased name follows this byte, which no UTF-8 has, and its number. */
   private static final byte ERASED = (byte) 0xFF;
 
+  /** Besides the name: its slot and numbers here, and its range and rank for queries. */
+  private static final int HEAP_BYTES_PER_PATIENT = 45;
+
   /** The first {@code count} pairs, in order of arrival. An erasure starts another list. */
   public record Frozen(NameList names, int count) {}
 
@@ -37,8 +41,18 @@ public final class PatientTable {
   private final IntArrayList numberOfEntry = new IntArrayList();
   private int[] entryOfNumberPlusOne = new int[0];
   private int nextNumber;
+  private long heapBytes;
 
   PatientTable() {}
+
+  public static long heapBytesOf(String name) {
+    return HEAP_BYTES_PER_PATIENT + Utf8.encodedLength(name);
+  }
+
+  /** About what a replica's heap holds for these patients. */
+  public synchronized long heapBytes() {
+    return heapBytes;
+  }
 
   /** The patient's number, which is above all others if the patient is new. */
   public synchronized int number(String name) {
@@ -68,6 +82,7 @@ public final class PatientTable {
     }
     entryOfNumberPlusOne[number] = names.intern(utf8, 0, utf8.length) + 1;
     numberOfEntry.add(number);
+    heapBytes += HEAP_BYTES_PER_PATIENT + utf8.length;
     nextNumber = Math.max(nextNumber, number + 1);
   }
 
@@ -75,6 +90,7 @@ public final class PatientTable {
   public synchronized void erase(int[] numbers) {
     RoaringBitmap erased = RoaringBitmap.bitmapOf(numbers);
     NameTable kept = new NameTable();
+    long keptBytes = 0;
     for (int entry = 0; entry < names.size(); entry++) {
       int number = numberOfEntry.get(entry);
       byte[] utf8 =
@@ -82,8 +98,10 @@ public final class PatientTable {
               ? unique(Ranges.erased(utf8Of(number)), number)
               : names.names().utf8(entry);
       kept.intern(utf8, 0, utf8.length);
+      keptBytes += HEAP_BYTES_PER_PATIENT + utf8.length;
     }
     names = kept;
+    heapBytes = keptBytes;
   }
 
   private static byte[] unique(byte[] erased, int number) {

@@ -118,7 +118,7 @@ public final class StoreView implements Timelines, AutoCloseable {
     }
     for (TailView tail : layers.tails) {
       tail.forEachLive(
-          CodeRange.EVERY_CODE, row -> sink.accept(eventOf(row.id, row.revision, row.content)));
+          CodeRange.EVERY_CODE, row -> sink.accept(eventOf(row.id, row.revision, row.content())));
     }
   }
 

@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * A committed command.
  *
- * @param command the proposed bytes, read-only
+ * @param command the proposed bytes, which must not be changed
  * @param attachments this replica's verified, synced copies of the proposed files, in the proposed
  *     order. They are deleted some time after the entry is applied: hard-link the ones to keep.
  */

@@ -79,7 +79,7 @@ public final class SiteNode implements AutoCloseable {
             log,
             state,
             writer,
-            new Numbering(log, state),
+            new Numbering(log, state, settings.memory()),
             eraser,
             witness,
             scratch,

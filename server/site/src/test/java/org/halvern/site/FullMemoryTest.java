@@ -6,8 +6,10 @@ import static org.halvern.site.TestCluster.eventually;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.halvern.model.Event;
 import org.halvern.storage.MemoryLimit;
+import org.halvern.storage.PatientTable;
 import org.halvern.storage.StoreOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,5 +36,35 @@ class FullMemoryTest {
       a.write(Event.retraction("e1", 2)).expect(200);
       assertThat(a.export().events()).hasSize(129);
     }
+  }
+
+  @Test
+  void patientsWhoWouldNotFitInTheHeapAreRefusedBeforeAnyIsNumbered(@TempDir Path root)
+      throws Exception {
+    SiteSettings small = TestCluster.SMALL;
+    var roomFor3000 = new MemoryLimit(1L << 40, 3 * 3000 * PatientTable.heapBytesOf("p0000"));
+    var settings =
+        new SiteSettings(
+            small.store(), roomFor3000, 64 << 20, 1, small.orphanAge(), small.scrubInterval());
+    try (var cluster = new TestCluster(root, List.of("a"), 1, settings)) {
+      NodeClient a = cluster.at("a-1");
+      assertThat(a.load(ofPatients("e", 3100)).expect(413).error()).contains("larger heap");
+      assertThat(cluster.site("a-1").contents().store().patients().size()).isZero();
+
+      a.load(ofPatients("e", 2900)).expect(200);
+      a.load(ofPatients("f", 2950)).expect(200);
+      assertThat(a.status().path("problems").toString()).contains("patients take 98%");
+
+      a.write(ofPatients("g", 3100)).expect(200);
+      assertThat(a.write(event("h", 1, "stranger")).expect(503).error()).contains("heap");
+      a.write(event("h", 1, "p0001"), Event.retraction("e1", 2)).expect(200);
+      a.load(ofPatients("i", 3100)).expect(200);
+    }
+  }
+
+  private static List<Event> ofPatients(String idPrefix, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(n -> event(idPrefix + n, 1, "p%04d".formatted(n)))
+        .toList();
   }
 }

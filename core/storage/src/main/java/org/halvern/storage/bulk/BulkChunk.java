@@ -3,6 +3,8 @@ package org.halvern.storage.bulk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.carrotsearch.hppc.LongArrayList;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import java.nio.file.Path;
 import java.util.Arrays;
 import org.halvern.model.Event;
@@ -27,6 +29,8 @@ public final class BulkChunk implements AutoCloseable {
    */
   private static final int MOST_IN_A_GROUP = 1 << 15;
 
+  private static final long MAX_NAME_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
   private static final int BYTES_PER_SERIES = 200;
 
   private final int usualRows;
@@ -35,6 +39,7 @@ public final class BulkChunk implements AutoCloseable {
   private NameTable names = new NameTable();
   private String lastName = "";
   private int lastPatient;
+  private long nameBytes;
   private int[] numbers = new int[0];
 
   public BulkChunk(int usualRows) {
@@ -47,13 +52,16 @@ public final class BulkChunk implements AutoCloseable {
 
   /** Roughly. */
   public long heapBytes() {
-    return 2L * rows.variants.weight() + (long) BYTES_PER_SERIES * rows.allSeries().size();
+    return rows.variants.heapBytes()
+        + nameBytes
+        + (long) BYTES_PER_SERIES * rows.allSeries().size();
   }
 
   /** Whether to end here. A cut between patients keeps a sorted file's segments disjoint. */
   public boolean shouldEndBefore(Event event) {
     return rows.isOutOfRoom()
         || names.size() >= MAX_PATIENTS
+        || nameBytes >= MAX_NAME_BYTES
         || rows.size() >= usualRows + usualRows / 4
         || (rows.size() >= usualRows && !event.patient().equals(lastName));
   }
@@ -62,7 +70,9 @@ public final class BulkChunk implements AutoCloseable {
     Content.requireStorable(event);
     if (!event.deleted() && (names.size() == 0 || !event.patient().equals(lastName))) {
       lastName = event.patient();
+      int known = names.size();
       lastPatient = names.intern(lastName);
+      nameBytes += lastPatient == known ? PatientTable.heapBytesOf(lastName) : 0;
     }
     Content content = Content.of(event, lastPatient);
     rows.add(event.id().getBytes(UTF_8), event.revision(), 0, noKills, lastPatient, content);
@@ -85,6 +95,7 @@ public final class BulkChunk implements AutoCloseable {
             new RoaringBitmap());
     names = new NameTable();
     lastPatient = 0;
+    nameBytes = 0;
     return chunk;
   }
 
@@ -102,7 +113,8 @@ public final class BulkChunk implements AutoCloseable {
     }
     Arrays.sort(order);
     int[] inOrder =
-        registry.numbersOf(Arrays.stream(order).mapToObj(entry -> list.get((int) entry)).toList());
+        registry.numbersOf(
+            Lists.transform(Longs.asList(order), entry -> list.get(entry.intValue())));
     int[] numbers = new int[order.length];
     for (int at = 0; at < order.length; at++) {
       numbers[(int) order[at]] = inOrder[at];

@@ -64,7 +64,7 @@ public final class Rewrite implements AutoCloseable {
         rowKills.elementsCount = 0;
         layer.kills().forEachOf(number, addRowKill);
         if (isKept(row.born)) {
-          keep(row.id.getBytes(UTF_8), row.revision, row.born, row.patient, row.content);
+          keep(row.id.getBytes(UTF_8), row.revision, row.born, row.patient, row.content());
         }
       }
     }

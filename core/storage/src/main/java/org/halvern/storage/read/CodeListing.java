@@ -174,7 +174,7 @@ public final class CodeListing {
           row ->
               patientsOfRows
                   .computeIfAbsent(
-                      new Key(row.content.code(), row.content.unit()), _ -> new ArrayList<>(1))
+                      new Key(row.content().code(), row.content().unit()), _ -> new ArrayList<>(1))
                   .add(row.patient));
     }
     return Iterators.transform(

@@ -26,8 +26,9 @@ public record TailView(Layer layer, Visibility visibility) {
       forEachLive(
           range,
           row -> {
-            if (FilterResolver.accepts(range.filter, row.content)) {
-              action.accept(row.content);
+            Content content = row.content();
+            if (FilterResolver.accepts(range.filter, content)) {
+              action.accept(content);
             }
           });
     }

@@ -18,6 +18,7 @@ public final class RowReader {
   private final @Nullable String[] visitIds;
 
   private final int[] visitIndexes;
+  private final boolean keepsVariants;
   private @Nullable Details[] variants = new Details[0];
   private DetailColumns.@Nullable Ends ends;
   private int series;
@@ -26,24 +27,25 @@ public final class RowReader {
   private String code = "";
   private String unit = "";
 
-  private RowReader(Segment segment, int visitsKept) {
+  private RowReader(Segment segment, int visitsKept, boolean keepsVariants) {
+    this.keepsVariants = keepsVariants;
     this.segment = segment;
     visitIds = new String[visitsKept];
     visitIndexes = new int[visitsKept];
   }
 
   static RowReader forOneRow(Segment segment) {
-    return new RowReader(segment, 1);
+    return new RowReader(segment, 1, /* keepsVariants= */ false);
   }
 
   /** It leaves visits blank, and so never reads the disk. */
   public static RowReader withoutVisits(Segment segment) {
-    return new RowReader(segment, 0);
+    return new RowReader(segment, 0, /* keepsVariants= */ true);
   }
 
   public static RowReader forManyRows(Segment segment) {
     int wanted = Math.min(Integer.highestOneBit(segment.rows), VISITS_KEPT_FOR_MANY_ROWS);
-    return new RowReader(segment, segment.visits == null ? 1 : wanted);
+    return new RowReader(segment, segment.visits == null ? 1 : wanted, /* keepsVariants= */ true);
   }
 
   public Content content(int row) {
@@ -83,7 +85,7 @@ public final class RowReader {
     unit = segment.series.unit(series);
     if (segment.details != null) {
       ends = segment.details.endsOf(series);
-      variants = new Details[segment.details.formCount(series)];
+      variants = new Details[keepsVariants ? segment.details.formCount(series) : 0];
     }
   }
 
@@ -93,6 +95,9 @@ public final class RowReader {
       return Details.NONE;
     }
     int form = (int) columns.formOfRow.get(row);
+    if (!keepsVariants) {
+      return columns.variant(series, form);
+    }
     Details variant = variants[form];
     if (variant == null) {
       variant = columns.variant(series, form);

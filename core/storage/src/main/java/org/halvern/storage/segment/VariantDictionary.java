@@ -1,19 +1,18 @@
 package org.halvern.storage.segment;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.halvern.model.Bound;
 import org.halvern.model.Details;
+import org.halvern.model.NameTable;
 import org.halvern.model.VariantNumbers;
 import org.halvern.storage.codec.PackedColumn;
 import org.halvern.storage.codec.PackedColumnWriter;
@@ -132,32 +131,37 @@ public final class VariantDictionary {
 
   /** Numbers variants as they are first seen, after {@link Details#NONE}. */
   public static final class Writer {
-    /** Bounds the heap that they take, to about twice this many bytes. */
-    private static final int MAX_WEIGHT = 1 << 25;
+    /** A flush, a merge and loads may each be filling one. */
+    private static final long MAX_HEAP_BYTES =
+        Math.min(Runtime.getRuntime().maxMemory() / 10, 96 << 20);
 
     private final VariantNumbers variants = new VariantNumbers();
+    private long heapBytes;
 
     Writer() {
       numberOf(Details.NONE);
     }
 
-    public int weight() {
-      return variants.weight();
+    public long heapBytes() {
+      return heapBytes;
     }
 
     boolean isOutOfRoom() {
-      return variants.weight() >= MAX_WEIGHT;
+      return heapBytes >= MAX_HEAP_BYTES;
     }
 
     int numberOf(Details details) {
       int number = variants.numberOf(details);
-      return number == VariantNumbers.ABSENT ? variants.add(details) : number;
+      if (number != VariantNumbers.ABSENT) {
+        return number;
+      }
+      heapBytes += details.variant().heapBytes();
+      return variants.add(details);
     }
 
     @SuppressWarnings("EnumOrdinal") // The kinds' order is fixed.
     void writeTo(SealedFileWriter out) {
-      Map<String, Integer> numbers = new HashMap<>();
-      List<byte[]> words = new ArrayList<>();
+      var words = new NameTable();
       try (var heads = new PackedColumnWriter();
           var uppers = new PackedColumnWriter();
           var firstWords = new PackedColumnWriter();
@@ -168,17 +172,15 @@ public final class VariantDictionary {
           uppers.add(Double.doubleToLongBits(variant.bound().upper()));
           firstWords.add(wordNumbers.size());
           for (String word : wordsOf(variant)) {
-            int number = numbers.computeIfAbsent(word, _ -> words.size());
-            if (number == words.size()) {
-              words.add(word.getBytes(UTF_8));
-            }
-            wordNumbers.add(number);
+            wordNumbers.add(words.intern(word));
           }
         }
         firstWords.add(wordNumbers.size());
         List.of(heads, uppers, firstWords, wordNumbers).forEach(column -> column.writeTo(out));
       }
-      TextColumn.write(words, out);
+      TextColumn.write(
+          Lists.transform(ContiguousSet.closedOpen(0, words.size()).asList(), words.names()::utf8),
+          out);
     }
 
     private static List<String> wordsOf(Details variant) {

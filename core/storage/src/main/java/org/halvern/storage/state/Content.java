@@ -39,6 +39,10 @@ public record Content(
     }
   }
 
+  Content with(Details newDetails) {
+    return new Content(patient, code, unit, time, value, newDetails);
+  }
+
   public boolean isRetraction() {
     return code.isEmpty();
   }

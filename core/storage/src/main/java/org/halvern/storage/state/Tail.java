@@ -24,6 +24,9 @@ import org.roaringbitmap.RoaringBitmap;
  * numbered past the count in its {@link Layer}, so it never sees half a batch.
  */
 public final class Tail extends RowSource {
+  /** A tail is full once its rows' events would take this much heap, however few they are. */
+  public static final long FULL_BYTES = 16 << 20;
+
   /** A row, chained to the one before it with the same code and the one with the same id. */
   public static final class Row {
     public final int number;
@@ -31,17 +34,30 @@ public final class Tail extends RowSource {
     public final long revision;
     public final long born;
     public final int patient;
-    public final Content content;
+    private final Content bare;
+    private final @Nullable PackedTexts texts;
     private @Nullable Row previousOfCode;
     private @Nullable Row previousOfId;
 
-    private Row(int number, String id, long revision, long born, int patient, Content content) {
+    private Row(
+        int number,
+        String id,
+        long revision,
+        long born,
+        int patient,
+        Content bare,
+        @Nullable PackedTexts texts) {
       this.number = number;
       this.id = id;
       this.revision = revision;
       this.born = born;
       this.patient = patient;
-      this.content = content;
+      this.bare = bare;
+      this.texts = texts;
+    }
+
+    public Content content() {
+      return texts == null ? bare : bare.with(texts.addedTo(bare.details()));
     }
   }
 
@@ -51,13 +67,26 @@ public final class Tail extends RowSource {
   private final Set<String> sources = ConcurrentHashMap.newKeySet();
   private volatile Row[] rows = new Row[16];
   private int size;
+  private long heapBytes;
   private int lastPatient;
   private volatile long latestTime = -Times.FOREVER;
 
-  /** Returns the new row's number. */
-  public int append(String id, long revision, long born, Content content) {
+  /**
+   * Returns the new row's number.
+   *
+   * @param texts those that the content lacks
+   * @param eventBytes the heap that the whole event takes
+   */
+  public int append(
+      String id,
+      long revision,
+      long born,
+      Content content,
+      @Nullable PackedTexts texts,
+      int eventBytes) {
+    heapBytes += eventBytes;
     lastPatient = content.isRetraction() ? lastPatient : content.patient();
-    var row = new Row(size, id, revision, born, lastPatient, content);
+    var row = new Row(size, id, revision, born, lastPatient, content, texts);
     byte[] code = content.code().getBytes(UTF_8);
     row.previousOfCode = newestOfCode.get(code);
     row.previousOfId = newestOfId.get(id);
@@ -72,6 +101,11 @@ public final class Tail extends RowSource {
     newestOfCode.put(code, row);
     newestOfId.put(id, row);
     return size++;
+  }
+
+  /** As if no row were packed. Only for the thread that appends. */
+  public long heapBytes() {
+    return heapBytes;
   }
 
   /** Of any row so far. */
@@ -116,7 +150,7 @@ public final class Tail extends RowSource {
 
   @Override
   public Content content(int row) {
-    return rows[row].content;
+    return rows[row].content();
   }
 
   @Override
@@ -143,7 +177,7 @@ public final class Tail extends RowSource {
   @Override
   public RoaringBitmap retractions(int count) {
     return RoaringBitmap.bitmapOf(
-        IntStream.range(0, count).filter(row -> content(row).isRetraction()).toArray());
+        IntStream.range(0, count).filter(row -> rows[row].bare.isRetraction()).toArray());
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.halvern.model.Event;
 import org.halvern.storage.BatchOutcome;
+import org.halvern.storage.EventBatch;
 import org.halvern.storage.PatientTable;
 import org.halvern.storage.ids.EventId;
 import org.halvern.storage.state.Content;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class LiveBatch {
   private record Revision(String id, long number) {}
 
-  private record Admitted(Event event, Content content, LongArrayList killStamps) {}
+  private record Admitted(
+      EventBatch.Entry entry, int patient, int heapBytes, LongArrayList killStamps) {}
 
   private final StoreState state;
   private final RevisionRules admission;
@@ -27,7 +29,7 @@ public final class LiveBatch {
   private final BatchOutcome outcome;
 
   /** The batch will be born at the state's stamp. */
-  public LiveBatch(StoreState state, PatientTable patients, List<Event> events) {
+  public LiveBatch(StoreState state, PatientTable patients, EventBatch events) {
     this.state = state;
     admission = new RevisionRules(state);
     Event conflicting;
@@ -45,17 +47,19 @@ public final class LiveBatch {
   }
 
   /** Returns the first event that conflicts, if one does. */
-  private @Nullable Event admit(List<Event> events, PatientTable patients) {
+  private @Nullable Event admit(EventBatch events, PatientTable patients) {
     Map<String, Long> highest = HashMap.newHashMap(events.size());
-    for (Event event : events) {
+    for (EventBatch.Entry entry : events.entries()) {
+      Event event = entry.bare();
       Content.requireStorable(event);
       highest.merge(event.id(), event.revision(), Math::max);
     }
-    Map<Revision, Event> seen = HashMap.newHashMap(events.size());
-    for (Event event : events) {
-      Event copy = seen.putIfAbsent(new Revision(event.id(), event.revision()), event);
+    Map<Revision, EventBatch.Entry> seen = HashMap.newHashMap(events.size());
+    for (EventBatch.Entry entry : events.entries()) {
+      Event event = entry.event();
+      EventBatch.Entry copy = seen.putIfAbsent(new Revision(event.id(), event.revision()), entry);
       if (copy != null) {
-        if (!copy.sameContent(event)) {
+        if (!copy.event().sameContent(event)) {
           return event;
         }
         continue;
@@ -69,7 +73,7 @@ public final class LiveBatch {
       if (verdict == RevisionRules.Verdict.NEW && highest.remove(event.id(), event.revision())) {
         var killStamps = new LongArrayList(0);
         admission.supersede(event.revision(), state.stamp(), killStamps::add);
-        admitted.add(new Admitted(event, content, killStamps));
+        admitted.add(new Admitted(entry, content.patient(), event.heapBytes(), killStamps));
       }
     }
     return null;
@@ -78,14 +82,22 @@ public final class LiveBatch {
   /** Appends a batch that has no conflict to the open tail, and returns the state that shows it. */
   public StoreState store() {
     for (Admitted row : admitted) {
-      if (!row.content.isRetraction() && row.content.patient() == PatientTable.ABSENT) {
+      if (!row.entry.bare().deleted() && row.patient == PatientTable.ABSENT) {
         throw new IllegalStateException("a patient was not registered before their first event");
       }
     }
     Layer open = state.tails().getLast();
     Tail tail = open.tail();
     for (Admitted row : admitted) {
-      int number = tail.append(row.event.id(), row.event.revision(), state.stamp(), row.content);
+      Event bare = row.entry.bare();
+      int number =
+          tail.append(
+              bare.id(),
+              bare.revision(),
+              state.stamp(),
+              Content.of(bare, row.patient),
+              row.entry.texts(),
+              row.heapBytes);
       for (long killStamp : row.killStamps.toArray()) {
         admission.kill(tail, number, killStamp);
       }

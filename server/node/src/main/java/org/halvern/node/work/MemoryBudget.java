@@ -49,6 +49,10 @@ public final class MemoryBudget {
     return usedBytes.get();
   }
 
+  private long largeLimit() {
+    return limitBytes / 4 * 3;
+  }
+
   private long largePart(long heldBytes) {
     return heldBytes > limitBytes / LARGE_PART ? heldBytes : 0;
   }
@@ -80,8 +84,7 @@ public final class MemoryBudget {
       }
       long otherLarge = largeBytes.get() - largePart(heldBytes);
       long large = largePart(heldBytes + bytes);
-      boolean leavesTooLittle =
-          large > 0 && otherLarge > 0 && otherLarge + large > limitBytes / 4 * 3;
+      boolean leavesTooLittle = large > 0 && otherLarge > 0 && otherLarge + large > largeLimit();
       long used = usedBytes.addAndGet(bytes);
       boolean mayOverdraw = tooLarge.isEmpty() && used == heldBytes + bytes;
       if ((used > limitBytes && !mayOverdraw) || leavesTooLittle) {
@@ -93,6 +96,16 @@ public final class MemoryBudget {
       largeBytes.addAndGet(large - largePart(heldBytes));
       tokenBytes.addAndGet(bytes);
       heldBytes += bytes;
+    }
+
+    /**
+     * For a request whose size has some other limit, which the heap allows for. At its largest it
+     * keeps other large ones out, and neither refuses small ones nor is refused because of them.
+     */
+    public synchronized void chargeUpToLargest(long bytes) {
+      if (heldBytes < largeLimit()) {
+        charge(Math.min(bytes, largeLimit() - heldBytes));
+      }
     }
 
     @Override

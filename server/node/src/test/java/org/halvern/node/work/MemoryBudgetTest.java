@@ -38,6 +38,19 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void theLargestRequestAndSmallOnesDoNotRefuseEachOther() {
+    MemoryBudget budget = strict(6400);
+    budget.open().chargeUpToLargest(100);
+    MemoryBudget.Account largest = budget.open();
+    for (int i = 0; i < 100; i++) {
+      largest.chargeUpToLargest(1000);
+    }
+    budget.open().chargeUpToLargest(100);
+    assertThatThrownBy(() -> budget.open().chargeUpToLargest(101)).hasMessage("short of memory");
+    assertThat(budget.usedBytes()).isEqualTo(5000);
+  }
+
+  @Test
   void oneTokensSlowRequestsLeaveMemoryForOthers() {
     MemoryBudget budget = strict(1000);
     MemoryBudget.Account first = budget.openFor("greedy");

@@ -161,7 +161,7 @@ public final class Applier {
     }
     ByteBuffer bytes =
         command.hasInLastAttachment()
-            ? ByteBuffer.wrap(Files.readAllBytes(files.removeLast())).asReadOnlyBuffer()
+            ? ByteBuffer.wrap(Files.readAllBytes(files.removeLast()))
             : command.getInline().asReadOnlyByteBuffer();
     return new LogEntry(mark, bytes, files);
   }

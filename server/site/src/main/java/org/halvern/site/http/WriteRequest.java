@@ -14,7 +14,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import org.halvern.formats.BadField;
 import org.halvern.formats.DetailTexts;
 import org.halvern.formats.EventFields;
@@ -24,24 +24,19 @@ import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 import org.halvern.node.http.Json;
 import org.halvern.site.write.CorrectionScope;
+import org.halvern.site.write.EncodedEvents;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The body of {@code POST /v1/events}. An unknown key is an error, since a misspelt "revision" or
  * "correction" would otherwise change the meaning of the request without a word.
  */
-record WriteRequest(List<Event> events, Optional<CorrectionScope> correction) {
+record WriteRequest(EncodedEvents events, Optional<CorrectionScope> correction) {
   static final int MAX_EVENTS = 100_000;
   static final long MAX_BODY_BYTES = 64L << 20;
 
   private static final int MAX_CORRECTION_SITES = 1000;
   private static final int MAX_SHOWN_CHARS = 40;
-
-  /** The objects of one event, apart from their text. */
-  private static final int HEAP_BYTES_PER_EVENT = 256;
-
-  /** Text is held as strings, as an event stream, and in the log entry. */
-  private static final long HEAP_BYTES_PER_CHAR = 4;
 
   /**
    * A value is buffered before it can be counted, so it must be stopped while it is still small.
@@ -56,16 +51,16 @@ record WriteRequest(List<Event> events, Optional<CorrectionScope> correction) {
       Maps.uniqueIndex(List.of(Field.values()), Field::label);
 
   /**
-   * @param heapBytes told of the memory that each event takes; it may refuse the request
+   * @param check shown each event before it is kept; it may refuse the request
    */
-  static WriteRequest parse(InputStream body, LongConsumer heapBytes) throws IOException {
+  static WriteRequest parse(InputStream body, Consumer<Event> check) throws IOException {
     try (JsonParser json = PARSERS.createParser(body)) {
       require(json.nextToken() == JsonToken.START_OBJECT, "the body must be a JSON object");
-      List<Event> events = null;
+      EncodedEvents events = null;
       Optional<CorrectionScope> correction = Optional.empty();
       for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
         switch (key) {
-          case "events" -> events = readEvents(json, heapBytes);
+          case "events" -> events = readEvents(json, check);
           case "correction" -> correction = readCorrection(json);
           default -> throw unknownKey("the body", key, "events and correction");
         }
@@ -89,27 +84,21 @@ record WriteRequest(List<Event> events, Optional<CorrectionScope> correction) {
     return id;
   }
 
-  private static List<Event> readEvents(JsonParser json, LongConsumer heapBytes)
+  private static EncodedEvents readEvents(JsonParser json, Consumer<Event> check)
       throws IOException {
     require(json.nextToken() == JsonToken.START_ARRAY, "\"events\" must be an array");
-    List<Event> events = new ArrayList<>();
-    while (json.nextToken() != JsonToken.END_ARRAY) {
-      if (events.size() == MAX_EVENTS) {
+    var events = new EncodedEvents.Builder();
+    for (int index = 0; json.nextToken() != JsonToken.END_ARRAY; index++) {
+      if (index == MAX_EVENTS) {
         throw new Refusal(
             Refusal.Kind.TOO_LARGE,
             "a request may have " + MAX_EVENTS + " events; split it, or use the load command");
       }
-      Event event = readEvent(json, events.size());
-      int chars =
-          event.id().length()
-              + event.patient().length()
-              + event.code().length()
-              + event.unit().length()
-              + (event.details().isNone() ? 0 : event.details().weight());
-      heapBytes.accept(HEAP_BYTES_PER_EVENT + HEAP_BYTES_PER_CHAR * chars);
+      Event event = readEvent(json, index);
+      check.accept(event);
       events.add(event);
     }
-    return events;
+    return events.build();
   }
 
   private static Event readEvent(JsonParser json, int index) throws IOException {

@@ -69,7 +69,6 @@ public final class WriteRoutes {
   private void write(Context request) throws IOException {
     try (MemoryBudget.Account account = memory.open()) {
       WriteRequest body = read(request, account);
-      body.events().forEach(new LocalIds(site)::check);
       body.correction().ifPresent(this::checkSites);
       replica.requireRoom();
       Deadline deadline = EventWriter.deadlineFrom(ClientWatch.arrivalNanos(request));
@@ -90,12 +89,16 @@ public final class WriteRoutes {
     }
   }
 
-  private static WriteRequest read(Context request, MemoryBudget.Account account)
-      throws IOException {
+  private WriteRequest read(Context request, MemoryBudget.Account account) throws IOException {
     try {
       account.charge(HEAP_BYTES_PER_REQUEST);
+      var localIds = new LocalIds(site);
       return WriteRequest.parse(
-          RequestBody.open(request, WriteRequest.MAX_BODY_BYTES), account::charge);
+          RequestBody.open(request, WriteRequest.MAX_BODY_BYTES),
+          event -> {
+            localIds.check(event);
+            account.chargeUpToLargest(event.heapBytes());
+          });
     } catch (Refusal | JsonProcessingException | CharConversionException refused) {
       account.close();
       RequestBody.skip(request, 4 * WriteRequest.MAX_BODY_BYTES);

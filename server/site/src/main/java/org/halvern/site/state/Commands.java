@@ -1,6 +1,8 @@
 package org.halvern.site.state;
 
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -37,7 +39,10 @@ public final class Commands {
   }
 
   static Command decode(ByteBuffer bytes) throws IOException {
-    Command command = Command.parseFrom(bytes);
+    // A write's events, which can be large, are read where they lie.
+    CodedInputStream input = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
+    input.enableAliasing(true);
+    Command command = Command.parseFrom(input);
     checkFormat("a log entry", command.getFormat());
     return command;
   }

@@ -9,8 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.function.Function;
-import java.util.stream.Stream;
-import org.halvern.formats.EventStream;
+import org.halvern.formats.EventStreamReader;
 import org.halvern.model.Event;
 import org.halvern.site.proto.CorrectionPart;
 import org.halvern.site.proto.Decisions;
@@ -116,7 +115,8 @@ final class WriteApplier {
     for (int i = 0; i < write.getNewPatientsCount(); i++) {
       patients.register(write.getNewPatients(i), write.getNewPatientNumbers(i));
     }
-    List<Event> events = EventStream.decode(write.getEvents().newInput());
+    List<Event> events = store.newBatch();
+    new EventStreamReader(write.getEvents().newInput()).transferTo(events::add);
     List<String> newNames =
         events.stream()
             .filter(event -> !event.deleted())
@@ -152,8 +152,8 @@ final class WriteApplier {
     if (originals.sources().isEmpty()) {
       return save.apply(events);
     }
-    Verdict verdict =
-        save.apply(Stream.concat(events.stream(), originals.rows().stream()).toList());
+    events.addAll(originals.rows());
+    Verdict verdict = save.apply(events);
     if (!verdict.hasConflict()) {
       sources.noteCorrected(stamp, originals.sources());
     }

@@ -40,6 +40,7 @@ import org.halvern.site.state.SiteState;
 import org.halvern.site.state.Sources;
 import org.halvern.storage.BulkWriter;
 import org.halvern.storage.CorruptStoreException;
+import org.halvern.storage.EventStore;
 import org.halvern.storage.MemoryLimit;
 import org.halvern.storage.NewestRows;
 import org.halvern.storage.PatientNumbers;
@@ -56,6 +57,9 @@ public final class BulkLoader {
   private static final Logger LOG = LoggerFactory.getLogger(BulkLoader.class);
   private static final int EVENTS_BETWEEN_ROOM_CHECKS = 1 << 18;
   private static final int MAX_NAMES_SHOWN = 50;
+
+  /** The heap that a file's events may take and still be logged as a write, with no budget. */
+  private static final long MAX_SMALL_FILE_BYTES = 16 << 20;
 
   /** The part of a load's scratch folder that is staged. */
   private static final String FILES = "files";
@@ -86,6 +90,7 @@ public final class BulkLoader {
   private final Witness ledger;
   private final Path scratch;
   private final StoreOptions options;
+  private final MemoryLimit limit;
   private final LoadMemory memory;
 
   public BulkLoader(
@@ -107,6 +112,7 @@ public final class BulkLoader {
     this.ledger = ledger;
     this.scratch = scratch;
     this.options = options;
+    this.limit = limit;
     this.memory = new LoadMemory(limit, () -> state.contents().store());
   }
 
@@ -159,7 +165,8 @@ public final class BulkLoader {
     Difference.Events events =
         LegacyEvents.refusingReturn(site, legacy, new LocalIds(site).checking(sent));
     Deque<Event> head = new ArrayDeque<>();
-    while (head.size() <= options.tailRows()) {
+    long headBytes = 0;
+    while (head.size() <= options.tailRows() && headBytes <= MAX_SMALL_FILE_BYTES) {
       Event event = events.next();
       if (event == null) {
         // Too small for a segment of its own.
@@ -170,6 +177,7 @@ public final class BulkLoader {
         return new LoadReport(saved.version(), head.size(), saved.stored(), 0, 0, 0, List.of());
       }
       head.add(event);
+      headBytes += event.heapBytes();
     }
     return load(
             LoadRequest.plain(site, isStored(head.getFirst())),
@@ -229,7 +237,11 @@ public final class BulkLoader {
               BulkWriter bulk = newWriter(folder);
               var difference =
                   new Difference(request, folder, checkOnly ? _ -> true : bulk::addInMemory)) {
-            difference.find(events, state.contents().store(), found -> reserve(room, found));
+            EventStore store = state.contents().store();
+            difference.find(
+                new PatientRoom(events, store.patients(), limit),
+                store,
+                found -> reserve(room, found));
             reserve(room, difference.addedCount());
             LoadReport expected = difference.report(0, difference.addedCount(), 0);
             if (checkOnly) {

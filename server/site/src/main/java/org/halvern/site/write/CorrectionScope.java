@@ -1,6 +1,7 @@
 package org.halvern.site.write;
 
 import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
@@ -11,8 +12,8 @@ import org.halvern.site.proto.CorrectionPart;
 /** A correction that spans sites, as each of its parts names it. */
 public record CorrectionScope(String id, ImmutableSortedSet<String> sites) {
   /** Repeats of a part are equal, whatever the order of their events. */
-  CorrectionPart partWith(List<Event> events) {
-    long contentHash = events.stream().mapToLong(CorrectionScope::hash).distinct().sum();
+  CorrectionPart partWith(Iterable<Event> events) {
+    long contentHash = Streams.stream(events).mapToLong(CorrectionScope::hash).distinct().sum();
     return CorrectionPart.newBuilder()
         .setCorrectionId(id)
         .addAllSites(sites)

@@ -1,12 +1,11 @@
 package org.halvern.site.write;
 
 import com.google.common.collect.Comparators;
-import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import org.halvern.formats.EventStream;
 import org.halvern.ledger.wire.Outcome;
 import org.halvern.ledger.wire.Standing;
 import org.halvern.model.Event;
@@ -62,6 +61,9 @@ public final class EventWriter {
    */
   private static final Duration MOST_WAIT_FOR_REPORT = Duration.ofMillis(200);
 
+  /** A write of this size is large, and gets a second more for each time that it has it. */
+  private static final int LARGE_BYTES = 2 << 20;
+
   /** Each waiting request looks for itself, so not as often as a proposal does. */
   private static final Duration LEADER_PAUSE = Duration.ofMillis(100);
 
@@ -95,17 +97,33 @@ public final class EventWriter {
   }
 
   /** Saves all of the events or none. After {@code UNAVAILABLE} it is unknown which. */
-  public Receipt.Saved write(List<Event> events, Deadline deadline) {
-    return log.acknowledge(commit(events, encode(events), deadline), deadline);
+  public Receipt.Saved write(EncodedEvents events, Deadline usual) {
+    Deadline deadline = admit(events, usual);
+    return log.acknowledge(commit(writeOf(events), deadline), deadline);
   }
 
   /** Logs the events of a small file. The caller reads the verdict, and has it acknowledged. */
-  Logged commit(List<Event> events, SourceChange change) {
-    return commit(events, encode(events).setChange(change), Deadline.after(TIMEOUT));
+  Logged commit(List<Event> file, SourceChange change) throws IOException {
+    EncodedEvents events = EncodedEvents.of(file);
+    return commit(writeOf(events).setChange(change), admit(events, Deadline.after(TIMEOUT)));
   }
 
-  private Logged commit(List<Event> events, Write.Builder write, Deadline deadline) {
+  /**
+   * Refuses what has no room, and gives the deadline. A large write may take longer than usual, or
+   * no try of it would ever end in time. It first commits an empty entry in the usual time, so that
+   * it is refused promptly without a majority, and is not logged behind an earlier try.
+   */
+  private Deadline admit(EncodedEvents events, Deadline usual) {
     memory.requireRoomFor(events);
+    int moreSeconds = events.bytes().size() / LARGE_BYTES;
+    if (moreSeconds == 0) {
+      return usual;
+    }
+    var _ = log.record(SiteLog.nothing(), usual);
+    return Deadline.after(TIMEOUT.plusSeconds(moreSeconds));
+  }
+
+  private Logged commit(Write.Builder write, Deadline deadline) {
     return log.accepted(() -> logWrite(withNewNonce(write), deadline), () -> deadline);
   }
 
@@ -113,9 +131,9 @@ public final class EventWriter {
    * Saves this site's part of a correction. It is acknowledged once all parts are durable. A final
    * outcome is logged here before it is told, so that no loss of the ledger can undo it.
    */
-  public Receipt writePart(CorrectionScope correction, List<Event> events, Deadline deadline) {
-    memory.requireRoomFor(events);
-    Write.Builder write = encode(events);
+  public Receipt writePart(CorrectionScope correction, EncodedEvents events, Deadline usual) {
+    Deadline deadline = admit(events, usual);
+    Write.Builder write = writeOf(events);
     PartWrite.Builder part =
         PartWrite.newBuilder()
             .setPart(correction.partWith(events))
@@ -179,9 +197,8 @@ public final class EventWriter {
     }
   }
 
-  private static Write.Builder encode(List<Event> events) {
-    return Write.newBuilder()
-        .setEvents(UnsafeByteOperations.unsafeWrap(EventStream.encode(events)));
+  private static Write.Builder writeOf(EncodedEvents events) {
+    return Write.newBuilder().setEvents(events.bytes());
   }
 
   private static Write withNewNonce(Write.Builder write) {
@@ -190,6 +207,11 @@ public final class EventWriter {
 
   /** The leader gathers the small writes of the whole site, which makes for fewer entries. */
   private Logged logWrite(Write write, Deadline deadline) {
+    if (write.getEvents().size() >= LARGE_BYTES) {
+      // On this thread, so that its bytes are held no longer than they are charged.
+      return log.commit(
+          Command.newBuilder().setWrites(Writes.newBuilder().addWrites(write)), deadline);
+    }
     return write.getSerializedSize() <= MAX_FORWARDED_BYTES
         ? log.replica().callLeader(new SmallWrite(write), deadline.left())
         : logHere(write, deadline);

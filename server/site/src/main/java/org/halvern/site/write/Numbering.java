@@ -10,11 +10,12 @@ import org.halvern.replication.Mark;
 import org.halvern.site.proto.Command;
 import org.halvern.site.proto.NewPatients;
 import org.halvern.site.state.SiteState;
+import org.halvern.storage.MemoryLimit;
 import org.halvern.storage.PatientNumbers;
 import org.halvern.storage.PatientTable;
 
 /** Has the site's log number the patients of a load. Live writes number theirs as they apply. */
-public record Numbering(SiteLog log, SiteState state) implements PatientNumbers {
+public record Numbering(SiteLog log, SiteState state, MemoryLimit limit) implements PatientNumbers {
   /** The ledger covers each slice before the next, so a live write waits behind one at most. */
   private static final int SLICE_CHARS = 200_000;
 
@@ -32,6 +33,8 @@ public record Numbering(SiteLog log, SiteState state) implements PatientNumbers 
         slice.addNames(name);
         chars += name.length();
       }
+      // Each load was found to fit alone, but several may be under way.
+      limit.requireRoomForPatients(known, 0);
       Deadline deadline = Deadline.after(SLICE_TIMEOUT);
       Mark mark = log.record(Command.newBuilder().setNewPatients(slice), deadline);
       log.siblings().cover(mark, deadline);

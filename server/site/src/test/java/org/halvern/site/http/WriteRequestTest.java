@@ -56,7 +56,7 @@ class WriteRequestTest {
               "value": "<5", "end": "open", "tags": {"a": "x;y", "n": 2, "none": null}}]}
             """);
 
-    assertThat(request.events().getFirst().details())
+    assertThat(request.events().iterator().next().details())
         .isEqualTo(
             Details.NONE
                 .withDating(-1, false)

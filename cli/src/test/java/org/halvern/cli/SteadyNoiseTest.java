@@ -41,8 +41,9 @@ class SteadyNoiseTest {
   private static List<String> counts(String token) {
     return IntStream.range(0, 8)
         .mapToObj("\"W\" OR \"NONE:0\" OR \"NONE:%d\""::formatted)
-        .map(query -> CLUSTER.run("query", token, query).succeeded().out())
-        .map(out -> out.lines().findFirst().orElseThrow())
+        .map(
+            query -> CLUSTER.run("query", "--json", "--breakdown", token, query).succeeded().json())
+        .map(answer -> answer.get("count") + " " + answer.required("breakdown"))
         .toList();
   }
 }

@@ -14,12 +14,9 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.halvern.gateway.privacy.Disclosure;
-import org.halvern.gateway.privacy.QueryHash;
-import org.halvern.gateway.privacy.Tally;
 import org.halvern.match.merge.Member;
 import org.halvern.match.plan.Planner;
 import org.halvern.model.Period;
-import org.halvern.model.query.Query;
 
 /** A complete answer's cohort by sex, age band and year at the index, and its person-time. */
 final class Breakdown {
@@ -36,7 +33,7 @@ final class Breakdown {
     long fingerprint;
   }
 
-  private final Query query;
+  private final Tallies tallies;
   private final Map<String, Cell> sexes = new LinkedHashMap<>();
   private final Map<String, Cell> ages = new LinkedHashMap<>();
   private final SortedMap<Integer, Cell> years = new TreeMap<>();
@@ -46,8 +43,8 @@ final class Breakdown {
   private double seconds;
 
   Breakdown(QueryResult answer) {
-    query = answer.query().query();
-    hasExits = query.cohort().periods().isPresent();
+    tallies = new Tallies(answer);
+    hasExits = answer.query().query().cohort().periods().isPresent();
     // Every sex and band is listed, so that no label tells of one patient.
     Planner.SEXES.forEach(sex -> sexes.put(sex, new Cell()));
     sexes.put(UNKNOWN, new Cell());
@@ -82,19 +79,15 @@ final class Breakdown {
   }
 
   void write(Disclosure disclosure, JsonGenerator json) throws IOException {
-    QueryHash meanings = new QueryHash();
     Map<String, Map<?, Cell>> tables = ImmutableMap.of("sex", sexes, "age", ages, "year", years);
     json.writeObjectFieldStart("breakdown");
     for (var table : tables.entrySet()) {
       json.writeArrayFieldStart(table.getKey());
       for (var row : table.getValue().entrySet()) {
         String label = row.getKey().toString();
-        long meaning =
-            disclosure.blurs()
-                ? meanings.of(List.of(query.cohort(), query.byDay(), table.getKey(), label))
-                : 0;
+        Cell cell = row.getValue();
         Object shown =
-            disclosure.count(new Tally(row.getValue().count, row.getValue().fingerprint, meaning));
+            disclosure.count(tallies.cell(table.getKey(), label, cell.count, cell.fingerprint));
         // A year is listed only because someone has it, so a low one is left out.
         if (shown instanceof Long || !table.getKey().equals("year")) {
           json.writeStartObject();

@@ -55,6 +55,15 @@ final class Tallies {
         : tally(maxCount, fingerprint(stages - 1), whole());
   }
 
+  /** One cell of a breakdown's table. */
+  Tally cell(String table, String label, long count, long members) {
+    boolean byDay = query.query().byDay();
+    return new Tally(
+        count,
+        members,
+        findings.fingerprints().isEmpty() ? 0 : meanings.of(List.of(whole(), byDay, table, label)));
+  }
+
   private Cohort whole() {
     return query.query().cohort();
   }

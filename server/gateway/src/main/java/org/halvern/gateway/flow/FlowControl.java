@@ -2,7 +2,9 @@ package org.halvern.gateway.flow;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -32,8 +34,11 @@ public final class FlowControl {
   final Hedger parts;
   final Admission admission;
 
-  /** The parts of queries that have an answer in hand, and run only for a fuller one. */
-  int partsTryingForMore;
+  /**
+   * The parts of queries that have an answer in hand, and run only for a fuller one, by the sites
+   * that it lacks.
+   */
+  final Multiset<Set<String>> partsTryingForMore = HashMultiset.create();
 
   /**
    * @param self this gateway's name, which the nodes must include

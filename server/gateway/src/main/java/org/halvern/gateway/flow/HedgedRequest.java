@@ -96,7 +96,7 @@ final class HedgedRequest<R> {
 
   /** For how long no node has shown that it works on this. */
   long idleNanos() {
-    return loop.now() - lastSign;
+    return loop.awakeNanos() - lastSign;
   }
 
   /** Whether most replicas, or all that are up, have said that they will never have the version. */
@@ -115,7 +115,7 @@ final class HedgedRequest<R> {
 
   void start() {
     open = true;
-    lastSign = loop.now();
+    lastSign = loop.awakeNanos();
     send(spare(), Hedger.Reason.FIRST);
   }
 
@@ -215,7 +215,7 @@ final class HedgedRequest<R> {
 
   private void sign(Attempt attempt) {
     attempt.lastSign = loop.now();
-    lastSign = attempt.lastSign;
+    lastSign = loop.awakeNanos();
   }
 
   private void told(Attempt attempt, Progress progress) {

@@ -25,12 +25,24 @@ final class Loop {
   private final Queue<Runnable> events = new ArrayDeque<>();
   private final List<Runnable> effects = new ArrayList<>();
 
+  private long lastEvent;
+  private long awake;
+
   Loop(Clock clock) {
     this.clock = clock;
+    lastEvent = clock.nanos();
   }
 
   long now() {
     return clock.nanos();
+  }
+
+  /**
+   * A clock that stands still while this process is paused, for timing others' silence. There is an
+   * event at every tick, so a much longer gap is such a pause.
+   */
+  long awakeNanos() {
+    return awake;
   }
 
   /** From any thread. An event that is raised during another is handled after it. */
@@ -42,6 +54,9 @@ final class Loop {
     List<Runnable> due;
     lock.lock();
     try {
+      long now = now();
+      awake += Math.min(now - lastEvent, 2 * FlowSettings.TICK);
+      lastEvent = now;
       for (Runnable next = event; next != null; next = events.poll()) {
         guarded(next);
       }

@@ -126,7 +126,9 @@ final class Supervisor<R> {
   /** Oldest first, and at most one for each set of missing sites. */
   private final List<Run> runs = new ArrayList<>();
 
-  private boolean triesForMore;
+  /** The sites that its answer in hand lacked when it got its turn to try for a fuller one. */
+  private @Nullable Set<String> triesFor;
+
   private boolean ended;
 
   Supervisor(
@@ -156,8 +158,10 @@ final class Supervisor<R> {
 
   private void stop() {
     ended = true;
-    flow.partsTryingForMore -= triesForMore ? partCount : 0;
-    triesForMore = false;
+    if (triesFor != null) {
+      flow.partsTryingForMore.remove(triesFor, partCount);
+      triesFor = null;
+    }
     flow.health.watchers.remove(step);
     runs.forEach(run -> run.parts.cancel());
     runs.clear();
@@ -216,17 +220,25 @@ final class Supervisor<R> {
 
   /**
    * A query with an answer in hand leaves its place to those that have none. Only some at a time go
-   * on for a fuller one, or all that waited for a site would fall upon it as it returns.
+   * on for a fuller one, or all that waited for a site would fall upon it as it returns. Those that
+   * wait for other sites do not count.
    */
   private boolean mayGoOn(Set<String> down) {
-    if (triesForMore
-        || runs.stream().noneMatch(run -> run.answered && failed.containsAll(run.missing))) {
+    Optional<Set<String>> lacking =
+        runs.stream()
+            .filter(run -> run.answered && failed.containsAll(run.missing))
+            .map(run -> run.missing)
+            .min(Comparator.comparingInt(Set::size));
+    if (triesFor != null || lacking.isEmpty()) {
       return true;
     }
     givePlaceUp.run();
-    triesForMore = !isAnswered(down) && flow.partsTryingForMore < flow.settings.surePlaces();
-    flow.partsTryingForMore += triesForMore ? partCount : 0;
-    return triesForMore;
+    if (!isAnswered(down)
+        && flow.partsTryingForMore.count(lacking.get()) < flow.settings.surePlaces()) {
+      triesFor = lacking.get();
+      flow.partsTryingForMore.add(triesFor, partCount);
+    }
+    return triesFor != null;
   }
 
   private boolean mayNameMissing(Run run) {

@@ -207,6 +207,34 @@ class FailingSitesTest extends SmallNetwork {
   }
 
   @Test
+  void queriesThatWaitForOneSiteDoNotKeepAnotherFromASiteThatHasReturned() {
+    takeDown(C);
+    each(C, SmallNetwork::hang);
+    each(C, SimulatedNode::revive);
+    List<CompletableFuture<?>> waiting =
+        List.of(
+            network.submit(gateway, "t", PLAIN, 100 * SECOND),
+            network.submit(gateway, "t", PLAIN, 100 * SECOND));
+    network.time.pass(30 * SECOND);
+    // Their calls stay held, as those for a version that the replicas have yet to get.
+    each(C, node -> node.hung = false);
+    each(B, node -> node.pause(4 * SECOND));
+    assertThat(ask().missing()).isEmpty();
+    waiting.forEach(each -> each.cancel(false));
+  }
+
+  @Test
+  void aGatewayThatWasPausedBlamesNoSite() {
+    List.of(A, B, C).forEach(site -> each(site, SmallNetwork::slowDown));
+    submit();
+    network.time.pass(300 * MS);
+    network.gateways.forEach(each -> each.pause(4 * SECOND));
+    network.time.pass(4100 * MS);
+    assertThat(List.of(A, B, C)).noneMatch(gateway.flow.health::hasJustFailed);
+    assertThat(network.runs).containsExactly(Set.of());
+  }
+
+  @Test
   void requestsThatWaitForADownSiteShareItsPings() {
     each(A, SmallNetwork::slowDown);
     each(B, SmallNetwork::hang);

@@ -137,11 +137,15 @@ final class SimulatedNetwork {
   }
 
   CompletableFuture<?> submit(SimulatedNode gateway, String token, Query query) {
+    return submit(gateway, token, query, LIMIT);
+  }
+
+  CompletableFuture<?> submit(SimulatedNode gateway, String token, Query query, long limit) {
     submitted++;
     long arrival = time.nanos();
     CompletableFuture<FlowControl.Outcome<Integer>> outcome =
         gateway.flow.answer(
-            new Demand(token, query.guessedCost, arrival, arrival + LIMIT, patients, Set.of()),
+            new Demand(token, query.guessedCost, arrival, arrival + limit, patients, Set.of()),
             (node, assignment, progress) ->
                 node.equals(gateway.config)
                     ? new Part(gateway, query, assignment, progress).findings

@@ -42,6 +42,8 @@ public final class SiteMatcher {
           .concurrencyLevel(1)
           .expireAfterAccess(SHARED_FOR)
           .maximumSize(MOST_SHARED)
+          // Each grows to a bit for every patient and selector, and can be read again.
+          .softValues()
           .build();
 
   /**

@@ -1,5 +1,6 @@
 package org.halvern.storage.read;
 
+import java.lang.ref.SoftReference;
 import java.util.Arrays;
 import java.util.List;
 import org.halvern.model.NameTable;
@@ -25,8 +26,11 @@ final class CodeList {
   /** For each of the wider ranges, how many of the codes lie before it. */
   private final int[] codesBefore;
 
-  /** By a code's number: one more than its place among the codes, or 0. */
-  private volatile int[] places = new int[0];
+  /**
+   * By a code's number: one more than its place among the codes, or 0. It grows with the store's
+   * codes after the list was weighed, so it gives way when the heap is short.
+   */
+  private volatile SoftReference<int[]> places = new SoftReference<>(new int[0]);
 
   CodeList(List<CodeRange> ranges, CodeNumbers numbers) {
     this.numbers = numbers;
@@ -89,8 +93,8 @@ final class CodeList {
   }
 
   private int[] placesUpTo(int size) {
-    int[] known = places;
-    if (known.length >= size) {
+    int[] known = places.get();
+    if (known != null && known.length >= size) {
       return known;
     }
     known = new int[numbers.size()];
@@ -100,7 +104,7 @@ final class CodeList {
         known[found[place]] = place + 1;
       }
     }
-    places = known;
+    places = new SoftReference<>(known);
     return known;
   }
 }

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.IntConsumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.halvern.language.ParsedQuery;
 import org.halvern.language.Stage;
@@ -52,6 +53,7 @@ public final class MemoryNetwork {
   public final List<Request> requests = Collections.synchronizedList(new ArrayList<>());
   public final List<RangeLists.View> patientsOfCall = new ArrayList<>();
   public Strategy.Chooser chooser = Strategy::cheapest;
+  public UnaryOperator<Request> received = request -> request;
   public BiFunction<String, Slice, Slice> replies = (_, reply) -> reply;
   public BiFunction<String, Timelines, Timelines> stores = (_, store) -> store;
   public boolean forgetsPlans;
@@ -151,7 +153,7 @@ public final class MemoryNetwork {
     asked.forEach(
         (name, bytes) -> {
           Site site = sites.get(name);
-          Request request = RecordCodec.decode(bytes, Request.class);
+          Request request = received.apply(RecordCodec.decode(bytes, Request.class));
           requests.add(request);
           patientsOfCall.add(stored.directory().sites().get(name));
           SiteMatcher matcher = forgetsPlans ? new SiteMatcher() : site.matcher;

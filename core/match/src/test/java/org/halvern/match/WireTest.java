@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.carrotsearch.hppc.IntArrayList;
 import java.io.ByteArrayOutputStream;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -18,6 +20,7 @@ import org.halvern.match.wire.ByteSink;
 import org.halvern.match.wire.ByteSource;
 import org.halvern.match.wire.PreparedPlan;
 import org.halvern.match.wire.RecordCodec;
+import org.halvern.match.wire.Request;
 import org.halvern.match.wire.Sets;
 import org.halvern.match.wire.Slice;
 import org.halvern.model.ErrorCode;
@@ -87,17 +90,17 @@ class WireTest {
   @Test
   void aDamagedPlanIsRefused() throws Exception {
     List<byte[]> plans =
-        IntStream.range(0, 20)
+        IntStream.range(0, 200)
             .mapToObj(seed -> RecordCodec.encode(plan(seed).plan).toArray())
             .toList();
-    Fuzzer.of(3000, IllegalArgumentException.class)
+    Fuzzer.of(10_000, IllegalArgumentException.class)
         .decode(plans, bytes -> RecordCodec.decode(Slice.of(bytes), Plan.class));
   }
 
   @Test
   void damagedRepliesFailOnlyTheirQuery() {
     List<SiteEvent> events = new TimelineGenerator(1).patients(12, List.of("a", "b"));
-    Fuzzer.of(400, RuntimeException.class)
+    Fuzzer.of(1500, RuntimeException.class)
         .run(
             random -> {
               MemoryNetwork network = new MemoryNetwork(events);
@@ -109,6 +112,64 @@ class WireTest {
                           : reply;
               network.run(plan(random.nextInt()), Set.of());
             });
+  }
+
+  @Test
+  void damagedRequestsFailOnlyTheirQuery() {
+    List<SiteEvent> events = new TimelineGenerator(1).patients(12, List.of("a", "b"));
+    Fuzzer.of(1500, RuntimeException.class)
+        .run(
+            random -> {
+              MemoryNetwork network = new MemoryNetwork(events);
+              network.chooser = MemoryNetwork.anyStrategy(random.nextInt());
+              network.received = request -> (Request) damaged(request, random);
+              network.run(plan(random.nextInt()), Set.of());
+            });
+  }
+
+  @Test
+  void aMessageNestedPastAnyStackIsRefused() {
+    byte[] head = RecordCodec.encode(new Nest(List.of())).toArray();
+    byte[] deep = Arrays.copyOf(head, 100_000);
+    Arrays.fill(deep, head.length - 1, deep.length, (byte) 1);
+    assertThatThrownBy(() -> RecordCodec.decode(Slice.of(deep), Nest.class))
+        .hasMessageContaining("nested too deeply");
+  }
+
+  /** Plans are read by the same code, and nest in the same way. */
+  public record Nest(List<Nest> inner) {}
+
+  /** Damages fields one by one, since damage to the whole would seldom get past the decoder. */
+  private static Object damaged(Object value, Random random) {
+    boolean hit = random.nextInt(25) == 0;
+    return switch (value) {
+      case null -> null;
+      case Slice bytes -> hit ? Slice.of(Fuzzer.damage(bytes.toArray(), random)) : bytes;
+      case Record record -> damagedFields(record, random);
+      case List<?> items ->
+          items.stream().skip(hit ? 1 : 0).map(item -> damaged(item, random)).toList();
+      case Integer number when hit -> Integer.valueOf(number ^ (1 << random.nextInt(32)));
+      case Long number when hit -> Long.valueOf(number ^ (1L << random.nextInt(64)));
+      case Boolean flag when hit -> Boolean.valueOf(!flag);
+      default -> value;
+    };
+  }
+
+  private static Object damagedFields(Record record, Random random) {
+    RecordComponent[] fields = record.getClass().getRecordComponents();
+    Object[] parts = new Object[fields.length];
+    try {
+      for (int i = 0; i < parts.length; i++) {
+        parts[i] = damaged(fields[i].getAccessor().invoke(record), random);
+      }
+      Class<?>[] types =
+          Arrays.stream(fields).map(RecordComponent::getType).toArray(Class<?>[]::new);
+      return record.getClass().getConstructor(types).newInstance(parts);
+    } catch (InvocationTargetException refused) {
+      throw new IllegalArgumentException(refused);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot copy " + record.getClass(), e);
+    }
   }
 
   private static PreparedPlan plan(int seed) {

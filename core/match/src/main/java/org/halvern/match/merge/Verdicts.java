@@ -170,6 +170,7 @@ final class Verdicts {
     for (int i = 0; i < ranks.size(); i++) {
       cells.elementsCount = 0;
       Weeks.readCells(in, 0, cells);
+      checkState(cells.size() >= 2, "a witness has no weeks");
       int at = 3 * fragments.candidateOf(presence.patientsAt(source)[ranks.buffer[i]]);
       if (at >= 0
           && (witnesses[at] == 0

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.halvern.replication.TestGroup.await;
 import static org.halvern.replication.TestGroup.never;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -178,6 +180,38 @@ class NewLeaderTest {
       group.writeAt(stuck, TestGroup.PATIENCE);
 
       assertThat(group.leader()).isNotEqualTo(stuck);
+    }
+  }
+
+  /** Its supervisor is held in the step that found no leader. */
+  @Test
+  void aReplicaThatHasALeaderNoLongerSaysThatItFindsNone() throws IOException {
+    CountDownLatch released = new CountDownLatch(1);
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      group.kill(group.nodes);
+      group.start("c");
+      await("it finds none", () -> group.replica("c").status().detail().contains("no leader"));
+      CountDownLatch held = new CountDownLatch(1);
+      group.network.lost =
+          packet -> {
+            if (packet.from().equals("c")
+                && Thread.currentThread().getName().equals("replica-supervisor")) {
+              held.countDown();
+              Uninterruptibles.awaitUninterruptibly(released);
+            }
+            return packet.from().equals("c") && packet.request().hasRaftVote();
+          };
+      try {
+        group.network.answerWithSilence("a");
+        await("its supervisor is held", () -> held.getCount() == 0);
+        group.start("a", "b");
+
+        await(
+            "it drops the problem",
+            () -> !group.replica("c").status().detail().contains("no leader"));
+      } finally {
+        released.countDown();
+      }
     }
   }
 

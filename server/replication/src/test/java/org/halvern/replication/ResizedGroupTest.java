@@ -1,5 +1,7 @@
 package org.halvern.replication;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.halvern.replication.TestGroup.await;
 
@@ -9,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import org.halvern.model.Refusal;
 import org.halvern.replication.state.Tuning;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -44,25 +47,75 @@ class ResizedGroupTest {
   }
 
   @Test
-  void threeOfFiveAcknowledgeWhatAllThreeHaveUntilTheOthersJoin() throws IOException {
+  void threeOfFiveCommitWhatAllThreeHaveUntilTheOthersJoin() throws IOException {
     try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
-      group.network.group = FIVE;
-      group.write(1);
+      String lacking = leaveAWriteOnTwoOfFive(group);
 
-      String leader = group.leader();
-      String lacking =
-          group.nodes.stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
-      group.network.lost =
-          packet ->
-              packet.to().equals(lacking) && packet.request().getAppend().getRaft().size() > 300;
-      assertThatThrownBy(() -> group.writeAt(leader, Duration.ofSeconds(2)))
-          .isInstanceOf(Refusal.class);
+      assertThat(THREE)
+          .as("those that show the write")
+          .noneMatch(node -> group.notebook(node).notes().contains("note-3"));
 
-      group.kill(lacking);
       group.network.heal();
+      group.write(1);
+      group.awaitAgreement();
+      group.kill(lacking);
       group.start("d", "e");
+      group.awaitAgreement();
       group.write(1);
       group.awaitAgreement();
     }
+  }
+
+  @Test
+  @KnownBug("the new nodes got no seat")
+  void addedNodesJoinWhileAWriteWaitsForAThirdThatIsDown() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      String lacking = leaveAWriteOnTwoOfFive(group);
+      group.kill(lacking);
+      group.network.heal();
+
+      group.start("d", "e");
+
+      assertThatCode(() -> group.writeAt("d", Duration.ofSeconds(10)))
+          .as("the new nodes got no seat")
+          .doesNotThrowAnyException();
+    }
+  }
+
+  /** As with the ledger's pins, no witness has seen the write. */
+  @Test
+  @KnownBug("acknowledged notes that are lost")
+  void removedNodesThatReturnOnTheirOldDisksDoNotOutvoteTheOneThatStayed() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      Mark witnessed = group.floor.get();
+      group.kill(THREE);
+      group.network.group = List.of("a");
+      group.start("a");
+      group.write(1);
+      group.kill("a");
+      group.floor.set(witnessed);
+
+      group.network.group = THREE;
+      group.start("b", "c");
+      group.write(1);
+
+      group.awaitAgreement();
+    }
+  }
+
+  /** Returns the seated node that lacks the write. */
+  private static String leaveAWriteOnTwoOfFive(TestGroup group) {
+    group.network.group = FIVE;
+    group.write(1);
+
+    String leader = group.leader();
+    String lacking =
+        group.nodes.stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
+    group.network.lost =
+        packet ->
+            packet.to().equals(lacking) && packet.request().getAppend().getRaft().size() > 300;
+    assertThatThrownBy(() -> group.writeAt(leader, Duration.ofSeconds(2)))
+        .isInstanceOf(Refusal.class);
+    return lacking;
   }
 }

@@ -51,6 +51,11 @@ public final class TestNetwork {
     handlers.remove(node);
   }
 
+  /** As a host that is up, with nothing that answers yet. */
+  void answerWithSilence(String node) {
+    handlers.put(node, (_, _) -> new CompletableFuture<>());
+  }
+
   Standing standingOf(String node) {
     PeerRequest survey = PeerRequest.newBuilder().setSurvey(true).build();
     return handlers.get(node).handle(node, survey).join().getStanding();

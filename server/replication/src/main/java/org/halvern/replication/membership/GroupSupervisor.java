@@ -231,7 +231,7 @@ final class GroupSupervisor {
     }
     Optional<String> leader = survey.leader().filter(node -> !node.equals(context.peers().self()));
     if (leader.isEmpty()) {
-      obstacle.set(survey.whyNoLeader());
+      obstacle.setNoLeader(survey.whyNoLeader());
       if (trusted && survey.holdsOtherHistory()) {
         context.signals().distrust("most of its group holds another history");
       } else if (survey.holdsOtherHistory() && context.witness().knowsLaterHistory()) {

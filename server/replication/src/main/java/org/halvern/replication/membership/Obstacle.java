@@ -3,6 +3,7 @@ package org.halvern.replication.membership;
 import java.util.Optional;
 import org.halvern.model.Refusal;
 import org.halvern.node.Problem;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -12,13 +13,20 @@ final class Obstacle {
 
   private final String node;
   private volatile Optional<Problem> current = Optional.empty();
+  private volatile @Nullable Problem noLeader;
 
   Obstacle(String node) {
     this.node = node;
   }
 
-  Optional<Problem> get() {
-    return current;
+  /** Why a survey found no leader stops being true with the election, not at the next step. */
+  Optional<Problem> get(boolean knowsLeader) {
+    return current.filter(problem -> !knowsLeader || !problem.equals(noLeader));
+  }
+
+  void setNoLeader(Problem why) {
+    noLeader = why;
+    set(why);
   }
 
   void set(Problem problem) {

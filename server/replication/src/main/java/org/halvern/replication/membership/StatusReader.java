@@ -42,7 +42,8 @@ record StatusReader(ReplicaContext context, MemberStarter starter, Obstacle obst
     Problem rejoining = new Problem(Problem.Cause.OTHER, "rejoining, since " + starter.suspicion());
     return Stream.of(
             Optional.of(rejoining).filter(_ -> state == REJOINING),
-            obstacle.get(),
+            obstacle.get(
+                state == SERVING && starter.member().flatMap(RatisMember::leaderNode).isPresent()),
             starter
                 .member()
                 .filter(RatisMember::isTrusted)

@@ -65,6 +65,9 @@ final class Appender extends LogAppenderBase {
   /** Whether the search for the last common entry is under way. It may run off the log's start. */
   private boolean diverges;
 
+  /** What the follower has acknowledged. Ratis may be told less: see {@link Seats#countable}. */
+  private volatile long syncedIndex = RaftLog.INVALID_LOG_INDEX;
+
   private volatile long commitSent = RaftLog.INVALID_LOG_INDEX;
   private Deadline nextHeartbeat = Deadline.now();
 
@@ -82,6 +85,10 @@ final class Appender extends LogAppenderBase {
   /** Whether the follower could take over as leader. */
   boolean isFit() {
     return !lowOnDisk && !getLeaderState().isFollowerBootstrapping(getFollower()) && isAnswering();
+  }
+
+  long syncedIndex() {
+    return syncedIndex;
   }
 
   boolean isQuick() {
@@ -133,7 +140,7 @@ final class Appender extends LogAppenderBase {
   }
 
   private long commitToSend() {
-    return Math.min(getRaftLog().getLastCommittedIndex(), getFollower().getMatchIndex());
+    return Math.min(getRaftLog().getLastCommittedIndex(), syncedIndex);
   }
 
   /**
@@ -227,7 +234,7 @@ final class Appender extends LogAppenderBase {
     diverges = raft.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY;
     if (diverges) {
       // What either side knows to be common needs no search.
-      long common = Math.max(follower.getMatchIndex(), raft.getFollowerCommit());
+      long common = Math.max(syncedIndex, raft.getFollowerCommit());
       follower.setNextIndex(
           Math.min(Math.max(raft.getNextIndex(), common + 1), getRaftLog().getNextIndex()));
       return follower.getNextIndex() != next;
@@ -235,7 +242,8 @@ final class Appender extends LogAppenderBase {
     long match = reply.getAppend().getMatchIndex();
     commitSent = Math.max(commitSent, Math.min(commitOnSync, raft.getFollowerCommit()));
     if (match >= 0) {
-      follower.updateMatchIndex(match);
+      syncedIndex = Math.max(syncedIndex, match);
+      follower.updateMatchIndex(member.leadership().seats().countable(match));
       follower.updateNextIndex(match + 1);
       getLeaderState().onFollowerSuccessAppendEntries(follower);
     }
@@ -326,7 +334,7 @@ final class Appender extends LogAppenderBase {
     AppendState state = reply.getAppend();
     Mark applied = new Mark(state.getAppliedPosition(), state.getAppliedHash());
     forgot |=
-        state.getNextIndex() <= getFollower().getMatchIndex()
+        state.getNextIndex() <= syncedIndex
             || raft.getFollowerCommit() >= getRaftLog().getNextIndex()
             || member.context().applier().progress().history().contradicts(applied);
     lowOnDisk = state.getLowOnDisk();

@@ -75,6 +75,10 @@ public final class Leadership {
     return isVerified() && hasEnoughSeats();
   }
 
+  Seats seats() {
+    return seats;
+  }
+
   public boolean hasEnoughSeats() {
     return seats.areEnough();
   }
@@ -159,8 +163,7 @@ public final class Leadership {
   private boolean isStuck() {
     Collection<Appender> followers = member.appenders().values();
     long committed = member.log().getLastCommittedIndex();
-    long reached =
-        committed + followers.stream().mapToLong(each -> each.getFollower().getMatchIndex()).sum();
+    long reached = committed + followers.stream().mapToLong(Appender::syncedIndex).sum();
     if (reached != progress
         || committed >= member.log().getFlushIndex()
         || followers.stream().noneMatch(Appender::isFit)) {
@@ -217,8 +220,7 @@ public final class Leadership {
     if (!member.isLogSynced()) {
       return tryAgain("the leader is restarting");
     }
-    boolean commitsEarly = seats.commitEarly();
-    if (commitsEarly && !seats.mostNodesAnswer()) {
+    if (seats.commitEarly() && !seats.mostNodesAnswer()) {
       return tryAgain("most of " + context.peers().group() + " must be up and have caught up");
     }
     List<FileInfo> files = command.getAttachmentsList();
@@ -227,11 +229,7 @@ public final class Leadership {
       return tryAgain("the leader is still copying the files");
     }
     try {
-      Deadline deadline = Deadline.after(timeout);
       Applied applied = commit(command, timeout);
-      if (commitsEarly || seats.commitEarly()) {
-        seats.awaitMostNodes(context.applier().progress().last().index(), deadline);
-      }
       return Proposed.newBuilder()
           .setPosition(applied.mark().position())
           .setHash(applied.mark().hash())

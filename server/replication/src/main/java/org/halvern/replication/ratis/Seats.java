@@ -1,27 +1,27 @@
 package org.halvern.replication.ratis;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.rpc.CallId;
-import org.halvern.node.Deadline;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.halvern.replication.peers.MemberIds;
 import org.halvern.replication.peers.Peers;
-import org.halvern.replication.peers.Waits;
 import org.halvern.replication.state.GroupSurvey;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's view of Raft's members beside the configured nodes. A node has a seat only once it has
  * caught up, so a majority of the seats need not be one of the nodes.
  */
 final class Seats {
-  private static final Duration POLL = Duration.ofMillis(1);
 
   private final RatisMember member;
   private final Peers nodes;
@@ -37,23 +37,43 @@ final class Seats {
     return GroupSurvey.areEnoughSeats(seated().size(), nodes.group().size());
   }
 
-  /** Whether Ratis commits an entry before most nodes have it, as in a group that is growing. */
+  /**
+   * Whether Ratis alone would commit an entry before most nodes have it, as in a group that is
+   * growing.
+   */
   boolean commitEarly() {
     return seated().size() / 2 + 1 < nodes.majority();
   }
 
   boolean mostNodesAnswer() {
-    return mostNodes(Appender::isAnswering);
+    return followers().filter(Appender::isAnswering).count() + 1 >= nodes.majority();
   }
 
-  /** Waits until most nodes have synced the log up to a committed index. */
-  void awaitMostNodes(long index, Deadline deadline) {
-    while (!mostNodes(follower -> follower.getFollower().getMatchIndex() >= index)) {
-      if (deadline.passed() || !member.isElected()) {
-        throw Waits.unavailable("the entry has not reached most nodes");
-      }
-      Waits.sleep(POLL);
+  /**
+   * How much of a follower's synced log Ratis may count towards a commit: no proposal that most
+   * nodes lack. Other entries pass, since they are how further nodes get their seats.
+   */
+  long countable(long syncedIndex) throws IOException {
+    if (!areEnough() || !commitEarly()) {
+      return syncedIndex;
     }
+    long onMostNodes =
+        followers()
+            .map(Appender::syncedIndex)
+            .sorted(Comparator.reverseOrder())
+            .skip(nodes.majority() - 2L)
+            .findFirst()
+            .orElse(RaftLog.INVALID_LOG_INDEX);
+    long index = Math.max(onMostNodes, member.log().getLastCommittedIndex());
+    while (index < syncedIndex && !mayBeProposal(member.log().get(index + 1))) {
+      index++;
+    }
+    return Math.min(index, syncedIndex);
+  }
+
+  private static boolean mayBeProposal(@Nullable LogEntryProto entry) throws IOException {
+    return entry == null
+        || RaftEntries.of(entry).filter(command -> !command.hasBarrier()).isPresent();
   }
 
   /** Starts to add a new member in place of its node's earlier one, once it has caught up. */
@@ -75,14 +95,9 @@ final class Seats {
     }
   }
 
-  private boolean mostNodes(Predicate<Appender> test) {
-    List<String> ids = RaftPeers.ids(configured(seated()));
-    long followers =
-        ids.stream()
-            .map(member.appenders()::get)
-            .filter(each -> each != null && test.test(each))
-            .count();
-    return followers + 1 >= nodes.majority();
+  private Stream<Appender> followers() {
+    return RaftPeers.ids(configured(seated())).stream()
+        .flatMap(id -> Stream.ofNullable(member.appenders().get(id)));
   }
 
   private List<RaftPeer> seated() {

@@ -9,10 +9,12 @@ import java.security.SecureRandom;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import org.halvern.formats.atlas.AtlasDefinition;
 import org.halvern.gateway.codes.Vocabularies;
 import org.halvern.gateway.flow.Demand;
@@ -64,6 +66,7 @@ record Coordinator(
    * Blocks until there is an answer.
    *
    * @param asker whose share of the gateway the query uses, and who the audit trail names
+   * @param memory is left charged with what the answer holds
    * @param startNanos when the request arrived
    * @param abandoned whether the client has left; asked now and then, on this thread
    */
@@ -77,20 +80,22 @@ record Coordinator(
     long timeoutNanos = request.timeout().toNanos();
     Deadline deadline =
         new Deadline(startNanos + timeoutNanos - Math.min(DELIVERY_NANOS, timeoutNanos / 10));
-    ParsedQuery written = request.atlas().isPresent() ? null : parse(request.text());
+    ParsedQuery written = request.atlas().isPresent() ? null : parse(request.text(), memory);
     long parsed = System.nanoTime();
     Act act = Act.query(asker.name(), request.text(), request.options());
-    Snapshots.Found found = snapshots.take(request.snapshot(), act, deadline.left()).join();
+    Snapshots.Found found = joined(snapshots.take(request.snapshot(), act, deadline.left()));
     Snapshot snapshot = found.snapshot();
     CompletableFuture<Directory> directory = directories.covering(snapshot, deadline.left());
     // A gateway that is far behind refuses at once, so that the client tries another.
     if (directory.isCompletedExceptionally()) {
-      directory.join();
+      var _ = joined(directory);
     }
     long ready = System.nanoTime();
 
     ParsedQuery query =
-        (written != null ? written : translate(request.atlas().orElseThrow(), snapshot, deadline))
+        (written != null
+                ? written
+                : translate(request.atlas().orElseThrow(), snapshot, memory, deadline))
             .underRules(snapshot.rules());
     try {
       query = expand(query, snapshot, memory, deadline);
@@ -101,6 +106,7 @@ record Coordinator(
       // A read that finds the copy of the vocabulary damaged has it fetched again.
       query = expand(query, snapshot, memory, deadline);
     }
+    memory.charge(QueryWeight.toPlan(query));
     Question question = asker.plan(query, request, snapshot, deadline);
     Setting setting =
         new Setting(
@@ -119,18 +125,56 @@ record Coordinator(
             deadline.endNanos(),
             setting.patients(),
             found.goneSites());
-    FlowControl.Outcome<Findings> outcome =
-        await(flow.answer(demand, parts.of(setting)), abandoned);
+    long planBytes = memory.heldBytes();
+    FlowControl.Outcome<Findings> outcome = await(run(demand, setting, memory), abandoned);
+    Findings findings = Findings.sum(outcome.parts());
+    if (!outcome.missingSites().isEmpty() && !(request.members() && asker.seesCertainMembers())) {
+      findings = findings.withoutMembers();
+    }
+    memory.shrinkTo(planBytes + findings.memberBytes());
     return asker.checked(
         new QueryResult(
             question,
             snapshot,
             ImmutableSortedSet.copyOf(outcome.missingSites()),
-            Findings.sum(outcome.parts()),
+            findings,
             new QueryResult.Timing(
                 NANOSECONDS.toMillis(outcome.startNanos() - queued),
                 NANOSECONDS.toMillis(ready - parsed),
                 NANOSECONDS.toMillis(System.nanoTime() - startNanos))));
+  }
+
+  /**
+   * A query with no room for its members ends at once. If several held some and waited for room for
+   * the rest, none would finish.
+   */
+  private CompletableFuture<FlowControl.Outcome<Findings>> run(
+      Demand demand, Setting setting, MemoryBudget.Account memory) {
+    CompletableFuture<Refusal> shortage = new CompletableFuture<>();
+    LongConsumer keep =
+        bytes -> {
+          try {
+            if (bytes > 0) {
+              memory.charge(bytes);
+            }
+          } catch (Refusal refusal) {
+            shortage.complete(refusal);
+            throw refusal;
+          }
+        };
+    CompletableFuture<FlowControl.Outcome<Findings>> outcome =
+        flow.answer(demand, parts.of(setting, keep));
+    var _ = shortage.thenAccept(outcome::completeExceptionally);
+    return outcome;
+  }
+
+  /** Its refusal is thrown as it is, so that callers can act on it. */
+  private static <T> T joined(CompletableFuture<T> future) {
+    try {
+      return future.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof Refusal refusal ? refusal : e;
+    }
   }
 
   /** Nothing tells a handler that its client has hung up, so it looks. */
@@ -155,17 +199,19 @@ record Coordinator(
   }
 
   /** By the newest vocabulary. */
-  ParsedQuery translate(AtlasDefinition atlas, Deadline deadline) {
-    return translate(atlas, snapshots.newest(deadline.left()).join(), deadline);
+  ParsedQuery translate(AtlasDefinition atlas, MemoryBudget.Account memory, Deadline deadline) {
+    return translate(atlas, joined(snapshots.newest(deadline.left())), memory, deadline);
   }
 
-  private ParsedQuery translate(AtlasDefinition atlas, Snapshot snapshot, Deadline deadline) {
+  private ParsedQuery translate(
+      AtlasDefinition atlas, Snapshot snapshot, MemoryBudget.Account memory, Deadline deadline) {
     if (snapshot.vocabularyVersion() == 0) {
       throw new Refusal(
           Refusal.Kind.BAD_INPUT,
           "An ATLAS definition names concepts by id, and this snapshot has no vocabulary; an admin loads OMOP's with: halvern vocabulary --dir D FOLDER");
     }
-    return parse(atlas.query(vocabularies.hierarchy(snapshot.vocabularyVersion(), deadline)));
+    return parse(
+        atlas.query(vocabularies.hierarchy(snapshot.vocabularyVersion(), deadline)), memory);
   }
 
   private ParsedQuery expand(
@@ -179,7 +225,8 @@ record Coordinator(
   }
 
   /** Under the scheduler, which bounds how many megabyte texts are being parsed at once. */
-  ParsedQuery parse(String text) {
+  ParsedQuery parse(String text, MemoryBudget.Account memory) {
+    memory.charge(QueryWeight.toParse(text));
     AtomicReference<ParsedQuery> parsed = new AtomicReference<>();
     scheduler
         .job(Priority.aged(0, NANOS_PER_CHARACTER * text.length()), () -> false)

@@ -39,6 +39,7 @@ public final class GatewayNode implements AutoCloseable {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
   private final NodeContext node;
+  private final MemoryBudget memory;
   private final Scheduler scheduler = new Scheduler(CORES);
 
   /** The gateway's {@link org.halvern.node.NodeRole}. */
@@ -60,7 +61,8 @@ public final class GatewayNode implements AutoCloseable {
             ledger.blurKeys(),
             FlowSettings.defaults(Runtime.getRuntime().maxMemory() / 2));
     gateway.serveCodes(ledger, vocabularies, census);
-    new SharedIdsRoute(ledger.snapshots(), directories, ledger.audit()).addTo(node.http());
+    new SharedIdsRoute(ledger.snapshots(), directories, ledger.audit(), gateway.memory)
+        .addTo(node.http());
     new Workbench(Keywords.reserved(), Keywords.phrases()).addTo(node.http());
     return () -> {
       census.close();
@@ -93,10 +95,10 @@ public final class GatewayNode implements AutoCloseable {
     Health health = flow.health();
     node.config().onChange(cluster -> health.reconfigure(cluster.nodes()));
 
-    MemoryBudget memory = memoryBudget(settings.memoryBytes());
+    memory = memoryBudget(settings.memoryBytes());
     metrics.gauge("halvern.gateway.query.memory.bytes", memory, MemoryBudget::usedBytes);
     Merger merger = new Merger(flow, node.rpcClient(), scheduler, memory);
-    new PartService(merger, directories, settings.pieceBytes()).serve(node.rpcServer());
+    new PartService(merger, directories, memory, settings.pieceBytes()).serve(node.rpcServer());
     Coordinator coordinator =
         new Coordinator(
             snapshots,
@@ -105,7 +107,7 @@ public final class GatewayNode implements AutoCloseable {
             scheduler,
             flow,
             new PartSender(node, merger, memory));
-    Waiting waiting = new Waiting(coordinator, memory, sites -> !health.downAmong(sites).isEmpty());
+    Waiting waiting = new Waiting(coordinator, sites -> !health.downAmong(sites).isEmpty());
     new QueryRoute(coordinator, totals, blurKeys, waiting, memory, metrics).addTo(node.http());
     node.http()
         .get(

@@ -15,7 +15,6 @@ import org.halvern.gateway.codes.KnownTotals;
 import org.halvern.language.ParsedQuery;
 import org.halvern.ledger.BlurKeys;
 import org.halvern.match.plan.Planner;
-import org.halvern.match.wire.Slice;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
 import org.halvern.node.auth.Permission;
@@ -25,6 +24,7 @@ import org.halvern.node.http.HttpServer;
 import org.halvern.node.http.Json;
 import org.halvern.node.http.RequestBody;
 import org.halvern.node.http.StreamedReply;
+import org.halvern.node.http.TokenCheck;
 import org.halvern.node.work.MemoryBudget;
 
 /** The routes that take a query: to answer it, to export its cohort, or only to read it. */
@@ -38,7 +38,7 @@ record QueryRoute(
   /** A query of 1 MiB fits even if JSON escapes every character of it. */
   static final long MAX_BODY_BYTES = 8 << 20;
 
-  /** The texts, and the query that is parsed from them. */
+  /** The texts, as JSON and as the parser reads them. */
   private static final int HEAP_PER_BODY_BYTE = 8;
 
   void addTo(HttpServer http) {
@@ -61,8 +61,9 @@ record QueryRoute(
       ParsedQuery query =
           request
               .atlas()
-              .map(atlas -> coordinator.translate(atlas, Deadline.after(request.timeout())))
-              .orElseGet(() -> coordinator.parse(request.text()));
+              .map(
+                  atlas -> coordinator.translate(atlas, account, Deadline.after(request.timeout())))
+              .orElseGet(() -> coordinator.parse(request.text(), account));
       http.contentType(Json.CONTENT_TYPE)
           .result(ReadingWriter.json(query, request.atlas().isPresent()));
     }
@@ -87,10 +88,8 @@ record QueryRoute(
                   : request.index() ? Planner.Output.INDEX : Planner.Output.NONE;
       Asker asker = new Asker(principal, output, totals, keys);
       BooleanSupplier abandoned = () -> ClientWatch.hasLeft(http);
-      QueryResult first = coordinator.answer(request, asker, account, start, abandoned);
-      QueryResult answer = waiting.finish(first, request, asker, start, abandoned);
-      // A slow reader keeps the cohort in memory, after its query has left the flow control.
-      account.charge(answer.findings().members().stream().mapToLong(Slice::size).sum());
+      QueryResult answer =
+          waiting.answer(request, asker, account, TokenCheck.of(http), start, abandoned);
       if (export != null && answer.isComplete()) {
         export.send(http, answer, asker);
       } else {

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.halvern.ledger.Act;
@@ -31,6 +32,7 @@ import org.halvern.node.auth.Principal;
 import org.halvern.node.http.HttpServer;
 import org.halvern.node.http.Json;
 import org.halvern.node.http.RequestBody;
+import org.halvern.node.work.MemoryBudget;
 
 /**
  * Tells a site, before a load, whether its patient ids look like another site's by accident. A site
@@ -44,53 +46,70 @@ final class SharedIdsRoute {
   /** Fewer may well be the same people. */
   private static final int SUSPICIOUS = 10;
 
+  /** Its two hashes, in sets that double as they grow. */
+  private static final int HEAP_PER_ID = 48;
+
   private static final int MAX_PLAIN_DIGITS = 12;
   private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
+
+  private record Ids(LongHashSet asWritten, LongHashSet inAnyCase) {}
 
   private final Snapshots snapshots;
   private final Directories directories;
   private final AuditTrail audit;
 
-  /** Each question reads every name, and holds its own in memory. */
+  private final MemoryBudget memory;
+
+  /** Each question reads every name. No client is waited for during a turn. */
   private final Semaphore turn = new Semaphore(1, true);
 
-  SharedIdsRoute(Snapshots snapshots, Directories directories, AuditTrail audit) {
+  SharedIdsRoute(
+      Snapshots snapshots, Directories directories, AuditTrail audit, MemoryBudget memory) {
+    this.memory = memory;
     this.snapshots = snapshots;
     this.directories = directories;
     this.audit = audit;
   }
 
   void addTo(HttpServer http) {
-    http.post("/v1/sites/{site}/shared-ids", Permission.IDENTITY, this::answerInTurn);
+    http.post("/v1/sites/{site}/shared-ids", Permission.IDENTITY, this::answer);
   }
 
-  private void answerInTurn(Context request, Principal who)
-      throws IOException, InterruptedException {
+  private void answer(Context request, Principal who) throws IOException, InterruptedException {
     String site = request.pathParam("site");
     who.require(Permission.write(site));
-    if (!turn.tryAcquire(TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
-      throw new Refusal(ErrorCode.OVERLOADED, "this gateway is comparing other ids; try again");
+    Map<String, Boolean> verdicts;
+    try (MemoryBudget.Account account = memory.openFor(who.name())) {
+      Ids ids = read(request, account);
+      audit.record(Act.onNetwork(who.name(), Act.SHARED_IDS, site));
+      if (!turn.tryAcquire(TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
+        throw new Refusal(ErrorCode.OVERLOADED, "this gateway is comparing other ids; try again");
+      }
+      try {
+        verdicts = compare(ids, site);
+      } finally {
+        turn.release();
+      }
     }
-    try {
-      answer(request, who, site);
-    } finally {
-      turn.release();
-    }
+    Json.send(request, 200, verdicts);
   }
 
-  private void answer(Context request, Principal who, String site) throws IOException {
-    var asWritten = new LongHashSet();
-    var inAnyCase = new LongHashSet();
-    var lines =
-        new BufferedReader(new InputStreamReader(RequestBody.open(request, MAX_BYTES), UTF_8));
+  private static Ids read(Context request, MemoryBudget.Account account) throws IOException {
+    var ids = new Ids(new LongHashSet(), new LongHashSet());
+    // The bytes count too, since one line may be the whole body.
+    var body = RequestBody.open(request, MAX_BYTES, bytes -> account.charge(2L * bytes));
+    var lines = new BufferedReader(new InputStreamReader(body, UTF_8));
     for (String id = lines.readLine(); id != null; id = lines.readLine()) {
-      asWritten.add(hash(id));
-      inAnyCase.add(hashInAnyCase(id));
-      if (asWritten.size() > MAX_IDS) {
+      account.charge(ids.asWritten.add(hash(id)) ? HEAP_PER_ID : 0);
+      ids.inAnyCase.add(hashInAnyCase(id));
+      if (ids.asWritten.size() > MAX_IDS) {
         throw new Refusal(Refusal.Kind.TOO_LARGE, "ask about at most " + MAX_IDS + " ids at once");
       }
     }
-    audit.record(Act.onNetwork(who.name(), Act.SHARED_IDS, site));
+    return ids;
+  }
+
+  private Map<String, Boolean> compare(Ids ids, String site) {
     Deadline deadline = Deadline.after(TIMEOUT);
     Snapshot snapshot = deadline.await(snapshots.newest(TIMEOUT), "the ledger does not answer");
     Directory directory =
@@ -102,20 +121,17 @@ final class SharedIdsRoute {
       for (int patient : knownElsewhere(site, range, directory).stream().toArray()) {
         String name = new String(directory.name(range, patient), UTF_8);
         long anyCase = hashInAnyCase(name);
-        if (inAnyCase.contains(anyCase)) {
-          boolean exact = asWritten.contains(hash(name));
+        if (ids.inAnyCase.contains(anyCase)) {
+          boolean exact = ids.asWritten.contains(hash(name));
           (exact ? same : inOtherCase).add(anyCase);
           plainNumbers += exact && isPlainNumber(name) ? 1 : 0;
         }
       }
     }
     inOtherCase.removeAll(same);
-    Json.send(
-        request,
-        200,
-        ImmutableMap.of(
-            "plainNumbers", plainNumbers >= SUSPICIOUS,
-            "otherLetterCase", inOtherCase.size() >= SUSPICIOUS));
+    return ImmutableMap.of(
+        "plainNumbers", plainNumbers >= SUSPICIOUS,
+        "otherLetterCase", inOtherCase.size() >= SUSPICIOUS);
   }
 
   private static BitSet knownElsewhere(String site, int range, Directory directory) {

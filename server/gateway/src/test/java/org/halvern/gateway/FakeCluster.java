@@ -31,6 +31,7 @@ import org.halvern.match.wire.Request;
 import org.halvern.match.wire.Slice;
 import org.halvern.match.wire.Workers;
 import org.halvern.model.Directory;
+import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
 import org.halvern.model.Snapshot;
 import org.halvern.node.LoopbackLayout;
@@ -74,6 +75,9 @@ final class FakeCluster implements Snapshots, AutoCloseable {
   final SkippingClock clock = new SkippingClock();
   final AtomicInteger offers = new AtomicInteger();
   final AtomicInteger heldCalls = new AtomicInteger();
+  final AtomicInteger finds = new AtomicInteger();
+  volatile boolean findsNoLedger;
+  volatile String token;
   volatile ImmutableSet<String> goneSites = ImmutableSet.of();
 
   private final MemorySites data;
@@ -89,6 +93,7 @@ final class FakeCluster implements Snapshots, AutoCloseable {
   FakeCluster(Path folder, MemorySites data, FlowSettings settings) throws IOException {
     this.data = data;
     directory = LoopbackLayout.create(folder, SITES, 2, 1, 2);
+    token = directory.readAdminToken();
     config = directory.readConfig();
     transport = new Transport(new PeerSecurity.SharedSecret("", directory.readClusterSecret()));
     for (String site : SITES) {
@@ -178,6 +183,11 @@ final class FakeCluster implements Snapshots, AutoCloseable {
 
   @Override
   public CompletableFuture<Found> find(String id, Duration timeout) {
+    boolean noLedger = findsNoLedger;
+    finds.incrementAndGet();
+    if (noLedger) {
+      return CompletableFuture.failedFuture(new Refusal(ErrorCode.NO_LEDGER, "no majority"));
+    }
     return id.equals(data.snapshot().id())
         ? CompletableFuture.completedFuture(new Found(data.snapshot(), goneSites))
         : CompletableFuture.failedFuture(new Refusal(Refusal.Kind.NOT_FOUND, "no such snapshot"));
@@ -195,7 +205,7 @@ final class FakeCluster implements Snapshots, AutoCloseable {
     URI url = config.url(gateway("gateway-1").self()).resolve("/v1/queries");
     HttpRequest request =
         HttpRequest.newBuilder(url)
-            .header("Authorization", "Bearer " + directory.readAdminToken())
+            .header("Authorization", "Bearer " + token)
             .POST(HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)))
             .build();
     return http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())

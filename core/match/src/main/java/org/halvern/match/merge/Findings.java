@@ -108,6 +108,25 @@ public record Findings(
     return census;
   }
 
+  public long memberBytes() {
+    return members.stream().mapToLong(Slice::size).sum();
+  }
+
+  public Findings withoutMembers() {
+    return new Findings(
+        stageCounts,
+        certain,
+        undetermined,
+        undeterminedHolders,
+        List.of(),
+        probed,
+        rounds,
+        settled,
+        strategies,
+        parts,
+        fingerprints);
+  }
+
   /** In no set order. */
   public Iterable<Member> eachMember() {
     return Iterables.concat(Lists.transform(members, Member::allIn));

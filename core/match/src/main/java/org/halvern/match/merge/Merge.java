@@ -105,11 +105,13 @@ public record Merge(
     Findings[] found = new Findings[ranges.length];
     workers.run(
         ranges.length,
-        section ->
-            found[section] =
-                ranges[section].findings(
-                    patient -> directory.name(part.fromRange() + section, patient),
-                    part.listsMembers()));
+        section -> {
+          found[section] =
+              ranges[section].findings(
+                  patient -> directory.name(part.fromRange() + section, patient),
+                  part.listsMembers());
+          workers.keep(found[section].memberBytes());
+        });
     Findings all = Findings.sum(List.of(found));
     return new Findings(
         all.stageCounts(),

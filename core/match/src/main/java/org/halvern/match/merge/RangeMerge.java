@@ -219,7 +219,8 @@ final class RangeMerge {
                 selector ->
                     (long) Bits.count(Bits.and(undetermined.clone(), presence.holders(selector))))
             .toList(),
-        List.of(members.slice()),
+        // A copy, since the buffer may be twice as large and is kept until the answer is read.
+        List.of(Slice.of(members.slice().toArray())),
         List.of(),
         List.of(),
         Stream.of(Proof.values())

@@ -9,4 +9,7 @@ public interface Workers {
   Workers THIS_THREAD = (count, task) -> IntStream.range(0, count).forEach(task);
 
   void run(int count, IntConsumer task);
+
+  /** A task has made so many bytes that outlive the job. It throws if there is no room for them. */
+  default void keep(long bytes) {}
 }

@@ -12,6 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import org.halvern.gateway.flow.Assignment;
 import org.halvern.gateway.flow.FlowControl;
 import org.halvern.gateway.flow.Progress;
@@ -83,10 +84,15 @@ public final class Merger {
     this.budget = budget;
   }
 
-  /** Cancelling the future stops the work, here and at the sites. */
+  /**
+   * Cancelling the future stops the work, here and at the sites.
+   *
+   * @param keep charges the members, which outlive the merge
+   */
   CompletableFuture<Findings> start(
-      Setting setting, Assignment assignment, Consumer<Progress> progress) {
-    Merging merging = new Merging(setting, flow.rounds(assignment, setting.patients(), progress));
+      Setting setting, Assignment assignment, Consumer<Progress> progress, LongConsumer keep) {
+    Merging merging =
+        new Merging(setting, flow.rounds(assignment, setting.patients(), progress), keep);
     merging.event.guessedCost = assignment.priority().costNanos();
     merging.event.part = assignment.part();
     THREADS.execute(() -> merging.run(setting.part(assignment)));
@@ -96,13 +102,15 @@ public final class Merger {
   private final class Merging implements Sites, Workers {
     private final Setting setting;
     private final Rounds rounds;
+    private final LongConsumer keep;
     private final MemoryBudget.Account memory = budget.open();
     private final CompletableFuture<Findings> findings = new CompletableFuture<>();
 
     private final MergeEvent event = new MergeEvent();
     private int roundsAsked;
 
-    Merging(Setting setting, Rounds rounds) {
+    Merging(Setting setting, Rounds rounds, LongConsumer keep) {
+      this.keep = keep;
       this.setting = setting;
       this.rounds = rounds;
       event.query = Long.hashCode(setting.salt());
@@ -134,6 +142,13 @@ public final class Merger {
       rounds.waited(job.waitedNanos());
       event.coreTime += job.spentNanos();
       event.waitedForCores += job.waitedNanos();
+    }
+
+    @Override
+    public void keep(long bytes) {
+      if (!findings.isDone()) {
+        keep.accept(bytes);
+      }
     }
 
     @Override

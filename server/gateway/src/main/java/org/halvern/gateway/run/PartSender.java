@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.halvern.gateway.flow.Assignment;
 import org.halvern.gateway.flow.Progress;
 import org.halvern.gateway.flow.Sender;
@@ -20,15 +21,22 @@ import org.halvern.node.work.MemoryBudget;
 
 /** Has a query's parts merged: here, or by another gateway's {@link PartService}. */
 public record PartSender(NodeContext node, Merger merger, MemoryBudget budget) {
-  public Sender<Assignment, Findings> of(Setting setting) {
+  /**
+   * @param keep told the bytes of members as they are found, and throws if there is no room
+   */
+  public Sender<Assignment, Findings> of(Setting setting, LongConsumer keep) {
     return (gateway, assignment, progress) ->
         gateway.name().equals(node.self().name())
-            ? merger.start(setting, assignment, progress)
-            : call(gateway, PartService.encode(setting, assignment), setting, progress);
+            ? merger.start(setting, assignment, progress, keep)
+            : call(gateway, PartService.encode(setting, assignment), setting, progress, keep);
   }
 
   private CompletableFuture<Findings> call(
-      NodeConfig gateway, PartCall call, Setting setting, Consumer<Progress> progress) {
+      NodeConfig gateway,
+      PartCall call,
+      Setting setting,
+      Consumer<Progress> progress,
+      LongConsumer keep) {
     MemoryBudget.Account memory = budget.open();
     List<ByteString> pieces = new ArrayList<>();
     CompletableFuture<byte[]> lastPiece =
@@ -56,7 +64,12 @@ public record PartSender(NodeContext node, Merger merger, MemoryBudget budget) {
             lastPiece,
             last -> {
               pieces.add(UnsafeByteOperations.unsafeWrap(last));
-              return RecordCodec.decode(Slices.of(ByteString.copyFrom(pieces)), Findings.class);
+              Findings found =
+                  RecordCodec.decode(Slices.of(ByteString.copyFrom(pieces)), Findings.class);
+              pieces.clear();
+              memory.close();
+              keep.accept(found.memberBytes());
+              return found;
             });
     var _ =
         findings.whenComplete(

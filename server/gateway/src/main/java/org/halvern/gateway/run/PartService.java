@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.LongConsumer;
 import org.halvern.gateway.flow.Assignment;
 import org.halvern.gateway.flow.Progress;
 import org.halvern.gateway.wire.PartCall;
@@ -29,6 +30,7 @@ import org.halvern.node.rpc.RpcMethod;
 import org.halvern.node.rpc.RpcServer;
 import org.halvern.node.summaries.SiteCalls;
 import org.halvern.node.summaries.VersionWanted;
+import org.halvern.node.work.MemoryBudget;
 import org.halvern.node.work.Priority;
 
 /**
@@ -36,7 +38,8 @@ import org.halvern.node.work.Priority;
  *
  * @param pieceBytes larger findings, which may list millions of members, are sent in pieces
  */
-public record PartService(Merger merger, Directories directories, int pieceBytes) {
+public record PartService(
+    Merger merger, Directories directories, MemoryBudget budget, int pieceBytes) {
   /** Its notes are {@link #NEWS}, and its reply is the findings' last piece. */
   static final RpcMethod<PartCall, byte[]> MERGE =
       RpcMethod.unary(
@@ -46,6 +49,9 @@ public record PartService(Merger merger, Directories directories, int pieceBytes
 
   /** A gateway that is still copying the directory declines, and another does the part. */
   private static final Duration MOST_WAIT_FOR_DIRECTORY = Duration.ofMillis(300);
+
+  /** Members are held as found, and in a buffer that doubles as they are encoded. */
+  private static final int HEAP_PER_MEMBER_BYTE = 3;
 
   public void serve(RpcServer server) {
     server.handle(SiteCalls.PING, (_, _) -> CompletableFuture.completedFuture(true));
@@ -94,6 +100,13 @@ public record PartService(Merger merger, Directories directories, int pieceBytes
   }
 
   private byte[] merge(PartCall asked, RpcCall call) throws InvalidProtocolBufferException {
+    try (MemoryBudget.Account memory = budget.open()) {
+      return merge(asked, call, bytes -> memory.charge(HEAP_PER_MEMBER_BYTE * bytes));
+    }
+  }
+
+  private byte[] merge(PartCall asked, RpcCall call, LongConsumer keep)
+      throws InvalidProtocolBufferException {
     Assignment assignment =
         new Assignment(
             asked.getPart(),
@@ -104,7 +117,7 @@ public record PartService(Merger merger, Directories directories, int pieceBytes
     Slice findings;
     try {
       CompletableFuture<Findings> merging =
-          merger.start(setting(asked, call), assignment, progress -> tell(call, progress));
+          merger.start(setting(asked, call), assignment, progress -> tell(call, progress), keep);
       call.attach(merging);
       findings = RecordCodec.encode(merging.join());
     } catch (CompletionException e) {

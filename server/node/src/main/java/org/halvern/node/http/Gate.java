@@ -19,6 +19,9 @@ import org.halvern.node.auth.Principal;
 
 /** What every request passes before its route: a valid token, its rate, and the permission. */
 final class Gate {
+  static final String CHECK_IS_LATE =
+      "this node cannot check the token in time, since the ledger does not answer";
+
   private static final String BEARER = "Bearer ";
   private static final long QUICK_CHECK_MILLIS = 20;
   private static final int PEEK_BYTES = 16 << 10;
@@ -73,6 +76,14 @@ final class Gate {
     if (holder.isEmpty()) {
       holder = within(limit, request, () -> issued.authenticate(token, needed));
     }
+    TokenCheck.keep(
+        request,
+        () ->
+            valid(files.authenticate(token, needed).or(() -> issued.authenticate(token, needed))));
+    return valid(holder);
+  }
+
+  private static Principal valid(Optional<Principal> holder) {
     return holder.orElseThrow(
         () -> new Refusal(Refusal.Kind.UNAUTHENTICATED, "this token is not valid"));
   }
@@ -93,8 +104,7 @@ final class Gate {
         checked.isDone() ? Optional.empty() : limit.statedIn(RequestBody.peek(request, PEEK_BYTES));
     Deadline deadline =
         new Deadline(ClientWatch.arrivalNanos(request) + stated.orElse(NO_LIMIT).toNanos());
-    return deadline.await(
-        checked, "this node cannot check the token in time, since the ledger does not answer");
+    return deadline.await(checked, CHECK_IS_LATE);
   }
 
   /** 503 rather than 429, since clients are told that a write refused with a 4xx is final. */

@@ -108,12 +108,22 @@ public final class MemoryBudget {
       }
     }
 
+    public synchronized long heldBytes() {
+      return heldBytes;
+    }
+
+    /** Gives back all that it holds beyond so many bytes. */
+    public synchronized void shrinkTo(long bytes) {
+      long kept = Math.min(bytes, heldBytes);
+      usedBytes.addAndGet(kept - heldBytes);
+      largeBytes.addAndGet(largePart(kept) - largePart(heldBytes));
+      tokenBytes.addAndGet(kept - heldBytes);
+      heldBytes = kept;
+    }
+
     @Override
     public synchronized void close() {
-      usedBytes.addAndGet(-heldBytes);
-      largeBytes.addAndGet(-largePart(heldBytes));
-      tokenBytes.addAndGet(-heldBytes);
-      heldBytes = 0;
+      shrinkTo(0);
       closed = true;
     }
   }

@@ -1,0 +1,167 @@
+package org.halvern.gateway;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.halvern.gateway.FakeCluster.Reply;
+import org.halvern.gateway.flow.FlowSettings;
+import org.halvern.model.Event;
+import org.halvern.node.auth.Principal;
+import org.halvern.node.auth.TokenRole;
+import org.halvern.testkit.MemorySites;
+import org.halvern.testkit.SiteEvent;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a gateway holds for a query that runs or waits, and what ends the wait. */
+@Timeout(60)
+class HeldAnswersTest {
+  private static final int PATIENTS = 3000;
+  private static final int NAME_LENGTH = 200;
+  private static final long HOUR = 3_600_000;
+
+  /** Of those whom sites a and b know. */
+  private static final int CERTAIN_BYTES = PATIENTS * 2 / 3 * NAME_LENGTH;
+
+  private static final Map<String, Object> WAITING =
+      Map.of("query", "\"A\"", "members", true, "timeoutMs", HOUR, "waitMs", HOUR);
+
+  private final AtomicBoolean revoked = new AtomicBoolean();
+  private FakeCluster cluster;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws IOException {
+    List<SiteEvent> events =
+        IntStream.range(0, PATIENTS)
+            .mapToObj(
+                i ->
+                    new SiteEvent(
+                        FakeCluster.SITES.get(i % 3),
+                        new Event(
+                            "e" + i,
+                            1,
+                            false,
+                            ("%0" + NAME_LENGTH + "d").formatted(i),
+                            "A",
+                            0,
+                            Double.NaN,
+                            "")))
+            .toList();
+    var settings = new FlowSettings(16, 1024, 1 << 20, /* memoryBytes= */ 4 << 20, 1 << 30);
+    cluster = new FakeCluster(folder, new MemorySites(events), settings);
+    Principal reader = Principal.permanent("reader", TokenRole.parse("members").orElseThrow());
+    cluster
+        .gateway("gateway-1")
+        .http()
+        .alsoAccept((_, _) -> Optional.of(reader).filter(_ -> !revoked.get()));
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  private static void await(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(10);
+    }
+  }
+
+  private double charged() {
+    return cluster
+        .gateway("gateway-1")
+        .metrics()
+        .get("halvern.gateway.query.memory.bytes")
+        .gauge()
+        .value();
+  }
+
+  /** Returns once it has the answer without site c, and has asked for its snapshot again. */
+  private CompletableFuture<Reply> waitAmidAGapAtTheLedger() throws Exception {
+    cluster.rewoundSites.add("c");
+    cluster.findsNoLedger = true;
+    CompletableFuture<Reply> reply = cluster.submit(WAITING);
+    await(() -> cluster.finds.get() > 0);
+    return reply;
+  }
+
+  private void mend() {
+    cluster.rewoundSites.clear();
+    cluster.findsNoLedger = false;
+  }
+
+  @Test
+  void aWaitOutlastsAGapAtTheLedger() throws Exception {
+    CompletableFuture<Reply> reply = waitAmidAGapAtTheLedger();
+    mend();
+    assertThat(reply.join().body().path("members")).hasSize(PATIENTS);
+    await(() -> charged() == 0);
+  }
+
+  @Test
+  void theCertainMembersOfAWaitingAdminAreCharged() throws Exception {
+    var _ = waitAmidAGapAtTheLedger();
+    assertThat(charged()).isBetween(1.0 * CERTAIN_BYTES, 1.5 * CERTAIN_BYTES);
+  }
+
+  @Test
+  void thoseOfAnotherTokenAreLetGo() throws Exception {
+    cluster.token = "reader";
+    var _ = waitAmidAGapAtTheLedger();
+    assertThat(charged()).isLessThan(CERTAIN_BYTES / 2.0);
+  }
+
+  @Test
+  void aTokenThatIsRevokedWhileItWaitsGetsNoAnswer() throws Exception {
+    cluster.token = "reader";
+    CompletableFuture<Reply> reply = waitAmidAGapAtTheLedger();
+    revoked.set(true);
+    // An attempt that was checked just before may be under way, but it has no snapshot.
+    int attempts = cluster.finds.get();
+    await(() -> reply.isDone() || cluster.finds.get() > attempts + 1);
+    mend();
+    assertThat(reply.join().status()).isEqualTo(401);
+  }
+
+  @Test
+  void membersAreChargedWhileTheirQueryStillRuns() throws Exception {
+    cluster.stopSite("c");
+    cluster.query(Map.of("query", "\"A\"", "timeoutMs", HOUR));
+    cluster.stalledSites.add("c");
+    cluster.startSite("c");
+    CompletableFuture<Reply> reply = cluster.submit(WAITING);
+    // The answer without that site is in hand, while the site is still awaited.
+    await(() -> cluster.heldCalls.get() > 0);
+    cluster.clock.skip(1_000_000_000);
+    await(() -> charged() >= CERTAIN_BYTES);
+    assertThat(reply).isNotDone();
+    cluster.stalledSites.clear();
+    assertThat(reply.join().body().path("members")).hasSize(PATIENTS);
+  }
+
+  @Test
+  void aQueryIsChargedByItsWordsAndItsTagValuesBeforeItIsParsedAndPlanned() throws IOException {
+    String codes =
+        IntStream.range(0, 10_000).mapToObj("\"C%d\""::formatted).collect(joining(" OR "));
+    String tags =
+        IntStream.range(0, 200)
+            .mapToObj("(\"C%d\" WHERE \"k\" IN s)"::formatted)
+            .collect(joining(" OR ", "DEFINE s = \"" + "x".repeat(10_000) + "\";", ""));
+    for (String query : List.of(codes, tags)) {
+      Reply reply = cluster.query(Map.of("query", query, "timeoutMs", HOUR));
+      assertThat(reply.body().path("code").asText()).isEqualTo("too_costly");
+    }
+  }
+}

@@ -53,7 +53,7 @@ class ResizedGroupTest {
 
       assertThat(THREE)
           .as("those that show the write")
-          .noneMatch(node -> group.notebook(node).notes().contains("note-3"));
+          .noneMatch(node -> group.notebook(node).notes().contains("on-two"));
 
       group.network.heal();
       group.write(1);
@@ -107,15 +107,31 @@ class ResizedGroupTest {
   private static String leaveAWriteOnTwoOfFive(TestGroup group) {
     group.network.group = FIVE;
     group.write(1);
+    group.awaitAgreement();
 
     String leader = group.leader();
     String lacking =
         group.nodes.stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
     group.network.lost =
         packet ->
-            packet.to().equals(lacking) && packet.request().getAppend().getRaft().size() > 300;
-    assertThatThrownBy(() -> group.writeAt(leader, Duration.ofSeconds(2)))
-        .isInstanceOf(Refusal.class);
+            packet.from().equals(lacking)
+                ? packet.request().hasRaftVote()
+                : packet.to().equals(lacking)
+                    && packet.request().getAppend().getRaft().size() > 300;
+    await(
+        "two have the write",
+        () -> {
+          assertThatThrownBy(
+                  () ->
+                      group.propose(
+                          group.replica(leader), "on-two", List.of(), Duration.ofSeconds(2)))
+              .isInstanceOf(Refusal.class);
+          long end = group.network.standingOf(lacking).getLogEnd().getIndex();
+          return THREE.stream()
+                  .filter(node -> group.network.standingOf(node).getLogEnd().getIndex() > end)
+                  .count()
+              == 2;
+        });
     return lacking;
   }
 }

@@ -25,6 +25,7 @@ import org.halvern.node.config.ClusterConfig;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
 import org.halvern.node.rpc.RpcException;
+import org.halvern.node.work.NodeThreads;
 import org.halvern.replication.Replica;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,7 +64,7 @@ final class Reviewer implements AutoCloseable {
     this.continuity = continuity;
     this.client = client;
     testimonies = new Testimonies(node);
-    thread = Thread.ofVirtual().unstarted(this::run);
+    thread = Thread.ofVirtual().unstarted(NodeThreads.vital(this::run));
   }
 
   void start() {

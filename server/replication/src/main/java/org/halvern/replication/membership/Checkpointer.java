@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import org.halvern.node.Deadline;
+import org.halvern.node.work.NodeThreads;
 import org.halvern.replication.CorruptFileException;
 import org.halvern.replication.ReplicatedState;
 import org.halvern.replication.files.CheckpointFolder;
@@ -89,7 +90,7 @@ final class Checkpointer {
   void checkPeriodically() {
     boolean due = isCheckpointDue() || nextPrune.passed() || nextScrub.passed();
     if (due && member != null && scheduled.compareAndSet(false, true)) {
-      Thread.ofPlatform().daemon().name("replica-checkpointer").start(this::work);
+      NodeThreads.start("replica-checkpointer", this::work);
     }
   }
 

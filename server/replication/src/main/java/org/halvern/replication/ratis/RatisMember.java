@@ -21,6 +21,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.halvern.node.Deadline;
+import org.halvern.node.work.NodeThreads;
 import org.halvern.replication.Mark;
 import org.halvern.replication.peers.MemberIds;
 import org.halvern.replication.peers.Timing;
@@ -355,7 +356,7 @@ public final class RatisMember implements FloorGate.Candidate, AutoCloseable {
               server.close();
               return true;
             });
-    Thread.ofPlatform().daemon().name("replica-closing").start(closing);
+    NodeThreads.start("replica-closing", closing);
     try {
       Uninterruptibles.getUninterruptibly(closing);
     } catch (ExecutionException e) {

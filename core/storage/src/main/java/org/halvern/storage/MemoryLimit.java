@@ -2,14 +2,18 @@ package org.halvern.storage;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.function.LongSupplier;
 import org.halvern.model.Refusal;
 
 /**
  * How much of a machine's memory a store may fill. Its timelines and id locators cannot be paged
  * out, so without a limit a large load would end with the process being killed. Its patients are on
  * the heap, of which they likewise have a share.
+ *
+ * @param availableBytes what this process and all others have left of the machine's memory
  */
-public record MemoryLimit(long machineBytes, long heapBytes) {
+public record MemoryLimit(long machineBytes, long heapBytes, LongSupplier availableBytes) {
   private static final double STORE_SHARE = 0.6;
   private static final double MERGE_SHARE = 0.1;
   private static final double COPIES_SHARE = 0.125;
@@ -19,15 +23,27 @@ public record MemoryLimit(long machineBytes, long heapBytes) {
   /** An erasure and a restart each hold most of that a second time. */
   private static final double PATIENTS_SHARE = 1 / 3.0;
 
-  /** With the heap of this process. */
+  private static final double NOTES_SHARE = 1 / 6.0;
+
+  /** As measured on whole machines: everything that is outside the heaps. */
+  private static final double RESIDENT_BYTES_PER_EVENT = 13.4;
+
+  /** Kept free for building segments, and for heaps that have yet to grow. */
+  private static final double RESERVE_SHARE = 0.05;
+
+  private static final long MAX_RESERVE_BYTES = 1 << 30;
+
+  /** With the heap of this process, on a machine that nothing else uses. */
   public MemoryLimit(long machineBytes) {
-    this(machineBytes, Runtime.getRuntime().maxMemory());
+    this(machineBytes, Runtime.getRuntime().maxMemory(), () -> Long.MAX_VALUE);
   }
 
   /** In a container, the container's. */
   public static MemoryLimit ofThisMachine() {
     return new MemoryLimit(
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
+        Runtime.getRuntime().maxMemory(),
+        new AvailableMemory(Path.of("/")));
   }
 
   public boolean hasRoom(StoreStats stored, long newEvents) {
@@ -52,6 +68,17 @@ public record MemoryLimit(long machineBytes, long heapBytes) {
                   + " give its replicas larger machines")
               .formatted((long) (STORE_SHARE * machineBytes) >> 20, machineBytes >> 20));
     }
+  }
+
+  /** Whether the machine, which other replicas may share, can still take so many events. */
+  public boolean machineHasRoom(long newEvents) {
+    double reserve = Math.min(RESERVE_SHARE * machineBytes, MAX_RESERVE_BYTES);
+    return RESIDENT_BYTES_PER_EVENT * newEvents + reserve <= availableBytes.getAsLong();
+  }
+
+  /** The part of their share of the heap that a site's notes of corrections take. */
+  public double fullnessByNotes(long notesBytes) {
+    return notesBytes / (NOTES_SHARE * heapBytes);
   }
 
   /** The part of the patients' share of the heap that is taken, once so many bytes are added. */

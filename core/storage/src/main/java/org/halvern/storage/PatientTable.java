@@ -46,7 +46,7 @@ public final class PatientTable {
   PatientTable() {}
 
   public static long heapBytesOf(String name) {
-    return HEAP_BYTES_PER_PATIENT + Utf8.encodedLength(name);
+    return (long) HEAP_BYTES_PER_PATIENT + Utf8.encodedLength(name);
   }
 
   /** About what a replica's heap holds for these patients. */

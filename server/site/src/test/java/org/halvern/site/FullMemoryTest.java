@@ -6,6 +6,7 @@ import static org.halvern.site.TestCluster.eventually;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.halvern.model.Event;
 import org.halvern.storage.MemoryLimit;
@@ -41,12 +42,10 @@ class FullMemoryTest {
   @Test
   void patientsWhoWouldNotFitInTheHeapAreRefusedBeforeAnyIsNumbered(@TempDir Path root)
       throws Exception {
-    SiteSettings small = TestCluster.SMALL;
-    var roomFor3000 = new MemoryLimit(1L << 40, 3 * 3000 * PatientTable.heapBytesOf("p0000"));
-    var settings =
-        new SiteSettings(
-            small.store(), roomFor3000, 64 << 20, 1, small.orphanAge(), small.scrubInterval());
-    try (var cluster = new TestCluster(root, List.of("a"), 1, settings)) {
+    var roomFor3000 =
+        new MemoryLimit(
+            1L << 40, 3 * 3000 * PatientTable.heapBytesOf("p0000"), () -> Long.MAX_VALUE);
+    try (var cluster = new TestCluster(root, List.of("a"), 1, smallWith(roomFor3000))) {
       NodeClient a = cluster.at("a-1");
       assertThat(a.load(ofPatients("e", 3100)).expect(413).error()).contains("larger heap");
       assertThat(cluster.site("a-1").contents().store().patients().size()).isZero();
@@ -60,6 +59,46 @@ class FullMemoryTest {
       a.write(event("h", 1, "p0001"), Event.retraction("e1", 2)).expect(200);
       a.load(ofPatients("i", 3100)).expect(200);
     }
+  }
+
+  @Test
+  void writesAndLoadsWaitWhileOthersFillTheMachine(@TempDir Path root) throws Exception {
+    var available = new AtomicLong(50_000 + 10_000);
+    var shared = new MemoryLimit(1_000_000, 1 << 30, available::get);
+    try (var cluster = new TestCluster(root, List.of("a"), 1, smallWith(shared))) {
+      NodeClient a = cluster.at("a-1");
+      a.load(Events.many("e", 700)).expect(200);
+      assertThat(a.load(Events.many("f", 800)).expect(503).error()).contains("free memory");
+
+      available.set(49_000);
+      eventually("it says so", () -> a.status().toString().contains("no free memory"));
+      assertThat(a.write(event("g", 1, "p")).expect(503).error()).contains("free memory");
+      a.write(Event.retraction("e1", 2)).expect(200);
+
+      available.set(1_000_000);
+      a.persistently(node -> node.write(event("g", 1, "p"))).expect(200);
+    }
+  }
+
+  @Test
+  void newCorrectionsAreRefusedOnceTheirNotesFillTheirShare(@TempDir Path root) throws Exception {
+    var roomForOne = new MemoryLimit(1L << 40, 6 * 600, () -> Long.MAX_VALUE);
+    try (var cluster = new TestCluster(root, List.of("a"), 1, smallWith(roomForOne))) {
+      NodeClient a = cluster.at("a-1");
+      List<String> sites = List.of("a");
+      a.persistently(node -> node.part("c-1", sites, event("e", 1, "p"))).expect(200);
+
+      assertThat(a.part("c-2", sites, event("e", 2, "p")).expect(503).error()).contains("notes");
+      assertThat(a.status().path("problems").toString()).contains("notes of corrections");
+      a.part("c-1", sites, event("e", 1, "p")).expect(200);
+      a.write(event("e", 2, "p")).expect(200);
+    }
+  }
+
+  private static SiteSettings smallWith(MemoryLimit limit) {
+    SiteSettings small = TestCluster.SMALL;
+    return new SiteSettings(
+        small.store(), limit, 64 << 20, 1, small.orphanAge(), small.scrubInterval());
   }
 
   private static List<Event> ofPatients(String idPrefix, int count) {

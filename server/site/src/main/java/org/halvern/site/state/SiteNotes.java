@@ -21,6 +21,9 @@ import org.halvern.site.proto.CorrectionPart;
  * ledger mirrors it, and can be rebuilt from it. One thread adds to it, and any may read it.
  */
 public final class SiteNotes {
+  /** A note's objects and its places in the maps, apart from its text. */
+  private static final int HEAP_BYTES_PER_NOTE = 400;
+
   private final List<Note> all = new ArrayList<>();
 
   /** The arrivals of the parts that are not settled, by stamp. */
@@ -35,6 +38,17 @@ public final class SiteNotes {
   private final Map<String, String> dropped = new HashMap<>();
 
   private long erasures;
+  private long heapBytes;
+
+  /** Roughly. */
+  public synchronized long heapBytes() {
+    return heapBytes;
+  }
+
+  /** Whether sending this part again would add no note. */
+  public synchronized boolean know(CorrectionPart part) {
+    return stamps.containsKey(part) || dropped.containsKey(part.getCorrectionId());
+  }
 
   public synchronized int waitingCount() {
     return waiting.size();
@@ -154,6 +168,7 @@ public final class SiteNotes {
   synchronized void add(Note.Builder draft) {
     Note note = draft.setNumber(all.size()).build();
     all.add(note);
+    heapBytes += HEAP_BYTES_PER_NOTE + 2L * note.getSerializedSize();
     Outcome part = note.getOutcome();
     if (!note.hasOutcome()) {
       erasures++;

@@ -138,6 +138,7 @@ public final class EventWriter {
         PartWrite.newBuilder()
             .setPart(correction.partWith(events))
             .setTimeMillis(System.currentTimeMillis());
+    memory.requireRoomFor(part.getPart());
     Logged logged =
         log.accepted(
             () ->

@@ -30,6 +30,13 @@ final class LoadMemory {
       StoreStats stats = store.get().stats();
       long staged = store.get().stagedRows();
       limit.requireRoom(stats, newEvents);
+      // Staged loads have taken their memory already.
+      if (newEvents > 0 && !limit.machineHasRoom(newEvents)) {
+        throw new Refusal(
+            ErrorCode.SHORT_OF_MEMORY,
+            "this replica's machine has too little free memory for the load; free some, or move"
+                + " a node to another machine");
+      }
       synchronized (LoadMemory.this) {
         long all = reservedEvents - events + newEvents;
         if (!limit.hasRoom(stats, all + staged)) {

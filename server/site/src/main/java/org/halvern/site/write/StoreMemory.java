@@ -3,12 +3,17 @@ package org.halvern.site.write;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 import org.halvern.node.Problem;
+import org.halvern.site.proto.CorrectionPart;
+import org.halvern.site.state.Contents;
+import org.halvern.site.state.SiteNotes;
 import org.halvern.site.state.SiteState;
 import org.halvern.storage.MemoryLimit;
 import org.halvern.storage.PatientTable;
@@ -23,13 +28,17 @@ public final class StoreMemory {
   private static final String ADVICE = "give the site's replicas more memory, one at a time";
   private static final String HEAP_ADVICE = "give the site's replicas a larger heap, one at a time";
 
+  private record Share(double taken, String warning) {}
+
   private final MemoryLimit limit;
   private final SiteState state;
   private final Supplier<Double> fullness;
+  private final Supplier<Boolean> machineHasRoom;
 
   public StoreMemory(MemoryLimit limit, SiteState state) {
     this.limit = limit;
     this.state = state;
+    machineHasRoom = Suppliers.memoizeWithExpiration(() -> limit.machineHasRoom(0), MEASURE_EVERY);
     fullness =
         Suppliers.memoizeWithExpiration(
             () -> limit.fullness(state.contents().store().stats(), 0), MEASURE_EVERY);
@@ -42,8 +51,12 @@ public final class StoreMemory {
 
   /** Retractions are always taken, since a wrong event must not stay for lack of room. */
   public void requireRoomFor(Iterable<Event> events) {
-    if (fullness() > 1 && !Iterables.all(events, Event::deleted)) {
-      throw shortage("events fill this replica's memory");
+    boolean ownFull = fullness() > 1;
+    if ((ownFull || !machineHasRoom.get()) && !Iterables.all(events, Event::deleted)) {
+      throw shortage(
+          ownFull
+              ? "the site's events fill this replica's memory"
+              : "this replica's machine has almost no free memory");
     }
     PatientTable patients = state.contents().store().patients();
     if (limit.fullness(patients, 0) > 1
@@ -51,32 +64,55 @@ public final class StoreMemory {
             events,
             event ->
                 !event.deleted() && patients.numberOf(event.patient()) == PatientTable.ABSENT)) {
-      throw shortage("patients fill their share of this replica's heap");
+      throw shortage("the site's patients fill their share of this replica's heap");
+    }
+  }
+
+  /** Each part leaves notes on the heap for good. One that is sent again still gets its outcome. */
+  void requireRoomFor(CorrectionPart part) {
+    SiteNotes notes = state.contents().notes();
+    if (limit.fullnessByNotes(notes.heapBytes()) > 1 && !notes.know(part)) {
+      throw shortage("the site's notes of corrections fill their share of this replica's heap");
     }
   }
 
   private static Refusal shortage(String what) {
     return new Refusal(
         ErrorCode.SHORT_OF_MEMORY,
-        "the site's %s; send the request again once an admin has given it more".formatted(what));
+        what + "; send the request again once an admin has given it more");
   }
 
+  /** Whatever stops writes, or else the share that is nearest to being full. */
   public Optional<Problem> problem() {
-    double taken = fullness();
-    if (taken > 1) {
-      String text = "its events fill the memory that they may take, so writes are refused; ";
-      return Optional.of(
-          new Problem(Problem.Cause.OTHER, Problem.Effect.STOPS_WRITES, text + ADVICE));
+    if (fullness() > 1) {
+      return stopsWrites("its events fill the memory that they may take");
+    } else if (!machineHasRoom.get()) {
+      return stopsWrites("its machine has almost no free memory");
     }
-    double byPatients = limit.fullness(state.contents().store().patients(), 0);
-    String text =
-        taken >= byPatients
-            ? "its events take %.0f%% of the memory that they may, and writes stop at 100%%; %s"
-                .formatted(100 * taken, ADVICE)
-            : "its patients take %.0f%% of the heap that they may, and new ones are refused past 100%%; %s"
-                .formatted(100 * byPatients, HEAP_ADVICE);
-    return Math.max(taken, byPatients) < WARN_FROM
-        ? Optional.empty()
-        : Optional.of(new Problem(Problem.Cause.OTHER, text));
+    Contents contents = state.contents();
+    return Stream.of(
+            new Share(
+                fullness(),
+                "its events take %.0f%% of the memory that they may, and writes stop at 100%%; "
+                    + ADVICE),
+            new Share(
+                limit.fullness(contents.store().patients(), 0),
+                "its patients take %.0f%% of the heap that they may, and new ones are refused past 100%%; "
+                    + HEAP_ADVICE),
+            new Share(
+                limit.fullnessByNotes(contents.notes().heapBytes()),
+                "its notes of corrections take %.0f%% of the heap that they may, and new corrections that span sites are refused past 100%%; "
+                    + HEAP_ADVICE))
+        .max(Comparator.comparingDouble(Share::taken))
+        .filter(share -> share.taken >= WARN_FROM)
+        .map(share -> new Problem(Problem.Cause.OTHER, share.warning.formatted(100 * share.taken)));
+  }
+
+  private static Optional<Problem> stopsWrites(String cause) {
+    return Optional.of(
+        new Problem(
+            Problem.Cause.OTHER,
+            Problem.Effect.STOPS_WRITES,
+            cause + ", so writes are refused; " + ADVICE));
   }
 }

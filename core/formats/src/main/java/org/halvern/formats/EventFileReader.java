@@ -125,7 +125,7 @@ public final class EventFileReader implements Closeable {
       return "";
     }
     String cell = row.cell(position);
-    return isOrdinary(cell) ? cell : cleaned(row, field, cell);
+    return isOrdinary(cell) ? cell : cleaned(field, cell);
   }
 
   /** A quick test that most cells pass, and then skip {@link #cleaned}. */
@@ -138,7 +138,7 @@ public final class EventFileReader implements Closeable {
     return ordinary || cell.isEmpty();
   }
 
-  private String cleaned(Row row, Field field, String cell) {
+  private String cleaned(Field field, String cell) {
 
     if (cell.charAt(0) == ' ' && !padded && field.isText()) {
       return cell;

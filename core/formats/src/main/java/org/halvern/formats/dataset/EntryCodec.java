@@ -33,6 +33,9 @@ final class EntryCodec {
   private static final int HAS_VALUE = 4;
   private static final int HAS_AGE = 8;
   private static final int HAS_FORMER = 16;
+  private static final int HAS_END_AGE = 32;
+  private static final int HOLDS_EVERY_LATER_WARD = 64;
+  private static final int NEWLY_A_STAY = 128;
 
   private static final ThreadLocal<Encoder> ENCODER = ThreadLocal.withInitial(Encoder::new);
 
@@ -162,7 +165,13 @@ final class EntryCodec {
             | (fact.intensiveCare ? INTENSIVE_CARE : 0)
             | (Double.isNaN(fact.value) ? 0 : HAS_VALUE)
             | (Double.isNaN(fact.age) ? 0 : HAS_AGE)
+            | (Double.isNaN(fact.endAge) ? 0 : HAS_END_AGE)
+            | (fact.holdsEveryLaterWard ? HOLDS_EVERY_LATER_WARD : 0)
+            | (fact.isNewlyAStay ? NEWLY_A_STAY : 0)
             | (fact.former == null ? 0 : HAS_FORMER));
+    if (!Double.isNaN(fact.endAge)) {
+      out.writeDoubleNoTag(fact.endAge);
+    }
     if (!Double.isNaN(fact.value)) {
       out.writeDoubleNoTag(fact.value);
       writeWord(fact.unit, out);
@@ -194,6 +203,11 @@ final class EntryCodec {
       fact.codes.add(new Fact.Code(code, readWord(in), in.readBool() ? readWord(in) : code));
     }
     int flags = in.readUInt32();
+    if ((flags & HAS_END_AGE) != 0) {
+      fact.endAge = in.readDouble();
+    }
+    fact.holdsEveryLaterWard = (flags & HOLDS_EVERY_LATER_WARD) != 0;
+    fact.isNewlyAStay = (flags & NEWLY_A_STAY) != 0;
     fact.open = (flags & OPEN) != 0;
     fact.intensiveCare = (flags & INTENSIVE_CARE) != 0;
     if ((flags & HAS_VALUE) != 0) {

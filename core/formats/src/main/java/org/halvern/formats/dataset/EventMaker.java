@@ -68,9 +68,20 @@ final class EventMaker {
       if (entry.version != null && (happening.comesFirst || happening.comesLast)) {
         id = RowIds.asUndated(id);
       }
+      if (entry.version != null && isNewToItsResource(happening, code)) {
+        id = RowIds.withPrevious(id, RowIds.ofResource(entry.table, entry.rowKey, 0));
+      }
       id = withFormerIds ? FormerIds.addedTo(id, happening, code) : id;
       events.add(event(id, happening, code, start.time(), details));
     }
+  }
+
+  /** Such an event must not bring back a visit that was retracted under release 0.2. */
+  private static boolean isNewToItsResource(Happening happening, Fact.Code code) {
+    Stays.Stay stay = happening.stay;
+    return stay != null
+        && stay.admission.fact.isNewlyAStay
+        && (code.text().equals(Codes.STAY) || code.text().equals(Codes.DISCHARGE));
   }
 
   private static List<String> withinLimit(List<String> rowCodes, String own) {

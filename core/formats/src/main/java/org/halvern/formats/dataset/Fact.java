@@ -49,6 +49,14 @@ public final class Fact {
   double age = Double.NaN;
   boolean open;
   boolean intensiveCare;
+
+  /** Of an unfinished stay as release 0.2 read it. */
+  boolean holdsEveryLaterWard;
+
+  /** Whether release 0.2 made no stay of this resource. */
+  boolean isNewlyAStay;
+
+  double endAge = Double.NaN;
   String partOf = "";
   StayRows.Edge edge = StayRows.Edge.NONE;
   double value = Double.NaN;
@@ -103,6 +111,7 @@ public final class Fact {
   /** Says that it has not ended, whatever end is written. */
   public Fact open() {
     open = true;
+    holdsEveryLaterWard = role == Role.INPATIENT_VISIT && Mended.or(false, true);
     return this;
   }
 
@@ -134,6 +143,18 @@ public final class Fact {
    */
   public Fact orElse(@Nullable When when) {
     fallback = when;
+    return this;
+  }
+
+  /** The patient's age in years, which ends the fact if it has no end. */
+  public Fact untilAge(double years) {
+    endAge = years;
+    return this;
+  }
+
+  /** Says that release 0.2 made no stay of this resource. */
+  public Fact newlyAStay() {
+    isNewlyAStay = true;
     return this;
   }
 

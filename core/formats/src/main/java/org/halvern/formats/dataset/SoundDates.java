@@ -245,6 +245,15 @@ final class SoundDates {
     When written = fact.end;
     happening.open = fact.open || (written != null && written.date() >= YEAR_3000);
     When end = sound(written);
+    if (end == null && fact.endAge >= 0 && fact.endAge <= OLDEST_AGE) {
+      if (birth == null) {
+        bornBy = Times.EARLIEST;
+      } else {
+        happening.entry.note(
+            "it has no end, so the day on which the patient reached its age is taken");
+        end = When.day(atAge(birth, fact.endAge).date());
+      }
+    }
     if (end != null) {
       end = end.last();
       if (end.isBefore(happening.start) || end.date() < happening.start.date()) {

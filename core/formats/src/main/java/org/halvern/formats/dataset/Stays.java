@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import org.halvern.formats.dataset.Fact.Role;
 import org.halvern.formats.source.Memos;
 import org.halvern.formats.table.When;
+import org.halvern.model.Times;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * that overlap. Each stay gives one admission and at most one discharge.
  */
 final class Stays {
+  /** An unfinished stay is over if no ward of it has begun or ended for so long. */
+  private static final long LONGEST_SILENCE = 90 * Times.SECONDS_PER_DAY;
+
   /** Visits that make up one time in hospital. */
   static final class Stay {
     final List<Happening> visits = new ArrayList<>();
@@ -43,7 +47,7 @@ final class Stays {
       When start = later.admission.start;
       boolean isWard = later.admission.fact.intensiveCare;
       if (end == null) {
-        return start.date() == admission.start.date() || (open && isWard);
+        return start.date() == admission.start.date() || (open && isWard && mayLastUntil(start));
       } else if (end.isTimed() && start.isTimed()) {
         return start.time() <= end.time();
       } else if (later.end != null
@@ -56,6 +60,15 @@ final class Stays {
           || (start.date() == end.date() && (isWard || open))
           || (start.date() == admission.start.date()
               && !(start.isTimed() && admission.start.isTimed()));
+    }
+
+    /** Of a stay with no end. One that was never closed must not take in a stay of years later. */
+    private boolean mayLastUntil(When later) {
+      long known = admission.start.date();
+      for (Happening visit : visits) {
+        known = Math.max(known, (visit.end == null ? visit.start : visit.end).date());
+      }
+      return admission.fact.holdsEveryLaterWard || later.date() - known <= LONGEST_SILENCE;
     }
 
     private void join(Stay other) {

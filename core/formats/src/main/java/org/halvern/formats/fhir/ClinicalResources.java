@@ -61,6 +61,7 @@ record ClinicalResources(References references, Notation notation) {
       @Nullable When end,
       boolean open,
       double age,
+      double endAge,
       @Nullable When recorded,
       @Nullable Long former) {}
 
@@ -107,9 +108,16 @@ record ClinicalResources(References references, Notation notation) {
     }
   }
 
-  /** Whether the resource is dated only by the patient's age. */
+  /** Whether the resource is dated or ended by the patient's age. */
   static boolean statesAge(JsonNode resource) {
-    return !first(resource, "onsetAge", "onsetRange", "performedAge", "performedRange")
+    return !first(
+            resource,
+            "onsetAge",
+            "onsetRange",
+            "performedAge",
+            "performedRange",
+            "abatementAge",
+            "abatementRange")
         .isMissingNode();
   }
 
@@ -129,9 +137,14 @@ record ClinicalResources(References references, Notation notation) {
       JsonNode abated = first(resource, "abatementDateTime", "abatementPeriod");
       end = Elements.end(abated, notation);
       end = end == null ? Elements.start(abated, notation) : end;
-    } else if (start == null && time.isObject()) {
+      end = end == null ? Elements.dateInText(resource.path("abatementString"), notation) : end;
+    } else if (start == null
+        && end != null
+        && time.isObject()
+        && (recorded == null || !recorded.isBefore(end))) {
       start = end;
     }
+    double endAge = Elements.years(first(resource, "abatementAge", "abatementRange"));
     double age = Double.NaN;
     if (start == null) {
       age = Elements.years(first(resource, kind.choice + "Age", kind.choice + "Range"));
@@ -143,8 +156,22 @@ record ClinicalResources(References references, Notation notation) {
           implied != null ? implied : Elements.start(impliedTime(resource, container), notation);
       start = kind.domain.equals("measurement") ? implied : null;
       recorded = recorded == null ? implied : recorded;
+      recorded =
+          recorded == null
+              ? Elements.start(issueOfReport(resource, container), notation)
+              : recorded;
     }
-    return new Dates(start, end, end == null && goesOn(resource, time), age, recorded, former);
+    boolean open = end == null && Double.isNaN(endAge) && goesOn(resource, time);
+    return new Dates(start, end, open, age, endAge, recorded, former);
+  }
+
+  private JsonNode issueOfReport(JsonNode resource, JsonNode container) {
+    if (!Elements.type(resource).equals("Observation")) {
+      return resource.path("");
+    }
+    return resource.equals(container)
+        ? references.issueOfReport(resource)
+        : container.path("issued");
   }
 
   /** What else dates a resource that has no date of its own. */
@@ -173,7 +200,13 @@ record ClinicalResources(References references, Notation notation) {
   /** Adds facts that share one resource's dates and tags. */
   private record Facts(JsonNode resource, Kind kind, Dates dates, String qualifier, Entry entry) {
     Fact add(List<Coding> codings) {
-      Fact fact = entry.add(dates.start).until(dates.end).atAge(dates.age).orElse(dates.recorded);
+      Fact fact =
+          entry
+              .add(dates.start)
+              .until(dates.end)
+              .atAge(dates.age)
+              .untilAge(dates.endAge)
+              .orElse(dates.recorded);
       if (dates.open) {
         fact.open();
       }

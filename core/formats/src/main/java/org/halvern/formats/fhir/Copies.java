@@ -88,6 +88,24 @@ record Copies(Export export, Manifests manifests, Survey survey, JsonIndex index
     }
   }
 
+  /** Likewise for a drug or a location, whose copies must say the same to those that name it. */
+  void requireOutdatedOrAlike(JsonNode resource, Place place) {
+    JsonNode copy = describe(resource, place);
+    JsonNode best = index.get(key(resource));
+    if (!copy.has(Bundles.DELETED)
+        && !best.has(Bundles.DELETED)
+        && compare(copy, best) == 0
+        && copy.path("meaning").asInt() != best.path("meaning").asInt()) {
+      throw export.bad(
+          place,
+          "this %s has the id of the one in %s, line %d, but other codes, and no versionId or lastUpdated says which is later; give each its own id"
+              .formatted(
+                  Elements.type(resource),
+                  export.files().get(best.path("file").asInt()),
+                  best.path("line").asLong()));
+    }
+  }
+
   private static String key(JsonNode resource) {
     return "copy of " + Elements.type(resource) + "/" + Elements.id(resource);
   }
@@ -102,6 +120,7 @@ record Copies(Export export, Manifests manifests, Survey survey, JsonIndex index
       }
     }
     copy.put("file", place.file()).put("number", place.number()).put("line", place.line());
+    copy.put("meaning", References.codesIn(resource).hashCode());
     ResourceVersion version = versionOf(resource);
     copy.put("hash", hash).put("version", version.number()).put("whole", !version.isSubsetted());
     copy.put("updated", ResourceVersion.timeIn(text(resource.path("meta").path("lastUpdated"))));

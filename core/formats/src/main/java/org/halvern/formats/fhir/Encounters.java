@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.halvern.formats.Notation;
 import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.dataset.Entry;
@@ -35,6 +37,8 @@ record Encounters(
     Notation notation) {
   private static final Set<String> UNDER_WAY =
       Set.of("arrived", "triaged", "in-progress", "onleave");
+  private static final Pattern CLASS_SYSTEM =
+      Pattern.compile(".*(v2[-/]0004|v3[-/]ActCode|2\\.16\\.840\\.1\\.113883\\.(12\\.4|5\\.4))");
   private static final Set<String> NOT_THERE = Set.of("planned", "reserved");
 
   /** A part of an encounter in one class. */
@@ -50,6 +54,8 @@ record Encounters(
     Phase emergency = firstOf(VisitKind.EMERGENCY, history);
     Phase admitted = firstOf(VisitKind.INPATIENT, history);
     Set<VisitKind> usual = kindsOf(encounter.path("class"));
+    boolean hasNoClass = usual.isEmpty();
+    usual = hasNoClass ? kindsOfTypes(encounter) : usual;
     // An encounter that was later classed as outpatient is not a stay.
     if (admitted != null && !usual.contains(VisitKind.OUTPATIENT)) {
       usual = Set.of(VisitKind.INPATIENT);
@@ -59,6 +65,9 @@ record Encounters(
     List<String> names = names(encounter);
     String shown = names.getLast().isEmpty() ? names.getFirst() : names.getLast();
     Fact visit = visits.add(entry, names, shown.isEmpty() ? "no class" : shown, usual, from, end);
+    if (hasNoClass && admitted == null && visits.kindsOf(names).isEmpty()) {
+      visit.newlyAStay();
+    }
     String whole = references.encounterId(FhirReference.of(encounter.path("partOf")), container);
     visit.partOf(whole).formerKind(formerKind(encounter));
     if (visit.has(Codes.ADMISSION) && !whole.isEmpty() && !survey.has("Encounter", whole)) {
@@ -200,6 +209,17 @@ record Encounters(
     Set<VisitKind> kinds = visits.kindsOf(List.of(code));
     kinds = kinds.isEmpty() ? kindsOfWord(code) : kinds;
     return kinds.isEmpty() ? kindsOfWord(text(coding.path("display"))) : kinds;
+  }
+
+  /** Some servers have HL7's class among the types, and a null flavour as the class. */
+  private static Set<VisitKind> kindsOfTypes(JsonNode encounter) {
+    return encounter
+        .path("type")
+        .valueStream()
+        .flatMap(type -> Elements.codings(type).stream())
+        .filter(coding -> CLASS_SYSTEM.matcher(coding.system()).matches())
+        .flatMap(coding -> kindsOfWord(coding.code()).stream())
+        .collect(Collectors.toSet());
   }
 
   /** HL7 version 3's ActCode, version 2's patient class, and their names. */

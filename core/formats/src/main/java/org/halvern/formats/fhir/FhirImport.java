@@ -59,10 +59,9 @@ public final class FhirImport {
     this.manifests = manifests;
     this.survey = survey;
     this.copies = new Copies(export, manifests, survey, index);
-    this.patients =
-        new Patients(
-            survey, survey.servers().own(manifests, intake.terms().server(), survey), index);
-    this.references = new References(index);
+    String server = survey.servers().own(manifests, intake.terms().server(), survey);
+    this.patients = new Patients(survey, server, index);
+    this.references = new References(index, server);
     this.intake = intake;
     this.tallies = export.files().stream().map(intake::begin).toList();
   }
@@ -156,6 +155,8 @@ public final class FhirImport {
     } else if (!read.whole.isMissingNode() && !copies.counts(read.whole, place)) {
       if (read.holdsEvents) {
         copies.requireOutdated(read.whole, place, patients);
+      } else if (read.memo != null) {
+        copies.requireOutdatedOrAlike(read.whole, place);
       }
       skip("the export has it again, in the same or a later version", place);
     } else if (read.whole.has(Bundles.DELETED)) {

@@ -62,6 +62,10 @@ record FhirReference(String server, String type, String id, String token) {
     return id.isEmpty() && token.isEmpty();
   }
 
+  boolean isForeignTo(String ownServer) {
+    return !server.isEmpty() && !ownServer.isEmpty() && !server.equals(ownServer);
+  }
+
   boolean isContained() {
     return id.startsWith("#");
   }

@@ -144,9 +144,7 @@ final class Patients {
   }
 
   private boolean isForeign(FhirReference reference) {
-    return !reference.server().isEmpty()
-        && !ownServer.isEmpty()
-        && !reference.server().equals(ownServer);
+    return reference.isForeignTo(ownServer);
   }
 
   private boolean isOtherSubject(FhirReference subject, JsonNode container) {

@@ -3,10 +3,12 @@ package org.halvern.formats.fhir;
 import static org.halvern.formats.fhir.Elements.text;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,8 +20,10 @@ import org.halvern.formats.source.NeededRows;
 /**
  * Follows references to drugs, locations, organizations and encounters, whether they are contained
  * or elsewhere in the export. Once all is learnt, any number of threads may ask.
+ *
+ * @param ownServer empty if it is not known
  */
-record References(JsonIndex index) {
+record References(JsonIndex index, String ownServer) {
   /** What is kept of each type, beside its id. */
   static final Map<String, Set<String>> KEPT =
       Map.of(
@@ -37,6 +41,19 @@ record References(JsonIndex index) {
 
   static JsonNode visitElement(JsonNode resource) {
     return Elements.first(resource, "encounter", "context");
+  }
+
+  /** The codes and references in what is kept of a resource, in no order. */
+  static Set<String> codesIn(JsonNode resource) {
+    Set<String> codes = new HashSet<>();
+    for (String field : KEPT.getOrDefault(Elements.type(resource), Set.of())) {
+      for (JsonNode codings : resource.path(field).findValues("coding")) {
+        codings.forEach(
+            coding -> codes.add(text(coding.path("system")) + "|" + text(coding.path("code"))));
+      }
+      codes.addAll(resource.path(field).findValuesAsText("reference"));
+    }
+    return codes;
   }
 
   void learn(JsonNode resource) throws IOException {
@@ -60,12 +77,14 @@ record References(JsonIndex index) {
       }
       case "DiagnosticReport" -> {
         JsonNode time = Elements.first(resource, "effectiveDateTime", "effectivePeriod");
+        String known = time.isMissingNode() ? "issue of " : "time of ";
+        time = time.isMissingNode() ? Elements.first(resource, "issued") : time;
         if (!time.isMissingNode()) {
           index.put(
               resource
                   .path("result")
                   .valueStream()
-                  .map(result -> "time of " + FhirReference.of(result).key("Observation"))
+                  .map(result -> known + FhirReference.of(result).key("Observation"))
                   .toList(),
               time);
         }
@@ -94,9 +113,9 @@ record References(JsonIndex index) {
         : encounterId(visit, resource);
   }
 
-  /** Empty for a reference to nothing, or to an episode of care. */
+  /** Empty for a reference to nothing, to an episode of care, or to another server's encounter. */
   String encounterId(FhirReference visit, JsonNode container) {
-    if (visit.isAbsent() || !visit.mayBe("Encounter")) {
+    if (visit.isAbsent() || !visit.mayBe("Encounter") || visit.isForeignTo(ownServer)) {
       return "";
     } else if (visit.isContained()) {
       return Elements.type(container) + "/" + Elements.id(container) + visit.id();
@@ -109,6 +128,11 @@ record References(JsonIndex index) {
   /** The time of the report that lists an observation; a missing node if there is none. */
   JsonNode timeOfReport(JsonNode observation) {
     return index.get("time of Observation/" + Elements.id(observation));
+  }
+
+  /** When an undated report that lists an observation was issued; or a missing node. */
+  JsonNode issueOfReport(JsonNode observation) {
+    return index.get("issue of Observation/" + Elements.id(observation));
   }
 
   /** The id of an encounter's organization, or else the value of its identifier. */
@@ -199,6 +223,9 @@ record References(JsonIndex index) {
 
   private JsonNode follow(JsonNode element, String type, JsonNode container) {
     FhirReference reference = FhirReference.of(element);
+    if (reference.isForeignTo(ownServer)) {
+      return MissingNode.getInstance(); // The same id is another resource there.
+    }
     return reference.isAbsent() || reference.isContained()
         ? reference.within(container)
         : index.get(reference.key(type));

@@ -13,6 +13,7 @@ import org.halvern.formats.dataset.SiteChooser;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.fhir.Patients.Subject;
 import org.halvern.formats.source.NeededRows;
+import org.halvern.formats.table.CellText;
 import org.halvern.formats.table.When;
 import org.halvern.model.Qualifiers;
 
@@ -65,7 +66,8 @@ final class Resources {
   static boolean reads(String type, String field) {
     return (type.isEmpty() || holdsEvents(type))
         ? !UNUSED.contains(field)
-        : OF_ANY_TYPE.contains(field);
+        : OF_ANY_TYPE.contains(field)
+            || References.KEPT.getOrDefault(type, Set.of()).contains(field);
   }
 
   Converted convert(JsonNode resource) {
@@ -88,7 +90,9 @@ final class Resources {
     }
     Subject subject =
         type.equals("Patient")
-            ? new Subject(patients.survivor(id), id.isEmpty() ? "it has no id" : "", false)
+            ? CellText.meansNothing(id)
+                ? new Subject("", "it has no id", false)
+                : new Subject(patients.survivor(id), "", false)
             : patients.subjectOf(
                 Patients.subjectElement(resource).isMissingNode() ? parts.getFirst() : resource,
                 resource);
@@ -108,7 +112,9 @@ final class Resources {
       Entry skipped =
           Entry.skipped("its Medication is not in the export")
               .needs(NeededRows.MEDICATIONS)
-              .lacks("Medication", drug.isContained() ? "" : drug.id());
+              .lacks(
+                  "Medication",
+                  drug.isContained() || drug.isForeignTo(references.ownServer()) ? "" : drug.id());
       return new Converted(List.of(skipped), true, "Medication");
     }
     if (type.equals("Patient")) {

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Map;
 import java.util.OptionalLong;
+import org.halvern.formats.EventFields;
+import org.halvern.formats.EventSource;
 import org.halvern.formats.EventStream;
 import org.halvern.formats.EventStreamReader;
 import org.halvern.formats.source.LoadOrder;
@@ -80,7 +82,13 @@ final class LoadRoutes {
         upload(
             request,
             EventStream.MEDIA_TYPE,
-            body -> loader.add(site, change, new EventStreamReader(body)));
+            body -> {
+              EventSource sent = new EventStreamReader(body);
+              // The command names a source, and has applied the rules of files, which can keep text
+              // literal.
+              return loader.add(
+                  site, change, source == null ? sent.map(EventFields::normal) : sent);
+            });
     Json.send(
         request,
         200,

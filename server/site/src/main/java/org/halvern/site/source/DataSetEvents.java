@@ -87,8 +87,20 @@ final class DataSetEvents {
       take(
           sent.get(ordinal),
           ids,
-          correction == null ? correctionAmong(ids.former().stream(), ids) : correction);
+          correction == null ? correctionAmong(formerIdsInResource(ids), ids) : correction);
     }
+  }
+
+  /** An event falls with another of its resource only until it has been stored itself. */
+  private Stream<String> formerIdsInResource(Ids ids) {
+    return ids.former().stream()
+        .filter(
+            id ->
+                !id.startsWith(ids.resource())
+                    || batch
+                        .findOwnId(ids.stored())
+                        .filter(row -> !row.event().deleted())
+                        .isEmpty());
   }
 
   private @Nullable Event correctionAmong(Stream<String> candidates, Ids ids) {

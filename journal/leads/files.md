@@ -1,0 +1,31 @@
+# Leads on files and ATLAS
+
+## Concept ids that were written from memory
+
+No full vocabulary was at hand, so each id was compared with a published extract. None was wrong.
+
+| Source | Confirms |
+| --- | --- |
+| The `concept` tables of the public data | 262, 8756, 8782, 9201, 9202, 9203, 581380, 581477, 1340204, 43530807 |
+| MIMIC's demo, by the wards that it maps to them | 32037, 763903, 4149943, 4305366, 40481392; 38004515 as a ward |
+| The visit tree in All of Us's workbench | 8717, 8870, 8892, 8920, 8971, 32036, 581379, 581381 to 581384, 581458, 581476, 581478, 42898160 |
+| OHDSI's own texts, and other public code | 8883, 32760, 722455, 4148981, 4210989, 4214956 |
+
+Not confirmed by name: 32220, 439224, 4167217, 38004207, 38004279, 38004284 and 38004285.
+All of Us's tree also has 581380, 581381 and 581383 under intensive care, so they are classed as that wherever a hierarchy says so.
+
+## Open
+
+- **Visits of two sources join by their numbers.** Mixing the source into the key would part a visit from its corrections, which have no source, and from an event file that names it on purpose.
+- **`250,000` beside semicolons is 250.** That is the stated rule, and such files usually have decimal commas. Refusing would stop files that load rightly today.
+- Instants in Parquet with no Arrow zone, INT96 among them, are UTC, so `--zone` does not move wall times that Hive or Impala wrote.
+- A floating-point `concept_code` gives `1191.0`. It cannot be told from ICD-9's `250.0`.
+- Shards `00000-of-00003` and `00002-of-00003` load without the one between them.
+- A moved date alone is exported as a time, so its copy has the same instant and local date but no longer counts as a date alone.
+- Equal rows of Synthea or MEDS are one event. A move between two beds of one intensive care unit is a second transfer.
+- The random queries have no births tagged `table=person`, so `AGE BY YEAR` as written is always false in them. The ATLAS library covers it.
+
+## Ruled out
+
+- A vocabulary's `invalid_reason` of `NaN` is no reason since [NaN is no value](../bugs/nan-is-a-visit.md).
+- The packed vocabulary is still unzipped by the JDK, but its own checksum and length cover a lost tail.

@@ -8,6 +8,9 @@
 - **A failed sync of a folder is tried again, and then trusted.** That is sound only where the file system stops or retries after such a failure.
 - **`DataFolder.ownerOf` takes a label that it cannot `stat` for none.** The folder must then be proved like one of 0.1.0.
 - **A lagging replica drops its log before it has opened the checkpoint that it copied**, so damage that the leader has sealed could reach it.
+- **A leader whose `cluster.yaml` is still the old one unseats nodes that were just added.** They must then rejoin.
+- **A cut from five nodes to three stops the group while one of the three is down**, since the removed nodes can no longer be called.
+- **A write that waits for the third of three seats keeps added nodes out** (a known issue). They could join if a node without a seat needed no committed barrier, and its copy counted.
 - **RocksDB's source** was not read beside the ledger's store.
 - Ratis's file calls were gone through in its source, but only some are failed in a test of the project's own: those of a start, a truncation and the vote.
 
@@ -25,11 +28,12 @@ Each has its file in `journal/bugs`.
 
 ## Runs of the checker
 
-Both were on a shared machine of 32 cores, with `--sites 2 --slips 1 --pace 0.5`. No other seed was run on these fixes.
+All were on a shared machine of 32 cores, with `--sites 2 --slips 1 --pace 0.5`. No other seed was run on these fixes.
 
 | Seed | Faults | Code | Load a core | Result |
 | --- | --- | --- | --- | --- |
 | 3001 | 8 | Before the fixes for added and removed nodes | 0.57 | Every promise held. Writes resumed within 1.41 s of losing a site's leader, and 3.27 s of losing the ledger's, three times each |
-| 3002 | 14 | With them | 1.74 | Every promise held. It timed no failover |
+| 3002 | 14 | With their first form | 1.74 | Every promise held. It timed no failover |
+| 3003 | 8 | With their last form | 0.99 | Every promise held. It timed no failover |
 
 A tester's random I/O errors on ten kinds of file call, under whole groups, ran for 150 s. After each of 21 spells service was back within 5 s, and nothing was lost.

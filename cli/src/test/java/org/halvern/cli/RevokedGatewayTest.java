@@ -72,9 +72,11 @@ class RevokedGatewayTest {
   void java() throws Exception {
     try (var client = HalvernClient.forCluster(directory, directory.readConfig(), "token")) {
       askAroundARevocation(
-          () ->
-              catchThrowable(
-                  () -> client.callNode(url(), "GET", "/", null, Duration.ofMinutes(1))));
+          () -> {
+            var _ =
+                catchThrowable(
+                    () -> client.callNode(url(), "GET", "/", null, Duration.ofMinutes(1)));
+          });
     }
   }
 

@@ -10,4 +10,4 @@
 
 **Cost.** If the ledger is away when a long query ends, an issued token gets `unavailable` in place of a complete answer.
 
-**Test.** `HeldAnswersTest.aTokenThatIsRevokedWhileItWaitsGetsNoAnswer`. The check after 10 s has no test of its own.
+**Test.** `HeldAnswersTest.aTokenThatIsRevokedWhileItWaitsGetsNoAnswer` and `norDoesOneThatIsRevokedDuringOneLongAttempt`.

@@ -195,17 +195,12 @@ class GatewayTest {
 
   @Test
   void aStalledSiteIsAwaitedToTheDeadline() throws Exception {
-    // A site that has just been down counts as stalled within a second. To skip more than that
-    // would make the calls that are on their way to the others look stalled too.
-    cluster.stopSite("c");
-    assertIncomplete(members(), "c");
-    cluster.startSite("c");
     assertExact(members());
     cluster.stalledSites.add("c");
     CompletableFuture<Reply> reply =
-        cluster.submit(Map.of("query", QUERY, "members", true, "timeoutMs", NEVER_MILLIS));
+        cluster.submit(Map.of("query", QUERY, "members", true, "timeoutMs", 40_000));
+    // The quarter of the limit after which it has stalled cannot be skipped: that reads as a pause.
     await(() -> cluster.heldCalls.get() > 0);
-    cluster.clock.skip(MILLISECONDS.toNanos(1000));
     // It gives up its place once it has the answer without that site.
     await(
         () ->

@@ -136,15 +136,24 @@ class HeldAnswersTest {
   }
 
   @Test
-  void membersAreChargedWhileTheirQueryStillRuns() throws Exception {
-    cluster.stopSite("c");
-    cluster.query(Map.of("query", "\"A\"", "timeoutMs", HOUR));
+  void norDoesOneThatIsRevokedDuringOneLongAttempt() throws Exception {
+    cluster.token = "reader";
     cluster.stalledSites.add("c");
-    cluster.startSite("c");
-    CompletableFuture<Reply> reply = cluster.submit(WAITING);
-    // The answer without that site is in hand, while the site is still awaited.
-    await(() -> cluster.heldCalls.get() > 0);
-    cluster.clock.skip(1_000_000_000);
+    CompletableFuture<Reply> reply =
+        cluster.submit(Map.of("query", "\"A\"", "members", true, "timeoutMs", 44_000));
+    // The answer without that site is begun only after a quarter of the limit.
+    await(() -> charged() >= CERTAIN_BYTES);
+    revoked.set(true);
+    cluster.stalledSites.clear();
+    assertThat(reply.join().status()).isEqualTo(401);
+  }
+
+  @Test
+  void membersAreChargedWhileTheirQueryStillRuns() throws Exception {
+    cluster.stalledSites.add("c");
+    CompletableFuture<Reply> reply =
+        cluster.submit(Map.of("query", "\"A\"", "members", true, "timeoutMs", 40_000));
+    // After a quarter of that it gets the answer without the site, which it still awaits.
     await(() -> charged() >= CERTAIN_BYTES);
     assertThat(reply).isNotDone();
     cluster.stalledSites.clear();

@@ -37,9 +37,6 @@ public record FlowSettings(
 
   static final long DOWN = 5000 * MS;
 
-  /** A site recovers for longer while a replica is still away, which the others must bring back. */
-  static final long PARTLY_BACK = 3 * DOWN;
-
   /** Longer than the RPC client's pause between dials, so that a fresh dial has been refused. */
   static final long REDIAL = 60 * MS;
 

@@ -1,7 +1,6 @@
 package org.halvern.gateway.flow;
 
 import static org.halvern.gateway.flow.FlowSettings.DOWN;
-import static org.halvern.gateway.flow.FlowSettings.PARTLY_BACK;
 import static org.halvern.gateway.flow.FlowSettings.PING_GAP;
 import static org.halvern.gateway.flow.FlowSettings.QUIET;
 import static org.halvern.gateway.flow.FlowSettings.REDIAL;
@@ -145,19 +144,10 @@ public final class Health {
     lastFailed.put(site, loop.now());
   }
 
-  /**
-   * A site that returns is cold, and meets all the queries that waited for it. Until it has been
-   * back for a while, its slowness is part of its failure.
-   */
-  boolean hasJustFailed(String site) {
-    return hasFailedAround(site, loop.now());
-  }
-
-  /** Shortly before that time, or since. */
-  boolean hasFailedAround(String site, long time) {
+  /** An earlier failure does not count: a site that has returned, and is slow, is only busy. */
+  boolean hasFailedSince(String site, long time) {
     Long last = lastFailed.get(site);
-    return last != null
-        && time - last < (Iterables.any(replicas(site), Peer::isDown) ? PARTLY_BACK : DOWN);
+    return last != null && last - time >= 0;
   }
 
   void tick() {

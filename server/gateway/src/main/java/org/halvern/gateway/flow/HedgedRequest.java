@@ -136,7 +136,8 @@ final class HedgedRequest<R> {
       failed.clear();
     }
     for (Attempt attempt : going) {
-      if (attempt.offer != null && attempt.offer.isWaiting()) {
+      // Its reply waits for the link, or is on its way.
+      if (attempt.offer != null && (attempt.offer.isWaiting() || attempt.peer.isResponsive())) {
         sign(attempt);
       }
     }

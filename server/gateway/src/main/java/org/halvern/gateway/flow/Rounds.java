@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.halvern.gateway.flow.FlowSettings.CORES_OF_A_NODE;
 import static org.halvern.gateway.flow.FlowSettings.COST_OF_A_REQUEST_BYTE;
 import static org.halvern.gateway.flow.FlowSettings.FAR;
-import static org.halvern.gateway.flow.FlowSettings.STUCK;
 import static org.halvern.gateway.flow.FlowSettings.TICK;
 
 import com.google.common.collect.Iterables;
@@ -146,14 +145,14 @@ public final class Rounds {
       HedgedRequest<?> request = batch.requests.get(i);
       if (request.isOpen() && request.isLost()) {
         lost.add(sites.get(i));
-      } else if (request.isOpen() && hasStalled(sites.get(i), request, batch)) {
+      } else if (request.isOpen() && hasStalled(sites.get(i), request)) {
         stalled.add(sites.get(i));
       }
     }
     return new Progress.Stalls(stalled, lost);
   }
 
-  private boolean hasStalled(String site, HedgedRequest<?> request, Batch<?> batch) {
+  private boolean hasStalled(String site, HedgedRequest<?> request) {
     boolean silent =
         request.idleNanos() > assignment.stallNanos()
             || Iterables.all(request.group, Peer::isQuiet);
@@ -161,7 +160,7 @@ public final class Rounds {
       flow.health.failed(site);
       metFailure = true;
     }
-    return silent || (flow.health.hasJustFailed(site) && batch.ageNanos() > STUCK);
+    return silent;
   }
 
   private void report(Progress.Stalls stalls) {

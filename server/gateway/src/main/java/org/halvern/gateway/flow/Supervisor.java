@@ -188,7 +188,7 @@ final class Supervisor<R> {
     down.addAll(gone);
     failed.addAll(down);
     stalled().stream()
-        .filter(site -> flow.health.hasFailedAround(site, demand.arrivalNanos()))
+        .filter(site -> flow.health.hasFailedSince(site, demand.arrivalNanos()))
         .forEach(failed::add);
     boolean due = loop.now() - demand.deadlineNanos() >= 0;
     Optional<Run> best =

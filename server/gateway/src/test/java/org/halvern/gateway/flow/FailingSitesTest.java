@@ -11,9 +11,8 @@ import org.halvern.model.Refusal;
 import org.halvern.node.rpc.RpcException;
 import org.halvern.node.summaries.SiteCalls;
 import org.halvern.node.work.Priority;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which answer a query gets, and when, while whole sites fail. */
 @SuppressWarnings("FutureReturnValueIgnored") // A lost outcome shows in the results.
@@ -154,33 +153,60 @@ class FailingSitesTest extends SmallNetwork {
     assertThat(ask().refusal()).isEqualTo(ErrorCode.OUT_OF_TIME);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {3, 8})
-  void aSiteThatStalledIsNamedThoughTheNetworkIsBusyOnceItReturns(int seconds) {
+  private SimulatedNetwork.Result askOfASiteThatIsSilentAndThenSlow(long silence) {
     each(B, SmallNetwork::slowDown);
-    each(B, node -> node.pause(seconds * SECOND));
+    each(B, node -> node.pause(silence));
     network.time.after(8 * SECOND, this::reportALongWait);
-    assertThat(ask().missing()).containsExactly(B);
+    return ask();
   }
 
   @Test
-  void aSiteThatReturnedJustBeforeTheQueryIsNamedWhileItIsStillCold() {
+  void aSiteThatReturnsJustBeforeTheDeadlineIsNamedThoughTheNetworkIsBusy() {
+    assertThat(askOfASiteThatIsSilentAndThenSlow(8 * SECOND).missing()).containsExactly(B);
+  }
+
+  @Test
+  @KnownBug("the sites named")
+  void aSiteThatStalledButHasLongBeenWorkingIsNotNamedWhileTheNetworkIsBusy() {
+    assertThat(askOfASiteThatIsSilentAndThenSlow(3 * SECOND).missing())
+        .as("the sites named")
+        .isNull();
+  }
+
+  private SimulatedNetwork.Result askOverANarrowLink(long bytes) {
+    each(B, node -> node.replyNanos = 2 * LIMIT);
+    network.submit(gateway, "t", new SimulatedNetwork.Query(false, 20 * MS, 20 * MS, bytes, 1));
+    network.time.pass(LIMIT + MS);
+    return network.results.getLast();
+  }
+
+  @Test
+  void aSiteWhoseOfferedReplyIsStillOnItsWayIsNotNamed() {
+    assertThat(askOverANarrowLink(200_000_000).refusal()).isEqualTo(ErrorCode.OUT_OF_TIME);
+  }
+
+  @Test
+  @KnownBug("the sites named")
+  void aSiteWhoseSmallerReplyIsStillOnItsWayIsNotNamed() {
+    assertThat(askOverANarrowLink(5_000_000).missing()).as("the sites named").isNull();
+  }
+
+  @Test
+  void aSiteThatReturnedJustBeforeTheQueryIsNotNamedForBeingCold() {
     takeDown(B);
     each(B, SimulatedNode::revive);
     each(B, SmallNetwork::slowDown);
     network.time.pass(2 * SECOND);
     network.time.after(8 * SECOND, this::reportALongWait);
-    assertThat(ask().missing()).containsExactly(B);
     assertThat(ask().refusal()).isEqualTo(ErrorCode.OUT_OF_TIME);
   }
 
   @Test
-  void aReturnedSiteIsNamedForLongerWhileAReplicaIsStillAwayButNotForEver() {
+  void aReturnedSiteIsNotNamedForBeingSlowWhileAReplicaIsStillAway() {
     takeDown(B);
     replicas(B).subList(1, 3).forEach(SimulatedNode::revive);
     each(B, SmallNetwork::slowDown);
     network.time.pass(7 * SECOND);
-    assertThat(ask().missing()).containsExactly(B);
     assertThat(ask().refusal()).isEqualTo(ErrorCode.OUT_OF_TIME);
   }
 
@@ -230,7 +256,7 @@ class FailingSitesTest extends SmallNetwork {
     network.time.pass(300 * MS);
     network.gateways.forEach(each -> each.pause(4 * SECOND));
     network.time.pass(4100 * MS);
-    assertThat(List.of(A, B, C)).noneMatch(gateway.flow.health::hasJustFailed);
+    assertThat(List.of(A, B, C)).noneMatch(site -> gateway.flow.health.hasFailedSince(site, 0));
     assertThat(network.runs).containsExactly(Set.of());
   }
 

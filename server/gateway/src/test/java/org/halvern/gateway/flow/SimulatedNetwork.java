@@ -283,7 +283,10 @@ final class SimulatedNetwork {
       CompletableFuture<Boolean> worked = new CompletableFuture<>();
       call.atServer.whenComplete((_, _) -> worked.complete(false));
       showSigns(call, worked, to);
-      Runnable accept = () -> gateway.send(replica, 0, () -> call.reply(served, bytes));
+      Runnable reply = () -> call.reply(served, bytes);
+      Runnable send =
+          replica.replyNanos == 0 ? reply : () -> replica.after(replica.replyNanos, reply);
+      Runnable accept = () -> gateway.send(replica, 0, send);
       replica.machine.compute(
           replica,
           terms.priority(),
@@ -292,7 +295,7 @@ final class SimulatedNetwork {
           () -> {
             worked.complete(true);
             if (bytes <= terms.unaskedBytes()) {
-              call.reply(served, bytes);
+              send.run();
             } else {
               call.note(() -> to.accept(new Progress.Offer(bytes, accept)));
             }

@@ -62,6 +62,9 @@ final class SimulatedNode implements Clock {
   /** What it says to every call or part, if anything. */
   RuntimeException refusal;
 
+  /** How long a replica's replies take to arrive, as on a narrow link. */
+  long replyNanos;
+
   /** What a replica says to pings. */
   boolean servesReads = true;
 

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -61,6 +62,9 @@ public final class BulkLoader {
   /** The heap that a file's events may take and still be logged as a write, with no budget. */
   private static final long MAX_SMALL_FILE_BYTES = 16 << 20;
 
+  /** Shorter than the time after which a client gives up an upload that has stalled. */
+  private static final Duration MAX_WAIT_FOR_TURN = Duration.ofSeconds(60);
+
   /** The part of a load's scratch folder that is staged. */
   private static final String FILES = "files";
 
@@ -92,6 +96,7 @@ public final class BulkLoader {
   private final StoreOptions options;
   private final MemoryLimit limit;
   private final LoadMemory memory;
+  private final VariedLoads varied;
 
   public BulkLoader(
       SiteLog log,
@@ -113,6 +118,7 @@ public final class BulkLoader {
     this.scratch = scratch;
     this.options = options;
     this.limit = limit;
+    this.varied = new VariedLoads(limit.heapBytes(), MAX_WAIT_FOR_TURN);
     this.memory = new LoadMemory(limit, () -> state.contents().store());
   }
 
@@ -233,13 +239,14 @@ public final class BulkLoader {
                   .setAddedTo(asked.getAddedTo())
                   .setGeneration(asked.getGeneration())
                   .setComparedAt(appliedPosition());
-          try (LoadMemory.Reservation room = memory.new Reservation();
+          try (VariedLoads.Turn inTurn = varied.new Turn(events);
+              LoadMemory.Reservation room = memory.new Reservation();
               BulkWriter bulk = newWriter(folder);
               var difference =
                   new Difference(request, folder, checkOnly ? _ -> true : bulk::addInMemory)) {
             EventStore store = state.contents().store();
             difference.find(
-                new PatientRoom(events, store.patients(), limit),
+                new PatientRoom(inTurn, store.patients(), limit),
                 store,
                 found -> reserve(room, found));
             reserve(room, difference.addedCount());

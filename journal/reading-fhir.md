@@ -48,7 +48,7 @@ For the CSV, reading is about a third of that; settling patients and saving at t
 - **A resource that cannot be read is not a deletion.** A skipped resource takes back its earlier version, which is right for `entered-in-error`. For an order whose Medication a delta left out, it would have erased the drug.
   Such a resource takes nothing back, and if the manifest says `_since`, the load stops and asks for the Medications. A missing Location does not stop it, because many exports have none at all.
 - **An observation's `focus` makes it somebody else's only if it is a person.** Cancer staging puts the patient's own tumor there.
-- **A death with no date in a delta** would fall just after the birth, since the load knows nothing else. There the record's `lastUpdated` is the earliest that it can be put.
+- **A death with no date in a delta** would fall just after the birth, since the load knows nothing else. There the record's `lastUpdated` is the earliest that it can be put, unless the site has the patient's events.
 
 ## The rules in full
 

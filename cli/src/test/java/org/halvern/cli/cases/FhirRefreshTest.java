@@ -206,8 +206,9 @@ final class FhirRefreshTest {
     load(patient("p1", 1, ""), patient("p2", 1, ""), result).succeeded();
     Path merged = export(patient("p1", 2, mergedInto("p2")), patient("p2", 1, ""));
     sites.load(merged).succeeded();
-    assertThat(load(patient("p1", 3, ""), patient("p2", 1, "")).expect(2).err())
-        .contains("undoes a merge");
+    Path undone = export(patient("p1", 3, ""), patient("p2", 1, ""));
+    assertThat(sites.load(undone).expect(2).err()).contains("undoes a merge");
+    assertThat(sites.load(undone, "--replace").expect(2).err()).contains("undoes a merge");
     load(patient("p1", 3, ""), patient("p2", 1, ""), result).succeeded();
     assertThat(sites.with(POTASSIUM)).containsExactly("p1 7.1");
   }
@@ -227,6 +228,23 @@ final class FhirRefreshTest {
     sites.load(january, export(Fhir.medication("m", 2, "83367"), order)).succeeded();
     assertThat(sites.load(january).expect(2).err()).contains("outdated version of a Medication");
     assertThat(sites.events()).extracting(Event::code).containsExactly("RXNORM:83367");
+  }
+
+  @Test
+  void anOrderThatIsSkippedForItsMedicationTakesNothingBack() throws IOException {
+    String order = Fhir.order("o", 1, "p1", "2024-01-10", "m");
+    load(Fhir.medication("m", 1, "11289"), order).succeeded();
+    sites.load(export(Fhir.medication("other", 1, "83367"), order), "--yes").succeeded();
+    assertThat(sites.events()).extracting(Event::code).containsExactly("RXNORM:11289");
+  }
+
+  @Test
+  void aDeathWithNoDateFollowsTheEventsOfEarlierLoads() throws IOException {
+    load(patient("p1", 1, ""), potassium("k", 1, "p1", 5)).succeeded();
+    Path died = delta(300, patient("p1", 2, ",'deceasedBoolean':true"));
+    sites.load(died).succeeded();
+    assertThat(sites.load(died).succeeded().out()).contains("0 new events");
+    assertThat(sites.with("PERSON:death")).containsExactly("p1 2024-03-01");
   }
 
   @Test

@@ -178,10 +178,11 @@ public final class FhirImport {
     }
   }
 
-  /** One that is missing among others may be missing from the server too, which nobody can mend. */
+  /** An order without its drug would take a known patient out of cohorts unseen. */
   private void noteLack(String type, Place place) {
-    if ((manifests.isDelta() || !survey.counts().containsKey(type))
-        && !intake.terms().confirmed()) {
+    boolean mayBeAnothersPatient =
+        type.equals("Patient") && !manifests.isDelta() && survey.counts().containsKey(type);
+    if (!mayBeAnothersPatient && !intake.terms().confirmed()) {
       throw export.bad(
           place,
           "this needs a %s that the export lacks; put all %1$s resources beside the export's files, or give --yes to do without it"

@@ -5,7 +5,6 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
-import com.google.common.primitives.Longs;
 import java.util.Comparator;
 import org.halvern.model.Refusal;
 
@@ -64,9 +63,8 @@ final class Servers {
     return likeliest;
   }
 
-  /** Two servers may each have a patient 17, but a pseudonym names one person anywhere. */
+  /** Two servers may each have a patient of one id, but hardly with a visit of one id too. */
   private static boolean isOfExport(Sample sample, Survey survey) {
-    return survey.has("Patient", sample.patient)
-        && (Longs.tryParse(sample.patient) == null || survey.has("Encounter", sample.encounter));
+    return survey.has("Patient", sample.patient) && survey.has("Encounter", sample.encounter);
   }
 }

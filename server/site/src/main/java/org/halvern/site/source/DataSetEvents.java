@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.halvern.formats.dataset.Codes;
+import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.source.LegacyClaim;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.Memos;
@@ -164,6 +165,11 @@ final class DataSetEvents {
       Event death =
           stored != null && keepsDates ? StoredDates.laterOf(event, stored.event()) : event;
       postpone(death, ids, stored, findings.datedDeaths);
+    } else if (ids.isUndated()
+        && request.addsToDataSet()
+        && event.details().tags().containsKey(Tags.RECORDED)
+        && (stored == null || !UndatedDeaths.isOne(stored.event()))) {
+      postpone(event, ids, stored, findings.deathsWithoutDate);
     } else if (stored == null || !keepsDates || ids.resource().isEmpty()) {
       noteStanding(event);
       compare(event, ids);
@@ -322,7 +328,7 @@ final class DataSetEvents {
 
   /** A Patient whose own version has no link files its events under itself. */
   private void noteIfUnmerged(Event event) {
-    if (request.addsToDataSet() && Differences.tableOf(event).equals("Patient")) {
+    if (request.holdsRows() && Differences.tableOf(event).equals("Patient")) {
       String patient = request.patientOf(event);
       Optional<Row> memo = memoOfMerge(patient);
       if (memo.isPresent()) {

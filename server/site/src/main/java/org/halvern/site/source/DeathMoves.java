@@ -1,14 +1,17 @@
 package org.halvern.site.source;
 
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
+import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.Memos;
 import org.halvern.model.Event;
 import org.halvern.storage.NewestRows;
 import org.halvern.storage.NewestRows.Row;
+import org.halvern.storage.PatientTable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -17,7 +20,7 @@ import org.roaringbitmap.RoaringBitmap;
  */
 record DeathMoves(BatchComparison.Shared shared, UndatedDeaths deaths, Difference difference) {
   /**
-   * @param again the load's deaths with no date that take the place of such a stored one
+   * @param again those of the load's deaths with no date that the command could not place
    */
   void make(List<PendingDeath> again) {
     if (deaths.isEmpty() && again.isEmpty()) {
@@ -38,6 +41,12 @@ record DeathMoves(BatchComparison.Shared shared, UndatedDeaths deaths, Differenc
         .mapToInt(death -> patientOf(death.event()))
         .filter(deaths::losesLast)
         .forEach(receding::add);
+    again.stream()
+        .filter(DeathMoves::isNew)
+        .mapToInt(death -> patientOf(death.event()))
+        .filter(patient -> patient != PatientTable.ABSENT && !deaths.isDealt(patient))
+        .forEach(receding::add);
+    var withHistory = new RoaringBitmap();
     try (NewestRows.Finder finder = shared.stored().new Finder()) {
       List<Integer> dealt = new ArrayList<>();
       for (int patient : deaths.losingLast()) {
@@ -55,6 +64,9 @@ record DeathMoves(BatchComparison.Shared shared, UndatedDeaths deaths, Differenc
               if (!UndatedDeaths.isDeath(row.event())) {
                 deaths.noteStanding(patientOf(row.event()), row.event());
               }
+              if (!row.event().deleted() && !Differences.tableOf(row.event()).equals("Patient")) {
+                withHistory.add(patientOf(row.event()));
+              }
             });
       }
       if (!shared.request().order().confirmed() && dealt.stream().anyMatch(deaths::losesLast)) {
@@ -64,15 +76,37 @@ record DeathMoves(BatchComparison.Shared shared, UndatedDeaths deaths, Differenc
             shared.request().order().kind() == LoadOrder.Kind.TABLES ? "death" : "Patient");
       }
       dealt.forEach(receding::remove);
-      stored.forEach(death -> move(death, receding.contains(patientOf(death.event())), finder));
+      for (PendingDeath death : stored) {
+        int patient = patientOf(death.event());
+        boolean mayRecede = receding.contains(patient);
+        move(
+            mayRecede && isNew(death) && withHistory.contains(patient) ? unrecorded(death) : death,
+            mayRecede,
+            finder);
+      }
     }
   }
 
+  private static boolean isNew(PendingDeath death) {
+    return death.stored() == null || !UndatedDeaths.isOne(death.stored().event());
+  }
+
+  /** The time of its record dates a death only where the patient's events are not known. */
+  private static PendingDeath unrecorded(PendingDeath pending) {
+    Event death = pending.event();
+    var tags = Maps.filterKeys(death.details().tags(), key -> !key.equals(Tags.RECORDED));
+    return new PendingDeath(
+        death.with(death.details().withTags(ImmutableSortedMap.copyOfSorted(tags))),
+        pending.stored());
+  }
+
   private void move(PendingDeath pending, boolean mayRecede, NewestRows.Finder finder) {
-    Row row = Objects.requireNonNull(pending.stored());
+    Row row = pending.stored();
     Event death = pending.event();
     int patient = patientOf(death);
-    if (deaths.isToldAgain(patient) && shared.request().order().kind() == LoadOrder.Kind.TABLES) {
+    if (row != null
+        && deaths.isToldAgain(patient)
+        && shared.request().order().kind() == LoadOrder.Kind.TABLES) {
       difference.remove(row);
       return;
     }

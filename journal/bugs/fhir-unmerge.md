@@ -6,3 +6,4 @@
 - **Fix.** `PatientMerges` stops a load that undoes or redirects a merge while the source has events that it lacks. A whole export loads, with no option too.
 - **Cost.** A delta cannot undo a merge, since moved rows do not keep their first patient.
 - **Test.** `FhirRefreshTest.anUndoneMergeNeedsTheEventsThatItMoved`, `RefreshModelTest`.
+- **What failed.** With `--deal`, only the site that got the Patient saw the link go. Seed 119 of the model showed that, and now every site is told (`anUndoneMergeIsSeenAtEverySite`).

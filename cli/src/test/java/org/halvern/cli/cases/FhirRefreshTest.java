@@ -214,6 +214,22 @@ final class FhirRefreshTest {
   }
 
   @Test
+  void anUndoneMergeIsSeenAtEverySite() throws IOException {
+    // With some seed, the result and the Patient are dealt to different sites.
+    for (int seed = 1; seed <= 4; seed++) {
+      List<Run> runs = new ArrayList<>();
+      for (Path export :
+          List.of(
+              export(patient("p1", 2, mergedInto("p2")), potassium("k", 1, "p1", 7.1)),
+              export(patient("p1", 3, "")))) {
+        runs.add(sites.run("load", "--deal", "--seed", seed, "--source", "s" + seed, export));
+      }
+      runs.getFirst().succeeded();
+      assertThat(runs.getLast().expect(2).err()).contains("undoes a merge");
+    }
+  }
+
+  @Test
   void anOutdatedPatientMergesNobody() throws IOException {
     load(patient("p1", 3, ""), patient("p2", 1, ""), potassium("k", 1, "p1", 7.1)).succeeded();
     assertThat(load(patient("p1", 2, mergedInto("p2")), patient("p2", 1, "")).expect(2).err())

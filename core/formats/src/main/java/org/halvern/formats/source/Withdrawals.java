@@ -52,7 +52,10 @@ public final class Withdrawals {
       return Optional.empty();
     }
     String table = event.details().tags().getOrDefault(Declared.TABLE_TAG, "");
-    return Optional.of(ResourceVersion.of(event).placeholder(id.substring(0, end), table));
+    Event withdrawal = ResourceVersion.of(event).placeholder(id.substring(0, end), table);
+    // Every site must learn whether a Patient is still merged, as any may have moved events.
+    return Optional.of(
+        table.equals("Patient") ? telling(withdrawal, event.patient(), List.of()) : withdrawal);
   }
 
   /** The patient of a resource without events, or empty. */

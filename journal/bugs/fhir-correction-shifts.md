@@ -6,3 +6,4 @@
 - **Fix.** The ids stay. `CorrectedResource` matches corrections to events by the [stored digests](changed-row-beside-correction.md), and an event whose place is taken gets `~` after its id. For what 0.2.0 corrected, it goes by the correction's code and by the resource's other rows, and stops if those cannot tell.
 - **Cost.** The events of corrected resources are held in memory until the load has been read.
 - **Test.** `FhirRefreshTest.aCorrectionStaysWithItsEventWhenTheResourceGainsOthers`, `RefreshModelTest`.
+- **What review found.** A retraction of 0.2.0 went by its place wherever no stored row had moved, also if none came after it (`aRetractionThatSaysNothingOfItsEventStopsAResourceThatHasGainedOne`).

@@ -6,3 +6,4 @@
 - **Fix.** The log notes when each source last had an event corrected, and does not adopt a load that replaces that source and was compared before.
 - **Cost.** Under a steady stream of corrections, `--instead-of` fails and must be run again.
 - **Test.** `UpgradeReloadTest.aRetractionBeforeTheLoadCountsIsKept`.
+- **What review found.** The reload after 0.2.0 changes ids too, and had no such guard (`CorrectedRowsTest.whenItComesWhileALoadChangesTheEventsId`).

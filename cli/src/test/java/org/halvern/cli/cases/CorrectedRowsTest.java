@@ -5,9 +5,18 @@ import static org.halvern.cli.cases.Hospitals.POTASSIUM;
 import static org.halvern.cli.cases.Hospitals.corrected;
 import static org.halvern.cli.cases.Hospitals.retraction;
 
+import com.google.common.collect.ImmutableSortedMap;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
+import org.halvern.client.SiteSource;
+import org.halvern.formats.EventFields;
+import org.halvern.formats.EventStream;
+import org.halvern.formats.source.LoadOrder;
+import org.halvern.formats.source.RowIds;
+import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -93,6 +102,33 @@ final class CorrectedRowsTest {
     sites.load(changed, "--replace", "--yes").succeeded();
     sites.load(sites.omop("1,p1,7.2", "2,p2,5", "3,p1,4"), "--replace").succeeded();
     assertThat(sites.with(POTASSIUM)).containsExactly("p1 4.0", "p1 7.2", "p2 5.0");
+  }
+
+  @Test
+  void whenItComesWhileALoadChangesTheEventsId() throws IOException {
+    var source = new SiteSource(sites.client(), "a", "omop");
+    var order =
+        new LoadOrder(
+            LoadOrder.Kind.TABLES,
+            LoadOrder.Mode.ADD,
+            "",
+            false,
+            LoadOrder.PatientIds.UNSAID,
+            List.of("measurement"),
+            Map.of(),
+            0);
+    Details tagged = Details.NONE.withTags(ImmutableSortedMap.of("table", "measurement"));
+    Event old = EventFields.of("cAAAAAAAAAAAAAA", 1, "p1", POTASSIUM, 0, 7, "", tagged);
+    Event mended =
+        EventFields.of("cBBBBBBBBBBBBBB " + old.id(), 1, "p1", POTASSIUM, 60, 7, "", tagged);
+    source.load(order, body -> body.write(EventStream.encode(List.of(old))));
+    Event retraction = retraction(sites.only("p1", POTASSIUM));
+    // The check runs once the site has compared the load with its events.
+    source.load(
+        order,
+        body -> body.write(EventStream.encode(List.of(RowIds.superseding(old), mended))),
+        () -> sites.write("a", retraction));
+    assertThat(sites.events()).isEmpty();
   }
 
   @Test

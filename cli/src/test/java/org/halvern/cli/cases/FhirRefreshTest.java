@@ -15,6 +15,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.halvern.cli.Run;
+import org.halvern.formats.source.RowIds;
+import org.halvern.formats.source.StoredIds;
 import org.halvern.model.Event;
 import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterEach;
@@ -123,6 +125,44 @@ final class FhirRefreshTest {
     sites.write("a", retraction(sites.only("p1", POTASSIUM)));
     sites.load(export(potassium("k", 1, "p2", 4.1)), "--source", "clinics").succeeded();
     assertThat(sites.with(POTASSIUM)).containsExactly("p2 4.1");
+  }
+
+  @Test
+  void norDoesThatOfAServerWhosePlaceIsTaken() throws IOException {
+    load(potassium("k", 1, "p1", 7.1)).succeeded();
+    Event wrong = sites.only("p1", POTASSIUM);
+    sites.write("a", corrected(wrong, wrong.time(), 6));
+    Path other = export(potassium("k", 1, "p2", 4.1));
+    sites.load(other, "--source", "clinics", "--instead-of", "fhir").succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("p1 6.0", "p2 4.1");
+  }
+
+  @Test
+  void anEventFileDoesNotInheritAnUnloadedExportsCorrections() throws IOException {
+    Path export = export(potassium("k", 1, "p1", 7.1));
+    sites.load(export).succeeded();
+    sites.write("a", retraction(sites.only("p1", POTASSIUM)));
+    sites.run("unload", "--site", "a", "--source", "fhir").succeeded();
+    sites.load(sites.file("patient,code,time", "p1,X,2024-01-01"), "--source", "lab").succeeded();
+    sites.load(export, "--source", "renamed").succeeded();
+    assertThat(sites.with(POTASSIUM)).isEmpty();
+  }
+
+  @Test
+  void aMergeLeavesAFeedsEventsAlone() throws IOException {
+    load(patient("old", 1, "")).succeeded();
+    sites.write("a", new Event("lab00000000001", 2, false, "old", POTASSIUM, 0, 5, ""));
+    load(patient("old", 2, mergedInto("new"))).succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("old 5.0");
+  }
+
+  @Test
+  void aRetractionThatSaysNothingOfItsEventStopsAResourceThatHasGainedOne() throws IOException {
+    // With no event stored, the site learns as little of it as release 0.2 did.
+    String first = new StoredIds("fhir").of(RowIds.ofResource("Observation", "bp", 0)).stored();
+    load(patient("p1", 1, "")).succeeded();
+    sites.write("a", Event.retraction(first, 2));
+    assertThat(load(panel(2, "", "8480-6")).expect(2).err()).contains(first, "--yes");
   }
 
   @Test

@@ -81,6 +81,10 @@ public record Original(
     return digest(event.patient());
   }
 
+  public boolean isOf(String patientName) {
+    return patient.equals(digest(patientName));
+  }
+
   /** A patient has one sex, so its codes count as one. */
   public static String codeOf(Event event) {
     return digest(event.code().startsWith(SEX) ? SEX : event.code());

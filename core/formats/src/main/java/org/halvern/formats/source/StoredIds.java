@@ -56,6 +56,11 @@ public final class StoredIds {
     return resource + RowIds.suffix(ordinal);
   }
 
+  /** The inverse of {@link #ofResource}. */
+  public static String resourceOf(String stored) {
+    return stored.substring(0, RowIds.RESOURCE_CHARS);
+  }
+
   /** The place of a stored event among those of its resource. */
   public static int ordinalOf(String stored) {
     return stored

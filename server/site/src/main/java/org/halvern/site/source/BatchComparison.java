@@ -73,7 +73,7 @@ final class BatchComparison {
           stored.new Marks(),
           new TableCheck(),
           corrections,
-          request.sources().values().stream().anyMatch(source -> source.getRemovedAt() > 0),
+          request.followsRemoval(),
           ContainedRows.in(stored, request, ids),
           new ChangedRows(request, stored, corrections),
           new DatedDeaths(request, stored, patients),

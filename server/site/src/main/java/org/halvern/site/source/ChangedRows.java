@@ -37,7 +37,7 @@ final class ChangedRows {
     if (corrections.isEmpty()
         || request.order().kind() != LoadOrder.Kind.TABLES
         || request.order().mode() == LoadOrder.Mode.ADD
-        || (!request.holdsRows() && request.lineage().formerNames().isEmpty())) {
+        || !(request.holdsRows() || request.removesRows() || request.followsRemoval())) {
       return;
     }
     try (NewestRows.Finder finder = stored.new Finder()) {

@@ -42,6 +42,8 @@ final class CorrectedResource {
 
   private final Map<Integer, Event> matches = new HashMap<>();
   private boolean hasShifted;
+  private boolean knowsStoredRows;
+  private int lastStoredOrdinal = -1;
 
   /**
    * @param events all of the resource's, in order
@@ -66,9 +68,37 @@ final class CorrectedResource {
     }
   }
 
-  /** Rules out the event that is a later version of this stored and uncorrected one. */
-  void passOver(Event stored) {
+  /** Rules out the events that are later versions of the resource's stored and uncorrected ones. */
+  void passOver(List<Event> stored) {
+    knowsStoredRows = true;
+    stored.forEach(this::passOver);
+  }
+
+  /** For an earlier name of the source, which may have been another server's with the same ids. */
+  void passOverStrangers(LoadRequest request) {
+    slots.removeIf(
+        slot -> {
+          if (slot.original == null && slot.correction.deleted()) {
+            return false;
+          }
+          Original known =
+              slot.original == null
+                  ? Original.of(slot.correction.id(), slot.correction)
+                  : slot.original;
+          String patient = request.patient(events.getFirst().patient());
+          return !known.isOf(patient)
+              && events.stream()
+                  .noneMatch(event -> Original.contentOf(event).equals(known.content()))
+              && request.order().successors().keySet().stream()
+                  .map(request::patient)
+                  .noneMatch(
+                      merged -> patient.equals(request.successorOf(merged)) && known.isOf(merged));
+        });
+  }
+
+  private void passOver(Event stored) {
     int ordinal = StoredIds.ordinalOf(stored.id());
+    lastStoredOrdinal = Math.max(lastStoredOrdinal, ordinal);
     Optional<Integer> same = best(Original.codeOf(stored), Original.contentOf(stored), ordinal);
     same.ifPresent(open::remove);
     hasShifted |= same.filter(place -> place != ordinal).isPresent();
@@ -91,9 +121,13 @@ final class CorrectedResource {
     if (isOneHappening()) {
       recoded.forEach(slot -> take(slot.ordinal, slot));
     }
+    // A place is sure only if a stored row after it is where it was.
+    boolean mayHaveMoved =
+        unknown.stream()
+            .anyMatch(slot -> hasShifted || (knowsStoredRows && slot.ordinal > lastStoredOrdinal));
     if (hasShifted && open.size() <= unknown.size()) {
       unknown.subList(0, open.size()).forEach(slot -> take(open.getFirst(), slot));
-    } else if (hasShifted && !unknown.isEmpty() && !request.order().confirmed()) {
+    } else if (mayHaveMoved && open.size() > unknown.size() && !request.order().confirmed()) {
       throw new Refusal(
           Refusal.Kind.BAD_INPUT,
           ("at site %s, the event %s was corrected by id, and its %s has gained events since, so"

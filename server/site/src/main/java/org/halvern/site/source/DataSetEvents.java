@@ -74,11 +74,14 @@ final class DataSetEvents {
     for (StoredIds naming : corrections.namings()) {
       String resource = naming.of(sent.getFirst().id()).resource();
       var matcher = new CorrectedResource(sent, resource, corrections, batch.finder);
-      if (naming.equals(corrections.namings().getFirst())) {
-        resources.rowsOf(resource).stream()
-            .map(Row::event)
-            .filter(row -> !row.deleted())
-            .forEach(matcher::passOver);
+      if (!naming.equals(corrections.namings().getFirst())) {
+        matcher.passOverStrangers(request);
+      } else if (request.holdsRows()) {
+        matcher.passOver(
+            resources.rowsOf(resource).stream()
+                .map(Row::event)
+                .filter(row -> !row.deleted())
+                .toList());
       }
       matcher.match(request).forEach(corrected::putIfAbsent);
     }
@@ -140,7 +143,9 @@ final class DataSetEvents {
       compare(event, ids);
     } else if (event.deleted() && !isOfResource) {
       // Release 0.2 made this event of a row that the load gives under other ids.
-      batch.findOwnId(event.id()).filter(batch::isOwn).ifPresent(shared.overtaken()::add);
+      Optional<Row> superseded = batch.findOwnId(event.id()).filter(batch::isOwn);
+      superseded.ifPresent(shared.overtaken()::add);
+      findings.changesIds |= superseded.isPresent();
     } else if (event.deleted()) {
       noteIfUnmerged(event);
       takeWithdrawal(event, ids);

@@ -146,6 +146,7 @@ public final class Difference implements Closeable {
   public void describeIn(SourceChange.Builder change) {
     change
         .setRemoves(removes)
+        .setChangesIds(findings.changesIds)
         .addAllReliedOn(findings.reliedOn)
         .addAllCorrected(findings.corrected)
         .addAllHeld(findings.held);

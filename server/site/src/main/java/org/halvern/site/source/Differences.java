@@ -17,6 +17,9 @@ final class Differences {
   long outranked;
   long outdated;
 
+  /** Whether a stored event gets another id. */
+  boolean changesIds;
+
   /** Live events that the source has and keeps, by table. */
   final ObjectLongHashMap<String> keptByTable = new ObjectLongHashMap<>();
 
@@ -71,6 +74,7 @@ final class Differences {
     events += more.events;
     outranked += more.outranked;
     outdated += more.outdated;
+    changesIds |= more.changesIds;
     addAll(keptByTable, more.keptByTable);
     addAll(newByTable, more.newByTable);
     addAll(newBySystem, more.newBySystem);

@@ -82,11 +82,16 @@ public record LoadRequest(
   }
 
   SourceLineage lineage() {
-    return new SourceLineage(name, order.insteadOf(), sources);
+    return new SourceLineage(name, order.kind(), order.insteadOf(), sources);
   }
 
   boolean holdsRows() {
     return Sources.holdsRows(source());
+  }
+
+  /** Whether any source of the site has ever lost rows. */
+  boolean followsRemoval() {
+    return sources.values().stream().anyMatch(source -> source.getRemovedAt() > 0);
   }
 
   boolean removesRows() {

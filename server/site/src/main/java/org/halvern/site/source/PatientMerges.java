@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.source.CorrectedIds;
@@ -13,6 +14,7 @@ import org.halvern.formats.source.Memos;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.ResourceVersion;
 import org.halvern.formats.source.RowIds;
+import org.halvern.formats.source.StoredIds;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 import org.halvern.storage.NewestRows;
@@ -166,9 +168,22 @@ final class PatientMerges {
         known.orElseGet(() -> Original.of(correction.id(), request.asOwn(correction)));
     // One whose resource is in the load has moved with that.
     boolean isMoved = known.isPresent() && shared.corrections().wasMet(correction.id());
-    return request.isOwn(original) && !isMoved
+    boolean isOwn =
+        known.isPresent() ? request.isOwn(original) : seemsOwn(correction.id(), finder, shared);
+    return isOwn && !isMoved
         ? move(correction, original, successor, shared.corrections())
         : Optional.empty();
+  }
+
+  /** Release 0.2 did not store whose event was corrected, and a feed's ids may look alike. */
+  private static boolean seemsOwn(
+      String id, NewestRows.Finder finder, BatchComparison.Shared shared) {
+    return shared.corrections().wasMet(id)
+        || IntStream.of(0, 1)
+            .mapToObj(
+                ordinal -> finder.find(StoredIds.ofResource(StoredIds.resourceOf(id), ordinal)))
+            .flatMap(Optional::stream)
+            .anyMatch(row -> shared.request().owns(row.event()));
   }
 
   /** Empty if the correction has changed the patient, or the event is that patient's already. */

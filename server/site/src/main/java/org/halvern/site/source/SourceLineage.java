@@ -15,10 +15,12 @@ import org.halvern.site.state.Sources;
 /**
  * The names that a source's events have been stored under.
  *
+ * @param kind that of the load
  * @param insteadOf the source whose place it is about to take, or empty
  * @param sources all that the site knows, by name
  */
-public record SourceLineage(String name, String insteadOf, Map<String, Source> sources) {
+public record SourceLineage(
+    String name, LoadOrder.Kind kind, String insteadOf, Map<String, Source> sources) {
   /** What the command calls an event file that was given no name. */
   private static final Pattern OF_FILE = Pattern.compile("file-[0-9a-f]{12}");
 
@@ -26,16 +28,16 @@ public record SourceLineage(String name, String insteadOf, Map<String, Source> s
    * Its own first. The id of a table's row is a hash of its content, which is the same row under
    * any name. That of a resource is not, since another server may have one with the same id.
    */
-  public List<String> names(LoadOrder.Kind kind) {
+  public List<String> names() {
     Stream<String> others = kind == LoadOrder.Kind.TABLES ? named() : Stream.empty();
     return Streams.concat(Stream.of(name), formerNames().stream(), others).distinct().toList();
   }
 
-  /** A new source is also taken to follow those that were unloaded, and have no successor. */
+  /** A new FHIR source is also taken to follow those that were unloaded, and have no successor. */
   SortedSet<String> formerNames() {
     SortedSet<String> names = new TreeSet<>(get(name).getFormerNamesList());
     Stream<String> followed = Stream.of(insteadOf).filter(SourceLineage::isNamed);
-    if (!name.isEmpty() && get(name).getGeneration() == 0) {
+    if (kind == LoadOrder.Kind.RESOURCES && get(name).getGeneration() == 0) {
       followed = Stream.concat(followed, named().filter(this::isAbandoned));
     }
     followed.forEach(

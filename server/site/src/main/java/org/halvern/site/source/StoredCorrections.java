@@ -39,7 +39,7 @@ public final class StoredCorrections {
   StoredCorrections(LoadRequest request, NewestRows stored) {
     this.request = request;
     keys = request.isDataSet() ? keysIn(stored, waiting::add) : CorrectedIds.NONE;
-    namings = request.lineage().names(request.order().kind()).stream().map(StoredIds::new).toList();
+    namings = request.lineage().names().stream().map(StoredIds::new).toList();
     if (!waiting.isEmpty() && !request.order().insteadOf().isEmpty()) {
       throw partWaits();
     }

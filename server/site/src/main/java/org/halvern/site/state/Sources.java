@@ -80,9 +80,12 @@ public final class Sources {
     List<String> reliedOn = change.getReliedOnList();
     long comparedAt = change.getComparedAt();
     // Such a load gives the events new ids, which a correction made meanwhile would not reach.
+    Stream<String> renamed =
+        Stream.concat(
+            change.getEmptiedList().stream(),
+            Stream.of(change.getSource()).filter(_ -> change.getChangesIds()));
     if (!change.getEmptiedList().contains(change.getSource())
-        && change.getEmptiedList().stream()
-            .anyMatch(old -> get(old).getCorrectedAt() > comparedAt)) {
+        && renamed.anyMatch(old -> get(old).getCorrectedAt() > comparedAt)) {
       return Optional.of(
           WriteApplier.tryAgain("an event was corrected while the load ran; send it again"));
     }

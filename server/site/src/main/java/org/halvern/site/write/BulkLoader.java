@@ -150,7 +150,7 @@ public final class BulkLoader {
     Contents contents = state.contents();
     try (NewestRows rows = contents.store().newestRows()) {
       return new SourceCorrections(
-          new SourceLineage(name, insteadOf, contents.sources().all()).names(kind),
+          new SourceLineage(name, kind, insteadOf, contents.sources().all()).names(),
           StoredCorrections.keysIn(rows, _ -> {}).toBytes());
     }
   }

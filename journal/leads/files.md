@@ -17,7 +17,6 @@ All of Us's tree also has 581380, 581381 and 581383 under intensive care, so the
 ## Open
 
 - **Visits of two sources join by their numbers.** Mixing the source into the key would part a visit from its corrections, which have no source, and from an event file that names it on purpose.
-- **`250,000` beside semicolons is 250.** That is the stated rule, and such files usually have decimal commas. Refusing would stop files that load rightly today.
 - Instants in Parquet with no Arrow zone, INT96 among them, are UTC, so `--zone` does not move wall times that Hive or Impala wrote.
 - A floating-point `concept_code` gives `1191.0`. It cannot be told from ICD-9's `250.0`.
 - Shards `00000-of-00003` and `00002-of-00003` load without the one between them.

@@ -13,6 +13,7 @@ import org.halvern.ledger.wire.Rebuild;
 import org.halvern.ledger.wire.Result;
 import org.halvern.ledger.wire.Review;
 import org.halvern.ledger.wire.Tick;
+import org.halvern.model.Refusal;
 import org.halvern.model.Snapshot;
 
 /** The real state machine behind the real client, with no log or network between them. */
@@ -28,6 +29,7 @@ final class DirectLedger implements Ledger, AutoCloseable {
   private final Path folder;
   private LedgerState state;
   private int restarts;
+  private boolean closed;
 
   DirectLedger(Path folder, String... sites) throws IOException {
     this.folder = folder;
@@ -39,6 +41,10 @@ final class DirectLedger implements Ledger, AutoCloseable {
 
   @Override
   public synchronized Result send(Command command, Duration timeout) {
+    if (closed) {
+      // A follower's thread can outlive its test, and a closed RocksDB crashes the JVM.
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "the ledger is closed");
+    }
     log.add(command);
     results.add(state.apply(command));
     return results.getLast();
@@ -118,6 +124,7 @@ final class DirectLedger implements Ledger, AutoCloseable {
 
   @Override
   public synchronized void close() {
+    closed = true;
     state.close();
   }
 }

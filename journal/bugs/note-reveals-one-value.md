@@ -10,4 +10,4 @@
 
 **Cost.** Such a token is no longer refused a comparison whose only other units are rare, and gets a standing note on that. It loses the note on lagging sites. `Probes` has a new field on the wire. A site reads the holders of a probe that finds something; the time was not measured.
 
-**Test.** `BlurredNotesTest`.
+**Test.** `BlurredNotesTest`. `CodeSearchTest` expected a refusal and a note that one patient's unit caused, with only its text hidden. It now expects neither.

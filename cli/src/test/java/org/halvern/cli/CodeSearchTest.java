@@ -70,10 +70,13 @@ class CodeSearchTest {
           .as(query)
           .isEqualTo(told(query, "5"));
     }
-    assertThat(told("'LAB:1' > 0", "")).contains("several units", "mg").doesNotContain("Ruiz");
-
-    assertThat(told("'DOSE:1' > 0", "")).contains("Write ANY UNIT").doesNotContain("such as");
-    assertThat(told("'LAB:1' > 0 'mg'", "")).contains("passed over").doesNotContain("Ruiz");
+    // One patient's unit must not even show as a refusal, or as a note on units passed over.
+    for (String query : List.of("'LAB:1' > 0", "'DOSE:1' > 0")) {
+      assertThat(told(query, ""))
+          .contains("Write the unit after the number to leave them out")
+          .doesNotContain("several units", "Ruiz");
+    }
+    assertThat(told("'LAB:1' > 0 'mg'", "")).endsWith(", [], 0]");
   }
 
   /** The parts of an answer or an error that depend on the data. */

@@ -98,6 +98,9 @@ final class RowTree {
       countAll(node);
       return;
     }
+    if (keys != null && addsNoKey(node, keys)) {
+      return;
+    }
     if (node.lower == null || node.upper == null) {
       int middle = split(node, bounds);
       node.lower = new Node(node.from, middle, node.depth + 1);
@@ -125,6 +128,27 @@ final class RowTree {
       found += node.to - node.from;
       return;
     }
+    long[] someKeys = someKeysOf(node, keys);
+    if (someKeys.length >= wanted) {
+      found = wanted;
+    }
+    for (int at = 0; at < someKeys.length && !hasEnough(); at++) {
+      found += counted.add(someKeys[at]) ? 1 : 0;
+    }
+  }
+
+  /** A count that is never reached would otherwise visit every leaf on the box's edge. */
+  private boolean addsNoKey(Node node, long[] keys) {
+    for (long key : someKeysOf(node, keys)) {
+      if (!counted.contains(key)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** All its keys, or as many as are wanted. */
+  private long[] someKeysOf(Node node, long[] keys) {
     if (node.someKeys == null) {
       LongHashSet distinct = new LongHashSet();
       for (int at = node.from; at < node.to && distinct.size() < wanted; at++) {
@@ -133,12 +157,7 @@ final class RowTree {
       scratch.charge(distinct.size());
       node.someKeys = distinct.toArray();
     }
-    if (node.someKeys.length >= wanted) {
-      found = wanted;
-    }
-    for (int at = 0; at < node.someKeys.length && !hasEnough(); at++) {
-      found += counted.add(node.someKeys[at]) ? 1 : 0;
-    }
+    return node.someKeys;
   }
 
   private long[] boundsOf(Node node) {

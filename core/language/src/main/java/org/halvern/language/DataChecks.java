@@ -14,6 +14,7 @@ import org.halvern.model.AsWritten;
 import org.halvern.model.Refusal;
 import org.halvern.model.query.Census;
 import org.halvern.model.query.Comparison;
+import org.halvern.model.query.Guard;
 import org.halvern.model.query.Measure;
 import org.halvern.model.query.Probes;
 import org.halvern.model.query.Query;
@@ -74,6 +75,13 @@ public final class DataChecks {
                   new Selector.AnyOf(askedOfTables),
                   new Measure.TagNotIn(AsWritten.TABLE, AsWritten.TABLES))),
           "Some events with these codes came from no OMOP table, so this query does not see them. Event files, FHIR and data that release 0.1 loaded have none of those tables.");
+    }
+    if (sensitivity.toOmopBirths()) {
+      notesByProbe.put(
+          probe(
+              new Selector.Measured(
+                  Guard.Age.BIRTH, new Measure.TagNotIn(AsWritten.TABLE, Set.of("person")))),
+          "Some births came from no row of OMOP's person table. Under AS WRITTEN, AGE BY YEAR does not see them, and a patient with no other birth fails it.");
     }
     if (sensitivity.toTimes() && !query.byDay()) {
       Selector all = new Selector.AnyOf(Selectors.of(query.cohort()));

@@ -39,7 +39,7 @@ record Filters(Origins origins, boolean byDay, boolean asWritten, Rules rules) {
     }
     if (codes != null) {
       return new Selector.TagIn(
-          of, rules.composed(Literals.text(filter.key)), codes, filter.NOT() != null);
+          of, rules.key(Literals.text(filter.key)), codes, filter.NOT() != null);
     }
     Comparison comparison = Literals.comparison(filter.comparison());
     double number = Literals.threshold(filter.comparison());
@@ -94,7 +94,7 @@ record Filters(Origins origins, boolean byDay, boolean asWritten, Rules rules) {
   }
 
   private String key(Token quoted) {
-    String key = rules.composed(Literals.text(quoted));
+    String key = rules.key(Literals.text(quoted));
     if (key.isEmpty()) {
       throw QueryTokens.error(quoted, "This tag has no name. Write one such as \"range_high\".");
     }
@@ -109,8 +109,6 @@ record Filters(Origins origins, boolean byDay, boolean asWritten, Rules rules) {
           quoted, "A tag is a key, = and a value. Write one such as \"result=SNOMED:10828004\".");
     }
     return new Selector.Tagged(
-        of,
-        rules.composed(pair.substring(0, sign).strip()),
-        Set.of(pair.substring(sign + 1).strip()));
+        of, rules.key(pair.substring(0, sign).strip()), Set.of(pair.substring(sign + 1).strip()));
   }
 }

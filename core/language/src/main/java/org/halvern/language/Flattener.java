@@ -138,7 +138,7 @@ final class Flattener {
         note(written, qualifiers);
         for (String qualifier : text.isEmpty() ? UNQUALIFIED : qualifiers) {
           rules
-              .spellings(qualifier + text)
+              .spellingsOfPrefix(qualifier + text)
               .forEach(
                   prefix ->
                       branches.add(prefix.equals(text) ? written : new Selector.Prefix(prefix)));

@@ -95,7 +95,11 @@ record GuardWords(Sentence sentence, Function<Outliner, Condition> band) {
           reading.noteAge();
           String what =
               byYear
-                  ? "its year minus the year of birth is "
+                  ? "its year minus the year of birth%s is "
+                      .formatted(
+                          age.births().equals(Guard.Age.BIRTH_IN_OMOP)
+                              ? " in OMOP's person table"
+                              : "")
                   : "the age at it, in completed years (the birthday itself counts), is ";
           reading.add(depth, lead + what + SelectorWords.compared(age.comparison(), age.years()));
         },

@@ -65,7 +65,9 @@ record Guards(Analyzer analyzer, Filters filters) {
                 ? Guard.Age.Turns.AT_TIME_OF_BIRTH
                 : Guard.Age.Turns.ON_BIRTHDAY;
     Selector births =
-        filters.asWritten() && age.YEAR() != null ? Guard.Age.BIRTH_IN_OMOP : Guard.Age.BIRTH;
+        filters.asWritten() && age.YEAR() != null && filters.rules().takesWrittenBirthsFromOmop()
+            ? Guard.Age.BIRTH_IN_OMOP
+            : Guard.Age.BIRTH;
     return steps(
         age.comparison().stream()
             .map(

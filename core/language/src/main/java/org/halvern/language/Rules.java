@@ -23,9 +23,34 @@ record Rules(int version) {
     return version < 2 ? text : Texts.composed(text);
   }
 
+  /** A tag's key as it is stored. */
+  String key(String text) {
+    return version < 2 ? text : Texts.composed(Texts.PADDING.trimFrom(text));
+  }
+
   /** The stored texts that a query's text finds. */
   Stream<String> spellings(String text) {
-    return version < 2 ? Stream.of(text) : Texts.spellings(text);
+    return spellings(text, Texts.PADDING.trimFrom(text));
+  }
+
+  /** A space at a prefix's end lies inside the codes that it finds. */
+  Stream<String> spellingsOfPrefix(String text) {
+    return spellings(text, Texts.PADDING.trimLeadingFrom(text));
+  }
+
+  /** The text as typed stays among them, since earlier releases stored some so. */
+  private Stream<String> spellings(String text, String trimmed) {
+    if (version < 2) {
+      return Stream.of(text);
+    }
+    return trimmed.isEmpty() || trimmed.equals(text)
+        ? Texts.spellings(text)
+        : Stream.concat(Texts.spellings(trimmed), Texts.spellings(text));
+  }
+
+  /** Whether AGE BY YEAR, as written, passes over births that are no row of OMOP's person. */
+  boolean takesWrittenBirthsFromOmop() {
+    return version >= 2;
   }
 
   /** Whether a prefix or an OR drops a vague birth too, and not only the code by itself. */

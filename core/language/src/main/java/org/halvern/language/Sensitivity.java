@@ -17,6 +17,7 @@ import org.halvern.model.query.Selectors;
 final class Sensitivity {
   private boolean toTimes;
   private boolean toEnds;
+  private boolean toOmopBirths;
   private boolean toAbsence;
   private final List<Selector> spans = new ArrayList<>();
 
@@ -32,6 +33,10 @@ final class Sensitivity {
         }
       }
     }
+  }
+
+  boolean toOmopBirths() {
+    return toOmopBirths;
   }
 
   /** The selectors whose events are read as spans, less those AS WRITTEN, which are given ends. */
@@ -103,7 +108,7 @@ final class Sensitivity {
   private void visit(Guard guard) {
     toEnds |= guard.readsEnd();
     switch (guard) {
-      case Guard.Age _ -> {}
+      case Guard.Age age -> toOmopBirths |= age.births().equals(Guard.Age.BIRTH_IN_OMOP);
       case Guard.Timed timed -> toTimes |= timed.relative();
       case Guard.Around around -> counts(around.count());
       case Guard.Between between -> counts(between.count());

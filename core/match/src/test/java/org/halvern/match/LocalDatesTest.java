@@ -233,6 +233,40 @@ class LocalDatesTest {
   }
 
   @Test
+  @KnownBug("to contain exactly in any order")
+  void whatIsDuringAClippedSpanGoesByItsLocalDateOnTheFirstDate() {
+    given(
+        "eve seen 2019-06-01T12:00-05:00 2021-06-01T12:00-05:00",
+        "eve dx 2019-12-31T20:00-05:00",
+        "firstMorning seen 2019-06-01T12:00+09:00 2021-06-01T12:00+09:00",
+        "firstMorning dx 2020-01-01T08:00+09:00");
+    assertMembers(
+        "'dx' AND DURING ('seen' CLIPPED FROM '2020-01-01' TO '2020-12-31')", "firstMorning");
+  }
+
+  @Test
+  @KnownBug("to contain exactly in any order")
+  void aClipAfterAnExitOfHoursGoesByLocalDates() {
+    given("west a 2019-12-31T10:00-05:00", "east a 2019-12-31T14:00+09:00");
+    assertMembers(
+        "'a' LASTING UNTIL 12 HOURS AFTER IT CLIPPED FROM '2020-01-01' TO '2020-12-31'", "east");
+  }
+
+  @Test
+  void anOldSnapshotKeepsTheBirthsOfEventFilesAsWrittenAndANewOneSaysThatItDoesNot() {
+    given("p PERSON:birth 1950-05-05", "p dx 2020-01-01");
+    String text = "AS WRITTEN; \"dx\" AND AGE BY YEAR > 40";
+    rules = 1;
+    assertMembers(text, "p");
+
+    ParsedQuery query = ParsedQuery.parse(text);
+    var plan = MemoryNetwork.plan(query, false, Planner.Output.NONE);
+    var census = new MemoryNetwork(events).run(plan, Set.of()).census(plan.plan.probes());
+    assertThat(query.reading()).contains("OMOP's person table");
+    assertThat(query.dataChecks().notes(census)).anyMatch(note -> note.contains("Some births"));
+  }
+
+  @Test
   void theIndexDateIsNotThatOfAnotherEventAtThatInstant() {
     given("p dx 2021-01-01 2021-01-09", "p dx 2020-12-31T19:00-05:00");
     assertThat(date(answer("'dx' AND ITS END EVER AFTER IT").get("p").indexDate()))

@@ -63,6 +63,26 @@ class QueryTextTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"'%s'", "'*' WITH 'result=%s'", "'*' WHERE 'result' IN '%s'"})
+  void paddedTextFindsWhatWasTrimmedAndWhatWasNot(String query) {
+    for (String padded : List.of("dx\u00a0", "\u200bdx")) {
+      SiteEvent[] events = {event("new", "dx"), event("old", padded), event("other", "dx2")};
+      assertThat(members(query.formatted(padded), Snapshot.CURRENT_RULES, events))
+          .containsExactly("new", "old");
+      assertThat(members(query.formatted(padded), 1, events)).containsExactly("old");
+    }
+  }
+
+  @Test
+  void aKeyIsTrimmedAndAPrefixOnlyAtItsStart() {
+    SiteEvent[] events = {event("spaced", "dx\u00a01"), event("other", "dx2")};
+    assertThat(members("'\u00a0dx\u00a0*'", Snapshot.CURRENT_RULES, events))
+        .containsExactly("spaced");
+    assertThat(members("'*' WITH 'result\u00a0=dx2'", Snapshot.CURRENT_RULES, events))
+        .containsExactly("other");
+  }
+
   @Test
   void earlierSnapshotsCompareByteForByte() {
     for (int rules = 0; rules < 2; rules++) {

@@ -1,12 +1,20 @@
 package org.halvern.model;
 
+import com.google.common.base.CharMatcher;
 import java.text.Normalizer;
 import java.util.stream.Stream;
 
-/** Accented letters, which some systems save as a letter and a mark. */
+/** The spelling in which text is stored: trimmed, and with each accent joined to its letter. */
 public final class Texts {
   private static final char FIRST_ACCENTED_LETTER = '\u00c0';
   private static final char FIRST_COMBINING_MARK = '\u0300';
+
+  /**
+   * Unlike {@link String#strip}, this takes no-break spaces, NULs and a stray byte order mark too.
+   * It is not precomputed, because that slowed every loop over a cell: see journal/importing.md.
+   */
+  public static final CharMatcher PADDING =
+      CharMatcher.whitespace().or(CharMatcher.anyOf("\0\u200B\uFEFF"));
 
   private Texts() {}
 

@@ -1,18 +1,12 @@
 package org.halvern.formats.table;
 
+import static org.halvern.model.Texts.PADDING;
+
 import com.google.common.base.Ascii;
-import com.google.common.base.CharMatcher;
 import java.util.regex.Pattern;
 
 /** What the text of a cell may stand for, besides itself. */
 public final class CellText {
-  /**
-   * Unlike {@link String#strip}, this takes no-break spaces, NULs and a stray byte order mark too.
-   * It is not precomputed, because that slowed every loop over a cell: see journal/importing.md.
-   */
-  private static final CharMatcher PADDING =
-      CharMatcher.whitespace().or(CharMatcher.anyOf("\0\u200B\uFEFF"));
-
   private static final Pattern ROUNDED_ID = Pattern.compile("-?\\d(E|[.,]\\d+[eE])\\+\\d+");
 
   /** No word for a missing value is longer. */

@@ -70,7 +70,7 @@ public final class CommonCodes {
       case Selector.Having having -> Optional.of(having);
       case Selector.Measured measured
           when measured.measure() instanceof Measure.TagNotIn tables
-              && tables.values().equals(AsWritten.TABLES) ->
+              && tables.key().equals(AsWritten.TABLE) ->
           Optional.of(measured);
       case Selector.Except(Selector.Having having, Selector _) -> Optional.of(having);
       default -> Optional.empty();

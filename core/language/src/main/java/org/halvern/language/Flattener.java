@@ -103,7 +103,7 @@ final class Flattener {
       case Selector.Tagged tagged when asWritten && tagged.key().equals(AsWritten.TABLE) -> {
         Selector rows =
             flatten(tagged.of(), AsWritten.qualifiersOf(tagged.values().iterator().next()));
-        if (!(rows instanceof Selector.Prefix)) {
+        if (!(rows instanceof Selector.Prefix) && AsWritten.TABLES.containsAll(tagged.values())) {
           ofTables.add(rows);
         }
         yield tagged.on(rows);

@@ -21,8 +21,13 @@ final class StayRows {
   }
 
   private record Mark(Entry entry, Fact fact) {
+    long date() {
+      return fact.start == null ? Long.MIN_VALUE : fact.start.date();
+    }
+
+    /** A date alone comes first on its local date, whatever the zone. */
     long time() {
-      return fact.start == null ? Long.MIN_VALUE : fact.start.time();
+      return fact.start == null || !fact.start.isTimed() ? Long.MIN_VALUE : fact.start.time();
     }
 
     String visit() {
@@ -33,6 +38,9 @@ final class StayRows {
       return fact.edge == Edge.END;
     }
   }
+
+  private static final Comparator<Mark> IN_TIME =
+      Comparator.comparingLong(Mark::date).thenComparingLong(Mark::time);
 
   private StayRows() {}
 
@@ -46,7 +54,7 @@ final class StayRows {
       }
     }
     if (!marks.isEmpty()) {
-      marks.sort(Comparator.comparingLong(Mark::time));
+      marks.sort(IN_TIME);
       pairById(marks);
       pairByTime(marks, entries);
       pairInFileOrder(entries);
@@ -61,7 +69,7 @@ final class StayRows {
       if (own != null) {
         Mark end =
             own.stream()
-                .filter(mark -> mark.time() >= start.time())
+                .filter(mark -> IN_TIME.compare(mark, start) >= 0)
                 .findFirst()
                 .orElse(own.getLast());
         start.fact.until(end.fact.start);

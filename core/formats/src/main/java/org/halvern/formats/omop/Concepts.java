@@ -1,15 +1,18 @@
 package org.halvern.formats.omop;
 
 import com.carrotsearch.hppc.LongHashSet;
+import com.carrotsearch.hppc.LongLongHashMap;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import org.halvern.formats.Notation;
 import org.halvern.formats.dataset.CodeSystems;
 import org.halvern.formats.dataset.Entry;
@@ -21,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** The codes of a data set's concepts. This is all of an OMOP folder that is held on the heap. */
 final class Concepts {
   private static final String UCUM = "UCUM:";
+  private static final int WORD_BITS = 6;
 
   private final LongObjectHashMap<String> codes = new LongObjectHashMap<>();
 
@@ -30,8 +34,11 @@ final class Concepts {
   /** Codes that several concepts have, and that therefore name none of them. */
   private final Set<String> shared = new HashSet<>();
 
-  /** Concepts that have the well-known code of one with a lower id. */
+  /** Concepts that have a well-known code which belongs to another. */
   private final LongHashSet laterUsers = new LongHashSet();
+
+  /** A sparse set of bits: the standard and classification concepts. */
+  private final LongLongHashMap standard = new LongLongHashMap();
 
   /** Athena delivers CPT-4 in a file of its own, until a licensed step merges it in. */
   static List<Table> tables(Path folder, Notation notation) throws IOException {
@@ -55,18 +62,27 @@ final class Concepts {
         seen.put(concept.value, 0);
       }
     }
-    findLaterUsers(reused);
+    if (!reused.isEmpty()) {
+      findLaterUsers(reused);
+    }
   }
 
+  /** A code belongs to a standard concept, which has the hierarchy, and then to the lowest id. */
   private void findLaterUsers(Set<String> reused) {
+    Comparator<Long> claim =
+        Comparator.<Long, Boolean>comparing(id -> !isStandard(id)).thenComparing(id -> id);
     Map<String, Long> firstUsers = new HashMap<>();
     for (var concept : codes) {
       if (reused.contains(concept.value)) {
         laterUsers.add(concept.key);
-        firstUsers.merge(concept.value, concept.key, Math::min);
+        firstUsers.merge(concept.value, concept.key, BinaryOperator.minBy(claim));
       }
     }
     firstUsers.values().forEach(laterUsers::remove);
+  }
+
+  private boolean isStandard(long id) {
+    return (standard.get(id >> WORD_BITS) & (1L << id)) != 0;
   }
 
   private void add(Row row) {
@@ -74,6 +90,9 @@ final class Concepts {
     String code = OmopCodes.of(row);
     String former = OmopCodes.former(row);
     codes.put(id, code);
+    if (!row.text("standard_concept").isEmpty()) {
+      standard.put(id >> WORD_BITS, standard.get(id >> WORD_BITS) | (1L << id));
+    }
     if (!former.equals(code)) {
       formerCodes.put(id, former);
     }

@@ -114,8 +114,10 @@ public record OmopTimes(String date, String datetime) {
       return any;
     }
     When alone = When.day(day.date());
-    boolean isOnDay =
-        alone.equals(any) || when.time() == day.date() || inZone(when, notation) == day.date();
+    // A clock with no offset is meant as written, though 09:00 in Tokyo is midnight in UTC.
+    boolean isOnDayInUtc =
+        when.time() == day.date() && When.parse(text, notation.inUtc()).time() == day.date();
+    boolean isOnDay = alone.equals(any) || isOnDayInUtc || inZone(when, notation) == day.date();
     return Mended.or(isOnDay ? alone : when, any);
   }
 

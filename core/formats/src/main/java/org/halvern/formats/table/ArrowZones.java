@@ -1,12 +1,15 @@
 package org.halvern.formats.table;
 
+import com.google.common.base.Ascii;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.Schema;
@@ -19,6 +22,9 @@ final class ArrowZones {
 
   /** Stands before a message's length, from Arrow 0.15 on. */
   private static final int CONTINUATION = -1;
+
+  /** The zone database has these. Java's other short names, such as IST, are ambiguous. */
+  private static final List<String> OMITTED_BY_JAVA = List.of("EST", "MST", "HST");
 
   private ArrowZones() {}
 
@@ -38,10 +44,20 @@ final class ArrowZones {
           field.typeType() == Type.Timestamp
               ? ((Timestamp) field.type(new Timestamp())).timezone()
               : null;
-      if (zone != null && !zone.isEmpty() && !ZoneId.of(zone).normalized().equals(ZoneOffset.UTC)) {
-        zones.put(field.name(), ZoneId.of(zone));
+      ZoneId named = zone == null || zone.isEmpty() ? ZoneOffset.UTC : named(zone);
+      if (!named.normalized().equals(ZoneOffset.UTC)) {
+        zones.put(field.name(), named);
       }
     }
     return zones;
+  }
+
+  /** Writers take a name in any case. */
+  static ZoneId named(String name) {
+    return Stream.concat(ZoneId.getAvailableZoneIds().stream(), OMITTED_BY_JAVA.stream())
+        .filter(known -> Ascii.equalsIgnoreCase(known, name))
+        .findAny()
+        .map(known -> ZoneId.of(known, ZoneId.SHORT_IDS))
+        .orElseGet(() -> ZoneId.of(name));
   }
 }

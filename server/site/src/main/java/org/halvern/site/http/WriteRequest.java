@@ -14,7 +14,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.halvern.formats.BadField;
 import org.halvern.formats.DetailTexts;
 import org.halvern.formats.EventFields;
@@ -51,16 +51,16 @@ record WriteRequest(EncodedEvents events, Optional<CorrectionScope> correction) 
       Maps.uniqueIndex(List.of(Field.values()), Field::label);
 
   /**
-   * @param check shown each event before it is kept; it may refuse the request
+   * @param admit gives what is kept of each event; it may refuse the request
    */
-  static WriteRequest parse(InputStream body, Consumer<Event> check) throws IOException {
+  static WriteRequest parse(InputStream body, UnaryOperator<Event> admit) throws IOException {
     try (JsonParser json = PARSERS.createParser(body)) {
       require(json.nextToken() == JsonToken.START_OBJECT, "the body must be a JSON object");
       EncodedEvents events = null;
       Optional<CorrectionScope> correction = Optional.empty();
       for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
         switch (key) {
-          case "events" -> events = readEvents(json, check);
+          case "events" -> events = readEvents(json, admit);
           case "correction" -> correction = readCorrection(json);
           default -> throw unknownKey("the body", key, "events and correction");
         }
@@ -84,7 +84,7 @@ record WriteRequest(EncodedEvents events, Optional<CorrectionScope> correction) 
     return id;
   }
 
-  private static EncodedEvents readEvents(JsonParser json, Consumer<Event> check)
+  private static EncodedEvents readEvents(JsonParser json, UnaryOperator<Event> admit)
       throws IOException {
     require(json.nextToken() == JsonToken.START_ARRAY, "\"events\" must be an array");
     var events = new EncodedEvents.Builder();
@@ -95,8 +95,7 @@ record WriteRequest(EncodedEvents events, Optional<CorrectionScope> correction) 
             "a request may have " + MAX_EVENTS + " events; split it, or use the load command");
       }
       Event event = readEvent(json, index);
-      check.accept(event);
-      events.add(event);
+      events.add(admit.apply(event));
     }
     return events.build();
   }

@@ -28,6 +28,7 @@ import org.halvern.site.proto.Logged;
 import org.halvern.site.proto.Source;
 import org.halvern.site.proto.SourceChange;
 import org.halvern.site.proto.Verdict;
+import org.halvern.site.source.ConceptIds;
 import org.halvern.site.source.Difference;
 import org.halvern.site.source.HandOver;
 import org.halvern.site.source.LegacyEvents;
@@ -168,8 +169,7 @@ public final class BulkLoader {
       return commits.report(precedent.get());
     }
     Source legacy = state.contents().sources().get(SourceNames.LEGACY);
-    Difference.Events events =
-        LegacyEvents.refusingReturn(site, legacy, new LocalIds(site).checking(sent));
+    Difference.Events events = LegacyEvents.refusingReturn(site, legacy, admitted(site, sent));
     Deque<Event> head = new ArrayDeque<>();
     long headBytes = 0;
     while (head.size() <= options.tailRows() && headBytes <= MAX_SMALL_FILE_BYTES) {
@@ -191,6 +191,11 @@ public final class BulkLoader {
             () -> head.isEmpty() ? events.next() : head.remove(),
             Extent.SAVE)
         .report();
+  }
+
+  private Difference.Events admitted(String site, EventSource sent) {
+    return new ConceptIds(() -> state.contents().store())
+        .withoutStale(new LocalIds(site).checking(sent));
   }
 
   private boolean isStored(Event event) {
@@ -222,7 +227,7 @@ public final class BulkLoader {
     }
     var request =
         new LoadRequest(site, asked.source(), sources.all(), order, /* seemsRepeated= */ false);
-    return load(request, change, new LocalIds(site).checking(sent), extent);
+    return load(request, change, admitted(site, sent), extent);
   }
 
   private LoadOutcome load(

@@ -24,6 +24,7 @@ class WriteFuzzTest {
             5000,
             List.of(Refusal.class, JsonProcessingException.class, CharConversionException.class))
         .decode(
-            List.of(body), bytes -> WriteRequest.parse(new ByteArrayInputStream(bytes), _ -> {}));
+            List.of(body),
+            bytes -> WriteRequest.parse(new ByteArrayInputStream(bytes), event -> event));
   }
 }

@@ -120,6 +120,6 @@ class WriteRequestTest {
   }
 
   private static WriteRequest parse(String body) throws IOException {
-    return WriteRequest.parse(new ByteArrayInputStream(body.getBytes(UTF_8)), _ -> {});
+    return WriteRequest.parse(new ByteArrayInputStream(body.getBytes(UTF_8)), event -> event);
   }
 }

@@ -7,3 +7,4 @@
 - **Cost.** The events of corrected resources are held in memory until the load has been read.
 - **Test.** `FhirRefreshTest.aCorrectionStaysWithItsEventWhenTheResourceGainsOthers`, `RefreshModelTest`.
 - **What review found.** A retraction of 0.2.0 went by its place wherever no stored row had moved, also if none came after it (`aRetractionThatSaysNothingOfItsEventStopsAResourceThatHasGainedOne`).
+- **What 0.2.0 left.** A corrected event that it had stored again in another place was taken for another event, and stayed (`anEventThatWasStoredAgainBesideItsCorrectionGoes`).

@@ -75,6 +75,19 @@ final class CorrectedRowsTest {
   }
 
   @Test
+  void whenStoredUnderTheNameOfADataSetThatGoes() throws IOException {
+    Path extract = sites.omop("1,p1,7.1");
+    sites.load(extract).succeeded();
+    // As release 0.2 stored it.
+    Event retraction =
+        retraction(sites.only("p1", POTASSIUM)).with(Details.NONE.withSource("omop"));
+    sites.client().load("a", body -> body.write(EventStream.encode(List.of(retraction))));
+    sites.load(sites.omop("2,p2,5"), "--source", "new", "--instead-of", "omop").succeeded();
+    sites.load(extract, "--source", "new", "--add").succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("p2 5.0");
+  }
+
+  @Test
   void whenRowsAreDealtOtherwise() throws IOException {
     Path extract = sites.omop(IntStream.range(0, 30).mapToObj(i -> i + ",p" + i + ",7").toList());
     sites.run("load", "--deal", extract).succeeded();

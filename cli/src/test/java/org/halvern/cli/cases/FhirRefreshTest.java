@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.halvern.cli.Run;
+import org.halvern.formats.source.Original;
 import org.halvern.formats.source.RowIds;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.model.Event;
@@ -138,14 +139,20 @@ final class FhirRefreshTest {
   }
 
   @Test
-  void anEventFileDoesNotInheritAnUnloadedExportsCorrections() throws IOException {
+  void theUserSaysWhetherAnUnloadedExportWasTheSameServers() throws IOException {
     Path export = export(potassium("k", 1, "p1", 7.1));
     sites.load(export).succeeded();
     sites.write("a", retraction(sites.only("p1", POTASSIUM)));
     sites.run("unload", "--site", "a", "--source", "fhir").succeeded();
     sites.load(sites.file("patient,code,time", "p1,X,2024-01-01"), "--source", "lab").succeeded();
+    assertThat(sites.load(export, "--source", "renamed").expect(2).err())
+        .contains("--instead-of fhir");
+    Path other = export(potassium("k", 1, "p2", 4.1));
+    sites.load(other, "--source", "clinics", "--yes").succeeded();
+    sites.load(other, "--source", "clinics").succeeded();
+    sites.load(export, "--source", "renamed", "--instead-of", "fhir").succeeded();
     sites.load(export, "--source", "renamed").succeeded();
-    assertThat(sites.with(POTASSIUM)).isEmpty();
+    assertThat(sites.with(POTASSIUM)).containsExactly("p2 4.1");
   }
 
   @Test
@@ -163,6 +170,20 @@ final class FhirRefreshTest {
     load(patient("p1", 1, "")).succeeded();
     sites.write("a", Event.retraction(first, 2));
     assertThat(load(panel(2, "", "8480-6")).expect(2).err()).contains(first, "--yes");
+  }
+
+  @Test
+  void anEventThatWasStoredAgainBesideItsCorrectionGoes() throws IOException {
+    // Release 0.2 left a corrected birth in the death's place, and the wrong birth beside it.
+    Path dead = export(patient("p1", 2, ",'deceasedDateTime':'2024-03-10'"));
+    sites.load(dead).succeeded();
+    String place = sites.only("p1", "PERSON:death").id();
+    var birth =
+        new Event(place, 2, false, "p1", "PERSON:birth", time("1960-05-05"), Double.NaN, "");
+    sites.write("a", birth, Event.retraction(Original.rowIdOf(place), 2));
+    sites.load(dead, "--replace").succeeded();
+    assertThat(sites.with("PERSON:birth")).containsExactly("p1 1960-05-05");
+    assertThat(sites.with("PERSON:death")).containsExactly("p1 2024-03-10");
   }
 
   @Test

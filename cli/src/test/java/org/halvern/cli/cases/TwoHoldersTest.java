@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.halvern.cli.Run;
+import org.halvern.client.Correction;
 import org.halvern.client.SiteSource;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.EventStreamWriter;
@@ -90,6 +91,40 @@ final class TwoHoldersTest {
         .load(
             order, body -> new EventStreamWriter(body).finish(), () -> sites.write("a", event(1)));
     assertThat(ids()).containsExactly("e1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void itStaysAsTheFirstSourcesExtractChangedIt(int revision) throws IOException {
+    sites.load(file(1), "--source", "monthly", "--replace").succeeded();
+    sites.write("a", event(1));
+    Path changed =
+        sites.file("id,revision,patient,code,time", "e1," + revision + ",p1,Y,2024-01-01");
+    sites.load(changed, "--source", "monthly", "--replace").succeeded();
+    unload("monthly");
+    assertThat(sites.with("Y")).containsExactly("p1 2024-01-01");
+  }
+
+  @Test
+  void aPartOfACorrectionHoldsItToo() throws IOException {
+    sites.load(file(1), "--source", "monthly").succeeded();
+    var correction = new Correction("c-1", Hospitals.SITES);
+    sites.client().writePart("b", List.of(Event.retraction("x", 2)), correction);
+    sites.client().writePart("a", List.of(event(1)), correction);
+    unload("monthly");
+    assertThat(ids()).containsExactly("e1");
+  }
+
+  @Test
+  void aDataSetHoldsWhatItsExportBroughtFirst() throws IOException {
+    Path extract = sites.omop("1,p1,7.1");
+    sites.load(extract).succeeded();
+    Path export = sites.file(sites.run("export", "--site", "a").out());
+    unload("omop");
+    sites.load(export, "--source", "stopgap").succeeded();
+    sites.load(extract).succeeded();
+    unload("stopgap");
+    assertThat(sites.with(POTASSIUM)).containsExactly("p1 7.1");
   }
 
   @Test

@@ -14,6 +14,7 @@ import org.halvern.model.Event;
  */
 public final class HolderRows {
   private static final String TAG = "holds";
+  private static final String FIRST_TAG = "first";
   private static final String BY_ID = "yes";
   private static final String SEPARATOR = "!";
   private static final int DIGEST_CHARS = 16;
@@ -23,14 +24,16 @@ public final class HolderRows {
   /**
    * Empty unless the sent event repeats the stored one, and its sender is a further holder. A data
    * set's event has none, so that refreshing and erasing the data set still reach it.
+   *
+   * @param isOfDataSet whether a data set sends it, and so finds a copy from a file of its export
    */
-  public static Optional<Event> of(Event sent, Event stored) {
+  public static Optional<Event> of(Event sent, Event stored, boolean isOfDataSet) {
     String first = stored.details().source();
     String holder = sent.details().source();
     if (sent.revision() != stored.revision()
         || first.isEmpty()
         || SourceNames.shown(first).equals(SourceNames.shown(holder))
-        || Original.isDue(stored)
+        || (Original.isDue(stored) && !isOfDataSet)
         || (stored.deleted() && stored.details().tags().containsKey(Declared.TABLE_TAG))) {
       return Optional.empty();
     }
@@ -39,9 +42,17 @@ public final class HolderRows {
     boolean fits = id.length() + suffix.length() <= EventFields.MAX_TEXT_CHARS;
     var tags = new TreeMap<>(Maps.filterKeys(sent.details().tags(), Declared.TABLE_TAG::equals));
     tags.put(TAG, fits ? BY_ID : id);
+    tags.put(FIRST_TAG, first);
     return Optional.of(
         Event.retraction(fits ? id + suffix : suffix, sent.revision())
             .with(Details.NONE.withTags(ImmutableSortedMap.copyOfSorted(tags)).withSource(holder)));
+  }
+
+  /** A revision in the first source's extract is still that event, and a correction is not. */
+  public static boolean holds(Event hold, Event stored) {
+    return stored.revision() == hold.revision()
+        || (stored.revision() > hold.revision()
+            && stored.details().source().equals(hold.details().tags().get(FIRST_TAG)));
   }
 
   public static boolean mayBeOne(Details details) {

@@ -137,7 +137,7 @@ final class BatchComparison {
     Optional<Row> stored = findOwnId(event.id());
     stored
         .filter(row -> !request.isDataSet() && request.removesRows())
-        .filter(row -> event.revision() > row.event().revision() || event.sameContent(row.event()))
+        .filter(row -> event.revision() >= row.event().revision())
         .ifPresent(shared.retold::add);
     Optional<Row> found = stored.filter(row -> !goesWithItsSource(row));
     if (found.isEmpty()) {
@@ -147,6 +147,7 @@ final class BatchComparison {
     } else if (found.get().event().equals(event) || onlyMoved(event, found.get().event())) {
       keep(found.get());
     } else if (request.replaces() || request.isDataSet()) {
+      requireNoOldCorrection(event, found.get().event());
       shared.overtaken.add(found.get());
       add(event);
     } else {
@@ -184,6 +185,20 @@ final class BatchComparison {
         && endsAlike;
   }
 
+  /** Release 0.2 stored a source's corrections among the rows of its extract. */
+  private void requireNoOldCorrection(Event event, Event stored) {
+    if (event.revision() < stored.revision()
+        && request.hasRowsOfOlderRelease()
+        && !request.order().confirmed()) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT,
+          ("at site %s, --replace would lower the revision of the event %s, which release 0.2.0"
+                  + " stored and which may be a correction. To keep such corrections, first load them"
+                  + " again with higher revisions; to undo them, give --yes")
+              .formatted(request.site(), stored.id()));
+    }
+  }
+
   private void compareByRevision(Event event, Event stored) {
     if (event.revision() > stored.revision()) {
       add(asCorrection(event));
@@ -197,7 +212,8 @@ final class BatchComparison {
           Refusal.Kind.CONFLICT, new BatchOutcome.Conflict(event.id(), event.revision()).message());
     }
     relyOn(stored);
-    HolderRows.of(asCorrection(event), stored).ifPresent(hold -> hold(hold, stored));
+    HolderRows.of(asCorrection(event), stored, request.isDataSet())
+        .ifPresent(hold -> hold(hold, stored));
   }
 
   private void hold(Event hold, Event stored) {

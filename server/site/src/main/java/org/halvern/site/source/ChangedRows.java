@@ -2,7 +2,9 @@ package org.halvern.site.source;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -32,6 +34,11 @@ final class ChangedRows {
   /** For each such patient and code, a new event of the load. */
   private final Map<String, Event> newcomers = new ConcurrentHashMap<>();
 
+  /** The ids that release 0.2 retracted, of whose rows nothing is known. */
+  private final List<String> unknown = new ArrayList<>();
+
+  private volatile boolean hasNewRows;
+
   ChangedRows(LoadRequest request, NewestRows stored, StoredCorrections corrections) {
     this.request = request;
     if (corrections.isEmpty()
@@ -53,6 +60,8 @@ final class ChangedRows {
     if (original == null && !correction.deleted()) {
       ofAnySource.add(correction.id());
       original = Original.of(correction.id(), request.asOwn(correction));
+    } else if (original == null && request.replaces() && request.hasRowsOfOlderRelease()) {
+      unknown.add(correction.id());
     }
     if (original != null
         && !original.hasLeft()
@@ -64,6 +73,9 @@ final class ChangedRows {
 
   /** Any thread may call it. */
   void noteNew(Event event) {
+    if (!unknown.isEmpty() && !event.deleted()) {
+      hasNewRows = true;
+    }
     if (!corrected.isEmpty() && !event.deleted()) {
       String key = Original.patientOf(event) + Original.codeOf(event);
       if (corrected.containsKey(key)) {
@@ -74,6 +86,17 @@ final class ChangedRows {
 
   /** Remembers the rows that have left, so that each stops one load at most. */
   void check(StoredCorrections corrections) {
+    for (String id : unknown) {
+      if (hasNewRows && !corrections.wasMet(id) && !request.order().confirmed()) {
+        throw new Refusal(
+            Refusal.Kind.BAD_INPUT,
+            ("at site %s, the event %s was retracted under release 0.2.0, and this extract lacks its"
+                    + " row. If that row has changed or was renumbered, the load would bring it back."
+                    + " Load the last extract first with --replace, or give --yes if the event was another source's"
+                    + " or its row is gone")
+                .formatted(request.site(), id));
+      }
+    }
     corrected.forEach(
         (key, original) -> {
           if (corrections.wasMet(original.id())) {

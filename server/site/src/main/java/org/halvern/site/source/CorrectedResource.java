@@ -96,10 +96,30 @@ final class CorrectedResource {
         });
   }
 
+  /** For an emptied source, whose retractions no longer say whose events they were. */
+  void passOverUnknown(LoadRequest request, String emptied) {
+    boolean hadAny = slots.removeIf(slot -> slot.original == null && slot.correction.deleted());
+    // Only the first load asks, so that the answer holds.
+    if (hadAny && !request.source().hasExports() && !request.order().confirmed()) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT,
+          ("at site %s, the earlier source %s had a retracted event of a %s with the id of one in"
+                  + " this export. If that was the same server, give --instead-of %2$s to keep its"
+                  + " retractions; if it was another, give --yes")
+              .formatted(request.site(), emptied, Differences.tableOf(events.getFirst())));
+    }
+  }
+
   private void passOver(Event stored) {
     int ordinal = StoredIds.ordinalOf(stored.id());
     lastStoredOrdinal = Math.max(lastStoredOrdinal, ordinal);
-    Optional<Integer> same = best(Original.codeOf(stored), Original.contentOf(stored), ordinal);
+    String code = Original.codeOf(stored);
+    // Release 0.2 stored a corrected event again if its place had changed.
+    if (open.stream().filter(place -> Original.codeOf(events.get(place)).equals(code)).count()
+        <= slots.stream().filter(slot -> code.equals(slot.code())).count()) {
+      return;
+    }
+    Optional<Integer> same = best(code, Original.contentOf(stored), ordinal);
     same.ifPresent(open::remove);
     hasShifted |= same.filter(place -> place != ordinal).isPresent();
   }

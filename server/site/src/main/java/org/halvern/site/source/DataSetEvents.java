@@ -15,7 +15,6 @@ import org.halvern.formats.source.NeededRows;
 import org.halvern.formats.source.Notice;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.ResourceVersion;
-import org.halvern.formats.source.SourceNames;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.formats.source.StoredIds.Ids;
 import org.halvern.formats.source.Withdrawals;
@@ -76,6 +75,7 @@ final class DataSetEvents {
       var matcher = new CorrectedResource(sent, resource, corrections, batch.finder);
       if (!naming.equals(corrections.namings().getFirst())) {
         matcher.passOverStrangers(request);
+        corrections.presumedName(naming).ifPresent(old -> matcher.passOverUnknown(request, old));
       } else if (request.holdsRows()) {
         matcher.passOver(
             resources.rowsOf(resource).stream()
@@ -245,19 +245,12 @@ final class DataSetEvents {
     findings.outranked++;
     batch.findOwnId(event.id()).filter(batch::isOwn).ifPresent(shared.overtaken()::add);
     batch.relyOn(correction);
-    String holder = correction.details().source();
     Original original = corrections.noteMet(batch.finder, correction, event);
     Optional<Event> moved =
         request.isOwn(original)
             ? PatientMerges.move(correction, original, event.patient(), corrections)
             : Optional.empty();
-    if (moved.isPresent()) {
-      batch.newEvents.add(moved.get());
-    } else if (!holder.isEmpty() && holder.equals(request.order().insteadOf())) {
-      // Release 0.2 stored it under the name of the source that now goes.
-      batch.newEvents.add(
-          correction.with(correction.details().withSource(SourceNames.correctionsOf(holder))));
-    }
+    moved.ifPresent(batch.newEvents::add);
     if (!ids.resource().isEmpty()) {
       // A resource's rows are found by counting up, and keep its version.
       batch.compare(request.placeholder(event, ResourceVersion.of(event)));

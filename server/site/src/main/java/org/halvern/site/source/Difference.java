@@ -119,6 +119,7 @@ public final class Difference implements Closeable {
       if (request.isDataSet() && !shared.isFresh()) {
         placeDeaths(shared, moved);
       }
+      shared.corrections().keepThoseOfTheEmptied(stored, this::add);
       if (request.removesRows()) {
         handOver.make(stored, row -> goes(row, shared), this::add);
       }

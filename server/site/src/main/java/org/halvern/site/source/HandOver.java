@@ -44,7 +44,7 @@ public final class HandOver {
             hold -> {
               String id = goes.test(hold) ? "" : HolderRows.heldId(hold.event());
               Optional<Row> held = id.isEmpty() ? Optional.empty() : finder.find(id);
-              held.filter(row -> row.event().revision() == hold.event().revision())
+              held.filter(row -> HolderRows.holds(hold.event(), row.event()))
                   .filter(row -> goes.test(row) && given.add(row))
                   .ifPresent(row -> add.accept(give(row.event(), holder)));
             });

@@ -62,8 +62,10 @@ public record LoadRequest(
             .setSource(name)
             .setGeneration(source().getGeneration())
             .setIds(ids())
+            .setKeepsIds(true)
             .setBesideLegacy(
                 order.mode() == Mode.ADD || replacesLegacy() || source().getBesideLegacy())
+            .setRenewed(replaces() || !hasRowsOfOlderRelease())
             .setListsLegacy(replacesLegacy())
             .addAllFormerNames(lineage().formerNames());
     if (order.kind() == LoadOrder.Kind.RESOURCES) {
@@ -96,6 +98,10 @@ public record LoadRequest(
 
   boolean removesRows() {
     return replaces() || !order.insteadOf().isEmpty();
+  }
+
+  boolean hasRowsOfOlderRelease() {
+    return holdsRows() && !source().getRenewed();
   }
 
   boolean replacesLegacy() {

@@ -29,24 +29,29 @@ public record SourceLineage(
    * any name. That of a resource is not, since another server may have one with the same id.
    */
   public List<String> names() {
-    Stream<String> others = kind == LoadOrder.Kind.TABLES ? named() : Stream.empty();
+    Stream<String> others = kind == LoadOrder.Kind.TABLES ? named() : presumedNames().stream();
     return Streams.concat(Stream.of(name), formerNames().stream(), others).distinct().toList();
   }
 
-  /** A new FHIR source is also taken to follow those that were unloaded, and have no successor. */
+  /** Those whose place the user has said that it takes. */
   SortedSet<String> formerNames() {
     SortedSet<String> names = new TreeSet<>(get(name).getFormerNamesList());
-    Stream<String> followed = Stream.of(insteadOf).filter(SourceLineage::isNamed);
-    if (kind == LoadOrder.Kind.RESOURCES && get(name).getGeneration() == 0) {
-      followed = Stream.concat(followed, named().filter(this::isAbandoned));
+    if (isNamed(insteadOf)) {
+      names.add(insteadOf);
+      names.addAll(get(insteadOf).getFormerNamesList());
     }
-    followed.forEach(
-        old -> {
-          names.add(old);
-          names.addAll(get(old).getFormerNamesList());
-        });
     names.remove(name);
     return names;
+  }
+
+  /** Emptied sources with no known successor, which a FHIR export may or may not come from. */
+  List<String> presumedNames() {
+    SortedSet<String> former = formerNames();
+    return named()
+        .filter(old -> kind == LoadOrder.Kind.RESOURCES && isAbandoned(old))
+        .flatMap(old -> Stream.concat(Stream.of(old), get(old).getFormerNamesList().stream()))
+        .filter(old -> !old.equals(name) && !former.contains(old))
+        .toList();
   }
 
   private boolean isAbandoned(String old) {

@@ -1,5 +1,6 @@
 package org.halvern.site.source;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +12,9 @@ import java.util.stream.Stream;
 import org.halvern.formats.source.CorrectedIds;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.RowIds;
+import org.halvern.formats.source.SourceNames;
 import org.halvern.formats.source.StoredIds;
+import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 import org.halvern.storage.NewestRows;
@@ -30,6 +33,8 @@ public final class StoredCorrections {
   /** The load's own come first. */
   private final List<StoredIds> namings;
 
+  private final Map<StoredIds, String> presumedNames = new HashMap<>();
+
   /** The ids of the corrections whose events the load has. */
   private final Set<String> met = ConcurrentHashMap.newKeySet();
 
@@ -40,6 +45,10 @@ public final class StoredCorrections {
     this.request = request;
     keys = request.isDataSet() ? keysIn(stored, waiting::add) : CorrectedIds.NONE;
     namings = request.lineage().names().stream().map(StoredIds::new).toList();
+    List<String> names = request.lineage().names();
+    for (String presumed : request.lineage().presumedNames()) {
+      presumedNames.put(namings.get(names.indexOf(presumed)), presumed);
+    }
     if (!waiting.isEmpty() && !request.order().insteadOf().isEmpty()) {
       throw partWaits();
     }
@@ -57,6 +66,11 @@ public final class StoredCorrections {
 
   boolean isEmpty() {
     return keys.isEmpty();
+  }
+
+  /** The naming's source, if it is one of the {@link SourceLineage#presumedNames}. */
+  Optional<String> presumedName(StoredIds naming) {
+    return Optional.ofNullable(presumedNames.get(naming));
   }
 
   List<StoredIds> namings() {
@@ -127,6 +141,22 @@ public final class StoredCorrections {
 
   void note(Original original) {
     originals.put(original.id(), original);
+  }
+
+  /** Release 0.2 stored corrections under the name of their data set, which may now go. */
+  void keepThoseOfTheEmptied(NewestRows stored, Consumer<Event> add) {
+    String emptied = request.order().insteadOf();
+    if (!isEmpty() && !emptied.isEmpty()) {
+      stored.scanCorrections(
+          CorrectedIds::mayBeOfDataSet,
+          row -> {
+            Details details = row.event().details();
+            if (details.source().equals(emptied)) {
+              add.accept(row.event().with(details.withSource(SourceNames.correctionsOf(emptied))));
+            }
+          },
+          _ -> {});
+    }
   }
 
   void forEachNewRow(NewestRows stored, Consumer<Event> action) {

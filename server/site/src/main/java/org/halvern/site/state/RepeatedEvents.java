@@ -11,28 +11,31 @@ import org.halvern.storage.EventStore;
 import org.halvern.storage.NewestRows;
 import org.halvern.storage.NewestRows.Row;
 
-/** Remembers that a write was acknowledged for events which a source had stored already. */
-final class RepeatedEvents {
-  private RepeatedEvents() {}
-
-  /** For a write that has been applied. Returns the sources whose events have gained a holder. */
-  static Set<String> hold(long stamp, List<Event> write, EventStore store) {
-    Set<String> sources = new TreeSet<>();
-    List<Event> holds = new ArrayList<>();
+/**
+ * The events of a write that a source has stored already.
+ *
+ * @param holds the rows that make the write their holder too
+ * @param sources those that had the events first
+ */
+record RepeatedEvents(List<Event> holds, Set<String> sources) {
+  /** Finds the holders' rows that a write is due. */
+  static RepeatedEvents in(List<Event> write, EventStore store) {
+    var found = new RepeatedEvents(new ArrayList<>(), new TreeSet<>());
     try (NewestRows stored = store.newestRows();
         NewestRows.Finder finder = stored.new Finder()) {
       for (Event sent : write) {
         Event first = finder.find(sent.id()).map(Row::event).orElse(sent);
-        Optional<Event> hold = HolderRows.of(sent, first);
-        if (hold.isPresent() && !hold.equals(finder.find(hold.get().id()).map(Row::event))) {
-          holds.add(hold.get());
-          sources.add(first.details().source());
+        Optional<Event> hold = HolderRows.of(sent, first, /* isOfDataSet= */ false);
+        if (hold.isPresent()
+            && finder
+                .find(hold.get().id())
+                .filter(row -> row.event().revision() >= sent.revision())
+                .isEmpty()) {
+          found.holds.add(hold.get());
+          found.sources.add(first.details().source());
         }
       }
     }
-    if (!holds.isEmpty()) {
-      var _ = store.apply(stamp, holds);
-    }
-    return sources;
+    return found;
   }
 }

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.halvern.formats.source.SourceNames;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.site.proto.Erasure;
+import org.halvern.site.proto.PatientIdsChoice;
 import org.halvern.site.proto.Source;
 import org.halvern.site.proto.SourceChange;
 import org.halvern.site.proto.SourcesState;
@@ -112,7 +113,9 @@ public final class Sources {
    * @param removedEvents whether the load removed any
    */
   void noteAdopted(long stamp, SourceChange change, boolean removedEvents) {
-    change.getEmptiedList().forEach(name -> noteEmptied(stamp, name, removedEvents));
+    change
+        .getEmptiedList()
+        .forEach(name -> noteEmptied(stamp, name, change.getKeepsIds(), removedEvents));
     noteCorrected(stamp, change.getCorrectedList());
     noteHeld(stamp, change.getHeldList());
     String name = change.getSource();
@@ -122,6 +125,7 @@ public final class Sources {
               .setGeneration(stamp)
               .setIds(change.getIds())
               .setBesideLegacy(change.getBesideLegacy())
+              .setRenewed(change.getRenewed())
               .clearFormerNames()
               .addAllFormerNames(change.getFormerNamesList());
       if (change.hasExports()) {
@@ -157,14 +161,14 @@ public final class Sources {
     return source.getGeneration() > source.getEmptiedAt();
   }
 
-  private void noteEmptied(long stamp, String name, boolean removedEvents) {
+  private void noteEmptied(long stamp, String name, boolean keepsIds, boolean removedEvents) {
     Source before = get(name);
     Source.Builder after =
         Source.newBuilder()
             .setGeneration(stamp)
             .setRemovedAt(stamp)
             .setEmptiedAt(stamp)
-            .setIds(before.getIds())
+            .setIds(keepsIds ? before.getIds() : PatientIdsChoice.PATIENT_IDS_UNSAID)
             .addAllFormerNames(before.getFormerNamesList());
     // A replica that is behind still needs the last erasure that was logged, but none before it.
     long logged = lastEmptiedBy(before, emptiedThrough);

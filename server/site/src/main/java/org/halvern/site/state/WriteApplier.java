@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.halvern.formats.EventStreamReader;
 import org.halvern.model.Event;
 import org.halvern.site.proto.CorrectionPart;
@@ -58,7 +59,11 @@ final class WriteApplier {
     if (format > Commands.SECOND_FORMAT
         && verdict.hasStored()
         && verdict.getStored() < events.size()) {
-      sources.noteHeld(stamp, RepeatedEvents.hold(stamp, events, store));
+      RepeatedEvents repeated = RepeatedEvents.in(events, store);
+      if (!repeated.holds().isEmpty()) {
+        var _ = store.apply(stamp, repeated.holds());
+        sources.noteHeld(stamp, repeated.sources());
+      }
     }
     return verdict;
   }
@@ -83,8 +88,15 @@ final class WriteApplier {
         events ->
             storePart(
                 stamp,
-                events,
+                format > Commands.SECOND_FORMAT ? withHolds(stamp, events) : events,
                 () -> facts.notes.addArrival(stamp, part, events.size(), write.getTimeMillis())));
+  }
+
+  /** A part's holders' rows wait with it. */
+  private List<Event> withHolds(long stamp, List<Event> part) {
+    RepeatedEvents repeated = RepeatedEvents.in(part, store);
+    sources.noteHeld(stamp, repeated.sources());
+    return Stream.concat(part.stream(), repeated.holds().stream()).toList();
   }
 
   private Verdict storePart(long stamp, List<Event> events, Runnable remember) {

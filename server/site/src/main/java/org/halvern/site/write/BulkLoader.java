@@ -312,6 +312,7 @@ public final class BulkLoader {
     String name = asked.source();
     SourceChange change =
         changeOf(asked, source(name))
+            .setKeepsIds(true)
             .addAllEmptied(state.contents().sources().unloadedWith(name))
             .setComparedAt(appliedPosition())
             .build();

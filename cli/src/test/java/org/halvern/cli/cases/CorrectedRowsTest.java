@@ -88,6 +88,17 @@ final class CorrectedRowsTest {
   }
 
   @Test
+  void andWhatItLeavesOutDoesNotMakeAnExtractSeemCutShort() throws IOException {
+    Path extract = sites.omop("1,p1,7.1");
+    sites.load(extract).succeeded();
+    Event first = sites.only("p1", POTASSIUM);
+    sites.load(extract, "--source", "copy").succeeded();
+    sites.write("a", retraction(first));
+    sites.load(extract, "--source", "copy", "--replace").succeeded();
+    assertThat(sites.with(POTASSIUM)).isEmpty();
+  }
+
+  @Test
   void whenRowsAreDealtOtherwise() throws IOException {
     Path extract = sites.omop(IntStream.range(0, 30).mapToObj(i -> i + ",p" + i + ",7").toList());
     sites.run("load", "--deal", extract).succeeded();

@@ -243,7 +243,12 @@ final class DataSetEvents {
   private void leaveOut(Event event, Ids ids, Event correction) {
     noteStanding(event);
     findings.outranked++;
-    batch.findOwnId(event.id()).filter(batch::isOwn).ifPresent(shared.overtaken()::add);
+    Optional<Row> own = batch.findOwnId(event.id()).filter(batch::isOwn);
+    own.ifPresent(shared.overtaken()::add);
+    if (own.filter(row -> !row.event().deleted()).isPresent()) {
+      // The extract has it, so its going is no sign that the extract was cut short.
+      findings.keptByTable.addTo(Differences.tableOf(event), 1);
+    }
     batch.relyOn(correction);
     Original original = corrections.noteMet(batch.finder, correction, event);
     Optional<Event> moved =

@@ -103,7 +103,7 @@ final class Flattener {
       case Selector.Tagged tagged when asWritten && tagged.key().equals(AsWritten.TABLE) -> {
         Selector rows =
             flatten(tagged.of(), AsWritten.qualifiersOf(tagged.values().iterator().next()));
-        if (!(rows instanceof Selector.Prefix)) {
+        if (!(rows instanceof Selector.Prefix) && AsWritten.TABLES.containsAll(tagged.values())) {
           ofTables.add(rows);
         }
         yield tagged.on(rows);
@@ -138,7 +138,7 @@ final class Flattener {
         note(written, qualifiers);
         for (String qualifier : text.isEmpty() ? UNQUALIFIED : qualifiers) {
           rules
-              .spellings(qualifier + text)
+              .spellingsOfPrefix(qualifier + text)
               .forEach(
                   prefix ->
                       branches.add(prefix.equals(text) ? written : new Selector.Prefix(prefix)));

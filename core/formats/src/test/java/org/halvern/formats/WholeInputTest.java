@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Set;
 import java.util.zip.GZIPOutputStream;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
 import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
@@ -114,6 +115,26 @@ class WholeInputTest {
       }
     }
     assertThatThrownBy(this::omop).hasMessageContaining("lacks commit " + lost);
+  }
+
+  @Test
+  void aQuotedListOfWordsIsNoSwallowedRow() throws IOException {
+    write(
+        "measurement.csv",
+        "person_id,measurement_concept_id,measurement_date,value_source_value\n7,5,2020-01-01,\"Found:\na, b, c, d\"\n");
+    assertThat(omop().siteOfEvent()).hasSize(1);
+  }
+
+  @Test
+  void aCareSiteThatIsAWordForMissingIsStillDealtAsWritten() throws IOException {
+    var rows =
+        new StringBuilder(
+            "visit_occurrence_id,person_id,visit_concept_id,visit_start_date,care_site_id\n");
+    for (int person = 1; person <= 20; person++) {
+      rows.append(person + "," + person + ",9202,2020-01-01,NaN\n");
+    }
+    write("visit_occurrence.csv", rows.toString());
+    assertThat(Set.copyOf(omop().siteOfEvent().values())).hasSize(1);
   }
 
   @ParameterizedTest

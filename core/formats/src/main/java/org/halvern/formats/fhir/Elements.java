@@ -149,18 +149,27 @@ final class Elements {
     return times.filter(Objects::nonNull).min(BY_DATE).orElse(null);
   }
 
-  /** The end of the last of some Timings, unless one of them has begun and has no end. */
+  /** The end of the last of some Timings, unless one of them has no end. */
   static @Nullable When lastEnd(List<JsonNode> timings, Notation notation) {
     When last = null;
     for (JsonNode timing : timings) {
       When end = end(timing, notation);
-      if (end == null && period(timing).has("start")) {
+      if (end == null && goesOn(timing)) {
         return null;
       } else if (end != null && (last == null || BY_DATE.compare(end.last(), last.last()) > 0)) {
         last = end;
       }
     }
     return last;
+  }
+
+  /** Whether a Timing with no end has begun, or repeats with nothing to bound it. */
+  private static boolean goesOn(JsonNode timing) {
+    JsonNode repeat = timing.path("repeat");
+    return period(timing).has("start")
+        || (timing.isObject()
+            && !timing.has("event")
+            && Stream.of("boundsDuration", "boundsRange", "count").noneMatch(repeat::has));
   }
 
   /** The end of a Period or Timing. */

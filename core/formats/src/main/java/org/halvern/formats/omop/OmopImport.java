@@ -195,7 +195,7 @@ public final class OmopImport {
               .tag(
                   Tags.SPECIALTY,
                   specialty == ScratchIndex.ABSENT ? "" : specialties.get(specialty))
-              .tag(Tags.CARE_SITE, careSite(row));
+              .tag(Tags.CARE_SITE, careSite(row.reference("care_site_id")));
           filler.fill(row, entry);
         });
   }
@@ -217,7 +217,7 @@ public final class OmopImport {
           if (isNotInPersonTable(entry.patient())) {
             entry.note(NO_PERSON);
           }
-          entry.placeAt(intake.siteChooser().siteOf(careSite(row)));
+          entry.placeAt(intake.siteChooser().siteOf(careSite(row.place("care_site_id"))));
           long type = row.whole(typeColumn);
           entry.tag(Tags.TYPE, concepts.code(type));
           if (type == 0
@@ -236,8 +236,7 @@ public final class OmopImport {
     return personsAreKnown && persons.get(person) == ScratchIndex.ABSENT;
   }
 
-  private static String careSite(Row row) {
-    String id = row.reference("care_site_id");
+  private static String careSite(String id) {
     return id.equals("0") ? "" : id;
   }
 }

@@ -103,7 +103,7 @@ public final class SyntheaImport {
   private Entry encounter(Row row) {
     String id = row.reference("id");
     Entry entry = new Entry("encounters", id, row.patient("patient")).inVisit(id);
-    entry.placeAt(intake.siteChooser().siteOf(row.reference("organization")));
+    entry.placeAt(intake.siteChooser().siteOf(row.place("organization")));
     String written = row.text("encounterclass");
     Set<VisitKind> usual =
         switch (Ascii.toLowerCase(written)) {

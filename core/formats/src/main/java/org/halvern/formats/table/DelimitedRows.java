@@ -231,7 +231,10 @@ public final class DelimitedRows extends FileRows {
       }
     }
 
-    /** Two stray quotes in a column enclose a whole row's separators for each line break. */
+    /**
+     * Two stray quotes in a column enclose a whole row's separators for each line break, and its
+     * digits: it has a date or an id.
+     */
     private void requireNoRowsIn(CsvRecord cells) {
       for (int position = 0; position < cells.getFieldCount(); position++) {
         String cell = cells.getField(position);
@@ -242,7 +245,9 @@ public final class DelimitedRows extends FileRows {
                       .filter(text -> !text.isBlank() || text.indexOf(separator) >= 0)
                       .count()
                   * (columns.size() - 1);
-          if (separators > 0 && CharMatcher.is(separator).countIn(cell) == separators) {
+          if (separators > 0
+              && CharMatcher.is(separator).countIn(cell) == separators
+              && CharMatcher.inRange('0', '9').matchesAnyOf(cell)) {
             throw bad(position, "a stray quote makes the rows below part of this cell");
           }
         }

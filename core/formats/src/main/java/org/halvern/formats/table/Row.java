@@ -99,6 +99,12 @@ public abstract class Row {
     return CellText.meansNothing(id) ? Mended.or("", id) : id;
   }
 
+  /** The id that a row is dealt by. NaN counts, so that rows stay where earlier loads put them. */
+  public final String place(String column) {
+    String text = literal(column);
+    return CellText.isNaN(text) ? text : key(column);
+  }
+
   /** A whole number, or 0 for none. */
   public final long whole(String column) {
     int position = position(column);

@@ -12,4 +12,4 @@
 
 **Test.** `RestartedLedgerTest`.
 
-**Also.** A gateway whose folder was emptied at the same time as the rollback is a witness that knows nothing.
+**Also.** A gateway whose folder was emptied at the same time as the rollback is a witness that knows nothing. So gateways [no longer count](rolled-back-gateways-vouch.md).

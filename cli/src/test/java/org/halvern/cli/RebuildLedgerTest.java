@@ -77,6 +77,18 @@ class RebuildLedgerTest {
   }
 
   @Test
+  void aStartNotesTheEpochOfARebuildThatLeftNoRecord() throws Exception {
+    CLUSTER.run("rebuild-ledger").succeeded();
+    Path record = CLUSTER.directory().root().resolve("ledger-epoch");
+    String noted = Files.readString(record);
+    Files.delete(record);
+
+    CLUSTER.run("up").succeeded();
+
+    assertThat(record).hasContent(noted);
+  }
+
+  @Test
   void aRebuildThatNoOtherNodeWitnessesStillStartsALaterEpoch() throws Exception {
     CLUSTER.run("rebuild-ledger").succeeded();
     long before = CLUSTER.client().write("a", List.of(event("r1", "EPOCH")));

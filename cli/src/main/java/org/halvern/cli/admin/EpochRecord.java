@@ -5,12 +5,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
+import org.halvern.cli.cluster.NodeReport;
 import org.halvern.model.Refusal;
 import org.halvern.node.config.ClusterDirectory;
+import org.halvern.node.config.Role;
 
 /**
- * The epoch of the last rebuild that was run from a cluster's folder. The next must start above it,
- * also when the ledger is empty and every node that remembers it is down.
+ * The highest epoch of the ledger that was seen from a cluster's folder. The next must start above
+ * it, also when the ledger is empty and every node that remembers it is down.
  */
 record EpochRecord(Path file) {
   private static final String HEADER = "halvern ledger epoch, version 1\n";
@@ -35,6 +38,19 @@ record EpochRecord(Path file) {
           file + " is damaged or from a later release; delete it, and start the sites first");
     }
     return epoch;
+  }
+
+  /** Takes note of a rebuild that was run from elsewhere, or by a release that kept no record. */
+  void catchUpWith(List<NodeReport> reports) throws IOException {
+    long epoch =
+        reports.stream()
+            .filter(report -> report.node().role() == Role.LEDGER)
+            .mapToLong(report -> report.said().path("epoch").asLong())
+            .max()
+            .orElse(0);
+    if (epoch > 0 && epoch > read()) {
+      write(epoch);
+    }
   }
 
   void write(long epoch) throws IOException {

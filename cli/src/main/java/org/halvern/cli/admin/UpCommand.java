@@ -96,6 +96,12 @@ public final class UpCommand extends HalvernCommand {
           "the cluster does not serve, and is left running:%n  %s"
               .formatted(String.join(System.lineSeparator() + "  ", health.problems())));
     }
+    EpochRecord epochs = EpochRecord.in(cluster.directory());
+    try {
+      epochs.catchUpWith(health.reports());
+    } catch (IOException | Refusal e) {
+      err().printf("Could not update %s, so start the sites before a rebuild.%n", epochs.file());
+    }
     if (!health.isWhole()) {
       health.problems().forEach(err()::println);
     }

@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Collectors;
 import org.halvern.ledger.Act;
 import org.halvern.ledger.LedgerClient;
 import org.halvern.ledger.wire.Command;
@@ -228,13 +227,12 @@ final class Reviewer implements AutoCloseable {
         .filter(
             site -> !afterRestart && !doubts.containsDoubtedFrom(site) && !machine.isRetired(site))
         .forEach(witnessing::add);
-    Set<String> answered =
-        heard.keySet().stream().map(NodeConfig::name).collect(Collectors.toSet());
+
     return review
         .setAfterRestart(afterRestart)
         .addAllForgottenSites(forgotten)
         .addAllConfirmedSites(confirmed)
-        .setWitnessed(new WitnessQuorum(cluster, witnessing, answered).sufficesToTrust())
+        .setWitnessed(new WitnessQuorum(node, machine).sufficesToTrust(witnessing))
         .build();
   }
 

@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.halvern.ledger.BlurKeys;
 import org.halvern.ledger.IssuedTokens;
 import org.halvern.ledger.LedgerAdmin;
@@ -27,7 +28,7 @@ import org.halvern.node.http.Json;
 import org.halvern.node.http.Parameters;
 
 /** Creating, listing and revoking tokens. A token's maker sends its hash, never the token. */
-record TokenRoutes(NodeContext node, LedgerAdmin admin) {
+record TokenRoutes(NodeContext node, LedgerAdmin admin, WitnessQuorum witnesses) {
   private static final int MAX_BODY_BYTES = 16 << 10;
   private static final List<String> FIELDS =
       List.of("hash", "roles", "expires", "requestsPerMinute", "queriesPerDay");
@@ -77,9 +78,9 @@ record TokenRoutes(NodeContext node, LedgerAdmin admin) {
     admin.under(RequestKey.of(request)).revokeToken(who.name(), name);
     Deadline leasesEnd = Deadline.after(IssuedTokens.LEASE.plus(LEASE_MARGIN));
     // Any node can then tell if the ledger loses the revocation.
-    WitnessQuorum told = WitnessQuorum.tell(node, IssuedTokens.LEASE);
+    Set<String> told = witnesses.tell(IssuedTokens.LEASE);
     Thread.sleep(leasesEnd.left());
-    told.requireEnoughFor("the token is refused from now on");
+    witnesses.requireEnough(told, Set.of(), "the token is refused from now on");
     Json.send(request, 200, Map.of("revoked", name));
   }
 

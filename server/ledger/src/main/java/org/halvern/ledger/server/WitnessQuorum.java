@@ -1,52 +1,54 @@
 package org.halvern.ledger.server;
 
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.halvern.model.Refusal;
 import org.halvern.node.NodeContext;
-import org.halvern.node.config.ClusterConfig;
-import org.halvern.node.config.NodeConfig;
-import org.halvern.node.config.Role;
 
 /**
- * Who keeps the ledger from forgetting a revocation or an added site. Each site and each gateway is
- * one witness. Half of them know of the act before it is acknowledged, so any majority has one that
- * does.
- *
- * @param sites those of which most replicas took part
+ * Who keeps the ledger from forgetting a revocation or an added site. Most sites know of the act
+ * before it is acknowledged, so any half of them has one that does. Gateways do not count: they
+ * share machines with the ledger, and may be rolled back with it.
  */
-record WitnessQuorum(ClusterConfig cluster, Set<String> sites, Set<String> nodes) {
-  /** Makes every node in reach a witness of all that the ledger has committed. */
-  static WitnessQuorum tell(NodeContext node, Duration timeout) {
-    Set<String> told = SiteWitness.tellAllNodes(node, timeout);
-    ClusterConfig cluster = node.cluster();
-    return new WitnessQuorum(cluster, SiteWitness.heardSites(cluster, told), told);
+record WitnessQuorum(NodeContext node, LedgerMachine machine) {
+  /**
+   * Makes every node in reach a witness of all that the ledger has committed.
+   *
+   * @return the sites of which most replicas took part
+   */
+  Set<String> tell(Duration timeout) {
+    return SiteWitness.heardSites(node.cluster(), SiteWitness.tellAllNodes(node, timeout));
   }
 
-  /** Refuses to acknowledge an act that is done, and that too few nodes know of. */
-  void requireEnoughFor(String done) {
-    if (sites.isEmpty() || 2 * present() < all()) {
+  /**
+   * Refuses to acknowledge an act that is done, and that too few sites know of.
+   *
+   * @param added a site that the act adds. It will be a witness before it holds anything.
+   */
+  void requireEnough(Set<String> told, Set<String> added, String done) {
+    Set<String> members = Sets.union(Sets.filter(unretired(), machine::isKnown), added);
+    Set<String> witnesses = Sets.intersection(members, Sets.union(told, added));
+    if (told.isEmpty() || 2 * witnesses.size() <= members.size()) {
       throw new Refusal(
           Refusal.Kind.UNAVAILABLE,
           done
               + ", but too few nodes know that to notice a ledger which forgets it; repeat this once"
-              + " a site, and half of all sites and gateways, are up");
+              + " most sites are up");
     }
   }
 
-  boolean sufficesToTrust() {
-    return !sites.isEmpty() && 2 * present() > all();
+  /** It counts the sites that are only laid out too, since the ledger may have forgotten them. */
+  boolean sufficesToTrust(Set<String> vouching) {
+    Set<String> all = unretired();
+    long present = vouching.stream().filter(all::contains).filter(machine::isKnown).count();
+    return present > 0 && 2 * present >= all.size();
   }
 
-  private long present() {
-    return sites.size()
-        + cluster.nodes(Role.GATEWAY).stream()
-            .map(NodeConfig::name)
-            .filter(nodes::contains)
-            .count();
-  }
-
-  private int all() {
-    return cluster.sites().size() + cluster.nodes(Role.GATEWAY).size();
+  private Set<String> unretired() {
+    return node.cluster().sites().stream()
+        .filter(site -> !machine.isRetired(site))
+        .collect(Collectors.toSet());
   }
 }

@@ -142,7 +142,7 @@ final class Recovery {
     } else if (doubts.getUnwitnessed() && doubts.getDoubtedFromCount() > 0) {
       throw new Refusal(
           Refusal.Kind.UNAVAILABLE,
-          "the ledger has restarted, and trusts issued tokens once it has heard from most of the sites and gateways");
+          "the ledger has restarted, and trusts issued tokens once it has heard from half of the sites");
     }
   }
 

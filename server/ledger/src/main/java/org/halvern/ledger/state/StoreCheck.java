@@ -5,12 +5,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.SstFileReader;
+import org.rocksdb.Status;
 
 /**
  * Checks the checkpoints of one store against the checksums that their files were written with.
@@ -48,8 +50,12 @@ public final class StoreCheck {
           }
         }
       }
-      if (added.stream().anyMatch(file -> file.endsWith(BLOB))) {
-        readEveryValue(options, checkpoint);
+      // Opening checks the manifest, which is new in every checkpoint.
+      try (RocksDB db = RocksDB.openReadOnly(options, checkpoint.toString())) {
+        requireListed(db, files);
+        if (added.stream().anyMatch(file -> file.endsWith(BLOB))) {
+          readEveryValue(db);
+        }
       }
     } catch (RocksDBException e) {
       throw StoreDamage.orFailure(e);
@@ -57,10 +63,22 @@ public final class StoreCheck {
     checked = Set.copyOf(files);
   }
 
+  /** A damaged length makes the rest of a manifest look unwritten, which the library accepts. */
+  private static void requireListed(RocksDB db, List<String> files) throws RocksDBException {
+    Set<String> listed =
+        db.getLiveFilesMetaData().stream()
+            .map(table -> table.fileName().replace("/", ""))
+            .collect(Collectors.toSet());
+    if (!files.stream().filter(file -> file.endsWith(TABLE)).allMatch(listed::contains)) {
+      throw new RocksDBException(
+          "the manifest omits a table",
+          new Status(Status.Code.Corruption, Status.SubCode.None, ""));
+    }
+  }
+
   /** The library checks a blob file only by reading its values. */
-  private static void readEveryValue(Options options, Path checkpoint) throws RocksDBException {
-    try (RocksDB db = RocksDB.openReadOnly(options, checkpoint.toString());
-        ReadOptions uncached = new ReadOptions().setFillCache(false);
+  private static void readEveryValue(RocksDB db) throws RocksDBException {
+    try (ReadOptions uncached = new ReadOptions().setFillCache(false);
         RocksIterator cursor = db.newIterator(uncached)) {
       cursor.seekToFirst();
       while (cursor.isValid()) {

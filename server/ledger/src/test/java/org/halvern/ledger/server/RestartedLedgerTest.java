@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -42,52 +43,54 @@ class RestartedLedgerTest {
   }
 
   @Test
-  void aSiteThatMissedARevocationDoesNotVouchForTheTokens() throws IOException {
-    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "b"))) {
+  void aSiteThatMissedARevocationAndAGatewayThatForgotItDoNotVouchForTheTokens()
+      throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "b", "c"))) {
       createToken(cluster);
-      LEDGERS.forEach(cluster::stop);
+      List<String> hubs = Stream.concat(LEDGERS.stream(), Stream.of(GATEWAY)).toList();
+      hubs.forEach(cluster::stop);
       Map<String, Map<Path, byte[]>> disks = new HashMap<>();
-      for (String node : LEDGERS) {
+      for (String node : hubs) {
         disks.put(node, Disks.read(cluster.dataDir(node)));
       }
       cluster.stop("b-1");
-      for (String node : LEDGERS) {
+      for (String node : hubs) {
         cluster.restart(node);
       }
       assertThat(revoke(cluster)).isEqualTo(200);
-      List.of("a-1", GATEWAY).forEach(cluster::stop);
-      LEDGERS.forEach(cluster::stop);
-      for (String node : LEDGERS) {
+      List.of("a-1", "c-1").forEach(cluster::stop);
+      hubs.forEach(cluster::stop);
+      for (String node : hubs) {
         Disks.rollBack(cluster.dataDir(node), disks.get(node));
         cluster.restart(node);
       }
+
       cluster.restart("b-1");
       await(() -> missingSites(cluster).has("a") && !missingSites(cluster).has("b"));
 
       assertThat(cluster.http(cluster.leader(), "GET", "/v1/admin/tokens", "").body())
-          .contains("once it has heard from most");
+          .contains("once it has heard from half");
     }
   }
 
   @Test
-  void aSiteAndAGatewayVouchForTheTokensAndMustKnowOfARevocation() throws IOException {
+  void mostSitesMustKnowOfARevocationAndHalfVouchForTheTokens() throws IOException {
     try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "b"))) {
       createToken(cluster);
-      List.of("a-1", GATEWAY).forEach(cluster::stop);
-      assertThat(revoke(cluster)).isEqualTo(503);
+      cluster.stop("a-1");
+      assertThat(revoke(cluster)).as("with one site and the gateway").isEqualTo(503);
       LEDGERS.forEach(cluster::stop);
       for (String node : LEDGERS) {
         cluster.restart(node);
       }
-      await(() -> missingSites(cluster).has("a") && !missingSites(cluster).has("b"));
-
-      cluster.restart(GATEWAY);
 
       await(
           () ->
               CompletableFuture.supplyAsync(cluster.client(GATEWAY).admin()::tokens)
                   .handle((_, refusal) -> refusal == null)
                   .join());
+
+      cluster.restart("a-1");
       assertThat(revoke(cluster)).isEqualTo(200);
     }
   }

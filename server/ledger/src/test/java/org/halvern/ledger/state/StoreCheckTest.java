@@ -1,5 +1,6 @@
 package org.halvern.ledger.state;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
@@ -7,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,5 +40,37 @@ class StoreCheckTest {
 
     assertThatThrownBy(() -> check.verify(folder.resolve("second")))
         .isInstanceOf(StoreDamage.class);
+  }
+
+  @Test
+  void aFlippedBitInTheManifestIsFoundOrChangesNothing(@TempDir Path folder) throws IOException {
+    Path checkpoint = folder.resolve("checkpoint");
+    try (Store store = new Store(folder.resolve("work"))) {
+      store.put(new byte[] {1}, new byte[] {1});
+      store.checkpoint(checkpoint);
+    }
+    long digest = LedgerDigest.of(checkpoint);
+    Path manifest =
+        MoreFiles.listFiles(checkpoint).stream()
+            .filter(file -> file.getFileName().toString().startsWith("MANIFEST-"))
+            .findFirst()
+            .orElseThrow();
+    byte[] sound = Files.readAllBytes(manifest);
+    int found = 0;
+
+    for (int offset = 0; offset < sound.length; offset += 13) {
+      byte[] damaged = sound.clone();
+      damaged[offset] ^= 4;
+      Files.write(manifest, damaged);
+      try {
+        new StoreCheck().verify(checkpoint);
+      } catch (StoreDamage expected) {
+        found++;
+        continue;
+      }
+      assertThat(LedgerDigest.of(checkpoint)).as("at byte " + offset).isEqualTo(digest);
+    }
+
+    assertThat(found).isPositive();
   }
 }

@@ -1,0 +1,15 @@
+# Gateways that were rolled back with the ledger vouched for it
+
+**Found by** a model testing the fix for [revoked tokens](revoked-token-after-rollback.md).
+
+**How it showed.** The hubs, with the ledger and two gateways, came back from an older copy. With the one site that had been down, they made a majority of witnesses. An added site was dropped from snapshots, which gave a false member, and a revoked token worked.
+
+**Cause.** That fix counted gateways as witnesses, though they share machines with the ledger.
+
+**Fix.** Only sites count. A revocation or an added site is acknowledged once most of the network's sites know of it, and a restarted ledger needs half of those in `cluster.yaml`. A gateway can still show that the ledger has forgotten something.
+
+**Cost.** In a network of two sites, `token revoke` gets 503 while one is down, though the token is refused from then on. After the ledger restarts, issued tokens wait for half of the sites, laid-out ones included, however many gateways are up.
+
+**Test.** `RestartedLedgerTest`, two of whose tests stated the old rule and were replaced.
+
+**Also.** A retirement is not witnessed, so a ledger that has forgotten one could count that site.

@@ -6,8 +6,6 @@
 
 **Cause.** A restarted ledger doubts every site in `cluster.yaml`, in case it has forgotten an `add-site`, and only the site itself could end that.
 
-**Fix.** `add-site` is now witnessed as a revocation is. Once most sites and gateways have answered and none knows more than the ledger, a site that it does not know was never added.
+**Tried, and undone.** `add-site` was witnessed as a revocation is, and a site that the ledger did not know was dropped once enough witnesses had answered. That gave a [false member](rolled-back-gateways-vouch.md) after a rollback. It also refused `add-site` while the only other site was down, which 0.2.0 allows. Without a quorum for `add-site`, only the site can show that it was never added. So the bug stays.
 
-**Cost.** `add-site` fails while more than half of all sites and gateways are down, and waits up to 3 s for silent ones.
-
-**Test.** `RecoveryTest.aSiteThatWasNeverAddedIsNotMissingOnceEnoughWitnessesHaveAnswered`.
+**Test.** `RecoveryTest.onlyASiteItselfCanShowThatItsAddingWasNotForgotten` guards against the false member.

@@ -6,8 +6,10 @@
 
 **Cause.** `StoreCheck` read only table and blob files.
 
-**Fix.** It opens every checkpoint, which checks the manifest, and requires that this lists every table.
+**Fix.** `ManifestCheck` verifies the checksum of each record in every checkpoint's manifest.
 
-**Cost.** One read-only opening for each checkpoint. Not measured.
+**Cost.** The manifest is read once more, by code that knows RocksDB's record format. Not measured.
 
-**Test.** `StoreCheckTest.aFlippedBitInTheManifestIsFoundOrChangesNothing`.
+**Test.** `StoreCheckTest.aFlippedBitAnywhereInTheManifestIsFound`.
+
+**Also.** The first fix opened the checkpoint. On some flipped bits `RocksDB.openReadOnly` never returned, and kept a core busy. The daily digest still opens a store unchecked.

@@ -6,10 +6,10 @@
 
 **Cause.** That fix counted gateways as witnesses, though they share machines with the ledger.
 
-**Fix.** Only sites count. A revocation or an added site is acknowledged once most of the network's sites know of it, and a restarted ledger needs half of those in `cluster.yaml`. A gateway can still show that the ledger has forgotten something.
+**Fix.** Only sites count. A revocation is acknowledged once most of the network's sites know of it, and a restarted ledger needs half of those in `cluster.yaml`. A configured site that the ledger does not know stays missing until it answers, as in 0.2.0. A gateway can still show that the ledger has forgotten something.
 
 **Cost.** In a network of two sites, `token revoke` gets 503 while one is down, though the token is refused from then on. After the ledger restarts, issued tokens wait for half of the sites, laid-out ones included, however many gateways are up.
 
-**Test.** `RestartedLedgerTest`, two of whose tests stated the old rule and were replaced.
+**Test.** `RestartedLedgerTest`, two of whose tests stated the old rule and were replaced. `mostSitesMustKnowOfARevocationAndHalfVouchForTheTokens` fails without the fix. The one with a rollback has a single gateway, and passes either way. `RecoveryTest.onlyASiteItselfCanShowThatItsAddingWasNotForgotten`.
 
 **Also.** A retirement is not witnessed, so a ledger that has forgotten one could count that site.

@@ -216,14 +216,14 @@ class RecoveryTest extends ThreeSites {
   }
 
   @Test
-  void aSiteThatWasNeverAddedIsNotMissingOnceEnoughWitnessesHaveAnswered() {
+  void onlyASiteItselfCanShowThatItsAddingWasNotForgotten() {
     Review.Builder laidOut = review().addConfiguredSites("d");
     ledger.review(laidOut.clone().setAfterRestart(true).addConfirmedSites("a").setWitnessed(false));
     assertThat(gone(ledger.newest())).contains("d");
 
     ledger.review(laidOut.addAllConfirmedSites(List.of("b", "c")).setWitnessed(true));
 
-    assertThat(ledger.newest().sites()).containsOnlyKeys("a", "b", "c");
+    assertThat(gone(ledger.newest())).containsExactly("d");
   }
 
   private Snapshot again(Snapshot snapshot) {

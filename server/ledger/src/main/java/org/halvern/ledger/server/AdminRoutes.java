@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.halvern.ledger.LedgerAdmin;
 import org.halvern.ledger.RequestKey;
@@ -34,11 +33,9 @@ final class AdminRoutes {
 
   private final NodeContext node;
   private final LedgerAdmin admin;
-  private final WitnessQuorum witnesses;
   private final Duration retention;
 
-  AdminRoutes(NodeContext node, LedgerAdmin admin, WitnessQuorum witnesses, Duration retention) {
-    this.witnesses = witnesses;
+  AdminRoutes(NodeContext node, LedgerAdmin admin, Duration retention) {
     this.node = node;
     this.admin = admin;
     this.retention = retention;
@@ -95,8 +92,7 @@ final class AdminRoutes {
               + "; add its replicas there first");
     }
     admin.under(RequestKey.of(request)).addSite(who.name(), site);
-    witnesses.requireEnough(
-        witnesses.tell(SiteWitness.LONG_TIMEOUT), Set.of(site), "the site is added");
+
     Json.send(request, 200, describe(admin.standing(site)));
   }
 

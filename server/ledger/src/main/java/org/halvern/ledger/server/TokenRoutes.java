@@ -80,7 +80,7 @@ record TokenRoutes(NodeContext node, LedgerAdmin admin, WitnessQuorum witnesses)
     // Any node can then tell if the ledger loses the revocation.
     Set<String> told = witnesses.tell(IssuedTokens.LEASE);
     Thread.sleep(leasesEnd.left());
-    witnesses.requireEnough(told, Set.of(), "the token is refused from now on");
+    witnesses.requireEnough(told, "the token is refused from now on");
     Json.send(request, 200, Map.of("revoked", name));
   }
 

@@ -8,9 +8,9 @@ import org.halvern.model.Refusal;
 import org.halvern.node.NodeContext;
 
 /**
- * Who keeps the ledger from forgetting a revocation or an added site. Most sites know of the act
- * before it is acknowledged, so any half of them has one that does. Gateways do not count: they
- * share machines with the ledger, and may be rolled back with it.
+ * Who keeps the ledger from forgetting a revocation. Most sites know of the act before it is
+ * acknowledged, so any half of them has one that does. Gateways do not count: they share machines
+ * with the ledger, and may be rolled back with it.
  */
 record WitnessQuorum(NodeContext node, LedgerMachine machine) {
   /**
@@ -22,15 +22,11 @@ record WitnessQuorum(NodeContext node, LedgerMachine machine) {
     return SiteWitness.heardSites(node.cluster(), SiteWitness.tellAllNodes(node, timeout));
   }
 
-  /**
-   * Refuses to acknowledge an act that is done, and that too few sites know of.
-   *
-   * @param added a site that the act adds. It will be a witness before it holds anything.
-   */
-  void requireEnough(Set<String> told, Set<String> added, String done) {
-    Set<String> members = Sets.union(Sets.filter(unretired(), machine::isKnown), added);
-    Set<String> witnesses = Sets.intersection(members, Sets.union(told, added));
-    if (told.isEmpty() || 2 * witnesses.size() <= members.size()) {
+  /** Refuses to acknowledge an act that is done, and that too few sites know of. */
+  void requireEnough(Set<String> told, String done) {
+    Set<String> members = Sets.filter(unretired(), machine::isKnown);
+
+    if (2 * Sets.intersection(members, told).size() <= members.size()) {
       throw new Refusal(
           Refusal.Kind.UNAVAILABLE,
           done

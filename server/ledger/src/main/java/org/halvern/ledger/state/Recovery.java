@@ -169,10 +169,7 @@ final class Recovery {
                 sites.isRetired(site)
                     || !(sites.isKnown(site) || review.getConfiguredSitesList().contains(site)));
     forgotten.retainAll(doubted.keySet());
-    if (review.getWitnessed() && !review.getLostEntries() && !doubts.getLostEntries()) {
-      // One of those witnesses would know if such a site had ever been added.
-      doubted.keySet().removeIf(site -> !sites.isKnown(site) && !forgotten.contains(site));
-    }
+
     List<Site> cleared = new ArrayList<>();
     for (String site : review.getConfirmedSitesList()) {
       if (!forgotten.contains(site) && doubted.remove(site) != null && sites.isKnown(site)) {

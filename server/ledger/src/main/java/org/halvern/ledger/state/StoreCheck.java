@@ -2,17 +2,16 @@ package org.halvern.ledger.state;
 
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.SstFileReader;
-import org.rocksdb.Status;
 
 /**
  * Checks the checkpoints of one store against the checksums that their files were written with.
@@ -21,6 +20,7 @@ import org.rocksdb.Status;
 public final class StoreCheck {
   private static final String TABLE = ".sst";
   private static final String BLOB = ".blob";
+  private static final String MANIFEST = "MANIFEST-";
 
   /** The files of the last checkpoint that passed. A store never uses a name twice. */
   private Set<String> checked = Set.of();
@@ -41,6 +41,13 @@ public final class StoreCheck {
             .map(file -> checkpoint.relativize(file).toString())
             .toList();
     List<String> added = files.stream().filter(file -> !checked.contains(file)).toList();
+    for (String file : files) {
+      // It grows under one name, so each checkpoint has its own copy.
+      if (file.startsWith(MANIFEST)
+          && !ManifestCheck.isIntact(Files.readAllBytes(checkpoint.resolve(file)))) {
+        throw new StoreDamage(new IOException(file + " fails its checksums"));
+      }
+    }
     try (Options options = new Options()) {
       for (String file : added) {
         if (file.endsWith(TABLE)) {
@@ -50,12 +57,8 @@ public final class StoreCheck {
           }
         }
       }
-      // Opening checks the manifest, which is new in every checkpoint.
-      try (RocksDB db = RocksDB.openReadOnly(options, checkpoint.toString())) {
-        requireListed(db, files);
-        if (added.stream().anyMatch(file -> file.endsWith(BLOB))) {
-          readEveryValue(db);
-        }
+      if (added.stream().anyMatch(file -> file.endsWith(BLOB))) {
+        readEveryValue(options, checkpoint);
       }
     } catch (RocksDBException e) {
       throw StoreDamage.orFailure(e);
@@ -63,22 +66,10 @@ public final class StoreCheck {
     checked = Set.copyOf(files);
   }
 
-  /** A damaged length makes the rest of a manifest look unwritten, which the library accepts. */
-  private static void requireListed(RocksDB db, List<String> files) throws RocksDBException {
-    Set<String> listed =
-        db.getLiveFilesMetaData().stream()
-            .map(table -> table.fileName().replace("/", ""))
-            .collect(Collectors.toSet());
-    if (!files.stream().filter(file -> file.endsWith(TABLE)).allMatch(listed::contains)) {
-      throw new RocksDBException(
-          "the manifest omits a table",
-          new Status(Status.Code.Corruption, Status.SubCode.None, ""));
-    }
-  }
-
   /** The library checks a blob file only by reading its values. */
-  private static void readEveryValue(RocksDB db) throws RocksDBException {
-    try (ReadOptions uncached = new ReadOptions().setFillCache(false);
+  private static void readEveryValue(Options options, Path checkpoint) throws RocksDBException {
+    try (RocksDB db = RocksDB.openReadOnly(options, checkpoint.toString());
+        ReadOptions uncached = new ReadOptions().setFillCache(false);
         RocksIterator cursor = db.newIterator(uncached)) {
       cursor.seekToFirst();
       while (cursor.isValid()) {

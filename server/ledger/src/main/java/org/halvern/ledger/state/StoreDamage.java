@@ -9,14 +9,14 @@ import org.rocksdb.Status;
 public final class StoreDamage extends UncheckedIOException {
   private static final long serialVersionUID = 1;
 
-  private StoreDamage(RocksDBException cause) {
-    super("the ledger's store is damaged", new IOException(cause));
+  StoreDamage(IOException cause) {
+    super("the ledger's store is damaged", cause);
   }
 
   static UncheckedIOException orFailure(RocksDBException cause) {
     Status status = cause.getStatus();
     return status != null && status.getCode() == Status.Code.Corruption
-        ? new StoreDamage(cause)
+        ? new StoreDamage(new IOException(cause))
         : new UncheckedIOException(new IOException("the ledger's store failed", cause));
   }
 }

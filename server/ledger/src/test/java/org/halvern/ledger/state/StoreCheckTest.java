@@ -43,34 +43,30 @@ class StoreCheckTest {
   }
 
   @Test
-  void aFlippedBitInTheManifestIsFoundOrChangesNothing(@TempDir Path folder) throws IOException {
+  void aFlippedBitAnywhereInTheManifestIsFound(@TempDir Path folder) throws IOException {
     Path checkpoint = folder.resolve("checkpoint");
     try (Store store = new Store(folder.resolve("work"))) {
-      store.put(new byte[] {1}, new byte[] {1});
+      // The manifest names each table's first and last key, so it spans several blocks.
+      store.put(new byte[20_001], new byte[] {1});
       store.checkpoint(checkpoint);
     }
-    long digest = LedgerDigest.of(checkpoint);
     Path manifest =
         MoreFiles.listFiles(checkpoint).stream()
             .filter(file -> file.getFileName().toString().startsWith("MANIFEST-"))
             .findFirst()
             .orElseThrow();
-    byte[] sound = Files.readAllBytes(manifest);
-    int found = 0;
+    byte[] content = Files.readAllBytes(manifest);
+    assertThat(content.length).isGreaterThan(32 << 10);
+    new StoreCheck().verify(checkpoint);
 
-    for (int offset = 0; offset < sound.length; offset += 13) {
-      byte[] damaged = sound.clone();
-      damaged[offset] ^= 4;
-      Files.write(manifest, damaged);
-      try {
-        new StoreCheck().verify(checkpoint);
-      } catch (StoreDamage expected) {
-        found++;
-        continue;
-      }
-      assertThat(LedgerDigest.of(checkpoint)).as("at byte " + offset).isEqualTo(digest);
+    for (int offset = 0; offset < content.length; offset++) {
+      content[offset] ^= 4;
+      assertThat(ManifestCheck.isIntact(content)).as("at byte %d", offset).isFalse();
+      content[offset] ^= 4;
     }
 
-    assertThat(found).isPositive();
+    content[content.length / 2] ^= 4;
+    Files.write(manifest, content);
+    assertThatThrownBy(() -> new StoreCheck().verify(checkpoint)).isInstanceOf(StoreDamage.class);
   }
 }

@@ -2,6 +2,7 @@ package org.halvern.ledger.state;
 
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -19,6 +20,7 @@ import org.rocksdb.SstFileReader;
 public final class StoreCheck {
   private static final String TABLE = ".sst";
   private static final String BLOB = ".blob";
+  private static final String MANIFEST = "MANIFEST-";
 
   /** The files of the last checkpoint that passed. A store never uses a name twice. */
   private Set<String> checked = Set.of();
@@ -39,6 +41,13 @@ public final class StoreCheck {
             .map(file -> checkpoint.relativize(file).toString())
             .toList();
     List<String> added = files.stream().filter(file -> !checked.contains(file)).toList();
+    for (String file : files) {
+      // It grows under one name, so each checkpoint has its own copy.
+      if (file.startsWith(MANIFEST)
+          && !ManifestCheck.isIntact(Files.readAllBytes(checkpoint.resolve(file)))) {
+        throw new StoreDamage(new IOException(file + " fails its checksums"));
+      }
+    }
     try (Options options = new Options()) {
       for (String file : added) {
         if (file.endsWith(TABLE)) {

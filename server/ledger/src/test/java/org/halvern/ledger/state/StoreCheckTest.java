@@ -1,5 +1,6 @@
 package org.halvern.ledger.state;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
@@ -7,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,5 +40,33 @@ class StoreCheckTest {
 
     assertThatThrownBy(() -> check.verify(folder.resolve("second")))
         .isInstanceOf(StoreDamage.class);
+  }
+
+  @Test
+  void aFlippedBitAnywhereInTheManifestIsFound(@TempDir Path folder) throws IOException {
+    Path checkpoint = folder.resolve("checkpoint");
+    try (Store store = new Store(folder.resolve("work"))) {
+      // The manifest names each table's first and last key, so it spans several blocks.
+      store.put(new byte[20_001], new byte[] {1});
+      store.checkpoint(checkpoint);
+    }
+    Path manifest =
+        MoreFiles.listFiles(checkpoint).stream()
+            .filter(file -> file.getFileName().toString().startsWith("MANIFEST-"))
+            .findFirst()
+            .orElseThrow();
+    byte[] content = Files.readAllBytes(manifest);
+    assertThat(content.length).isGreaterThan(32 << 10);
+    new StoreCheck().verify(checkpoint);
+
+    for (int offset = 0; offset < content.length; offset++) {
+      content[offset] ^= 4;
+      assertThat(ManifestCheck.isIntact(content)).as("at byte %d", offset).isFalse();
+      content[offset] ^= 4;
+    }
+
+    content[content.length / 2] ^= 4;
+    Files.write(manifest, content);
+    assertThatThrownBy(() -> new StoreCheck().verify(checkpoint)).isInstanceOf(StoreDamage.class);
   }
 }

@@ -21,6 +21,7 @@ from .lab.ledger_losses import LEDGER_LOSSES
 from .lab.nodes import Layout
 from .lab.run import Settings, run
 from .lab.slips import SLIPS
+from .lab.traps import TRAPS
 from .record.recorder import Recorder
 
 _CHECKOUT = Path(__file__).resolve().parents[3]
@@ -40,6 +41,7 @@ def _run(options: argparse.Namespace) -> bool:
         options.finales,
         options.slips,
         options.ledger_losses,
+        options.traps,
         options.lacks,
     )
     return _conclude(run(settings), options.out, options.keep_history)
@@ -52,7 +54,7 @@ def _long(options: argparse.Namespace) -> bool:
         out = options.out / f"seed-{seed}"
         words = ["run", "--seed", seed, "--faults", options.faults, "--halvern", options.halvern, "--out", out]
         words += ["--finales", 1, "--no-keep-history", "--lacks", *options.lacks]
-        words += ["--slips", options.slips, "--ledger-losses", options.ledger_losses]
+        words += ["--slips", options.slips, "--ledger-losses", options.ledger_losses, "--traps", options.traps]
         words += ["--tls"] * (seed % 2 == 0) + ["--acts"] * (seed // 2 % 2)
         done = subprocess.run([sys.executable, "-m", "historycheck", *map(str, words)], capture_output=True, text=True)
         outcome = done.stdout[max(done.stdout.find("VIOLATED"), 0) :] if done.returncode else f"seed {seed}: passed\n"
@@ -140,11 +142,12 @@ def _parser() -> argparse.ArgumentParser:
     )
     one.add_argument("--slips", type=int, default=0, help="mistakes of an operator, besides the faults")
     one.add_argument("--ledger-losses", type=int, default=0, help="losses of most of the ledger's disks, likewise")
+    one.add_argument("--traps", type=int, default=0, help="faults aimed at how data has been lost, likewise")
     one.add_argument("--tls", action="store_true")
     one.add_argument(
         "--kinds",
         nargs="+",
-        choices=[name for name, kind in KINDS.items() if kind.weight or name in SLIPS | LEDGER_LOSSES],
+        choices=[name for name, kind in KINDS.items() if kind.weight or name in SLIPS | LEDGER_LOSSES | TRAPS],
         metavar="KIND",
     )
     one.set_defaults(command=_run)
@@ -157,6 +160,7 @@ def _parser() -> argparse.ArgumentParser:
     many.add_argument("--faults", type=int, default=50, help="for each seed")
     many.add_argument("--slips", type=int, default=len(SLIPS), help="for each seed")
     many.add_argument("--ledger-losses", type=int, default=len(LEDGER_LOSSES), help="for each seed")
+    many.add_argument("--traps", type=int, default=0, help="for each seed")
     many.add_argument("--at-once", type=int, default=1, help="clusters side by side; allow 6 cores and 6 GB for each")
     many.set_defaults(command=_long)
 

@@ -64,8 +64,10 @@ class Cluster:
         self.urls[name] = url
         self._idle[name] = deque()
 
-    def command(self, *words: str | Path, timeout: float = 180) -> subprocess.CompletedProcess[str]:
-        return run_halvern(self.halvern, *words, "--dir", self.folder, timeout=timeout)
+    def command(
+        self, *words: str | Path, timeout: float = 180, java_options: str = ""
+    ) -> subprocess.CompletedProcess[str]:
+        return run_halvern(self.halvern, *words, "--dir", self.folder, timeout=timeout, java_options=java_options)
 
     def nodes_of(self, sites: list[str]) -> list[str]:
         """The replicas of these sites, the ledger and the gateways."""
@@ -155,10 +157,12 @@ def run_halvern(
     timeout: float = 180,
     environment: Mapping[str, str] | None = None,
     group: int | None = None,
+    java_options: str = "",
 ) -> subprocess.CompletedProcess[str]:
     """Runs a command. One that outlasts the timeout is killed, and has the exit code -9."""
     line = [str(halvern), *map(str, words)]
     variables = {"HALVERN_OPTS": "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2 -XX:-UsePerfData", **os.environ}
+    variables["HALVERN_OPTS"] += f" {java_options}"
     variables.update(environment or {})
     try:
         return subprocess.run(

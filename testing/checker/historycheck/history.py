@@ -141,6 +141,16 @@ class Export(Call):
 
 
 @dataclass
+class UnnamedExport:
+    """An export by a replica that reached no ledger, and so names no snapshot."""
+
+    node: str
+    site: str
+    start: float
+    ids: list[str]
+
+
+@dataclass
 class TokenUse(Call):
     revoked: bool
     """True if the token's revocation had returned before this request was sent."""
@@ -219,6 +229,8 @@ class LedgerLoss:
     """When the rebuild returned, if one was run."""
     silent_until: dict[str, float] = field(default_factory=dict)
     """The sites that were stopped before the loss, and when each was started."""
+    kept_key: bool = False
+    """A node's folder or the backup still had the key that fixes the noise of blurred counts."""
 
 
 @dataclass
@@ -278,6 +290,7 @@ Record = (
     | Query
     | Answer
     | Export
+    | UnnamedExport
     | TokenUse
     | AuditTrail
     | Surge

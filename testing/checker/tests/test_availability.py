@@ -111,9 +111,15 @@ def a_site_works_on_after_the_deadline(story: Story, planted: bool) -> None:
 
 
 @plants(Planted, "writes-resume", faults_known=True)
-def a_slow_follower_stops_writes(story: Story, planted: bool) -> None:
-    story.fault("slow", ["a-1"], 20, leader=not planted)
+def a_half_connected_follower_stops_writes(story: Story, planted: bool) -> None:
+    story.fault("gray", ["a-1"], 20, leader=not planted)
     site_a_pauses(story, 8)
+
+
+@plants(Planted, "writes-resume", faults_known=True)
+def a_slow_replica_stops_writes(story: Story, planted: bool) -> None:
+    story.fault("slow", ["a-1"], 20, leader=True)
+    site_a_pauses(story, 6 if planted else 4)
 
 
 @plants(Planted, "refuses-clearly")

@@ -2,7 +2,7 @@
 
 import unittest
 
-from historycheck.history import Answer, Attempt, Query
+from historycheck.history import Answer, Attempt, LedgerLoss, Query
 from historycheck.queries import compare
 
 from .story import NAMES, Story, code, error, event, plants
@@ -163,6 +163,13 @@ def no_count_is_blurred(story: Story, planted: bool) -> None:
 def asking_again_gives_other_noise(story: Story, planted: bool) -> None:
     count(story, 50, 45)
     count(story, 50, 55 if planted else 45).query = 0
+
+
+@plants(Planted, "blurred-says-so")
+def a_ledger_that_kept_its_key_gives_other_noise(story: Story, planted: bool) -> None:
+    count(story, 50, 45)
+    story.history.add(LedgerLoss(story.now, story.now, story.now, story.now, kept_key=planted))
+    count(story, 50, 55).query = 0
 
 
 @plants(Planted, "members-stay-private")

@@ -2,7 +2,7 @@
 
 import unittest
 
-from historycheck.history import AuditTrail, Command, Fault, LedgerLoss, TokenUse
+from historycheck.history import AuditTrail, Command, Fault, LedgerLoss, TokenUse, UnnamedExport
 
 from .story import Story, event, plants
 
@@ -20,6 +20,19 @@ def lose_ledger(story: Story, rebuilt: bool = True, b_is_silent: bool = False) -
     silent = {"b": start + 15} if b_is_silent else {}
     story.history.add(LedgerLoss(start, start, start + 20, start + 1 if rebuilt else None, silent))
     story.now += 2
+
+
+@plants(Planted, "copies-whole")
+def an_export_without_the_ledger_lacks_a_write(story: Story, planted: bool) -> None:
+    write = story.write("a", 1, A1)
+    story.history.add(UnnamedExport("a-1", "a", story.now + 1, [] if planted else [each.id for each in write.events]))
+
+
+@plants(Planted, "refused-whole")
+def an_export_without_the_ledger_has_a_refused_write(story: Story, planted: bool) -> None:
+    story.write("a", 1, A1)
+    rival = story.reply(story.note("a", A1._replace(time=A1.time + 1)), 409)
+    story.history.add(UnnamedExport("a-1", "a", 0, [rival.events[-1].id] * planted))
 
 
 @plants(Planted, "saved")

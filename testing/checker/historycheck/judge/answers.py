@@ -119,8 +119,8 @@ class AnswerJudge:
 
     def _check_noise(self, answer: Answer, tree: Json) -> Iterator[tuple[str, str]]:
         if answer.body.get("blurred"):
-            # The secret key is lost with the ledger, and so is every token that could have compared the two.
-            keys = sum(loss.applied < answer.end for loss in self._losses)
+            # A key that is lost takes with it every token that could have compared the two.
+            keys = sum(loss.applied < answer.end and not loss.kept_key for loss in self._losses)
             first = self._blurred.setdefault((keys, answer.query, frozenset(self._contents.cohort(tree))), answer)
             self._counts["blurred counts asked again over the same members"] += first is not answer
             if first.body["count"] != answer.body["count"]:

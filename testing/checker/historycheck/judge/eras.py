@@ -2,7 +2,21 @@
 
 from dataclasses import replace
 
-from ..history import NO_ANSWER, Act, Answer, Attempt, Call, Export, Fault, History, LedgerLoss, Mark, Record, Write
+from ..history import (
+    NO_ANSWER,
+    Act,
+    Answer,
+    Attempt,
+    Call,
+    Export,
+    Fault,
+    History,
+    LedgerLoss,
+    Mark,
+    Record,
+    UnnamedExport,
+    Write,
+)
 from .visibility import Snapshot, Visibility
 
 IN_FLIGHT_SECONDS = 10
@@ -24,6 +38,8 @@ def eras(history: History) -> list[History]:
                 return bool(versions.get(site, first_new_version) >= first_new_version)
             case Export(status=200):
                 return record.body["version"] >= first_new_version if record.site == site else record.end > loss.start
+            case UnnamedExport():
+                return record.start > restored
             case Answer() | Export() | Mark(name="final"):
                 return True
         return None

@@ -37,9 +37,11 @@ class Outages:
         return 2 * sum(self.sound(node, start, end) for node in nodes) > len(nodes)
 
     def can_commit(self, group: str, start: float, end: float) -> bool:
-        """A leader that is slow or half connected may stay the leader, and no time is promised for that."""
+        """A leader that is half connected may stay the leader, and no time is promised for that."""
         faults = self.touching(self.groups[group], start, end)
-        limping = any(each.hit_leader and each.effect != "down" and each.kind != "full-disk" for each in faults)
+        limping = any(
+            each.hit_leader and each.effect not in ("down", "slow") and each.kind != "full-disk" for each in faults
+        )
         return not limping and self.has_majority(group, start, end)
 
     def down_throughout(self, group: str, start: float, end: float) -> int:

@@ -16,7 +16,7 @@ from .errors import check_error_codes, check_second_starts, check_statuses, chec
 from .outages import SETTLE_SECONDS
 from .snapshots import check_chain, check_snapshots
 from .visibility import Visibility
-from .writes import check_writes
+from .writes import check_unnamed_exports, check_writes
 
 LEAST_PER_MINUTE = {"acknowledged writes": 125, "exact answers with members": 36, "corrections in effect": 1.2}
 _SHOWN_PER_PROMISE = 4
@@ -50,6 +50,7 @@ def judge(history: History) -> Verdict:
     for era in parts:
         seen_in_era = seen if len(parts) == 1 else Visibility(era)
         verdict.findings += check_writes(era, seen_in_era)
+        verdict.findings += check_unnamed_exports(era, seen_in_era)
         verdict.findings += check_snapshots(era, seen_in_era)
         verdict.findings += AnswerJudge(era, seen_in_era, verdict.counts).check()
     verdict.findings += check_chain(history, seen)

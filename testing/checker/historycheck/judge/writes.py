@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from itertools import permutations
 from math import inf
 
-from ..history import Event, Finding, History, Withdrawal
+from ..history import Event, Finding, History, UnnamedExport, Withdrawal
 from .eras import is_leaving
 from .visibility import Fate, Visibility
 
@@ -32,6 +32,19 @@ def check_writes(history: History, seen: Visibility) -> Iterator[Finding]:
             yield from _check_all_or_none(name, parts, seen)
         stranded = torn or is_leaving(history, parts[0].write.correction_sites, inf)
         yield from _check_outcome(name, parts, withdrawals[name], None if stranded else final)
+
+
+def check_unnamed_exports(history: History, seen: Visibility) -> Iterator[Finding]:
+    """They hold every acknowledged write, but for parts that the site has not settled and a source's earlier loads."""
+    for export in history.all(UnnamedExport):
+        ids = set(export.ids)
+        plain = [fate for fate in seen.by_site[export.site] if not fate.write.correction and not fate.write.source]
+        due = [fate for fate in plain if fate.acknowledged < export.start]
+        if lacking := [str(fate) for fate in due if fate.write.events[-1].id not in ids]:
+            detail = f"an export by {export.node} lacks {len(lacking)} acknowledged writes: {lacking[:3]}"
+            yield Finding("copies-whole", export.start, detail)
+        if refused := [str(fate) for fate in plain if fate.refused and fate.write.events[-1].id in ids]:
+            yield Finding("refused-whole", export.start, f"an export by {export.node} has {refused[:3]}")
 
 
 def _lost_a_part(history: History, parts: list[Fate]) -> bool:

@@ -5,6 +5,7 @@ import os
 import shutil
 import struct
 import time
+from contextlib import suppress
 from pathlib import Path
 from random import Random
 
@@ -97,6 +98,18 @@ class Disks:
             if silent:
                 os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
         return f"flip a bit in {spacing} bytes of {len(files)} files{', times kept' * silent}" if files else ""
+
+    def unsealed_table(self, node: str) -> Path | None:
+        """A file of the ledger's store that no checkpoint has yet, such as the output of a compaction."""
+        with suppress(FileNotFoundError):
+            return next((path for path in self.data(node).rglob("*.sst") if path.stat().st_nlink == 1), None)
+        return None
+
+    def flip_a_bit(self, path: Path, random: Random) -> str:
+        with suppress(FileNotFoundError, ValueError), path.open("r+b") as file:
+            _flip(file.fileno(), offset := random.randrange(path.stat().st_size // 2), random)
+            return f"flip {path.name} at {offset}"
+        return f"{path.name} had gone"
 
     def has_copy(self, node: str, whole_disk: bool) -> bool:
         return self._copy(node, whole_disk).exists()

@@ -11,6 +11,7 @@ from ..names import DAY, Names
 from .ledger_losses import LEDGER_LOSSES
 from .scene import Kind, Scene
 from .slips import SLIPS
+from .traps import TRAPS
 
 
 @contextmanager
@@ -193,6 +194,7 @@ KINDS = {
     "overload": Kind(_overload, "gray", 0),
     **SLIPS,
     **LEDGER_LOSSES,
+    **TRAPS,
 }
 
 

@@ -70,6 +70,8 @@ class _Loss:
             scene.restart(restarted)
             self._operator.recover(self._sites)
         self._record.rebuilt = self._operator.rebuilt
+        a_folder_stayed = self._how.startswith("old-") or self._third != "lost too"
+        self._record.kept_key = a_folder_stayed or (self._how == "emptied" and self._operator.used_backup)
         for send in last_parts:
             send()
         if token:

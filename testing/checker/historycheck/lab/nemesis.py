@@ -35,6 +35,9 @@ class Nemesis:
             "nftables, without TLS": nodes.network.can_filter and not self._cluster.tls,
             "disk images and nftables": nodes.disks.are_images and nodes.network.can_filter,
             "libfaketime": nodes.can_move_clocks,
+            "no TLS": not self._cluster.tls,
+            "strace": nodes.can_tamper,
+            "nftables and strace": nodes.network.can_filter and nodes.can_tamper,
         }
         for name, kind in KINDS.items():
             if not self._available[kind.needs]:
@@ -103,7 +106,7 @@ class Nemesis:
         fault.hit_leader = not leaders.isdisjoint(victims)
         faults.append(fault)
         with KINDS[name].inject(Scene(self._nodes, self._history, self._recorder, fault, random, self._foreign)):
-            fault.applied = self._history.now()
+            fault.applied = fault.applied or self._history.now()
             time.sleep(planned.hold_seconds)
             fault.healing = self._history.now()
         if leaves_node_running(name):

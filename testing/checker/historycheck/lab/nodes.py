@@ -3,10 +3,12 @@
 import os
 import re
 import signal
+import subprocess
 import threading
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from subprocess import CompletedProcess
@@ -14,6 +16,7 @@ from subprocess import CompletedProcess
 from ..cluster import Cluster, run_halvern
 from .disks import Disks
 from .network import Network
+from .sandbox import works
 
 _NODE_OPTIONS = [
     # A small run then goes through what a large one does: flushes, merges, state transfer and queries in parts.
@@ -41,6 +44,7 @@ class Nodes:
         self._pids: dict[str, int] = {}
         self._lock = threading.Lock()
         self.can_move_clocks = _find_faketime() is not None
+        self.can_tamper = works("strace", "--output=/dev/null", "true")
         # The library takes a lock at every reading of a clock, so only a run that needs it pays for it.
         self._faketime = _find_faketime() if clocks_jump else None
         self._must(
@@ -115,6 +119,18 @@ class Nodes:
         for node in nodes:
             if pid := self._pids.get(node):
                 _send(pid, signal.SIGCONT)
+
+    @contextmanager
+    def tampering(self, nodes: list[str], calls: str, how: str) -> Iterator[None]:
+        """Fails or delays the nodes' system calls, in the words of strace's `--inject`."""
+        line = ["strace", "--follow-forks", "--output=/dev/null", "-qq", f"--trace={calls}", f"--inject={calls}:{how}"]
+        tracers = [subprocess.Popen([*line, f"--attach={self._pids[node]}"]) for node in nodes]
+        try:
+            yield
+        finally:
+            for tracer in tracers:
+                tracer.terminate()
+                tracer.wait()
 
     def take_crashed(self) -> list[str]:
         """The nodes that have ended by themselves since the last call."""

@@ -28,6 +28,7 @@ class Operator:
         self._history = scene.history
         self._ledger_backup = ""
         self.rebuilt: float | None = None
+        self.used_backup = False
 
     def run(self, *words: str | Path, timeout: float = 20) -> Command:
         start = self._history.now()
@@ -77,7 +78,7 @@ class Operator:
         """A backup goes only into an empty folder. Where there is none, the command says to leave it out."""
         for backup in [["--backup", self._ledger_backup]] * bool(self._ledger_backup) + [[]]:
             if not (done := self.run(REBUILD, *backup, timeout=RECOVERY_SECONDS)).exit_code:
-                self.rebuilt = done.end
+                self.rebuilt, self.used_backup = done.end, bool(backup)
                 return
 
     def _empty(self, victims: list[str]) -> None:

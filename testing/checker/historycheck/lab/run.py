@@ -18,8 +18,9 @@ from .ledger_losses import LEDGER_LOSSES
 from .nemesis import Nemesis
 from .nodes import Layout, Nodes
 from .runaway import abandon_heavy_queries
-from .schedule import Planned, disasters, draw, finale, scattered, with_acts
+from .schedule import Planned, disasters, draw, finale, scattered, traps, with_acts
 from .slips import SLIPS, fill_foreign
+from .traps import TRAPS
 
 
 @dataclass
@@ -34,6 +35,7 @@ class Settings:
     finales: int
     slips: int
     ledger_losses: int
+    traps: int
     lacks: list[str]
 
 
@@ -43,7 +45,7 @@ def run(settings: Settings) -> History:
         raise RuntimeError(f"halvern does not run: {built.stderr}")
     sandboxed = sandbox.enter()
     # A run that hangs ends with every thread's stack. Only the sandbox would end the nodes with it.
-    long_episodes = settings.finales + settings.slips + settings.ledger_losses
+    long_episodes = settings.finales + settings.slips + settings.ledger_losses + settings.traps
     faulthandler.dump_traceback_later(900 + 30 * settings.faults + 120 * long_episodes, exit=sandboxed)
     history = History(path=settings.out / "history.jsonl")
     work = Path(tempfile.mkdtemp(prefix="cluster-", dir=settings.out))
@@ -79,6 +81,9 @@ def _plan(settings: Settings) -> list[list[Planned]]:
         episodes = scattered(episodes, disasters(settings.seed, list(family), count, settings.kinds), settings.seed)
     sites = settings.layout.sites
     last_sites = [*sites[:-1], settings.layout.later_site] if settings.layout.later_site else sites
+    episodes = scattered(
+        episodes, traps(settings.seed, list(TRAPS), settings.traps, settings.kinds, last_sites), settings.seed
+    )
     for number in range(settings.finales):
         episodes += finale(settings.seed + 1000 * number, last_sites)
     return episodes

@@ -71,6 +71,25 @@ def disasters(seed: int, family: list[str], count: int, kinds: list[str] | None)
     ]
 
 
+def traps(seed: int, family: list[str], count: int, kinds: list[str] | None, sites: list[str]) -> list[list[Planned]]:
+    """Like `disasters`, but each strikes one group, and the others are owed all that they always are."""
+    random = Random(f"traps {seed}")
+
+    def aimed(planned: Planned) -> Planned:
+        site, group = random.choice(sites), random.choice([*sites, "ledger"])
+        match planned.kind:
+            case "stalled-links":
+                return replace(planned, group=group)
+            case "hidden-ledger-damage":
+                return replace(planned, group="ledger")
+            case "passing-errors":
+                power_cut = Planned("power-cut", group, "all", 0, 1, random.getrandbits(30))
+                return replace(planned, group=group, aim=random.choice(["leader", "majority", "all"]), sequel=power_cut)
+        return replace(planned, group=site, aim=random.choice(["leader", "follower"]))
+
+    return [[aimed(planned)] for (planned,) in disasters(seed, family, count, kinds)]
+
+
 def scattered(episodes: list[list[Planned]], more: list[list[Planned]], seed: int) -> list[list[Planned]]:
     """Puts `more` in random places after the admin's last act, whose backup and pin they would otherwise outdate."""
     random, result = Random(f"places {seed}"), list(episodes)

@@ -27,13 +27,15 @@ class Admin:
         self._give_up = give_up
         self._names = Names(history.header.tag)
         self._group_members: list[str] = []
+        self.keeps_one_vocabulary = False
 
-    def load_vocabulary(self, random: Random) -> None:
+    def load_vocabulary(self, random: Random, java_options: str = "") -> None:
         """Gives the one group of codes other members, so that UNDER depends on the snapshot's version."""
-        self._group_members = random.sample(PLAIN_CODES, 2)
-        self.load_vocabulary_again()
+        if not (self.keeps_one_vocabulary and self._group_members):
+            self._group_members = random.sample(PLAIN_CODES, 2)
+        self.load_vocabulary_again(java_options)
 
-    def load_vocabulary_again(self) -> None:
+    def load_vocabulary_again(self, java_options: str = "") -> None:
         members = self._group_members
         system = self._names.code("").removesuffix(":")
         with tempfile.TemporaryDirectory() as folder:
@@ -45,7 +47,7 @@ class Admin:
             Path(folder, "concept_ancestor.csv").write_text("ancestor_concept_id,descendant_concept_id\n1,2\n1,3\n")
             act = Act("vocabulary", self._history.now())
             act.descendants = {self._names.code(GROUP_CODE): list(map(self._names.code, members))}
-            self.perform(act, "vocabulary", folder)
+            self.perform(act, "vocabulary", folder, java_options=java_options)
 
     def issue_and_revoke(self, nodes: list[str], random: Random) -> None:
         """Shows a new token to every node, and again the moment that its revocation has returned."""
@@ -94,9 +96,9 @@ class Admin:
                 before = f"&before={page['nextBefore']}"
         self._history.add(Finding("audited", start, f"no ledger node gave the trail: {reply.status} {reply.json()}"))
 
-    def perform(self, act: Act, *words: str | Path) -> None:
+    def perform(self, act: Act, *words: str | Path, java_options: str = "") -> None:
         until = self._history.now() + _PATIENCE_SECONDS
-        while (done := self._cluster.command(*words)).returncode:
+        while (done := self._cluster.command(*words, java_options=java_options)).returncode:
             if self._history.now() > until or self._give_up.wait(1):
                 self._history.add(
                     Finding("admin", act.start, f"halvern {' '.join(map(str, words))}: {done.stderr[-400:]}")

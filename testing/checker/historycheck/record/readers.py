@@ -10,8 +10,9 @@ from random import Random
 from zipfile import ZipFile
 
 from ..cluster import Cluster
+from ..eventfile import events_in
 from ..exits import ExitQueryMaker, has_periods
-from ..history import Answer, Export, History, Json, Query
+from ..history import Answer, Export, History, Json, Query, UnnamedExport
 from ..names import Names, censuses_for
 from ..queries import QueryMaker, StudyQueryMaker, text_of
 from ..shortcuts import ExistenceQueryMaker
@@ -159,8 +160,8 @@ class Readers:
         )
         end = self._history.now()
         if reply.status == 200 and "halvern-snapshot" not in reply.headers:
-            # With no ledger a site exports what it has, and promises no snapshot.
-            self._history.mark("export with no snapshot", node)
+            ids = [event.id for event in events_in(reply.content.decode(errors="replace"))]
+            self._history.add(UnnamedExport(node, site, start, ids))
             return reply.status
         if reply.status == 200:
             header, *rows = reply.content.decode(errors="replace").splitlines()

@@ -62,6 +62,7 @@ class Recorder:
     def start(self, one_vocabulary: bool = False) -> None:
         """A ledger that is lost may use a vocabulary's number again, so such a run keeps to one."""
         writers, readers = self.writers, self.readers
+        self.admin.keeps_one_vocabulary = one_vocabulary
         for site in writers.sites:
             writers.first_load(site, self._random)
         writers.first_visits(Random(f"visits {self._history.header.seed}"))

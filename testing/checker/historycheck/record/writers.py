@@ -29,10 +29,10 @@ class Writers:
         self.give_up = threading.Event()
         self._cluster = cluster
         self._history = history
-        self._names = Names(history.header.tag)
+        self.names = Names(history.header.tag)
         details = "details" not in history.header.lacks
-        self.content = Content(self._names, self.sites, details)
-        self._dense = DenseContent(self._names, self.sites, details)
+        self.content = Content(self.names, self.sites, details)
+        self._dense = DenseContent(self.names, self.sites, details)
         self._numbers = itertools.count()
         self._probes = itertools.count()
         self._recent: deque[Write] = deque(maxlen=500)
@@ -153,12 +153,14 @@ class Writers:
             self._loads.append(write)
         self.run_command(write, "load")
 
-    def run_command(self, write: Write, *words: str) -> bool:
+    def run_command(self, write: Write, *words: str, java_options: str = "") -> bool:
         """Sends the write once with the command line. Returns True if it is acknowledged."""
         with tempfile.NamedTemporaryFile("w", suffix=".csv", newline="") as file:
             write_file(file, write.events)
             start = self._history.now()
-            done = self._cluster.command(*words, "--site", write.site, *[file.name] * bool(write.events))
+            done = self._cluster.command(
+                *words, "--site", write.site, *[file.name] * bool(write.events), java_options=java_options
+            )
         status = {0: 200, 2: 400}.get(done.returncode, NO_ANSWER)
         body: Json = {"output": (done.stdout + done.stderr)[-300:]}
         if status == 200 and (version := re.search(r"at version (\d[\d,]*)", done.stdout)):
@@ -167,7 +169,7 @@ class Writers:
         return status == 200
 
     def _correction_name(self, random: Random) -> str:
-        return f"{self._names.tag}c{random.getrandbits(48):x}"
+        return f"{self.names.tag}c{random.getrandbits(48):x}"
 
     def _part(self, content: Content, site: str, name: str, sites: list[str], random: Random) -> Write:
         events = [content.fixed(site, random), content.detailed(content.revision(site, random, 0.8), random)]
@@ -192,7 +194,7 @@ class Writers:
         replaces: int | None = None,
     ) -> Write:
         number = self.newest = next(self._numbers)
-        marked = [*events, self._names.marker(site, number)] if kind != "unload" else []
+        marked = [*events, self.names.marker(site, number)] if kind != "unload" else []
         write = Write(number, site, kind, marked, self._history.now(), correction, sites or [], source, replaces)
         self._history.add(write)
         return write

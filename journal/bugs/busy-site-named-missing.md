@@ -6,7 +6,7 @@
 
 **Cause.** The first rule was added so that queries which met a cold site got an incomplete answer in place of a refusal. In the second case, bytes in transit were no sign of work.
 
-**Fix.** A failure before the query arrived no longer counts, and the manual's exception is gone. A reply that was offered counts as work while its replica answers pings. Two cases remain, and are in the README: a site that was silent during the query itself, and a reply that is too small to be offered.
+**Fix.** A failure before the query arrived no longer counts, and the manual's exception is gone. A reply that was offered counts as work while its replica answers pings. Three more cases are in [a file of their own](working-site-named-missing.md).
 
 **Cost.** A query that a cold site cannot finish in time is refused, where it used to get bounds. Seeds 506, 930 and 1036 of the fault checker failed on such refusals before the rule was added, and may again: nothing yet keeps a node from serving while it is cold. Seeds 181 and 506 were each run once after the change, and passed.
 

@@ -1,7 +1,9 @@
 package org.halvern.gateway;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,6 +13,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.halvern.gateway.codes.KnownTotals;
 import org.halvern.gateway.flow.FlowSettings;
+import org.halvern.gateway.run.SystemClock;
 import org.halvern.ledger.Act;
 import org.halvern.ledger.Directories;
 import org.halvern.ledger.Snapshots;
@@ -55,7 +59,11 @@ import org.halvern.testkit.TinyDomain;
 final class FakeCluster implements Snapshots, AutoCloseable {
   static final List<String> SITES = List.of("a", "b", "c");
 
-  record Reply(int status, JsonNode body) {}
+  record Reply(int status, JsonNode body) {
+    int millis() {
+      return body.required("stats").required("millis").asInt();
+    }
+  }
 
   /** Sites that hold their calls, though they answer pings. */
   final Set<String> stalledSites = ConcurrentHashMap.newKeySet();
@@ -66,13 +74,21 @@ final class FakeCluster implements Snapshots, AutoCloseable {
   /** Gateways that stop for good when they are next given a share, as if paused. */
   final Set<String> frozenGateways = ConcurrentHashMap.newKeySet();
 
+  /** Replicas that hold their calls, though they answer pings. */
+  final Set<String> stalledReplicas = ConcurrentHashMap.newKeySet();
+
+  /** What a replica says to every call. */
+  final Map<String, Refusal> refusals = new ConcurrentHashMap<>();
+
+  /** The replica of each call that has reached one. */
+  final Multiset<String> calls = ConcurrentHashMultiset.create();
+
   /** Sites that hold another history. */
   final Set<String> rewoundSites = ConcurrentHashMap.newKeySet();
 
   /** The shares that have reached the second gateway. */
   final AtomicInteger helpedShares = new AtomicInteger();
 
-  final SkippingClock clock = new SkippingClock();
   final AtomicInteger offers = new AtomicInteger();
   final AtomicInteger heldCalls = new AtomicInteger();
   final AtomicInteger finds = new AtomicInteger();
@@ -80,6 +96,8 @@ final class FakeCluster implements Snapshots, AutoCloseable {
   volatile String token;
   volatile ImmutableSet<String> goneSites = ImmutableSet.of();
 
+  private final SystemClock clock = new SystemClock();
+  private final List<Relay> relays = new ArrayList<>();
   private final MemorySites data;
   private final ClusterDirectory directory;
   private final ClusterConfig config;
@@ -128,31 +146,55 @@ final class FakeCluster implements Snapshots, AutoCloseable {
 
   void startSite(String site) throws IOException {
     for (NodeConfig node : config.replicas(site)) {
-      RpcServer server = new RpcServer(transport, node, () -> config);
-      SiteMatcher matcher = new SiteMatcher();
-      server.handle(SiteCalls.PING, (_, _) -> CompletableFuture.completedFuture(true));
-      server.handleBlocking(SiteCalls.SUMMARIZE, (asked, call) -> summarize(matcher, asked, call));
-      server.start();
-      replicas.put(node.name(), server);
+      startReplica(node);
     }
   }
 
+  private void startReplica(NodeConfig node) throws IOException {
+    RpcServer server = new RpcServer(transport, node, () -> config);
+    SiteMatcher matcher = new SiteMatcher();
+    server.handle(SiteCalls.PING, (_, _) -> CompletableFuture.completedFuture(true));
+    server.handleBlocking(
+        SiteCalls.SUMMARIZE, (asked, call) -> summarize(node.name(), matcher, asked, call));
+    server.start();
+    replicas.put(node.name(), server);
+  }
+
+  /** Moves the replica to another port, and returns the link that leads there from its own. */
+  Relay relay(String replica) throws IOException {
+    NodeConfig moved = LoopbackLayout.plan(SITES, 2, 1, 1).node(replica).orElseThrow();
+    stopReplica(replica);
+    startReplica(moved);
+    relays.add(new Relay(config.node(replica).orElseThrow().rpcPort(), moved.rpcPort()));
+    return relays.getLast();
+  }
+
+  void stopReplica(String replica) {
+    replicas.get(replica).close();
+  }
+
   void stopSite(String site) {
-    config.replicas(site).forEach(node -> replicas.get(node.name()).close());
+    config.replicas(site).forEach(node -> stopReplica(node.name()));
   }
 
   Node gateway(String name) {
     return gateways.get(name);
   }
 
-  private SummaryReply summarize(SiteMatcher matcher, SummaryCall asked, RpcCall call)
+  private SummaryReply summarize(
+      String replica, SiteMatcher matcher, SummaryCall asked, RpcCall call)
       throws InterruptedException {
+    calls.add(replica);
+    if (refusals.containsKey(replica)) {
+      throw refusals.get(replica);
+    }
     if (rewoundSites.contains(asked.getSite())) {
       throw new Refusal(SiteCalls.NEVER_HERE, "another history");
     }
     Request request = RecordCodec.decode(Slice.of(asked.getRequest().toByteArray()), Request.class);
     while (!call.isCancelled()
         && (stalledSites.contains(asked.getSite())
+            || stalledReplicas.contains(replica)
             || stalledGateways.contains(call.caller().name()))) {
       heldCalls.incrementAndGet();
       Thread.sleep(20);
@@ -231,6 +273,7 @@ final class FakeCluster implements Snapshots, AutoCloseable {
     clock.close();
     gateways.values().forEach(Node::close);
     replicas.values().forEach(RpcServer::close);
+    relays.forEach(Relay::close);
     transport.close();
   }
 }

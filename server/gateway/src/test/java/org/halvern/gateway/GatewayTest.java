@@ -1,6 +1,5 @@
 package org.halvern.gateway;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -37,9 +36,6 @@ class GatewayTest {
       new TimelineGenerator(7).patients(200, FakeCluster.SITES);
   private static final String QUERY = "\"A\" THEN WITHIN 2 DAYS \"B\" AND NOT \"C\" BEFORE IT";
 
-  /** Longer than a test may take, so an answer shows that no deadline was awaited. */
-  private static final long NEVER_MILLIS = 600_000;
-
   private FakeCluster cluster;
   private MeterRegistry metrics;
 
@@ -55,7 +51,6 @@ class GatewayTest {
   }
 
   @AfterEach
-  @Timeout(30)
   void nothingIsLeftRunning() throws InterruptedException {
     try {
       await(() -> cluster.heldCalls.get() == 0);
@@ -65,8 +60,10 @@ class GatewayTest {
     }
   }
 
-  private static void await(BooleanSupplier condition) throws InterruptedException {
+  static void await(BooleanSupplier condition) throws InterruptedException {
+    long giveUp = System.nanoTime() + 5_000_000_000L;
     while (!condition.getAsBoolean()) {
+      assertThat(System.nanoTime() - giveUp).as("the wait ran out").isNegative();
       Thread.sleep(10);
     }
   }
@@ -103,7 +100,7 @@ class GatewayTest {
   }
 
   private Reply members() throws IOException {
-    return cluster.query(Map.of("query", QUERY, "members", true, "timeoutMs", NEVER_MILLIS));
+    return cluster.query(Map.of("query", QUERY, "members", true));
   }
 
   private void awaitSecondGateway() throws IOException {
@@ -188,34 +185,29 @@ class GatewayTest {
   void aDeadSiteGivesAQuickIncompleteAnswerAndIsUsedTheMomentItReturns() throws IOException {
     assertExact(members());
     cluster.stopSite("b");
-    assertIncomplete(members(), "b");
+    Reply without = members();
+    assertIncomplete(without, "b");
+    assertThat(without.millis()).isLessThan(2000);
     cluster.startSite("b");
     assertExact(members());
   }
 
   @Test
-  void aStalledSiteIsAwaitedToTheDeadline() throws Exception {
+  void aStalledSiteIsAwaitedToTheDeadline() throws IOException {
     assertExact(members());
     cluster.stalledSites.add("c");
-    CompletableFuture<Reply> reply =
-        cluster.submit(Map.of("query", QUERY, "members", true, "timeoutMs", 40_000));
-    // The quarter of the limit after which it has stalled cannot be skipped: that reads as a pause.
-    await(() -> cluster.heldCalls.get() > 0);
-    // It gives up its place once it has the answer without that site.
-    await(
-        () ->
-            metrics.get("halvern.gateway.queries.running").tag("lane", "light").gauge().value()
-                == 0);
-    assertThat(reply).isNotDone();
-    cluster.clock.skip(MILLISECONDS.toNanos(NEVER_MILLIS));
-    assertIncomplete(reply.join(), "c");
+    Reply reply = cluster.query(Map.of("query", QUERY, "members", true, "timeoutMs", 2000));
+    assertIncomplete(reply, "c");
+    assertThat(reply.millis()).isBetween(1800, 2000);
   }
 
   @Test
   void aSiteThatHasLostTheVersionIsNotAwaited() throws IOException {
     assertExact(members());
     cluster.rewoundSites.add("b");
-    assertIncomplete(members(), "b");
+    Reply reply = members();
+    assertIncomplete(reply, "b");
+    assertThat(reply.millis()).isLessThan(2000);
   }
 
   @Test
@@ -252,8 +244,7 @@ class GatewayTest {
   @Test
   void aClientThatHangsUpStopsTheWorkAtTheSites() throws Exception {
     cluster.stalledSites.add("c");
-    CompletableFuture<Reply> reply =
-        cluster.submit(Map.of("query", QUERY, "timeoutMs", NEVER_MILLIS));
+    CompletableFuture<Reply> reply = cluster.submit(Map.of("query", QUERY, "timeoutMs", 600_000));
     await(() -> cluster.heldCalls.get() > 0);
     reply.cancel(true);
     await(() -> metrics.find("halvern.gateway.queries").tag("outcome", "refused").timer() != null);

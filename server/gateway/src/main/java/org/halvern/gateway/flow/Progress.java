@@ -5,7 +5,7 @@ import java.util.Set;
 
 /** What a node says of a request before its reply. */
 public sealed interface Progress {
-  /** A replica has the version, and its cores are at work. */
+  /** A replica has the version and its cores are at work, or its link is busy carrying calls. */
   record Working() implements Progress {}
 
   /** A replica has a large reply ready, and sends it once {@code accept} is run. */

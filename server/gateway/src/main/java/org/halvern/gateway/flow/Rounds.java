@@ -153,8 +153,9 @@ public final class Rounds {
   }
 
   private boolean hasStalled(String site, HedgedRequest<?> request) {
+    long roundTrip = request.group.stream().mapToLong(peer -> peer.roundTrip).min().orElse(0);
     boolean silent =
-        request.idleNanos() > assignment.stallNanos()
+        request.idleNanos() > assignment.stallNanos() + roundTrip
             || Iterables.all(request.group, Peer::isQuiet);
     if (silent && !flow.load.explains(assignment.stallNanos())) {
       flow.health.failed(site);

@@ -16,8 +16,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.halvern.model.ErrorCode;
@@ -120,8 +122,10 @@ final class Supervisor<R> {
   /** Sites that have been retired, or have lost the version. */
   private final Set<String> gone;
 
-  /** Sites that have failed the query at some time, and that its answer may therefore lack. */
-  private final Set<String> failed = new TreeSet<>();
+  /** When each site that has failed the query was last seen to be down or stalled. */
+  private final Map<String, Long> lastFailed = new TreeMap<>();
+
+  private final Set<String> failed = lastFailed.keySet();
 
   /** Oldest first, and at most one for each set of missing sites. */
   private final List<Run> runs = new ArrayList<>();
@@ -186,10 +190,12 @@ final class Supervisor<R> {
     }
     Set<String> down = flow.health.downAmong(demand.patients().keySet());
     down.addAll(gone);
-    failed.addAll(down);
-    stalled().stream()
-        .filter(site -> flow.health.hasFailedSince(site, demand.arrivalNanos()))
-        .forEach(failed::add);
+    down.forEach(site -> lastFailed.put(site, loop.now()));
+    for (String site : stalled()) {
+      if (flow.health.hasFailedSince(site, demand.arrivalNanos()) || !flow.load.explains(STUCK)) {
+        lastFailed.put(site, loop.now());
+      }
+    }
     boolean due = loop.now() - demand.deadlineNanos() >= 0;
     Optional<Run> best =
         runs.stream()
@@ -242,7 +248,17 @@ final class Supervisor<R> {
   }
 
   private boolean mayNameMissing(Run run) {
-    return Sets.union(failed, stalled()).containsAll(run.missing) || !flow.load.explains(STUCK);
+    return Sets.difference(run.missing, stalled()).stream().allMatch(this::returnedLateOrNever);
+  }
+
+  /**
+   * A site that has been back for most of the query's time had too much work, which is a refusal. A
+   * query that awaits its turn to go on calls nobody, so what others have seen counts too.
+   */
+  private boolean returnedLateOrNever(String site) {
+    long halfway = demand.arrivalNanos() + demand.nanosOf(0.5);
+    Long last = lastFailed.get(site);
+    return last != null && (last - halfway >= 0 || flow.health.hasFailedSince(site, halfway));
   }
 
   private Set<String> stalled() {

@@ -191,13 +191,21 @@ public final class Merger {
               envelope,
               setting.end().left(),
               /* bulk= */ call.priority().isHeavy(),
-              (note, consent) -> {
-                int offered = SiteCalls.offeredBytes(note);
-                charge((long) HEAP_PER_REPLY_BYTE * offered);
-                progress.accept(
-                    offered == 0
-                        ? new Progress.Working()
-                        : new Progress.Offer(offered, traced.timed(consent)));
+              new RpcClient.Notes() {
+                @Override
+                public void accept(byte[] note, Runnable consent) {
+                  int offered = SiteCalls.offeredBytes(note);
+                  charge((long) HEAP_PER_REPLY_BYTE * offered);
+                  progress.accept(
+                      offered == 0
+                          ? new Progress.Working()
+                          : new Progress.Offer(offered, traced.timed(consent)));
+                }
+
+                @Override
+                public void linkIsFull() {
+                  progress.accept(new Progress.Working());
+                }
               });
       return Futures.map(
           reply,

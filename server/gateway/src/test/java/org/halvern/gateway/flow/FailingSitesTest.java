@@ -11,7 +11,6 @@ import org.halvern.model.Refusal;
 import org.halvern.node.rpc.RpcException;
 import org.halvern.node.summaries.SiteCalls;
 import org.halvern.node.work.Priority;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** Which answer a query gets, and when, while whole sites fail. */
@@ -166,11 +165,28 @@ class FailingSitesTest extends SmallNetwork {
   }
 
   @Test
-  @KnownBug("the sites named")
   void aSiteThatStalledButHasLongBeenWorkingIsNotNamedWhileTheNetworkIsBusy() {
     assertThat(askOfASiteThatIsSilentAndThenSlow(3 * SECOND).missing())
         .as("the sites named")
         .isNull();
+  }
+
+  @Test
+  void aSiteThatStalledButHasLongBeenWorkingIsNotNamedWhileTheNetworkIsIdle() {
+    each(B, SmallNetwork::slowDown);
+    each(B, node -> node.pause(3 * SECOND));
+    assertThat(ask().refusal()).isEqualTo(ErrorCode.OUT_OF_TIME);
+  }
+
+  @Test
+  void aFarSiteIsNotLeftOutOfTheRunWithoutAHungOne() {
+    each(C, node -> node.machine.delay = SECOND / 2);
+    network.time.pass(20 * SECOND);
+    each(B, SmallNetwork::hang);
+    network.submit(gateway, "t", new SimulatedNetwork.Query(false, 20 * MS, 20 * MS, 10_000, 4));
+    network.time.pass(LIMIT + MS);
+    assertThat(network.results.getLast().missing()).containsExactly(B);
+    assertThat(network.runs).noneMatch(missing -> missing.contains(C));
   }
 
   private SimulatedNetwork.Result askOverANarrowLink(long bytes) {
@@ -186,7 +202,6 @@ class FailingSitesTest extends SmallNetwork {
   }
 
   @Test
-  @KnownBug("the sites named")
   void aSiteWhoseSmallerReplyIsStillOnItsWayIsNotNamed() {
     assertThat(askOverANarrowLink(5_000_000).missing()).as("the sites named").isNull();
   }

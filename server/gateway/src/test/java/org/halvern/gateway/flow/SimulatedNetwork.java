@@ -284,8 +284,12 @@ final class SimulatedNetwork {
       call.atServer.whenComplete((_, _) -> worked.complete(false));
       showSigns(call, worked, to);
       Runnable reply = () -> call.reply(served, bytes);
-      Runnable send =
-          replica.replyNanos == 0 ? reply : () -> replica.after(replica.replyNanos, reply);
+      Runnable trickle =
+          () -> {
+            showSigns(call, call.atServer, to);
+            replica.after(replica.replyNanos, reply);
+          };
+      Runnable send = replica.replyNanos == 0 ? reply : trickle;
       Runnable accept = () -> gateway.send(replica, 0, send);
       replica.machine.compute(
           replica,

@@ -62,7 +62,7 @@ final class SimulatedNode implements Clock {
   /** What it says to every call or part, if anything. */
   RuntimeException refusal;
 
-  /** How long a replica's replies take to arrive, as on a narrow link. */
+  /** How long a replica's replies take to arrive, on a narrow link that shows as full meanwhile. */
   long replyNanos;
 
   /** What a replica says to pings. */

@@ -39,6 +39,8 @@ final class Connection implements Transport.Watched {
   interface Listener {
     void onNote(Call call, byte[] note);
 
+    void onLinkFull();
+
     void onReply(byte[] reply);
 
     void onFailure(RuntimeException failure);
@@ -66,7 +68,11 @@ final class Connection implements Transport.Watched {
   Connection(Transport transport, Group caller, NodeConfig node) {
     this.transport = transport;
     this.node = node;
-    this.link = new Link(new Socket(Proxy.NO_PROXY), transport.socketThreads);
+    this.link =
+        new Link(
+            new Socket(Proxy.NO_PROXY),
+            transport.socketThreads,
+            () -> calls.values().forEach(call -> call.listener.onLinkFull()));
     PeerSecurity.Claim claim = transport.security.claim();
     ByteBuffer hello = ByteBuffer.allocate(ServedConnection.MAX_HELLO_BYTES);
     for (String text :

@@ -1,13 +1,16 @@
 package org.halvern.node.rpc;
 
+import com.google.common.io.ByteStreams;
 import java.io.BufferedInputStream;
-import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.ProtocolException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -20,11 +23,17 @@ import org.jspecify.annotations.Nullable;
  *
  * {@code length} is that of the whole message. One of more than 64 KiB comes in frames of that
  * size, between which short messages may pass, but no other long one. {@code received} counts,
- * modulo 2^32, the bytes that the frame's sender has read from this connection.
+ * modulo 2^32, the bytes that the frame's sender has read from this connection. A pong with the
+ * call number 1 answers no ping: its sender finds the link full.
  */
 final class Link {
   static final int HEADER_BYTES = 13;
   static final int FRAME_BODY_BYTES = 64 << 10;
+
+  /** Well within the time after which a gateway takes a call to be stuck. */
+  private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private static final int FULL = 1;
 
   private static final Message.Type[] TYPES = Message.Type.values();
 
@@ -32,29 +41,39 @@ final class Link {
   final Socket socket;
 
   final Outbox outbox;
+  private final Runnable onFull;
   private final ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
   private final AtomicInteger silentTicks = new AtomicInteger();
-  private @Nullable DataInputStream in;
+  private @Nullable InputStream in;
   private int receivedBytes;
   private byte[] longMessage = Message.EMPTY;
   private int longMessageFilled;
+  private long periodStart = System.nanoTime();
+  private long idleNanos;
 
-  Link(Socket socket, Executor writers) {
+  /**
+   * @param onFull run by the receiving thread, a few times a second, while either end spends most
+   *     of its time in the middle of a message. Any other message may then be waiting behind it.
+   */
+  Link(Socket socket, Executor writers, Runnable onFull) {
     this.socket = socket;
+    this.onFull = onFull;
     this.outbox = new Outbox(writers, this::close);
   }
 
   /** Starts to use the socket, once it is connected and secured. */
   void open(Socket secured) throws IOException {
-    in = new DataInputStream(new BufferedInputStream(secured.getInputStream()));
+    in = new BufferedInputStream(secured.getInputStream());
     outbox.open(secured.getOutputStream());
   }
 
   /** Blocks for the next whole message. Pings are answered on the way. */
   Message receive(int maxBytes) throws IOException {
-    DataInputStream source = Objects.requireNonNull(in);
+    InputStream source = Objects.requireNonNull(in);
     while (true) {
-      source.readFully(header.array());
+      long waitStart = System.nanoTime();
+      ByteStreams.readFully(source, header.array());
+      idleNanos += longMessageFilled == 0 ? System.nanoTime() - waitStart : 0;
       int length = header.getInt(0);
       int type = header.get(4);
       if (length < 0 || length > maxBytes || type < 0 || type >= TYPES.length) {
@@ -66,7 +85,11 @@ final class Link {
       silentTicks.set(0);
       if (TYPES[type] == Message.Type.PING) {
         outbox.send(new Message(Message.Type.PONG, 0, Message.EMPTY));
-      } else if (body != null && TYPES[type] != Message.Type.PONG) {
+      } else if (TYPES[type] == Message.Type.PONG) {
+        if (header.getInt(5) == FULL) {
+          onFull.run();
+        }
+      } else if (body != null) {
         return new Message(TYPES[type], header.getInt(5), body);
       }
     }
@@ -91,22 +114,47 @@ final class Link {
     }
   }
 
-  private byte[] readWhole(DataInputStream source, int length) throws IOException {
+  private void read(InputStream source, byte[] target, int from, int length) throws IOException {
+    for (int filled = 0; filled < length; ) {
+      int count = source.read(target, from + filled, length - filled);
+      if (count < 0) {
+        throw new EOFException();
+      }
+      filled += count;
+      sayIfFull();
+    }
+  }
+
+  private void sayIfFull() {
+    long period = System.nanoTime() - periodStart;
+    if (period >= PERIOD_NANOS) {
+      boolean full = 2 * idleNanos < period;
+      periodStart += period;
+      idleNanos = 0;
+      if (full) {
+        silentTicks.set(0);
+        outbox.send(new Message(Message.Type.PONG, FULL, Message.EMPTY));
+        onFull.run();
+      }
+    }
+  }
+
+  private byte[] readWhole(InputStream source, int length) throws IOException {
     byte[] body = new byte[length];
-    source.readFully(body);
+    read(source, body, 0, length);
     receivedBytes += HEADER_BYTES + length;
     return body;
   }
 
   /** Returns null until the last part. */
-  private byte @Nullable [] readPart(DataInputStream source, int length) throws IOException {
+  private byte @Nullable [] readPart(InputStream source, int length) throws IOException {
     if (longMessageFilled == 0) {
       longMessage = new byte[length];
     } else if (length != longMessage.length) {
       throw new ProtocolException("two long messages are interleaved");
     }
     int part = Math.min(FRAME_BODY_BYTES, length - longMessageFilled);
-    source.readFully(longMessage, longMessageFilled, part);
+    read(source, longMessage, longMessageFilled, part);
     receivedBytes += HEADER_BYTES + part;
     longMessageFilled += part;
     if (longMessageFilled < length) {

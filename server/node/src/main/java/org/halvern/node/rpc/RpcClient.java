@@ -23,6 +23,9 @@ public final class RpcClient implements AutoCloseable {
      * @param consent lets a handler that {@linkplain RpcCall#awaitConsent waits for it} go on
      */
     void accept(byte[] note, Runnable consent);
+
+    /** Bytes flow as fast as the link takes them, and the request or reply may be among them. */
+    default void linkIsFull() {}
   }
 
   private final Transport transport;
@@ -114,6 +117,11 @@ public final class RpcClient implements AutoCloseable {
             } catch (RuntimeException e) {
               onFailure(e);
             }
+          }
+
+          @Override
+          public void onLinkFull() {
+            notes.linkIsFull();
           }
 
           @Override

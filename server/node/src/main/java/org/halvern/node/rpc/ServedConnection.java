@@ -41,7 +41,7 @@ final class ServedConnection implements Transport.Watched {
   ServedConnection(RpcServer server, Transport transport, Socket socket) {
     this.server = server;
     this.transport = transport;
-    this.link = new Link(socket, transport.socketThreads);
+    this.link = new Link(socket, transport.socketThreads, () -> {});
   }
 
   /**

@@ -111,6 +111,11 @@ class SavedFilesTest {
     assertThat(values(";", "0.5_1.025", null)).containsExactly(0.5, 1.025);
     assertThat(values(",", "1.025_1,234,567", null)).containsExactly(1.025, 1234567.0);
     assertThat(values(";", "1.025", DecimalMark.COMMA)).containsExactly(1025.0);
+    String manyParts = "1,025_" + "7_".repeat(50_000);
+    assertThat(values(";", manyParts + "2,5", null)).startsWith(1.025).endsWith(2.5);
+    assertThat(values(";", "2,5_" + manyParts + "1,025", null)).endsWith(1.025);
+    assertThatThrownBy(() -> values(";", "7_" + manyParts + "250,000", null))
+        .hasMessageContainingAll("line 3", "decimals or thousands");
     assertThat(values(",", "1,025", DecimalMark.POINT)).containsExactly(1025.0);
     assertThatThrownBy(() -> values(";", "1.025", null)).hasMessageContaining("--decimal");
     assertThatThrownBy(() -> values(";", "1,025_2.5", null))

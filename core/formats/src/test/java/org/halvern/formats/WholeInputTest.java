@@ -117,11 +117,14 @@ class WholeInputTest {
     assertThatThrownBy(this::omop).hasMessageContaining("lacks commit " + lost);
   }
 
-  @Test
-  void aQuotedListOfWordsIsNoSwallowedRow() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"Found:\na, b, c, d", "Takes:\naspirin 81 mg, 2 a day, 10, none"})
+  void aQuotedNoteIsNoSwallowedRow(String note) throws IOException {
     write(
         "measurement.csv",
-        "person_id,measurement_concept_id,measurement_date,value_source_value\n7,5,2020-01-01,\"Found:\na, b, c, d\"\n");
+        "person_id,measurement_concept_id,measurement_date,value_source_value\n7,5,2020-01-01,\""
+            + note
+            + "\"\n");
     assertThat(omop().siteOfEvent()).hasSize(1);
   }
 

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.halvern.model.AsWritten;
 import org.halvern.model.Event;
+import org.halvern.model.RepeatedTags;
 import org.halvern.model.query.Cohort;
 import org.halvern.model.query.Guard;
 import org.halvern.model.query.Selector;
@@ -138,8 +139,7 @@ final class EventTests {
   }
 
   private static boolean passes(Event event, Selector.Tagged tagged) {
-    String value = event.details().tags().get(tagged.key());
-    return value != null && tagged.values().contains(value);
+    return RepeatedTags.hasAny(event.details().tags(), tagged.key(), tagged.values());
   }
 
   private static Predicate<Item> anyOf(List<Selector> branches) {

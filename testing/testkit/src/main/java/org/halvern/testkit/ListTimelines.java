@@ -11,6 +11,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.halvern.model.Event;
 import org.halvern.model.Keys;
+import org.halvern.model.RepeatedTags;
 import org.halvern.model.Timelines;
 import org.halvern.model.Times;
 import org.halvern.model.query.Comparison;
@@ -129,8 +130,7 @@ public final class ListTimelines implements Timelines {
               && unit.admits(event.unit());
       case Selector.Tagged tagged ->
           accepts(tagged.of(), event)
-              && tagged.values().stream()
-                  .anyMatch(value -> value.equals(event.details().tags().get(tagged.key())));
+              && RepeatedTags.hasAny(event.details().tags(), tagged.key(), tagged.values());
       case Selector.Having having -> accepts(having.of(), event) && having.trait().isOf(event);
       case Selector.Measured measured ->
           accepts(measured.of(), event) && measured.measure().passes(event);

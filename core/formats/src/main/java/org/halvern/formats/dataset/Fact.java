@@ -8,6 +8,7 @@ import org.halvern.formats.EventFields;
 import org.halvern.formats.table.Mended;
 import org.halvern.formats.table.When;
 import org.halvern.model.Bound;
+import org.halvern.model.RepeatedTags;
 import org.jspecify.annotations.Nullable;
 
 /** One happening that a row tells of. Each of its codes becomes an event. */
@@ -128,6 +129,15 @@ public final class Fact {
   /** An empty value gives no tag, and the last value of a key counts. */
   public Fact tag(String key, String text) {
     tags = withTag(tags, key, text);
+    return this;
+  }
+
+  /** A tag with several values. Empty and repeated ones are left out. */
+  public Fact tags(String key, List<String> texts) {
+    List<String> values = texts.stream().filter(text -> !text.isEmpty()).distinct().toList();
+    for (int index = 0; index < values.size(); index++) {
+      tag(RepeatedTags.keyAt(key, index), values.get(index));
+    }
     return this;
   }
 

@@ -216,7 +216,7 @@ record ClinicalResources(References references, Notation notation) {
       String status = Elements.word(first(resource, "verificationStatus", "status"));
       return fact.formerly(dates.former, Double.NaN, "")
           .tag(Tags.STATUS, resource.path("isSubpotent").asBoolean() ? "subpotent" : status)
-          .tag(Tags.TYPE, Elements.word(resource.path("category")))
+          .tags(Tags.TYPE, Elements.words(resource.path("category")))
           .tag("relation", Elements.word(resource.path("relationship")));
     }
 

@@ -113,6 +113,12 @@ final class Elements {
     return "";
   }
 
+  /** That word first, and then one for each concept of a repeated element. */
+  static List<String> words(JsonNode element) {
+    Stream<JsonNode> concepts = element.isArray() ? element.valueStream() : Stream.empty();
+    return Stream.concat(Stream.of(element), concepts).map(Elements::word).toList();
+  }
+
   /** A concept as one code, for a tag: of its codings, the one that most sites would share. */
   static String bestCode(JsonNode concept) {
     List<String> codes = codings(concept).stream().map(c -> c.spelledIn("measurement")).toList();

@@ -5,6 +5,8 @@ import static org.halvern.formats.fhir.Elements.number;
 import static org.halvern.formats.fhir.Elements.text;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.stream.Stream;
 import org.halvern.formats.BoundedValue;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.dataset.Fact;
@@ -42,7 +44,7 @@ final class FhirResults {
     }
     fact.tag(Tags.RANGE_LOW, limit(normal.path("low"), unit(measured)));
     fact.tag(Tags.RANGE_HIGH, limit(normal.path("high"), unit(measured)));
-    fact.tag("interpretation", Elements.word(result.path("interpretation")));
+    fact.tags("interpretation", Elements.words(result.path("interpretation")));
   }
 
   /** The number that release 0.1 read. */
@@ -58,13 +60,16 @@ final class FhirResults {
   }
 
   private static void addWords(JsonNode result, String unit, Fact fact) {
+    JsonNode conclusions = result.path("conclusionCode");
     JsonNode concept =
-        result.has("conclusionCode")
-            ? result.path("conclusionCode").path(0)
-            : result.path("valueCodeableConcept");
+        conclusions.has(0) ? conclusions.path(0) : result.path("valueCodeableConcept");
+    List<String> codes =
+        Stream.concat(Stream.of(concept), conclusions.valueStream())
+            .map(Elements::bestCode)
+            .toList();
     JsonNode ratio = result.path("valueRatio");
-    if (!Elements.codings(concept).isEmpty()) {
-      fact.tag(Tags.RESULT, Elements.bestCode(concept));
+    if (!codes.stream().allMatch(String::isEmpty)) {
+      fact.tags(Tags.RESULT, codes);
     } else if (ratio.has("numerator")) {
       fact.tag(
           Tags.RESULT,

@@ -1,7 +1,7 @@
 package org.halvern.formats.table;
 
 import com.carrotsearch.hppc.ObjectIntHashMap;
-import com.google.common.base.CharMatcher;
+import com.google.common.collect.Iterables;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -202,6 +202,7 @@ public final class DelimitedRows extends FileRows {
 
     @Override
     boolean next() throws IOException {
+      numbers().placeGuess(this::badCellWith);
       try {
         while (records.hasNext()) {
           CsvRecord cells = records.next();
@@ -231,25 +232,15 @@ public final class DelimitedRows extends FileRows {
       }
     }
 
-    /**
-     * Two stray quotes in a column enclose a whole row's separators for each line break, and its
-     * digits: it has a date or an id.
-     */
+    private Refusal badCellWith(String text, String problem) {
+      List<String> cells = Objects.requireNonNull(record).getFields();
+      return bad(Math.max(0, Iterables.indexOf(cells, cell -> cell.contains(text))), problem);
+    }
+
     private void requireNoRowsIn(CsvRecord cells) {
       for (int position = 0; position < cells.getFieldCount(); position++) {
-        String cell = cells.getField(position);
-        if (cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0) {
-          long separators =
-              cell.lines()
-                      .skip(1)
-                      .filter(text -> !text.isBlank() || text.indexOf(separator) >= 0)
-                      .count()
-                  * (columns.size() - 1);
-          if (separators > 0
-              && CharMatcher.is(separator).countIn(cell) == separators
-              && CharMatcher.inRange('0', '9').matchesAnyOf(cell)) {
-            throw bad(position, "a stray quote makes the rows below part of this cell");
-          }
+        if (StrayQuotes.swallowRows(cells.getFields(), position, separator)) {
+          throw bad(position, "a stray quote makes the rows below part of this cell");
         }
       }
     }

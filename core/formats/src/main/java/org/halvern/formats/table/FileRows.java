@@ -91,6 +91,7 @@ public abstract class FileRows extends Row {
         sink.accept(rows);
       }
     }
+    numbers().requireNoGuess();
   }
 
   /**

@@ -60,6 +60,7 @@ final class ParallelRows<T> {
       }
       pipeline.finish();
     }
+    above.requireNoGuess();
   }
 
   private void take(Converted guess) throws IOException {

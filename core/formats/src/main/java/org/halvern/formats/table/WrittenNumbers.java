@@ -1,18 +1,22 @@
 package org.halvern.formats.table;
 
+import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.regex.Pattern;
 import org.halvern.formats.BadField;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.Field;
 import org.halvern.formats.Notation.DecimalMark;
+import org.halvern.model.Refusal;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The numbers of one file, which all have the same decimal mark.
  *
  * <p>Only a number like 1.234 or 1,234 has two readings. Unless the user has said which, its mark
- * is a decimal one if the file's earlier numbers or else its separator agree (a point beside commas
- * or tabs, a comma beside semicolons), and otherwise it is refused.
+ * is a decimal one if the file's earlier numbers agree, or if it is a point beside commas or tabs.
+ * A comma beside semicolons is taken for one too, but the file is refused at its end unless a later
+ * number has agreed. Any other is refused at once.
  */
 public final class WrittenNumbers {
   private static final Pattern TWO_READINGS = Pattern.compile("[-+]?[1-9]\\d{0,2}[.,]\\d{3}");
@@ -26,6 +30,11 @@ public final class WrittenNumbers {
   private final DecimalMark usual;
   private @Nullable DecimalMark known;
 
+  /** The first number whose comma was taken for a decimal one, while no other has agreed. */
+  private @Nullable String guess;
+
+  private @Nullable Refusal refusalOfGuess;
+
   WrittenNumbers(@Nullable DecimalMark stated, DecimalMark usual) {
     this.stated = stated;
     this.usual = usual;
@@ -35,12 +44,36 @@ public final class WrittenNumbers {
   WrittenNumbers copy() {
     var copy = new WrittenNumbers(stated, usual);
     copy.known = known;
+    copy.guess = guess;
+    copy.refusalOfGuess = refusalOfGuess;
     return copy;
   }
 
   /** Whether two readers that began alike would still read every number alike. */
   boolean readsAs(WrittenNumbers other) {
-    return known == other.known;
+    return known == other.known && Objects.equals(guess, other.guess);
+  }
+
+  /**
+   * Is called after each row, while a guess made in it can still be found.
+   *
+   * @param refusalAt words the refusal of the row's cell that has a text, given the problem
+   */
+  void placeGuess(BiFunction<String, String, Refusal> refusalAt) {
+    if (guess != null && refusalOfGuess == null) {
+      refusalOfGuess = refusalAt.apply(guess, String.valueOf(twoReadings(guess).getMessage()));
+    }
+  }
+
+  /** Is called at the end of the file. */
+  void requireNoGuess() {
+    if (guess != null) {
+      throw Objects.requireNonNull(refusalOfGuess);
+    }
+  }
+
+  private static BadField twoReadings(String text) {
+    return new BadField(Field.VALUE, text, "could have decimals or thousands" + ADVICE);
   }
 
   /**
@@ -66,6 +99,10 @@ public final class WrittenNumbers {
       if (known != null && known != mark) {
         throw new BadField(
             Field.VALUE, text, "has another decimal mark than the numbers above it" + ADVICE);
+      }
+      if (mark == DecimalMark.COMMA && (known == null || guess != null)) {
+        guess =
+            TWO_READINGS.matcher(signed).matches() ? Objects.requireNonNullElse(guess, text) : null;
       }
       known = mark;
     }
@@ -108,7 +145,7 @@ public final class WrittenNumbers {
       return point > comma ? DecimalMark.COMMA : DecimalMark.POINT; // Repeated, so it groups.
     }
     if (last != (known == null ? usual : known) && TWO_READINGS.matcher(text).matches()) {
-      throw new BadField(Field.VALUE, text, "could have decimals or thousands" + ADVICE);
+      throw twoReadings(text);
     }
     return last;
   }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.halvern.model.Bound;
 import org.halvern.model.Details;
+import org.halvern.model.RepeatedTags;
 import org.halvern.model.Times;
 import org.halvern.model.query.Comparison;
 import org.halvern.model.query.Measure;
@@ -117,10 +118,8 @@ final class FilterResolver {
       case EventFilter.Not(var rejected) -> not(resolve(rejected));
       case EventFilter.UnitIs(var wanted) -> constant(wanted.admits(unit.get()));
       case EventFilter.Has(var trait) -> constant(trait.isOf(example.toEvent("", 1, "")));
-      case EventFilter.Tagged(String key, var values) -> {
-        String value = texts.get().tags().get(key);
-        yield constant(value != null && values.contains(value));
-      }
+      case EventFilter.Tagged(String key, var values) ->
+          constant(RepeatedTags.hasAny(texts.get().tags(), key, values));
       case EventFilter.Measured(Measure.OfTags measure) ->
           constant(measure.holds(texts.get().tags()));
       case EventFilter.Measured(Measure.Value measure) ->

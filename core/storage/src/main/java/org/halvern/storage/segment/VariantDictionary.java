@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.halvern.model.Bound;
 import org.halvern.model.Details;
 import org.halvern.model.NameTable;
+import org.halvern.model.RepeatedTags;
 import org.halvern.model.VariantNumbers;
 import org.halvern.storage.codec.PackedColumn;
 import org.halvern.storage.codec.PackedColumnWriter;
@@ -89,7 +90,6 @@ public final class VariantDictionary {
    * Which variants have the tag with one of these values. It reads each word once; for one thread.
    */
   IntPredicate tagged(String key, Set<String> values) {
-    String prefix = key + "=";
     var read = new BitSet();
     var wanted = new BitSet();
     return variant -> {
@@ -100,8 +100,12 @@ public final class VariantDictionary {
         if (!read.get(number)) {
           read.set(number);
           String pair = words.get(number);
+          int equals = pair.indexOf('=');
           wanted.set(
-              number, pair.startsWith(prefix) && values.contains(pair.substring(prefix.length())));
+              number,
+              pair.startsWith(key)
+                  && RepeatedTags.isOf(pair.substring(0, equals), key)
+                  && values.contains(pair.substring(equals + 1)));
         }
         if (wanted.get(number)) {
           return true;

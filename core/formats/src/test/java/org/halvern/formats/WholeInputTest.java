@@ -149,6 +149,17 @@ class WholeInputTest {
     assertThatThrownBy(this::omop).hasMessageContaining("a stray quote");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"measurement-0000%d-of-00003.csv", "measurement/part-%d-of-3.csv"})
+  void aMissingShardStopsTheLoad(String name) throws IOException {
+    String rows = "person_id,measurement_concept_id,measurement_date\n%d,5,2020-01-01\n";
+    write(name.formatted(0), rows.formatted(7));
+    write(name.formatted(2), rows.formatted(9));
+    assertThatThrownBy(this::omop).hasMessageContaining("only 2 of the files");
+    write(name.formatted(1), rows.formatted(8));
+    assertThat(omop().siteOfEvent()).hasSize(3);
+  }
+
   @Test
   void rowsUnderANarrowerHeaderAreNoTitle() {
     String joined =

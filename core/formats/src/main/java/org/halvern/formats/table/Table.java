@@ -139,6 +139,9 @@ public record Table(String name, List<Path> paths, @Nullable TablePart part, Not
   }
 
   private void readParts(List<String> requiredColumns, PartReading reading) throws IOException {
+    if (part == null) {
+      Shards.requireAll(paths);
+    }
     for (Path path : paths) {
       if (!Files.isDirectory(path)) {
         readFile(part == null ? TablePart.alone(path) : part, requiredColumns, reading);

@@ -27,7 +27,9 @@ public final class TableFolder {
   private TableFolder() {}
 
   static List<TablePart> parts(Path table) throws IOException {
-    return parts(table, table);
+    List<TablePart> parts = parts(table, table);
+    Shards.requireAll(parts.stream().map(TablePart::file).toList());
+    return parts;
   }
 
   /**
@@ -35,6 +37,7 @@ public final class TableFolder {
    * is read as a part of any table with a log that it lies in, however it was named.
    */
   public static List<TablePart> among(List<Path> files) throws IOException {
+    Shards.requireAll(files);
     Map<Path, Map<Path, Map<String, String>>> logs = new HashMap<>();
     List<TablePart> parts = new ArrayList<>();
     for (Path file : files) {

@@ -1,0 +1,8 @@
+# A table was loaded without one of its shards
+
+- **Found by** a model mending the readers, from the code.
+- **How it showed.** `00000-of-00003` and `00002-of-00003` loaded with exit code 0, and under `--replace` the middle shard's rows were retracted.
+- **Cause.** The names were only matched, never counted.
+- **Fix.** `Shards` counts each series, for a table's shards, a folder's parts and MEDS.
+- **Cost.** Loading one shard on purpose needs another name. Shards that give no total, such as BigQuery's, cannot be checked.
+- **Test.** `WholeInputTest.aMissingShardStopsTheLoad`.

@@ -23,6 +23,7 @@ import org.halvern.formats.Pipeline;
 import org.halvern.formats.dataset.Intake;
 import org.halvern.formats.dataset.KnownCorrections;
 import org.halvern.formats.dataset.Terms;
+import org.halvern.formats.source.Crosscheck;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadOrder.PatientIds;
 import org.halvern.formats.source.LoadReport;
@@ -67,8 +68,7 @@ record DataSetLoad(
       LoadOrder order;
       try {
         intake = read(data, notation, visitFile, shares, ids);
-        order = orderFor(data, intake);
-        check(order, shares);
+        order = checked(orderFor(data, intake), shares);
       } catch (Refusal refusal) {
         throw adding(refusal, NOTHING_SAVED);
       }
@@ -136,18 +136,30 @@ record DataSetLoad(
     return deal ? order.with(PatientIds.NETWORK) : order;
   }
 
-  /**
-   * What one site would refuse must be known before any other saves its share. Every site's reason
-   * is shown, since {@code --yes} answers them all.
-   */
-  private void check(LoadOrder order, List<SiteShare> shares) {
+  /** What one site would refuse must be known before any other saves its share. */
+  private LoadOrder checked(LoadOrder order, List<SiteShare> shares) {
     if (shares.size() == 1) {
-      return;
+      return order;
     }
+    Crosscheck known = check(order, shares);
+    if (known.needsAnotherCheck()) {
+      known = check(order.with(known), shares);
+    }
+    // Rows change sites when the source does, or when a site is new to it.
+    if (!order.insteadOf().isEmpty()
+        || shares.stream().map(SiteShare::wasLoaded).distinct().count() > 1) {
+      shares.forEach(SiteShare::requireSameCorrections);
+    }
+    return order.with(known);
+  }
+
+  /** Every site's reason is shown, since {@code --yes} answers them all. */
+  private Crosscheck check(LoadOrder order, List<SiteShare> shares) {
+    List<Crosscheck> reports = new ArrayList<>();
     List<Refusal> refusals = new ArrayList<>();
     for (var check : atEachSite("Checking sites", shares, share -> share.check(order))) {
       try {
-        join(check);
+        reports.add(join(check));
       } catch (Refusal refusal) {
         refusals.add(refusal);
       }
@@ -156,11 +168,7 @@ record DataSetLoad(
       List<String> reasons = refusals.stream().map(Refusal::getMessage).distinct().toList();
       throw new Refusal(refusals.getFirst().code(), String.join(System.lineSeparator(), reasons));
     }
-    // Rows change sites when the source does, or when a site is new to it.
-    if (!order.insteadOf().isEmpty()
-        || shares.stream().map(SiteShare::wasLoaded).distinct().count() > 1) {
-      shares.forEach(SiteShare::requireSameCorrections);
-    }
+    return Crosscheck.of(reports);
   }
 
   private List<LoadReport> save(LoadOrder order, List<SiteShare> shares) {
@@ -184,8 +192,8 @@ record DataSetLoad(
   }
 
   /** Returns once every call has ended. */
-  private List<CompletableFuture<LoadReport>> atEachSite(
-      String title, List<SiteShare> shares, Function<SiteShare, LoadReport> call) {
+  private <T> List<CompletableFuture<T>> atEachSite(
+      String title, List<SiteShare> shares, Function<SiteShare, T> call) {
     try (var progress = ProgressDisplay.of(err, title, shares.size());
         ExecutorService senders = Executors.newFixedThreadPool(SITES_AT_ONCE)) {
       return shares.stream()
@@ -195,7 +203,7 @@ record DataSetLoad(
     }
   }
 
-  static LoadReport join(CompletableFuture<LoadReport> result) {
+  static <T> T join(CompletableFuture<T> result) {
     try {
       return result.join();
     } catch (CompletionException e) {

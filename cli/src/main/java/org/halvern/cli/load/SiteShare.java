@@ -18,6 +18,7 @@ import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.dataset.KnownCorrections;
 import org.halvern.formats.dataset.Spool;
 import org.halvern.formats.source.CorrectedIds;
+import org.halvern.formats.source.Crosscheck;
 import org.halvern.formats.source.LegacyClaim;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadReport;
@@ -142,8 +143,8 @@ final class SiteShare implements Closeable {
     spool.finish();
   }
 
-  LoadReport check(LoadOrder order) {
-    return source.check(order, spool::copyTo);
+  Crosscheck check(LoadOrder order) {
+    return source.crosscheck(order, spool::copyTo);
   }
 
   /**

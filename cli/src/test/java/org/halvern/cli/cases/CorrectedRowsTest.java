@@ -129,6 +129,27 @@ final class CorrectedRowsTest {
   }
 
   @Test
+  void soDoesOneThatIsDealtToAnotherSite() throws IOException {
+    // Some of these keys are dealt to the other site.
+    for (int key = 3; key < 9; key++) {
+      String patient = "p" + key;
+      Object[] deal = {"load", "--deal", "--replace", "--source", patient, null};
+      deal[5] = sites.omop("1," + patient + ",7.1", "2,other,5", "0,other,4");
+      sites.run(deal).succeeded();
+      for (String site : Hospitals.SITES) {
+        sites.events(site).stream()
+            .filter(event -> event.patient().equals(patient))
+            .forEach(event -> sites.write(site, retraction(event)));
+      }
+      deal[5] = sites.omop(key + "," + patient + ",7.1", "2,other,5", "0,other,4");
+      assertThat(sites.run(deal).expect(2).err()).contains("may be the same one");
+      deal[5] = sites.omop(key + ",other,7.1", "2,other,5", "0,other,4");
+      sites.run(deal).succeeded();
+    }
+    assertThat(sites.events()).extracting(Event::patient).containsOnly("other");
+  }
+
+  @Test
   void whenItComesWhileALoadChangesTheEventsId() throws IOException {
     var source = new SiteSource(sites.client(), "a", "omop");
     var order =

@@ -14,12 +14,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.halvern.cli.Run;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.RowIds;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.model.Event;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,7 +78,6 @@ final class FhirRefreshTest {
   }
 
   @Test
-  @KnownBug("the death comes first")
   void aDealtDeathFollowsTheEventsOfItsDateAtOtherSites() throws IOException {
     List<String> results = new ArrayList<>();
     List<String> deaths = new ArrayList<>();
@@ -91,6 +91,29 @@ final class FhirRefreshTest {
     assertThat(sites.events())
         .as("the death comes first")
         .noneMatch(event -> event.code().equals("PERSON:death") && event.time() < time(MORNING));
+  }
+
+  @Test
+  void aDealtDeathWithNoDateFollowsTheLastEventAtAnySite() throws IOException {
+    deal(export(forEight(who -> patient(who, 1, ""), who -> result("a" + who, who, MORNING))));
+    Function<String, String> dead = who -> patient(who, 2, ",'deceasedBoolean':true");
+    deal(delta(100, forEight(dead)));
+    assertThat(deathTimes()).containsOnly(time(MORNING) + 1);
+    deal(delta(101, forEight(dead, who -> result("b" + who, who, "2021-04-01T08:00:00Z"))));
+    assertThat(deathTimes()).containsOnly(time("2021-04-01T08:00:01Z"));
+    deal(delta(102, forEight(dead, who -> deletion("Observation/b" + who))));
+    assertThat(deathTimes()).containsOnly(time(MORNING) + 1);
+  }
+
+  @Test
+  void aStoredDeathFollowsWhatIsDealtElsewhereOnItsDate() throws IOException {
+    deal(export(forEight(who -> patient(who, 1, ",'deceasedDateTime':'2021-03-01'"))));
+    deal(
+        export(
+            forEight(
+                who -> result("a" + who, who, MORNING),
+                who -> result("b" + who, who, "2021-03-03T08:00:00Z"))));
+    assertThat(deathTimes()).containsOnly(time(MORNING) + 1);
   }
 
   @Test
@@ -387,6 +410,31 @@ final class FhirRefreshTest {
         potassium("k", 1, "17", 7.1).replace("Patient/", "https://other.example/fhir/Patient/");
     assertThat(sites.load(delta(1, patient("17", 1, ""), foreign)).expect(2).err())
         .contains("--server");
+  }
+
+  private void deal(Path export) {
+    sites.run("load", "--deal", export).succeeded();
+  }
+
+  private static String result(String id, String patient, String time) {
+    return Fhir.observation(id, 1, patient, time, Fhir.loinc("2823-3"));
+  }
+
+  /** With so many patients, some have resources at both sites. */
+  @SafeVarargs
+  private static String[] forEight(Function<String, String>... resources) {
+    List<String> all = new ArrayList<>();
+    for (Function<String, String> resource : resources) {
+      IntStream.range(0, 8).forEach(number -> all.add(resource.apply("p" + number)));
+    }
+    return all.toArray(String[]::new);
+  }
+
+  private List<Long> deathTimes() {
+    return sites.events().stream()
+        .filter(event -> event.code().equals("PERSON:death"))
+        .map(Event::time)
+        .toList();
   }
 
   private static String panel(int version, String more, String... codes) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.halvern.cli.cases.Hospitals.POTASSIUM;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import org.halvern.cli.Run;
 import org.halvern.client.Correction;
 import org.halvern.client.SiteSource;
 import org.halvern.formats.EventFields;
+import org.halvern.formats.EventStream;
 import org.halvern.formats.EventStreamWriter;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.model.Event;
@@ -125,6 +127,50 @@ final class TwoHoldersTest {
     sites.load(extract).succeeded();
     unload("stopgap");
     assertThat(sites.with(POTASSIUM)).containsExactly("p1 7.1");
+  }
+
+  @Test
+  void soDoesOneThatTheSiteNeverHad() throws IOException {
+    Path extract = sites.omop("1,p1,7.1");
+    Files.writeString(extract.resolve("death.csv"), "person_id,death_date\np1,2024-02-01\n");
+    sites.run("load", "--site", "b", extract).succeeded();
+    sites
+        .load(sites.file(sites.run("export", "--site", "b").out()), "--source", "copy")
+        .succeeded();
+    sites.load(extract).succeeded();
+    unload("copy");
+    assertThat(sites.events("a")).containsExactlyInAnyOrderElementsOf(sites.events("b"));
+  }
+
+  @Test
+  void aLoadHoldsWhatAnotherBroughtWhileItRan() throws IOException {
+    Path other = file(1, 2);
+    new SiteSource(sites.client(), "a", "registry")
+        .load(
+            LoadOrder.PLAIN,
+            body -> body.write(EventStream.encode(List.of(event(2), event(3)))),
+            () -> sites.load(other, "--source", "monthly").succeeded());
+    unload("monthly");
+    assertThat(ids()).containsExactly("e2", "e3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPartThatWaitsKeepsItsEventFromGoing(boolean comesFirst) throws IOException {
+    var correction = new Correction("c-1", Hospitals.SITES);
+    if (comesFirst) {
+      sites.client().writePart("a", List.of(event(1)), correction);
+    }
+    sites.load(file(1, 2), "--source", "monthly", "--replace").succeeded();
+    sites.client().writePart("a", List.of(event(1)), correction);
+    assertThat(sites.load(file(2), "--source", "monthly", "--replace").expect(2).err())
+        .contains("waits");
+    sites.run("unload", "--site", "a", "--source", "monthly").expect(2);
+
+    sites.client().writePart("b", List.of(Event.retraction("x", 2)), correction);
+    sites.client().writePart("a", List.of(event(1)), correction);
+    unload("monthly");
+    assertThat(ids()).containsExactly("e1");
   }
 
   @Test

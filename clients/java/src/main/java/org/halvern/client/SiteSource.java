@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.halvern.client.HalvernClient.BodyWriter;
 import org.halvern.formats.EventStream;
+import org.halvern.formats.source.Crosscheck;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadReport;
 import org.halvern.formats.source.SourceCorrections;
@@ -22,6 +23,8 @@ import org.halvern.model.Refusal;
 public record SiteSource(HalvernClient client, String site, String name) {
   /** An attempt fails only if another load succeeded, so this many loads may run at once. */
   private static final int MAX_ATTEMPTS = 32;
+
+  private static final String CROSSCHECK = "crosscheck";
 
   /**
    * How a source stands.
@@ -103,7 +106,20 @@ public record SiteSource(HalvernClient client, String site, String name) {
 
   /** Is refused as {@link #load} would be, and saves nothing. */
   public LoadReport check(LoadOrder order, BodyWriter events) {
-    return reportOf(once(change -> upload(order, events, change + "&check")));
+    return reportOf(checked(order, events).without(CROSSCHECK));
+  }
+
+  /** Likewise, for a share of a dealt load. */
+  public Crosscheck crosscheck(LoadOrder order, BodyWriter events) {
+    // A site of release 0.2 reports none.
+    JsonNode reported = checked(order, events).get(CROSSCHECK);
+    return reported == null
+        ? Crosscheck.NONE
+        : ClientJson.MAPPER.convertValue(reported, Crosscheck.class);
+  }
+
+  private ObjectNode checked(LoadOrder order, BodyWriter events) {
+    return (ObjectNode) once(change -> upload(order, events, change + "&check"));
   }
 
   public Unloaded unload() {

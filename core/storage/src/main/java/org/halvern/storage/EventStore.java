@@ -5,6 +5,7 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 import org.halvern.storage.bulk.PendingSegments;
@@ -208,9 +209,14 @@ public final class EventStore implements AutoCloseable {
    * events. Its patients are registered either way. The caller still closes {@code bulk}.
    */
   public BatchOutcome adopt(long stamp, PreparedBulk bulk) {
+    return adopt(stamp, bulk, _ -> false).orElseThrow();
+  }
+
+  /** Likewise, but stores nothing and is empty if a repeat or a lower revision passes the test. */
+  public Optional<BatchOutcome> adopt(long stamp, PreparedBulk bulk, Predicate<Event> mustBeNew) {
     maintenance.noteBulkLoad();
     synchronized (head) {
-      return bulk.adoptInto(head, stamp, patients);
+      return bulk.adoptInto(head, stamp, patients, mustBeNew);
     }
   }
 

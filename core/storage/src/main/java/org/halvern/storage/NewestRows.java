@@ -1,5 +1,6 @@
 package org.halvern.storage;
 
+import com.google.common.collect.Streams;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -9,6 +10,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -77,17 +79,38 @@ public final class NewestRows implements AutoCloseable {
    */
   public void scan(SourceRows of, Marks except, IntPredicate patient, Consumer<Row> action) {
     var standing = new StandingRows(pin.state);
+    scan(
+        of,
+        source ->
+            row ->
+                !except.has(source, row)
+                    && patient.test(source.patient(row))
+                    && standing.isStored(source, row),
+        action);
+  }
+
+  /** Passes on those that are part of a correction which still waits. */
+  public void scanWaiting(SourceRows of, Consumer<Row> action) {
+    var standing = new StandingRows(pin.state);
+    scan(
+        of,
+        source -> row -> standing.stands(source, row) && !standing.isStored(source, row),
+        action);
+  }
+
+  private void scan(SourceRows of, Function<RowSource, IntPredicate> wanted, Consumer<Row> action) {
     for (Layer layer : pin.state.layers()) {
       RowSource source = layer.source();
-      IntPredicate wanted =
-          row ->
-              !except.has(source, row)
-                  && patient.test(source.patient(row))
-                  && standing.isStored(source, row);
-      for (int row : of.in(layer, patients, wanted)) {
+      for (int row : of.in(layer, patients, wanted.apply(source))) {
         action.accept(new Row(source.event(row, patients), source, row));
       }
     }
+  }
+
+  /** False only if there is no such row. */
+  public boolean mayHave(SourceRows of) {
+    return Streams.stream(pin.state.layers())
+        .anyMatch(layer -> !of.in(layer, patients, _ -> true).isEmpty());
   }
 
   /**

@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.halvern.model.Event;
 import org.halvern.storage.bulk.BulkManifest;
 import org.halvern.storage.bulk.PendingSegments;
 import org.halvern.storage.bulk.PreparedChunk;
@@ -92,7 +94,8 @@ public final class PreparedBulk implements AutoCloseable {
   }
 
   /** Makes the load part of the store. The caller holds the head's monitor. */
-  synchronized BatchOutcome adoptInto(StoreHead head, long stamp, PatientTable patients) {
+  synchronized Optional<BatchOutcome> adoptInto(
+      StoreHead head, long stamp, PatientTable patients, Predicate<Event> mustBeNew) {
     if (spent) {
       throw new IllegalStateException("this bulk load was already adopted or closed");
     }
@@ -115,9 +118,13 @@ public final class PreparedBulk implements AutoCloseable {
     chunks.forEach(chunk -> chunk.catchUp(state, changed, present));
     var admission = new RevisionRules(state);
     Optional<BatchOutcome.Conflict> found = judge(admission, stamp);
-    if (found.isPresent()) {
+    if (found.isPresent()
+        || chunks.stream()
+            .anyMatch(
+                chunk ->
+                    chunk.hasStale(row -> mustBeNew.test(chunk.segment.event(row, patients))))) {
       head.publish(before);
-      return found.get();
+      return found.map(BatchOutcome.class::cast);
     }
     long stored = 0;
     List<Layer> added = new ArrayList<>();
@@ -135,7 +142,7 @@ public final class PreparedBulk implements AutoCloseable {
     if (!removedRows.isEmpty()) {
       head.lastRemoval = stamp;
     }
-    return new BatchOutcome.Applied(stored, removed);
+    return Optional.of(new BatchOutcome.Applied(stored, removed));
   }
 
   private static long eventsAmong(Map<RowSource, RoaringBitmap> rows, StoreState state) {

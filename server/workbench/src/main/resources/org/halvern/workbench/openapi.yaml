@@ -423,6 +423,7 @@ paths:
                   outranked: {type: integer}
                   outdated: {type: integer}
                   comparison: {type: array, items: {type: string}}
+                  crosscheck: {type: object, additionalProperties: true, description: "With `check`: what `halvern load --deal` passes on to the other sites."}
         "202":
           description: Held. The other fields of the 200 say what adopting it would do.
           content: {application/json: {schema: {type: object, required: [held], properties: {held: {type: string}}, additionalProperties: true}}}

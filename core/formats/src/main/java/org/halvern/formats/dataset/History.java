@@ -1,5 +1,6 @@
 package org.halvern.formats.dataset;
 
+import com.google.common.collect.ImmutableSortedMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -61,7 +62,7 @@ record History(EventMaker maker, SiteChooser siteChooser, Terms terms) {
     long time = Long.MIN_VALUE;
     for (Happening known : happenings) {
       if (known.fact.role == Role.DEATH) {
-        told.add(Notice.DEATH.asEvent(patient, 0, Details.NONE));
+        told.add(noticeOf(known));
         if (!known.comesLast || !siteChooser.hasChoice()) {
           return;
         }
@@ -75,6 +76,17 @@ record History(EventMaker maker, SiteChooser siteChooser, Terms terms) {
       Event notice = Notice.LAST_EVENT.asEvent(patient, 0, Details.NONE);
       told.add(DatesAlone.movedTo(notice, date, Math.max(date, time)));
     }
+  }
+
+  private Event noticeOf(Happening death) {
+    Details dating = Details.NONE;
+    if (siteChooser.hasChoice()) {
+      dating =
+          death.comesLast
+              ? dating.withTags(ImmutableSortedMap.of(Tags.WRITTEN_DATE, Tags.NONE))
+              : dating.withDating(0, !death.start.isTimed());
+    }
+    return Notice.DEATH.asEvent(death.entry.patient, death.start.date(), dating);
   }
 
   private static void endPeriods(List<Happening> happenings) {

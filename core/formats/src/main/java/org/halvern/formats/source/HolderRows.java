@@ -37,15 +37,25 @@ public final class HolderRows {
         || (stored.deleted() && stored.details().tags().containsKey(Declared.TABLE_TAG))) {
       return Optional.empty();
     }
+    return Optional.of(of(sent, first));
+  }
+
+  /** For an event that waits, and whose place a source's copy may take meanwhile. */
+  public static Event ofWaiting(Event sent) {
+    return of(sent, "");
+  }
+
+  private static Event of(Event sent, String first) {
+    String holder = sent.details().source();
     String id = sent.id();
     String suffix = SEPARATOR + RowIds.digits(RowIds.hash(holder, id), DIGEST_CHARS);
     boolean fits = id.length() + suffix.length() <= EventFields.MAX_TEXT_CHARS;
     var tags = new TreeMap<>(Maps.filterKeys(sent.details().tags(), Declared.TABLE_TAG::equals));
     tags.put(TAG, fits ? BY_ID : id);
     tags.put(FIRST_TAG, first);
-    return Optional.of(
-        Event.retraction(fits ? id + suffix : suffix, sent.revision())
-            .with(Details.NONE.withTags(ImmutableSortedMap.copyOfSorted(tags)).withSource(holder)));
+    tags.values().removeIf(String::isEmpty);
+    return Event.retraction(fits ? id + suffix : suffix, sent.revision())
+        .with(Details.NONE.withTags(ImmutableSortedMap.copyOfSorted(tags)).withSource(holder));
   }
 
   /** A revision in the first source's extract is still that event, and a correction is not. */

@@ -22,6 +22,7 @@ import org.halvern.model.Refusal;
  * @param tables those that a data set has
  * @param successors for each patient whose record was merged into another, that other
  * @param exportedAt the time of a FHIR export's manifest, as a {@link ResourceVersion} has it
+ * @param crosscheck what the sites of a dealt load have reported so far
  */
 public record LoadOrder(
     Kind kind,
@@ -31,7 +32,8 @@ public record LoadOrder(
     PatientIds ids,
     List<String> tables,
     Map<String, String> successors,
-    long exportedAt) {
+    long exportedAt,
+    Crosscheck crosscheck) {
   public static final String MEDIA_TYPE = "application/x-halvern-load";
 
   /** Event files that only add. */
@@ -73,8 +75,27 @@ public record LoadOrder(
     successors = Map.copyOf(successors);
   }
 
+  /** For a load that no other site has checked. */
+  public LoadOrder(
+      Kind kind,
+      Mode mode,
+      String insteadOf,
+      boolean confirmed,
+      PatientIds ids,
+      List<String> tables,
+      Map<String, String> successors,
+      long exportedAt) {
+    this(kind, mode, insteadOf, confirmed, ids, tables, successors, exportedAt, Crosscheck.NONE);
+  }
+
   public LoadOrder with(PatientIds newIds) {
-    return new LoadOrder(kind, mode, insteadOf, confirmed, newIds, tables, successors, exportedAt);
+    return new LoadOrder(
+        kind, mode, insteadOf, confirmed, newIds, tables, successors, exportedAt, crosscheck);
+  }
+
+  public LoadOrder with(Crosscheck known) {
+    return new LoadOrder(
+        kind, mode, insteadOf, confirmed, ids, tables, successors, exportedAt, known);
   }
 
   public void writeTo(OutputStream out) throws IOException {
@@ -93,6 +114,7 @@ public record LoadOrder(
       }
       if (JSON.readTree(in.readNBytes(length)) instanceof ObjectNode order) {
         order.putIfAbsent("exportedAt", order.numberNode(ResourceVersion.NO_TIME));
+        order.putIfAbsent("crosscheck", JSON.valueToTree(Crosscheck.NONE));
         return JSON.treeToValue(order, LoadOrder.class);
       }
     } catch (EOFException | JacksonException _) {

@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
 public enum Notice {
   /** The last time and local date of the patient in a dealt load. */
   LAST_EVENT,
-  /** The load has the patient's death. */
+  /**
+   * The load has the patient's death. If it is dealt, a date alone is the notice's own, and the
+   * lack of any is its tag.
+   */
   DEATH,
   /** Rows of the visit that its details name are dealt to another site. */
   VISIT_ELSEWHERE,

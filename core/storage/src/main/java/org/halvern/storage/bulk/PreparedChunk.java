@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.halvern.storage.BatchOutcome;
 import org.halvern.storage.ids.EventId;
@@ -130,6 +131,11 @@ public final class PreparedChunk {
       }
     }
     return Optional.empty();
+  }
+
+  /** Whether any row that was judged stale passes the test. */
+  public boolean hasStale(IntPredicate test) {
+    return stale.stream().anyMatch(test);
   }
 
   /** The rows that are never live: they are killed at their own birth. */

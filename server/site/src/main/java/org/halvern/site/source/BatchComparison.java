@@ -64,7 +64,7 @@ final class BatchComparison {
       var corrections = new StoredCorrections(request, stored);
       return new Shared(
           request,
-          request.isFreshAmong(stored.sources()),
+          request.isFreshIn(stored),
           ids,
           stored,
           patients,

@@ -1,6 +1,7 @@
 package org.halvern.site.source;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -9,8 +10,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.halvern.formats.EventTimes;
 import org.halvern.formats.source.CorrectedIds;
+import org.halvern.formats.source.Crosscheck.LeftRow;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.RowIds;
@@ -37,10 +40,17 @@ final class ChangedRows {
   /** The ids that release 0.2 retracted, of whose rows nothing is known. */
   private final List<String> unknown = new ArrayList<>();
 
+  /** The keys of the corrected rows that other sites of a dealt load have lost. */
+  private final Set<String> leftElsewhere;
+
   private volatile boolean hasNewRows;
 
   ChangedRows(LoadRequest request, NewestRows stored, StoredCorrections corrections) {
     this.request = request;
+    leftElsewhere =
+        request.order().crosscheck().leftRows().stream()
+            .map(LeftRow::key)
+            .collect(Collectors.toSet());
     if (corrections.isEmpty()
         || request.order().kind() != LoadOrder.Kind.TABLES
         || request.order().mode() == LoadOrder.Mode.ADD
@@ -73,58 +83,71 @@ final class ChangedRows {
 
   /** Any thread may call it. */
   void noteNew(Event event) {
-    if (!unknown.isEmpty() && !event.deleted()) {
-      hasNewRows = true;
+    if (event.deleted() || (unknown.isEmpty() && corrected.isEmpty() && leftElsewhere.isEmpty())) {
+      return;
     }
-    if (!corrected.isEmpty() && !event.deleted()) {
-      String key = Original.patientOf(event) + Original.codeOf(event);
-      if (corrected.containsKey(key)) {
-        newcomers.putIfAbsent(key, event);
-      }
+    hasNewRows = true;
+    String key = Original.patientOf(event) + Original.codeOf(event);
+    if (corrected.containsKey(key) || leftElsewhere.contains(key)) {
+      newcomers.putIfAbsent(key, event);
     }
   }
 
-  /** Remembers the rows that have left, so that each stops one load at most. */
-  void check(StoredCorrections corrections) {
-    for (String id : unknown) {
-      if (hasNewRows && !corrections.wasMet(id) && !request.order().confirmed()) {
-        throw new Refusal(
-            Refusal.Kind.BAD_INPUT,
-            ("at site %s, the event %s was retracted under release 0.2.0, and this extract lacks its"
-                    + " row. If that row has changed or was renumbered, the load would bring it back."
-                    + " Load the last extract first with --replace, or give --yes if the event was another source's"
-                    + " or its row is gone")
-                .formatted(request.site(), id));
-      }
-    }
+  /** Returns the rows that have left, and remembers them, so that each stops one load at most. */
+  List<LeftRow> check(StoredCorrections corrections) {
+    List<LeftRow> left = new ArrayList<>();
+    unknown.stream()
+        .filter(id -> !corrections.wasMet(id))
+        .forEach(id -> left.add(new LeftRow(request.site(), id, "")));
     corrected.forEach(
         (key, original) -> {
           if (corrections.wasMet(original.id())) {
             return;
           }
-          Event newcomer = newcomers.get(key);
-          if (newcomer != null && !request.order().confirmed()) {
-            throw refusal(original, newcomer);
-          }
+          left.add(new LeftRow(request.site(), original.id(), key));
           // With no option, the load may be a further part of the table.
-          if (newcomer != null || (request.replaces() && !ofAnySource.contains(original.id()))) {
+          if (newcomers.containsKey(key)
+              || (request.replaces() && !ofAnySource.contains(original.id()))) {
             corrections.note(original.asLeft());
           }
         });
+    if (request.order().confirmed()) {
+      return List.of();
+    }
+    Iterables.concat(left, request.order().crosscheck().leftRows())
+        .forEach(this::requireNoNewcomer);
+    return left;
   }
 
-  private Refusal refusal(Original original, Event newcomer) {
+  private void requireNoNewcomer(LeftRow row) {
+    if (row.key().isEmpty() && hasNewRows) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT,
+          ("at site %s, the event %s was retracted under release 0.2.0, and this extract lacks its"
+                  + " row. If that row has changed or was renumbered, the load would bring it back."
+                  + " Load the last extract first with --replace, or give --yes if the event was another source's"
+                  + " or its row is gone")
+              .formatted(row.site(), row.id()));
+    }
+    Event newcomer = newcomers.get(row.key());
+    if (newcomer != null) {
+      throw refusal(row, newcomer);
+    }
+  }
+
+  private Refusal refusal(LeftRow row, Event newcomer) {
     return new Refusal(
         Refusal.Kind.BAD_INPUT,
         ("at site %s, the event %s was corrected or retracted by id, and its row has left the table"
                 + " %s. A new row of the same patient and code has come, which may be the same one,"
-                + " changed: the event %s, %s on %s. Give --yes to save it beside the correction,"
+                + " changed: the event %s at site %s, %s on %s. Give --yes to save it beside the correction,"
                 + " and retract it by that id if it is the same")
             .formatted(
-                request.site(),
-                original.id(),
+                row.site(),
+                row.id(),
                 Differences.tableOf(newcomer),
                 newcomer.id(),
+                request.site(),
                 newcomer.code(),
                 EventTimes.formatDate(newcomer.localDate())));
   }

@@ -8,6 +8,8 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.dataset.Tags;
+import org.halvern.formats.source.Crosscheck;
+import org.halvern.formats.source.Crosscheck.Last;
 import org.halvern.formats.source.LegacyClaim;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.Memos;
@@ -21,6 +23,7 @@ import org.halvern.formats.source.Withdrawals;
 import org.halvern.model.End;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
+import org.halvern.model.Times;
 import org.halvern.storage.NewestRows.Row;
 import org.halvern.storage.PatientTable;
 import org.jspecify.annotations.Nullable;
@@ -154,12 +157,26 @@ final class DataSetEvents {
       leaveOut(event, ids, correction);
     } else {
       noteIfUnmerged(event);
-      takeLive(withCorrectedEnd(event, ids), ids);
+      takeLive(afterOtherSites(withCorrectedEnd(event, ids), ids), ids);
     }
+  }
+
+  /** A dealt death follows the events that other sites have stored too. */
+  private Event afterOtherSites(Event event, Ids ids) {
+    Crosscheck sites = request.order().crosscheck();
+    Last last = sites.lastEvents().get(event.patient());
+    if (last != null && DatedDeaths.isOne(event)) {
+      return DatedDeaths.after(last.time(), event);
+    }
+    // Any other site settles a death with no date last.
+    return !request.holdsRows() && ids.isUndated() && UndatedDeaths.isOne(event)
+        ? UndatedDeaths.afterAllSites(sites, event, /* isNew= */ true).orElse(event)
+        : event;
   }
 
   private void takeLive(Event event, Ids ids) {
     if (shared.isFresh()) {
+      noteStanding(event);
       batch.compare(event);
       return;
     }
@@ -173,15 +190,14 @@ final class DataSetEvents {
     } else if (ids.isUndated()
         && request.addsToDataSet()
         && event.details().tags().containsKey(Tags.RECORDED)
-        && (stored == null || !UndatedDeaths.isOne(stored.event()))) {
+        && (stored == null || !UndatedDeaths.isAgain(event, stored.event()))) {
       postpone(event, ids, stored, findings.deathsWithoutDate);
     } else if (stored == null || !keepsDates || ids.resource().isEmpty()) {
       noteStanding(event);
       compare(event, ids);
     } else if (ids.isUndated()
         && UndatedDeaths.isOne(event)
-        && UndatedDeaths.isOne(stored.event())
-        && event.patient().equals(stored.event().patient())) {
+        && UndatedDeaths.isAgain(event, stored.event())) {
       postpone(
           StoredDates.undatedDeath(event, stored.event()), ids, stored, findings.deathsWithoutDate);
     } else {
@@ -204,7 +220,12 @@ final class DataSetEvents {
   }
 
   private void postpone(Event death, Ids ids, @Nullable Row stored, List<PendingDeath> pending) {
-    batch.findOwnId(death.id()).filter(batch::isOwn).ifPresent(shared.overtaken()::add);
+    Optional<Row> known = batch.findOwnId(death.id());
+    if (known.isPresent() && !batch.isOwn(known.get())) {
+      batch.compare(death); // A file of the site's export has brought it.
+      return;
+    }
+    known.ifPresent(shared.overtaken()::add);
     if (stored == null) {
       batch.noteNew(death);
     } else {
@@ -351,6 +372,7 @@ final class DataSetEvents {
   }
 
   private void noteStanding(Event event) {
+    findings.dealtDeaths.noteGained(event, request.order().crosscheck());
     if (shared.isFresh()) {
       return;
     }
@@ -358,11 +380,8 @@ final class DataSetEvents {
       lastPatient = event.patient();
       lastNumber = shared.patients().numberOf(lastPatient);
     }
-    findings.undatedDeaths.noteStanding(lastNumber, event);
+    findings.noteGained(lastNumber, event, shared);
     findings.borrowedDates.noteStanding(event);
-    if (shared.datedDeaths().precedesStored(lastNumber, event)) {
-      findings.noteBeforeDeath(lastNumber, event.time());
-    }
   }
 
   /** Returns whether the event stands for one of those things that are never stored. */
@@ -393,7 +412,11 @@ final class DataSetEvents {
   }
 
   private void takeNotice(Notice notice, Event sent) {
-    int patient = shared.patients().numberOf(request.patient(sent.patient()));
+    String name = request.patient(sent.patient());
+    if (notice == Notice.DEATH) {
+      findings.dealtDeaths.noteTold(name, sent);
+    }
+    int patient = shared.patients().numberOf(name);
     if (patient == PatientTable.ABSENT) {
       return;
     }
@@ -402,10 +425,9 @@ final class DataSetEvents {
     switch (notice) {
       case LAST_EVENT -> {
         findings.undatedDeaths.noteDealt(patient, sent);
-        Event last = sent.with(sent.details().withDating(sent.details().dayShift(), false));
-        if (sent.time() != sent.localDate() && shared.datedDeaths().precedesStored(patient, last)) {
-          findings.noteBeforeDeath(patient, sent.time());
-        }
+        shared.datedDeaths().storedDate(patient).stream()
+            .filter(date -> date <= sent.localDate() + Times.SECONDS_PER_DAY)
+            .forEach(date -> findings.dealtDeaths.noteStored(name, date));
       }
       case DEATH -> {
         findings.undatedDeaths.noteDeath(patient);

@@ -2,9 +2,11 @@ package org.halvern.site.source;
 
 import com.carrotsearch.hppc.IntLongHashMap;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.halvern.formats.dataset.DatesAlone;
 import org.halvern.formats.dataset.Tags;
+import org.halvern.formats.source.Crosscheck;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.storage.NewestRows;
@@ -45,9 +47,21 @@ final class DatedDeaths {
         && UndatedDeaths.TABLES.contains(Differences.tableOf(details));
   }
 
-  /** Whether the patient has such a death stored, which must follow the event. */
-  boolean precedesStored(int patient, Event event) {
-    return precedes(event, storedDates.getOrDefault(patient, NEVER));
+  /** Empty unless the patient has such a death stored. */
+  OptionalLong storedDate(int patient) {
+    return storedDates.containsKey(patient)
+        ? OptionalLong.of(storedDates.get(patient))
+        : OptionalLong.empty();
+  }
+
+  OptionalLong timeBeforeStored(int patient, Event event) {
+    return timeBefore(storedDates.getOrDefault(patient, NEVER), event);
+  }
+
+  /** The event's end or its start, if a death on that date must move to follow it. */
+  static OptionalLong timeBefore(long date, Event event) {
+    Event last = event.atEnd().filter(end -> precedes(end, date)).orElse(event);
+    return precedes(last, date) ? OptionalLong.of(last.time()) : OptionalLong.empty();
   }
 
   /** The evening before a date may lie after its 00:00 UTC. */
@@ -69,6 +83,16 @@ final class DatedDeaths {
       BatchComparison.Shared shared,
       Difference difference) {
     PatientTable patients = shared.patients();
+    Crosscheck elsewhere = shared.request().order().crosscheck();
+    elsewhere
+        .lastEvents()
+        .forEach(
+            (name, last) -> {
+              int patient = patients.numberOf(name);
+              if (elsewhere.deathDates().containsKey(name) && storedDates.containsKey(patient)) {
+                findings.noteBeforeDeath(patient, last.time());
+              }
+            });
     if (!findings.beforeDeath.isEmpty()) {
       difference.scanStanding(
           shared,
@@ -89,17 +113,16 @@ final class DatedDeaths {
     Consumer<Event> note =
         event -> {
           int patient = patients.numberOf(event.patient());
-          if (precedes(event, dates.getOrDefault(patient, NEVER))) {
-            lastTimes.put(patient, Math.max(event.time(), lastTimes.getOrDefault(patient, NEVER)));
-          }
+          timeBefore(dates.getOrDefault(patient, NEVER), event)
+              .ifPresent(
+                  time ->
+                      lastTimes.put(
+                          patient, Math.max(time, lastTimes.getOrDefault(patient, NEVER))));
         };
     if (!dates.isEmpty()) {
       moved.forEach(note);
       difference.scanStanding(
-          shared,
-          details -> !details.dateAlone(),
-          dates::containsKey,
-          row -> note.accept(row.event()));
+          shared, _ -> true, dates::containsKey, row -> note.accept(row.event()));
     }
     for (PendingDeath death : findings.datedDeaths) {
       difference.settle(death.stored(), after(lastTimes, death.event(), patients));
@@ -107,7 +130,10 @@ final class DatedDeaths {
   }
 
   private static Event after(IntLongHashMap lastTimes, Event death, PatientTable patients) {
-    long last = lastTimes.getOrDefault(patients.numberOf(death.patient()), NEVER);
+    return after(lastTimes.getOrDefault(patients.numberOf(death.patient()), NEVER), death);
+  }
+
+  static Event after(long last, Event death) {
     return last < death.time() ? death : DatesAlone.movedTo(death, death.localDate(), last + 1);
   }
 }

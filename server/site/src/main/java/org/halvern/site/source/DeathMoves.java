@@ -1,11 +1,8 @@
 package org.halvern.site.source;
 
-import com.google.common.collect.ImmutableSortedMap;
-import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.Memos;
 import org.halvern.model.Event;
@@ -16,13 +13,15 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Moves the stored deaths that had no date, once a load's other changes are known. Where a
- * patient's events were dealt, no site knows the last of them, so such a death cannot move back.
+ * patient's events were dealt, one moves back only if the load has it too, since only then do the
+ * sites report their last events.
  */
 record DeathMoves(BatchComparison.Shared shared, UndatedDeaths deaths, Difference difference) {
   /**
    * @param again those of the load's deaths with no date that the command could not place
+   * @param moved stored events that have got another patient
    */
-  void make(List<PendingDeath> again) {
+  void make(List<PendingDeath> again, List<Event> moved) {
     if (deaths.isEmpty() && again.isEmpty()) {
       return;
     }
@@ -47,6 +46,7 @@ record DeathMoves(BatchComparison.Shared shared, UndatedDeaths deaths, Differenc
         .filter(patient -> patient != PatientTable.ABSENT && !deaths.isDealt(patient))
         .forEach(receding::add);
     var withHistory = new RoaringBitmap();
+    moved.forEach(event -> withHistory.add(patientOf(event)));
     try (NewestRows.Finder finder = shared.stored().new Finder()) {
       List<Integer> dealt = new ArrayList<>();
       for (int patient : deaths.losingLast()) {
@@ -88,16 +88,11 @@ record DeathMoves(BatchComparison.Shared shared, UndatedDeaths deaths, Differenc
   }
 
   private static boolean isNew(PendingDeath death) {
-    return death.stored() == null || !UndatedDeaths.isOne(death.stored().event());
+    return death.stored() == null || !UndatedDeaths.isAgain(death.event(), death.stored().event());
   }
 
-  /** The time of its record dates a death only where the patient's events are not known. */
   private static PendingDeath unrecorded(PendingDeath pending) {
-    Event death = pending.event();
-    var tags = Maps.filterKeys(death.details().tags(), key -> !key.equals(Tags.RECORDED));
-    return new PendingDeath(
-        death.with(death.details().withTags(ImmutableSortedMap.copyOfSorted(tags))),
-        pending.stored());
+    return new PendingDeath(UndatedDeaths.unrecorded(pending.event()), pending.stored());
   }
 
   private void move(PendingDeath pending, boolean mayRecede, NewestRows.Finder finder) {
@@ -110,7 +105,10 @@ record DeathMoves(BatchComparison.Shared shared, UndatedDeaths deaths, Differenc
       difference.remove(row);
       return;
     }
-    difference.settle(row, deaths.afterTheLoad(patient, death, mayRecede));
+    difference.settle(
+        row,
+        UndatedDeaths.afterAllSites(shared.request().order().crosscheck(), death, isNew(pending))
+            .orElseGet(() -> deaths.afterTheLoad(patient, death, mayRecede)));
     if (deaths.isDealt(patient)
         && !deaths.isToldAgain(patient)
         && memoOf(patient, finder).isEmpty()) {

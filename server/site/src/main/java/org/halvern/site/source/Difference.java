@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.halvern.formats.EventSource;
 import org.halvern.formats.Pipeline;
 import org.halvern.formats.dataset.Spool;
+import org.halvern.formats.source.Crosscheck;
 import org.halvern.formats.source.HolderRows;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadReport;
@@ -64,6 +65,7 @@ public final class Difference implements Closeable {
   private final Differences findings = new Differences();
   private final ObjectLongHashMap<String> removedByTable = new ObjectLongHashMap<>();
   private final HandOver handOver = new HandOver();
+  private final Crosscheck crosscheck = Crosscheck.of(List.of());
   private NewestRows.@Nullable Marks gone;
   private List<String> legacyComparison = List.of();
   private long addedCount;
@@ -114,9 +116,9 @@ public final class Difference implements Closeable {
       if (!request.order().confirmed()) {
         requireNothingOmitted(shared);
       }
-      shared.changedRows().check(shared.corrections());
+      crosscheck.leftRows().addAll(shared.changedRows().check(shared.corrections()));
       List<Event> moved = PatientMerges.follow(shared, this);
-      if (request.isDataSet() && !shared.isFresh()) {
+      if (request.isDataSet()) {
         placeDeaths(shared, moved);
       }
       shared.corrections().keepThoseOfTheEmptied(stored, this::add);
@@ -131,6 +133,11 @@ public final class Difference implements Closeable {
 
   public long addedCount() {
     return addedCount;
+  }
+
+  /** What the other sites of a dealt load must know. */
+  public Crosscheck crosscheck() {
+    return crosscheck;
   }
 
   /** The new events that were kept. */
@@ -277,14 +284,19 @@ public final class Difference implements Closeable {
    */
   private void placeDeaths(BatchComparison.Shared shared, List<Event> moved) {
     for (Event event : moved) {
-      int patient = shared.patients().numberOf(event.patient());
-      findings.undatedDeaths.noteStanding(patient, event);
-      if (shared.datedDeaths().precedesStored(patient, event)) {
-        findings.noteBeforeDeath(patient, event.time());
-      }
+      findings.noteGained(shared.patients().numberOf(event.patient()), event, shared);
+      findings.dealtDeaths.noteGained(event, request.order().crosscheck());
     }
+    for (String survivor : request.order().successors().values()) {
+      String name = request.patient(survivor);
+      shared
+          .datedDeaths()
+          .storedDate(shared.patients().numberOf(name))
+          .ifPresent(date -> findings.dealtDeaths.noteStored(name, date));
+    }
+    findings.dealtDeaths.report(moved, findings.undatedDeaths, shared, this);
     shared.datedDeaths().place(findings, moved, shared, this);
-    new DeathMoves(shared, findings.undatedDeaths, this).make(findings.deathsWithoutDate);
+    new DeathMoves(shared, findings.undatedDeaths, this).make(findings.deathsWithoutDate, moved);
   }
 
   /** Passes on the source's rows that will stand beside the load's. */

@@ -41,6 +41,7 @@ final class Differences {
   final BorrowedDates borrowedDates = new BorrowedDates();
   final UndatedDeaths undatedDeaths = new UndatedDeaths();
 
+  final DealtDeaths dealtDeaths = new DealtDeaths();
   final PatientMerges merges = new PatientMerges();
 
   /** The sources of the data sets' events that an event file corrects. */
@@ -57,6 +58,15 @@ final class Differences {
 
   /** By patient, the last time among the events that a stored death must follow. */
   final IntLongHashMap beforeDeath = new IntLongHashMap();
+
+  /** An event that the patient has after the load, and did not have among the stored ones. */
+  void noteGained(int patient, Event event, BatchComparison.Shared shared) {
+    undatedDeaths.noteStanding(patient, event);
+    shared
+        .datedDeaths()
+        .timeBeforeStored(patient, event)
+        .ifPresent(time -> noteBeforeDeath(patient, time));
+  }
 
   void noteBeforeDeath(int patient, long time) {
     beforeDeath.put(patient, Math.max(time, beforeDeath.getOrDefault(patient, time)));
@@ -86,6 +96,7 @@ final class Differences {
     undatedDeaths.add(more.undatedDeaths);
     reliedOn.addAll(more.reliedOn);
     merges.add(more.merges);
+    dealtDeaths.add(more.dealtDeaths);
     corrected.addAll(more.corrected);
     held.addAll(more.held);
     ofCorrectedResources.addAll(more.ofCorrectedResources);

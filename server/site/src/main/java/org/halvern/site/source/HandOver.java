@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import org.halvern.formats.source.HolderRows;
 import org.halvern.formats.source.SourceNames;
 import org.halvern.model.Event;
+import org.halvern.model.Refusal;
 import org.halvern.site.proto.SourceChange;
 import org.halvern.storage.NewestRows;
 import org.halvern.storage.NewestRows.Row;
@@ -38,18 +39,37 @@ public final class HandOver {
     try (NewestRows.Finder finder = stored.new Finder()) {
       for (String holder : Iterables.concat(List.of(OVER_HTTP), stored.sources())) {
         stored.scan(
-            SourceRows.named(holder).where(HolderRows::mayBeOne),
+            holdsOf(holder),
             stored.new Marks(),
             _ -> true,
-            hold -> {
-              String id = goes.test(hold) ? "" : HolderRows.heldId(hold.event());
-              Optional<Row> held = id.isEmpty() ? Optional.empty() : finder.find(id);
-              held.filter(row -> HolderRows.holds(hold.event(), row.event()))
-                  .filter(row -> goes.test(row) && given.add(row))
-                  .ifPresent(row -> add.accept(give(row.event(), holder)));
-            });
+            hold ->
+                heldBy(hold, finder)
+                    .filter(row -> !goes.test(hold) && goes.test(row) && given.add(row))
+                    .ifPresent(row -> add.accept(give(row.event(), holder))));
       }
+      // Whether such an event stays depends on whether the correction is completed.
+      stored.scanWaiting(
+          holdsOf(OVER_HTTP),
+          hold -> {
+            if (heldBy(hold, finder).filter(goes).isPresent()) {
+              throw new Refusal(
+                  Refusal.Kind.BAD_INPUT,
+                  "an event that would go is also in a correction that waits for another site's"
+                      + " part. Complete or withdraw it, and then run this again");
+            }
+          });
     }
+  }
+
+  private static SourceRows holdsOf(String holder) {
+    return SourceRows.named(holder).where(HolderRows::mayBeOne);
+  }
+
+  private static Optional<Row> heldBy(Row hold, NewestRows.Finder finder) {
+    return Optional.of(HolderRows.heldId(hold.event()))
+        .filter(id -> !id.isEmpty())
+        .flatMap(finder::find)
+        .filter(row -> HolderRows.holds(hold.event(), row.event()));
   }
 
   private Event give(Event event, String holder) {

@@ -1,7 +1,7 @@
 package org.halvern.site.source;
 
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadOrder.Mode;
 import org.halvern.formats.source.LoadOrder.PatientIds;
@@ -16,6 +16,8 @@ import org.halvern.site.proto.PatientIdsChoice;
 import org.halvern.site.proto.Source;
 import org.halvern.site.proto.SourceChange;
 import org.halvern.site.state.Sources;
+import org.halvern.storage.NewestRows;
+import org.halvern.storage.SourceRows;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +65,7 @@ public record LoadRequest(
             .setGeneration(source().getGeneration())
             .setIds(ids())
             .setKeepsIds(true)
+            .setHoldsRepeats(true)
             .setBesideLegacy(
                 order.mode() == Mode.ADD || replacesLegacy() || source().getBesideLegacy())
             .setRenewed(replaces() || !hasRowsOfOlderRelease())
@@ -131,14 +134,24 @@ public record LoadRequest(
     return isDataSet() && !replaces() && holdsRows();
   }
 
-  /**
-   * Whether it adds new events that no source can hold, or is the first load of a data set's
-   * source.
-   */
-  boolean isFreshAmong(Set<String> storedSources) {
+  /** Whether it adds new events that no source can hold, or is the site's first data set. */
+  boolean isFreshIn(NewestRows stored) {
     return name.isEmpty()
-        ? !seemsRepeated && storedSources.isEmpty()
-        : isDataSet() && source().getGeneration() == 0 && !storedSources.contains(name);
+        ? !seemsRepeated && stored.sources().isEmpty()
+        : isDataSet()
+            && source().getGeneration() == 0
+            && !stored.sources().contains(name)
+            && otherDataSetsIn(stored).isEmpty();
+  }
+
+  /** The other sources that may have a data set's events, as a file of its export has too. */
+  List<SourceRows> otherDataSetsIn(NewestRows stored) {
+    return stored.sources().stream()
+        .filter(other -> !other.equals(name) && !other.equals(order.insteadOf()))
+        .filter(other -> SourceNames.shown(other).equals(other))
+        .map(other -> SourceRows.named(other).where(row -> !Differences.tableOf(row).isEmpty()))
+        .filter(stored::mayHave)
+        .toList();
   }
 
   boolean replaces() {

@@ -1,11 +1,16 @@
 package org.halvern.site.source;
 
 import com.carrotsearch.hppc.IntLongHashMap;
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Maps;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.Set;
 import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.dataset.DatesAlone;
 import org.halvern.formats.dataset.Tags;
+import org.halvern.formats.source.Crosscheck;
+import org.halvern.formats.source.Crosscheck.Last;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.storage.PatientTable;
@@ -20,7 +25,7 @@ final class UndatedDeaths {
   private static final long NEVER = Long.MIN_VALUE;
 
   /** For each patient, the last local date and the last time of some events. */
-  private static final class Last {
+  private static final class LastEvents {
     final IntLongHashMap dates = new IntLongHashMap();
     final IntLongHashMap times = new IntLongHashMap();
 
@@ -35,6 +40,12 @@ final class UndatedDeaths {
       }
     }
 
+    Optional<Last> of(int patient) {
+      return dates.containsKey(patient)
+          ? Optional.of(new Last(date(patient), time(patient)))
+          : Optional.empty();
+    }
+
     long date(int patient) {
       return dates.getOrDefault(patient, NEVER);
     }
@@ -44,8 +55,8 @@ final class UndatedDeaths {
     }
   }
 
-  private final Last standing = new Last();
-  private final Last gone = new Last();
+  private final LastEvents standing = new LastEvents();
+  private final LastEvents gone = new LastEvents();
   private final RoaringBitmap toldAgain = new RoaringBitmap();
   private final RoaringBitmap dealt = new RoaringBitmap();
 
@@ -57,6 +68,11 @@ final class UndatedDeaths {
 
   static boolean isOne(Event event) {
     return isDeath(event) && mayBeOne(event.details());
+  }
+
+  /** Whether the stored row was the same patient's death with no date. */
+  static boolean isAgain(Event death, Event stored) {
+    return isOne(stored) && death.patient().equals(stored.patient());
   }
 
   /** Its cause is one happening with it. */
@@ -77,6 +93,18 @@ final class UndatedDeaths {
 
   void noteGone(int patient, Event row) {
     gone.note(patient, row);
+  }
+
+  static Last lastOf(Event event) {
+    return new Last(DatesAlone.lastDateOf(event), event.time());
+  }
+
+  Optional<Last> lastStanding(int patient) {
+    return standing.of(patient);
+  }
+
+  Optional<Last> lastGone(int patient) {
+    return gone.of(patient);
   }
 
   void noteDeath(int patient) {
@@ -125,12 +153,33 @@ final class UndatedDeaths {
    * @param allAreNoted whether every event of the patient that stands has been noted
    */
   Event afterTheLoad(int patient, Event death, boolean allAreNoted) {
-    long date = Math.max(standing.date(patient), DatesAlone.recordedDateOf(death));
-    long time = Math.max(date, standing.time(patient)) + 1;
-    if (allAreNoted && date != NEVER) {
+    return after(new Last(standing.date(patient), standing.time(patient)), death, allAreNoted);
+  }
+
+  /** Empty unless the sites of a dealt load have reported events of the death's patient. */
+  static Optional<Event> afterAllSites(Crosscheck sites, Event death, boolean isNew) {
+    Last last = sites.lastEvents().get(death.patient());
+    if (last == null) {
+      return Optional.empty();
+    }
+    boolean losesLast =
+        !last.or(sites.lostEvents().getOrDefault(death.patient(), last)).equals(last);
+    return Optional.of(after(last, isNew ? unrecorded(death) : death, isNew || losesLast));
+  }
+
+  /** The time of its record dates a death only where the patient's events are not known. */
+  static Event unrecorded(Event death) {
+    var tags = Maps.filterKeys(death.details().tags(), key -> !key.equals(Tags.RECORDED));
+    return death.with(death.details().withTags(ImmutableSortedMap.copyOfSorted(tags)));
+  }
+
+  private static Event after(Last last, Event death, boolean mayRecede) {
+    long date = Math.max(last.date(), DatesAlone.recordedDateOf(death));
+    long time = Math.max(date, last.time()) + 1;
+    if (mayRecede && date != NEVER) {
       return DatesAlone.movedTo(death, date, time);
     }
-    long ownDate = death.localDate();
-    return DatesAlone.movedTo(death, Math.max(ownDate, date), Math.max(death.time(), time));
+    return DatesAlone.movedTo(
+        death, Math.max(death.localDate(), date), Math.max(death.time(), time));
   }
 }

@@ -15,12 +15,15 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.halvern.formats.source.HolderRows;
+import org.halvern.formats.source.Original;
 import org.halvern.node.work.NodeThreads;
 import org.halvern.site.proto.SourceChange;
 import org.halvern.site.proto.StagedLoad;
 import org.halvern.site.proto.Verdict;
 import org.halvern.storage.BatchOutcome;
 import org.halvern.storage.EventStore;
+import org.halvern.storage.NewestRows;
 import org.halvern.storage.PreparedBulk;
 
 /**
@@ -109,7 +112,11 @@ public final class StagedLoads {
       if (objection.isPresent()) {
         return objection.get();
       }
-      BatchOutcome outcome = store.adopt(stamp, load.prepared().join());
+      BatchOutcome outcome = adoptUnlessUnheld(stamp, load).orElse(null);
+      if (outcome == null) {
+        return WriteApplier.tryAgain(
+            "another source got some of its events meanwhile; send it again");
+      }
       if (outcome instanceof BatchOutcome.Applied applied) {
         sources.noteAdopted(stamp, change, applied.removed() > 0);
       }
@@ -121,6 +128,25 @@ public final class StagedLoads {
       throw e;
     } finally {
       drop(loadId);
+    }
+  }
+
+  /** Empty if it repeats an event that came after its comparison, and so lacks a holder's row. */
+  private Optional<BatchOutcome> adoptUnlessUnheld(long stamp, Staged load) {
+    PreparedBulk bulk = load.prepared().join();
+    if (!load.load().getChange().getHoldsRepeats()) {
+      return Optional.of(store.adopt(stamp, bulk));
+    }
+    try (NewestRows stored = store.newestRows();
+        NewestRows.Finder finder = stored.new Finder()) {
+      return store.adopt(
+          stamp,
+          bulk,
+          sent ->
+              finder
+                  .find(sent.id())
+                  .flatMap(first -> HolderRows.of(sent, first.event(), Original.isDue(sent)))
+                  .isPresent());
     }
   }
 

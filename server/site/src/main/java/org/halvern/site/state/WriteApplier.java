@@ -59,7 +59,7 @@ final class WriteApplier {
     if (format > Commands.SECOND_FORMAT
         && verdict.hasStored()
         && verdict.getStored() < events.size()) {
-      RepeatedEvents repeated = RepeatedEvents.in(events, store);
+      RepeatedEvents repeated = RepeatedEvents.in(events, store, /* waits= */ false);
       if (!repeated.holds().isEmpty()) {
         var _ = store.apply(stamp, repeated.holds());
         sources.noteHeld(stamp, repeated.sources());
@@ -94,7 +94,7 @@ final class WriteApplier {
 
   /** A part's holders' rows wait with it. */
   private List<Event> withHolds(long stamp, List<Event> part) {
-    RepeatedEvents repeated = RepeatedEvents.in(part, store);
+    RepeatedEvents repeated = RepeatedEvents.in(part, store, /* waits= */ true);
     sources.noteHeld(stamp, repeated.sources());
     return Stream.concat(part.stream(), repeated.holds().stream()).toList();
   }

@@ -257,7 +257,7 @@ public final class BulkLoader {
             reserve(room, difference.addedCount());
             LoadReport expected = difference.report(0, difference.addedCount(), 0);
             if (checkOnly) {
-              return new LoadOutcome(expected);
+              return new LoadOutcome(expected, null, difference.crosscheck());
             }
             change.setCounts(countsOf(expected, difference.addedCount()));
             difference.describeIn(change);
@@ -271,7 +271,7 @@ public final class BulkLoader {
                   List<Path> files = Folders.list(folder.resolve(FILES));
                   return extent == Extent.HOLD
                       ? new LoadOutcome(
-                          expected, Long.toString(commits.stage(files, change.build())))
+                          expected, Long.toString(commits.stage(files, change.build())), null)
                       : outcomeOf(commits.commit(files, change.build()), difference);
                 });
           }

@@ -1,0 +1,70 @@
+package org.halvern.formats.source;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What the sites of a dealt load must know of each other's rows. Each reports its share when the
+ * load is checked, and the command gives all of it to every site.
+ *
+ * @param leftRows the corrected rows that the extract no longer has
+ * @param movedStays binary event streams of the stored stays that get another patient
+ * @param deathDates by patient, the date of a stored death that the load's events may move
+ * @param lastEvents by patient, the last of the events that a death must follow
+ * @param lostEvents likewise the last of those that go, if the death has no date
+ */
+public record Crosscheck(
+    List<LeftRow> leftRows,
+    List<byte[]> movedStays,
+    Map<String, Long> deathDates,
+    Map<String, Last> lastEvents,
+    Map<String, Last> lostEvents) {
+  public static final Crosscheck NONE =
+      new Crosscheck(List.of(), List.of(), Map.of(), Map.of(), Map.of());
+
+  /**
+   * A row that was corrected by id.
+   *
+   * @param key digests of its patient and code; empty if release 0.2 retracted it, and kept neither
+   */
+  public record LeftRow(String site, String id, String key) {}
+
+  /** The last local date, and the last time, of some events. */
+  public record Last(long date, long time) {
+    public Last or(Last other) {
+      return new Last(Math.max(date, other.date), Math.max(time, other.time));
+    }
+  }
+
+  /** All that some sites have reported; of none, one that can be filled. */
+  public static Crosscheck of(List<Crosscheck> sites) {
+    var all =
+        new Crosscheck(
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new HashMap<>(),
+            new HashMap<>(),
+            new HashMap<>());
+    for (Crosscheck site : sites) {
+      all.leftRows.addAll(site.leftRows);
+      all.movedStays.addAll(site.movedStays);
+      all.deathDates.putAll(site.deathDates);
+      site.lastEvents.forEach((patient, last) -> all.lastEvents.merge(patient, last, Last::or));
+      site.lostEvents.forEach((patient, last) -> all.lostEvents.merge(patient, last, Last::or));
+    }
+    return all;
+  }
+
+  /** Whether the sites may refuse the load, or report more, once they know this. */
+  public boolean needsAnotherCheck() {
+    return !leftRows.isEmpty() || !movedStays.isEmpty() || !deathDates.isEmpty();
+  }
+
+  /** Says nothing of patients, so that they cannot leak into a log. */
+  @Override
+  public String toString() {
+    return "Crosscheck";
+  }
+}

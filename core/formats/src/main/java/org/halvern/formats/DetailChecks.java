@@ -7,6 +7,7 @@ import org.halvern.model.Bound;
 import org.halvern.model.Details;
 import org.halvern.model.End;
 import org.halvern.model.Event;
+import org.halvern.model.Offsets;
 import org.halvern.model.Times;
 
 /** What an event's details must satisfy. Each method throws {@link BadField}. */
@@ -30,7 +31,7 @@ final class DetailChecks {
 
   static void checkOwnParts(Event event) {
     Details details = event.details();
-    checkDayShift(Field.TIME, details.dayShift());
+    checkDating(Field.TIME, End.at(event));
     checkText(Field.VISIT_KEY, details.visit());
     if (!details.rowCodes().isEmpty() && !details.rowCodes().contains(event.code())) {
       throw new BadField(Field.ROW_CODES, "must include the event's own code");
@@ -38,7 +39,7 @@ final class DetailChecks {
     checkBound(event.value(), details.bound());
     End end = details.end();
     if (end != null && !end.equals(End.OPEN)) {
-      checkDayShift(Field.END, end.dayShift());
+      checkDating(Field.END, end);
       if (end.time() < event.time()) {
         throw new BadField(Field.END, "is before the event's time");
       } else if (end.time() > Times.LATEST) {
@@ -72,9 +73,12 @@ final class DetailChecks {
     }
   }
 
-  private static void checkDayShift(Field field, int dayShift) {
-    if (dayShift < -1 || dayShift > 1) {
+  private static void checkDating(Field field, End edge) {
+    if (edge.dayShift() < -1 || edge.dayShift() > 1) {
       throw new BadField(field, "is more than a day from its local date");
+    } else if (edge.offset() != 0
+        && (edge.dateAlone() || !Offsets.isSound(edge.time(), edge.dayShift(), edge.offset()))) {
+      throw new BadField(field, "has an offset from UTC that does not give its local date");
     }
   }
 }

@@ -81,7 +81,7 @@ public final class DetailTexts {
     if (end == null || end.isOpen()) {
       return end == null ? "" : OPEN;
     } else if (!end.dateAlone()) {
-      return formatTime(new DatedTime(end.time(), end.dayShift(), false));
+      return formatTime(new DatedTime(end.time(), end.dayShift(), false, end.offset()));
     }
     String date = EventTimes.formatDate(end.localDate());
     boolean moved =
@@ -146,6 +146,6 @@ public final class DetailTexts {
   }
 
   private static End endAt(DatedTime end) {
-    return new End(end.time(), end.dayShift(), end.dateAlone());
+    return new End(end.time(), end.dayShift(), end.dateAlone(), end.offset());
   }
 }

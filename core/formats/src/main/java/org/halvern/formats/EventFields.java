@@ -76,6 +76,7 @@ public final class EventFields {
         new Details(
             time.dayShift(),
             time.dateAlone(),
+            time.offset(),
             DetailTexts.parseEnd(trim(texts.apply(Field.END)), time, times),
             value.bound(),
             DetailTexts.parseTags(trim(texts.apply(Field.TAGS))),
@@ -148,6 +149,7 @@ public final class EventFields {
         new Details(
             details.dayShift(),
             details.dateAlone(),
+            details.offset(),
             details.end(),
             details.bound(),
             ImmutableSortedMap.copyOfSorted(tags),

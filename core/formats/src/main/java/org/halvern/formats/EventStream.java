@@ -21,6 +21,7 @@ import org.halvern.model.Event;
  *          [ [ patient:text ] code:word timeDelta:zigzag [ value ] [ unit:word ] [ details ] ]
  * value  = hundredths:zigzag | ieee754:fixed64
  * details = parts:byte ( 0:varint variant | tableIndex+1:varint ) [ endDelta:varint ] [ visit:text ]
+ *           [ offset:zigzag [ endOffset:zigzag ] ]
  * variant = (2 * boundKind + dateAlone):byte [ upper:fixed64 ] source:word
  *           count:varint { key:word value:word } count:varint { rowCode:word }
  * word   = 0:varint text | tableIndex+1:varint
@@ -38,14 +39,22 @@ import org.halvern.model.Event;
  * when it is full. A retraction's details are only its variant.
  *
  * <p>Several threads can write one stream, each as a writer of its own. Tables and defaults are
- * those of the block's writer, and all but writer 0 have smaller tables. Version 1 is version 2
- * with one writer and without details.
+ * those of the block's writer, and all but writer 0 have smaller tables. Version 2 is version 3
+ * without the {@link org.halvern.model.Offsets}, of which only a timed end has one of its own.
+ * Version 1 is version 2 with one writer and without details.
  */
 public final class EventStream {
   public static final String MEDIA_TYPE = "application/x-halvern-events";
 
+  /** Asks for the newest version. A reader that names none gets the version of release 0.2. */
+  public static final String NEWEST_MEDIA_TYPE = MEDIA_TYPE + ";version=" + EventStream.VERSION;
+
   static final int MAGIC = 'H' << 24 | 'V' << 16 | 'E' << 8 | 'V';
-  static final int VERSION = 2;
+
+  /** There is no 3, which one flipped bit would turn into an earlier version. */
+  static final int VERSION = 4;
+
+  static final int VERSION_WITHOUT_OFFSETS = 2;
 
   /** A block ends with the event that takes it to this size. */
   static final int FULL_BLOCK_BYTES = 1 << 16;
@@ -72,7 +81,7 @@ public final class EventStream {
   static final int HAS_DOUBLE = 1 << 4;
   static final int HAS_UNIT = 1 << 5;
   static final int HAS_DETAILS = 1 << 6;
-  static final int ALL_FLAGS = (1 << 7) - 1;
+  static final int HAS_OFFSETS = 1 << 7;
 
   static final int TIMED_END = 1;
   static final int DATE_END = 2;

@@ -61,6 +61,7 @@ public final class EventStreamReader implements EventSource {
   private byte[] block = new byte[0];
   private CodedInputStream decoder = CodedInputStream.newInstance(block);
 
+  private int version;
   private long count;
   private boolean started;
   private boolean ended;
@@ -103,7 +104,7 @@ public final class EventStreamReader implements EventSource {
     if (input.readInt() != EventStream.MAGIC) {
       throw refusal("it does not begin with HVEV");
     }
-    int version = input.readUnsignedByte();
+    version = input.readUnsignedByte();
     if (version < 1 || version > EventStream.VERSION) {
       throw refusal("it has version " + version + ", and this is " + EventStream.VERSION);
     }
@@ -136,8 +137,12 @@ public final class EventStreamReader implements EventSource {
   }
 
   private Event readEvent() throws IOException {
-    int flags = decoder.readRawByte();
-    if ((flags & ~EventStream.ALL_FLAGS) != 0) {
+    int flags = Byte.toUnsignedInt(decoder.readRawByte());
+    boolean hasOffsets = (flags & EventStream.HAS_OFFSETS) != 0;
+    if (hasOffsets
+        && (version <= EventStream.VERSION_WITHOUT_OFFSETS
+            || (flags & (EventStream.HAS_DETAILS | EventStream.DELETED))
+                != EventStream.HAS_DETAILS)) {
       throw refusal("an event has unknown flags");
     }
     String id = decoder.readStringRequireUtf8();
@@ -160,11 +165,12 @@ public final class EventStreamReader implements EventSource {
       value = Double.isNaN(read) ? Double.NaN : read; // One bit pattern for "no value".
     }
     String unit = (flags & EventStream.HAS_UNIT) != 0 ? readWord(Field.UNIT) : "";
-    Details details = (flags & EventStream.HAS_DETAILS) != 0 ? readDetails() : Details.NONE;
+    Details details =
+        (flags & EventStream.HAS_DETAILS) != 0 ? readDetails(hasOffsets) : Details.NONE;
     return new Event(id, revision, false, writer.patient, code, writer.time, value, unit, details);
   }
 
-  private Details readDetails() throws IOException {
+  private Details readDetails(boolean hasOffsets) throws IOException {
     int parts = Byte.toUnsignedInt(decoder.readRawByte());
     Details variant = readVariant();
     int endKind = (parts >> 2) & 3;
@@ -176,7 +182,11 @@ public final class EventStreamReader implements EventSource {
     if (parts >> 6 == EventStream.NEW_VISIT) {
       writer.visit = decoder.readStringRequireUtf8();
     }
-    return variant.withOwnParts((parts & 3) - 1, end, parts >> 6 == 0 ? "" : writer.visit);
+    int offset = hasOffsets ? decoder.readSInt32() : 0;
+    if (hasOffsets && end != null && endKind == EventStream.TIMED_END) {
+      end = new End(end.time(), end.dayShift(), false, decoder.readSInt32());
+    }
+    return variant.withOwnParts((parts & 3) - 1, offset, end, parts >> 6 == 0 ? "" : writer.visit);
   }
 
   private Details readVariant() throws IOException {
@@ -200,7 +210,7 @@ public final class EventStreamReader implements EventSource {
       rowCodes.add(readWord(Field.ROW_CODES));
     }
     var tags = ImmutableSortedMap.copyOfSorted(pairs);
-    Details variant = new Details(0, form % 2 == 1, null, bound, tags, "", rowCodes, source);
+    Details variant = new Details(0, form % 2 == 1, 0, null, bound, tags, "", rowCodes, source);
     DetailChecks.checkVariant(variant);
     variant = writer.shared(variant, Details.class);
     writer.variants.add(variant);

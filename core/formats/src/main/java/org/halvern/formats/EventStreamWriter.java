@@ -29,9 +29,11 @@ public final class EventStreamWriter implements EventSink {
   /** What the writers of one stream share. */
   private static final class Frames {
     final OutputStream output;
+    final int version;
     final CRC32C checksum = new CRC32C();
 
-    Frames(OutputStream output) {
+    Frames(OutputStream output, int version) {
+      this.version = version;
       this.output = output;
     }
 
@@ -66,9 +68,22 @@ public final class EventStreamWriter implements EventSink {
   private boolean finished;
 
   public EventStreamWriter(OutputStream output) throws IOException {
-    this(new Frames(output), 0);
-    output.write(
-        ByteBuffer.allocate(5).putInt(EventStream.MAGIC).put((byte) EventStream.VERSION).array());
+    this(output, EventStream.VERSION);
+  }
+
+  /** Of the newest version that an HTTP request's {@code Accept} header asks for. */
+  public static EventStreamWriter accepted(String mediaTypes, OutputStream output)
+      throws IOException {
+    return new EventStreamWriter(
+        output,
+        mediaTypes.replace(" ", "").contains(EventStream.NEWEST_MEDIA_TYPE)
+            ? EventStream.VERSION
+            : EventStream.VERSION_WITHOUT_OFFSETS);
+  }
+
+  private EventStreamWriter(OutputStream output, int version) throws IOException {
+    this(new Frames(output, version), 0);
+    output.write(ByteBuffer.allocate(5).putInt(EventStream.MAGIC).put((byte) version).array());
   }
 
   private EventStreamWriter(Frames frames, int number) {
@@ -147,6 +162,11 @@ public final class EventStreamWriter implements EventSink {
     if (!event.patient().equals(patient)) {
       flags |= EventStream.HAS_PATIENT;
     }
+    End end = event.details().end();
+    if (frames.version > EventStream.VERSION_WITHOUT_OFFSETS
+        && (event.details().offset() != 0 || (end != null && end.offset() != 0))) {
+      flags |= EventStream.HAS_OFFSETS;
+    }
     if (event.hasValue()) {
       boolean exact = hundredths(event) / 100.0 == event.value();
       flags |= exact ? EventStream.HAS_HUNDREDTHS : EventStream.HAS_DOUBLE;
@@ -172,6 +192,13 @@ public final class EventStreamWriter implements EventSink {
     }
     if ((flags & EventStream.HAS_DETAILS) != 0) {
       writeDetails(event.details());
+    }
+    if ((flags & EventStream.HAS_OFFSETS) != 0) {
+      End end = event.details().end();
+      encoder.writeSInt32NoTag(event.details().offset());
+      if (end != null && !end.isOpen() && !end.dateAlone()) {
+        encoder.writeSInt32NoTag(end.offset());
+      }
     }
   }
 

@@ -50,7 +50,9 @@ public final class EventTimes {
     return parseDated(text, zone).time();
   }
 
-  /** Also gives the local date: as written, or in the zone if the time ends in {@code Z}. */
+  /**
+   * Also gives the local date and offset: as written, or in the zone if the time ends in {@code Z}.
+   */
   public static DatedTime parseDated(String text, ZoneId zone) {
     if (text.isEmpty()) {
       throw new BadField(Field.TIME, "is missing");
@@ -96,22 +98,17 @@ public final class EventTimes {
     return new String(text, ISO_8859_1);
   }
 
-  /**
-   * Text that keeps the instant and its local date. The offset as written is not stored, so this
-   * takes the fewest whole hours that reach the local date.
-   */
+  /** Text that keeps the instant and its offset, and so its local date. */
   public static String format(DatedTime dated) {
     long time = dated.time();
-    if (dated.dayShift() == 0) {
+    int ahead = dated.ahead();
+    if (ahead == 0) {
       return dated.dateAlone() && time == dated.localDate() ? formatDate(time) : format(time);
     }
-    int hour = (int) (time - Times.startOfDay(time)) / 3600;
-    int hours = dated.dayShift() < 0 ? -1 - hour : 24 - hour;
-    if (Math.abs(hours) * 3600 > ZoneOffset.MAX.getTotalSeconds()
-        || dated.localDate() > Times.LATEST) {
+    if (Math.abs(ahead) > ZoneOffset.MAX.getTotalSeconds() || dated.localDate() > Times.LATEST) {
       return format(time);
     }
-    return format(time + hours * 3600L).replace("Z", ZoneOffset.ofHours(hours).getId());
+    return format(time + ahead).replace("Z", ZoneOffset.ofTotalSeconds(ahead).getId());
   }
 
   /** The form {@code 2024-01-10}, in UTC. */
@@ -147,7 +144,7 @@ public final class EventTimes {
       return null;
     }
     LocalTime time = LocalTime.of(digits(text, 11, 13), digits(text, 14, 16), digits(text, 17, 19));
-    return dated(text, date, seconds(date, time, named), zone);
+    return dated(text, date, time, named, zone);
   }
 
   /** Passes over a fraction of up to nine digits. */
@@ -194,14 +191,19 @@ public final class EventTimes {
       return new DatedTime(midnight(date), 0, true);
     }
     ZoneOffset offset = parsed.query(TemporalQueries.offset());
-    return dated(text, date, seconds(date, time, offset == null ? zone : offset), zone);
+    return dated(text, date, time, offset == null ? zone : offset, zone);
   }
 
-  private static DatedTime dated(String text, LocalDate written, long time, ZoneId zone) {
+  private static DatedTime dated(
+      String text, LocalDate date, LocalTime clock, ZoneId named, ZoneId zone) {
+    long time = seconds(date, clock, named);
     char last = text.charAt(text.length() - 1);
     boolean inZone = (last == 'Z' || last == 'z') && !zone.equals(ZoneOffset.UTC);
-    LocalDate local = inZone ? LocalDate.ofInstant(Instant.ofEpochSecond(time), zone) : written;
-    return DatedTime.on(midnight(local), time, false);
+    long local =
+        inZone
+            ? time + zone.getRules().getOffset(Instant.ofEpochSecond(time)).getTotalSeconds()
+            : date.toEpochSecond(clock, ZoneOffset.UTC);
+    return DatedTime.timed(Times.startOfDay(local), time, local - time);
   }
 
   private static long midnight(LocalDate date) {

@@ -43,7 +43,8 @@ public enum Field {
           event.deleted()
               ? ""
               : DetailTexts.formatTime(
-                  new DatedTime(event.time(), details.dayShift(), details.dateAlone()));
+                  new DatedTime(
+                      event.time(), details.dayShift(), details.dateAlone(), details.offset()));
       case VALUE -> new BoundedValue(event.value(), details.bound()).text();
       case UNIT -> event.unit();
       case END -> DetailTexts.formatEnd(event);

@@ -53,6 +53,7 @@ class EventDetailsTest {
             new Details(
                 -1,
                 false,
+                -5 * 60,
                 new End(time, -1, true),
                 new Bound(Bound.Kind.BELOW, 0),
                 ImmutableSortedMap.of("a", "1", "b", "x;y=z"),
@@ -104,6 +105,34 @@ class EventDetailsTest {
   void keepsTheLocalDate(String time, String zone, String date) throws IOException {
     Event event = read(HEADER + "p,A," + time + ",,,", zone).getFirst();
     assertThat(EventTimes.formatDate(event.localDate())).isEqualTo(date);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2024-01-10T10:00:00-05:00, Z, 2024-01-10T10:00:00-05:00",
+    "2024-01-10 10:00, Asia/Kathmandu, 2024-01-10T10:00:00+05:45",
+    "2024-07-10T03:00:00Z, America/Chicago, 2024-07-09T22:00:00-05:00",
+    "2024-01-10T10:00:00+00:00, America/Chicago, 2024-01-10T10:00:00Z",
+    "2024-01-11T03:00:00Z on 2024-01-10, Z, 2024-01-10T23:00:00-04:00"
+  })
+  void keepsTheOffsetOfATimeAndAnEnd(String time, String zone, String shown) throws IOException {
+    List<Event> read = read(HEADER + "p,A," + time + ",," + time + ",", zone);
+    Event event = EventStream.decode(EventStream.encode(read)).getFirst();
+    assertThat(List.of(Field.TIME.textOf(event), Field.END.textOf(event))).containsOnly(shown);
+  }
+
+  @Test
+  void aReaderThatNamesNoVersionGetsTheSameEventsWithoutOffsets() throws IOException {
+    Event event = row("p,A,2024-01-10T20:00:00-05:00,,2024-01-11T10:00:00-05:00,");
+    var bytes = new ByteArrayOutputStream();
+    EventStreamWriter writer = EventStreamWriter.accepted(EventStream.MEDIA_TYPE, bytes);
+    writer.write(event);
+    writer.finish();
+    Event old = EventStream.decode(bytes.toByteArray()).getFirst();
+    assertThat(bytes.toByteArray()[Integer.BYTES]).isEqualTo((byte) 2);
+    assertThat(old.details().offset()).isZero();
+    assertThat(old.localDate()).isEqualTo(event.localDate());
+    assertThat(old.sameContent(event)).isTrue();
   }
 
   @Test

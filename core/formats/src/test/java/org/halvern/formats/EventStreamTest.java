@@ -60,13 +60,14 @@ class EventStreamTest {
   }
 
   @Test
-  void readsVersionOneAndWritesTheSameBytesForEventsWithNoDetails() {
+  void readsEarlierVersionsAndWritesTheSameBytesForEventsWithNoDetails() {
     byte[] old = EventStream.encode(EXAMPLE);
-    old[4] = 1;
-    assertThat(EventStream.decode(old)).isEqualTo(EXAMPLE);
+    for (old[4] = 1; old[4] <= 2; old[4]++) {
+      assertThat(EventStream.decode(old)).isEqualTo(EXAMPLE);
+    }
     assertThat(HexFormat.of().formatHex(EventStream.encode(EXAMPLE)))
         .matches(
-            "4856455602"
+            "4856455604"
                 + "0000001a"
                 + "2c026531017000014114ac02000167"
                 + "000265320101"

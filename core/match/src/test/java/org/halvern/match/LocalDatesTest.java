@@ -17,6 +17,7 @@ import org.halvern.match.plan.Planner;
 import org.halvern.model.Details;
 import org.halvern.model.End;
 import org.halvern.model.Event;
+import org.halvern.model.Offsets;
 import org.halvern.model.Period;
 import org.halvern.model.Snapshot;
 import org.halvern.reference.Reference;
@@ -39,7 +40,9 @@ class LocalDatesTest {
     OffsetDateTime time = OffsetDateTime.parse(text);
     long shift =
         time.toLocalDate().toEpochDay() - Math.floorDiv(time.toEpochSecond(), SECONDS_PER_DAY);
-    return new End(time.toEpochSecond(), (int) shift, false);
+    int offset =
+        Offsets.stored(time.toEpochSecond(), (int) shift, time.getOffset().getTotalSeconds());
+    return new End(time.toEpochSecond(), (int) shift, false, offset);
   }
 
   /**
@@ -51,7 +54,7 @@ class LocalDatesTest {
       End start = point(words[2]);
       Details details =
           Details.NONE
-              .withDating(start.dayShift(), start.dateAlone())
+              .withDating(start.dayShift(), start.dateAlone(), start.offset())
               .withEnd(words.length > 3 ? point(words[3]) : null);
       events.add(
           new SiteEvent(
@@ -233,19 +236,31 @@ class LocalDatesTest {
   }
 
   @Test
-  @KnownBug("to contain exactly in any order")
   void whatIsDuringAClippedSpanGoesByItsLocalDateOnTheFirstDate() {
     given(
         "eve seen 2019-06-01T12:00-05:00 2021-06-01T12:00-05:00",
         "eve dx 2019-12-31T20:00-05:00",
         "firstMorning seen 2019-06-01T12:00+09:00 2021-06-01T12:00+09:00",
         "firstMorning dx 2020-01-01T08:00+09:00");
-    assertMembers(
-        "'dx' AND DURING ('seen' CLIPPED FROM '2020-01-01' TO '2020-12-31')", "firstMorning");
+    given(
+        "eveOfDates seen 2020-01-01 2021-06-01", "eveOfDates dx 2019-12-31T20:00-05:00",
+        "date seen 2019-06-01T12:00-04:00 open", "date dx 2020-01-01",
+        "winter seen 2019-06-01T12:00-04:00 open", "winter dx 2019-12-31T23:30-05:00");
+    for (String query :
+        List.of(
+            "'dx' AND DURING in2020",
+            "'dx' AND DURING (in2020 OR 'other')",
+            "'dx' AND DURING (in2020 JOINED WITHIN 1 DAY)",
+            "'dx' AND 'dx' IN THE SAME SPAN OF in2020",
+            "('dx' LASTING UNTIL THE END OF in2020) AND ITS END UNTIL '2022-01-01T00:00:00Z'")) {
+      assertMembers(
+          "DEFINE in2020 = 'seen' CLIPPED FROM '2020-01-01' TO '2020-12-31'; " + query,
+          "firstMorning",
+          "date");
+    }
   }
 
   @Test
-  @KnownBug("to contain exactly in any order")
   void aClipAfterAnExitOfHoursGoesByLocalDates() {
     given("west a 2019-12-31T10:00-05:00", "east a 2019-12-31T14:00+09:00");
     assertMembers(
@@ -298,7 +313,6 @@ class LocalDatesTest {
   }
 
   @Test
-  @KnownBug("2020-01-01 2020-01-03")
   void anEndSomeHoursAfterAnEntryHasTheDateOfItsZone() {
     given("p a 2020-01-01T10:00-05:00");
     assertThat(answer("'a' LASTING UNTIL 36 HOURS AFTER IT").get("p").periods())

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param dayShift the event's local date minus the UTC date of its time: -1, 0 or 1
  * @param dateAlone whether the source gave no time of day
+ * @param offset see {@link Offsets}
  * @param end null unless the event is a span
  * @param bound which numbers the event's value allows
  * @param visit the site's own id of the visit, or empty
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public record Details(
     int dayShift,
     boolean dateAlone,
+    int offset,
     @Nullable End end,
     Bound bound,
     ImmutableSortedMap<String, String> tags,
@@ -29,7 +31,7 @@ public record Details(
     List<String> rowCodes,
     String source) {
   public static final Details NONE =
-      new Details(0, false, null, Bound.EXACT, ImmutableSortedMap.of(), "", List.of(), "");
+      new Details(0, false, 0, null, Bound.EXACT, ImmutableSortedMap.of(), "", List.of(), "");
 
   private static final int OBJECTS_BYTES = 200;
   private static final int STRING_BYTES = 48;
@@ -38,52 +40,64 @@ public record Details(
     rowCodes = List.copyOf(rowCodes);
   }
 
+  /** With no offset. */
   public Details withDating(int newDayShift, boolean isDateAlone) {
-    return new Details(newDayShift, isDateAlone, end, bound, tags, visit, rowCodes, source);
+    return withDating(newDayShift, isDateAlone, 0);
+  }
+
+  public Details withDating(int newDayShift, boolean isDateAlone, int newOffset) {
+    return new Details(
+        newDayShift, isDateAlone, newOffset, end, bound, tags, visit, rowCodes, source);
   }
 
   public Details withEnd(@Nullable End newEnd) {
-    return new Details(dayShift, dateAlone, newEnd, bound, tags, visit, rowCodes, source);
+    return new Details(dayShift, dateAlone, offset, newEnd, bound, tags, visit, rowCodes, source);
   }
 
   public Details withBound(Bound newBound) {
-    return new Details(dayShift, dateAlone, end, newBound, tags, visit, rowCodes, source);
+    return new Details(dayShift, dateAlone, offset, end, newBound, tags, visit, rowCodes, source);
   }
 
   public Details withTags(ImmutableSortedMap<String, String> newTags) {
-    return new Details(dayShift, dateAlone, end, bound, newTags, visit, rowCodes, source);
+    return new Details(dayShift, dateAlone, offset, end, bound, newTags, visit, rowCodes, source);
   }
 
   public Details withVisit(String newVisit) {
-    return new Details(dayShift, dateAlone, end, bound, tags, newVisit, rowCodes, source);
+    return new Details(dayShift, dateAlone, offset, end, bound, tags, newVisit, rowCodes, source);
   }
 
   public Details withRowCodes(List<String> newRowCodes) {
-    return new Details(dayShift, dateAlone, end, bound, tags, visit, newRowCodes, source);
+    return new Details(dayShift, dateAlone, offset, end, bound, tags, visit, newRowCodes, source);
   }
 
   public Details withSource(String newSource) {
-    return new Details(dayShift, dateAlone, end, bound, tags, visit, rowCodes, newSource);
+    return new Details(dayShift, dateAlone, offset, end, bound, tags, visit, rowCodes, newSource);
   }
 
-  /** What many events share: these details without the day shift, the end and the visit. */
+  /** What many events share: these details without the day shift, offset, end and visit. */
   public Details variant() {
-    return dayShift == 0 && end == null && visit.isEmpty()
+    return dayShift == 0 && offset == 0 && end == null && visit.isEmpty()
         ? this
-        : new Details(0, dateAlone, null, bound, tags, "", rowCodes, source);
+        : new Details(0, dateAlone, 0, null, bound, tags, "", rowCodes, source);
   }
 
   /** This variant with one event's own parts. */
-  public Details withOwnParts(int ownDayShift, @Nullable End ownEnd, String ownVisit) {
-    return ownDayShift == dayShift && ownEnd == null && end == null && ownVisit.equals(visit)
+  public Details withOwnParts(
+      int ownDayShift, int ownOffset, @Nullable End ownEnd, String ownVisit) {
+    return ownDayShift == dayShift
+            && ownOffset == offset
+            && ownEnd == null
+            && end == null
+            && ownVisit.equals(visit)
         ? this
-        : new Details(ownDayShift, dateAlone, ownEnd, bound, tags, ownVisit, rowCodes, source);
+        : new Details(
+            ownDayShift, dateAlone, ownOffset, ownEnd, bound, tags, ownVisit, rowCodes, source);
   }
 
-  /** The details in which two copies of a revision must agree: no local date and no source. */
+  /** The details in which two copies of a revision must agree: no local date, offset or source. */
   public Details content() {
     End plainEnd = end == null ? null : new End(end.time(), 0, end.dateAlone());
-    return isNone() ? NONE : new Details(0, false, plainEnd, bound, tags, visit, rowCodes, "");
+    return isNone() ? NONE : new Details(0, false, 0, plainEnd, bound, tags, visit, rowCodes, "");
   }
 
   /**
@@ -113,6 +127,7 @@ public record Details(
     return this == NONE
         || (dayShift == 0
             && !dateAlone
+            && offset == 0
             && end == null
             && visit.isEmpty()
             && source.isEmpty()
@@ -162,7 +177,8 @@ public record Details(
   @Override
   public int hashCode() {
     int hash =
-        Objects.hash(dayShift, dateAlone, end, bound, visit, rowCodes, source, tags.keySet());
+        Objects.hash(
+            dayShift, dateAlone, offset, end, bound, visit, rowCodes, source, tags.keySet());
     for (String value : tags.values()) {
       hash = Integer.rotateLeft(hash * 0x9E3779B1, 13) + value.hashCode();
     }

@@ -51,7 +51,7 @@ public record Event(
     return new Event(id, revision, deleted, patient, code, time, value, unit, newDetails);
   }
 
-  /** Whether the two differ at most in their local dates and their sources. */
+  /** Whether the two differ at most in their local dates, offsets and sources. */
   public boolean sameContent(Event other) {
     if (deleted && other.deleted) {
       return id.equals(other.id) && revision == other.revision;
@@ -73,7 +73,9 @@ public record Event(
     return end == null || end.isOpen()
         ? Optional.empty()
         : Optional.of(
-            at(end.time(), details.withDating(end.dayShift(), end.dateAlone()).withEnd(null)));
+            at(
+                end.time(),
+                details.withDating(end.dayShift(), end.dateAlone(), end.offset()).withEnd(null)));
   }
 
   /** With a visit that no other site's events have, for pooling with theirs. */

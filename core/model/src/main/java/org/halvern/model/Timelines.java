@@ -76,6 +76,11 @@ public interface Timelines {
       return event().details().dateAlone();
     }
 
+    /** See {@link Offsets}. */
+    default int offset() {
+      return event().details().offset();
+    }
+
     @Nullable End end();
 
     String code();

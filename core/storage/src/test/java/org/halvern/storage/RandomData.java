@@ -11,6 +11,7 @@ import org.halvern.model.Bound;
 import org.halvern.model.Details;
 import org.halvern.model.End;
 import org.halvern.model.Event;
+import org.halvern.model.Offsets;
 import org.halvern.model.Times;
 import org.halvern.model.query.Comparison;
 import org.halvern.model.query.Measure;
@@ -123,6 +124,7 @@ final class RandomData {
     return new Details(
         has(from) ? from.nextInt(-1, 2) : 0,
         has(from),
+        offset(from),
         has(from) ? end(event.time(), from) : null,
         new Bound(kind, upper),
         ImmutableSortedMap.copyOf(tags),
@@ -133,7 +135,14 @@ final class RandomData {
 
   private End end(long start, SplittableRandom from) {
     long time = Math.max(start, from.nextBoolean() ? time(from) : Times.startOfDay(start + 99_999));
-    return from.nextInt(5) == 0 ? End.OPEN : new End(time, from.nextInt(-1, 2), from.nextBoolean());
+    boolean dateAlone = from.nextBoolean();
+    return from.nextInt(5) == 0
+        ? End.OPEN
+        : new End(time, from.nextInt(-1, 2), dateAlone, dateAlone ? 0 : offset(from));
+  }
+
+  private int offset(SplittableRandom from) {
+    return has(from) ? from.nextInt(-2, 3) * Offsets.MOST_MINUTES / 2 : 0;
   }
 
   private Event plainEvent(String id, long revision, int patient, SplittableRandom content) {

@@ -22,7 +22,9 @@ record Moment(long time, long local, Kind kind) {
     TIMED,
     DATE,
     /** An end that is a date alone, and so is compared by local date. */
-    DATE_END
+    DATE_END,
+    /** A clipped start: a date alone, from whose local 00:00 on a span holds. */
+    FIRST_DATE
   }
 
   static final Moment OPEN = utc(FOREVER);
@@ -38,7 +40,7 @@ record Moment(long time, long local, Kind kind) {
     return new Moment(time, time, Kind.TIMED);
   }
 
-  static Moment of(long time, long date, Kind kind, TimeScale scale) {
+  static Moment of(long time, long date, int offset, Kind kind, TimeScale scale) {
     long shift = date - Times.startOfDay(time);
     return switch (scale) {
       case BY_DAY -> utc(date);
@@ -47,9 +49,12 @@ record Moment(long time, long local, Kind kind) {
         if (kind != Kind.TIMED) {
           yield new Moment(time, date, kind);
         }
-        // With no offset stored, the evening before the UTC date is 21:00, and the night after
-        // 03:00.
-        yield shift == 0 ? utc(time) : new Moment(time, date + (shift < 0 ? 21 : 3) * 3600L, kind);
+        // With no offset stored, it is the fewest whole hours that reach the local date.
+        long local = time + 60L * offset;
+        while (Times.startOfDay(local) != date) {
+          local += local < date ? 3600 : -3600;
+        }
+        yield new Moment(time, local, kind);
       }
     };
   }
@@ -60,6 +65,15 @@ record Moment(long time, long local, Kind kind) {
 
   boolean isDateEnd() {
     return kind == Kind.DATE_END;
+  }
+
+  /** Whether a span that starts so has started by then. */
+  boolean startsBy(Moment moment) {
+    return kind == Kind.FIRST_DATE ? local <= moment.local : isAtOrBefore(moment);
+  }
+
+  boolean isDate() {
+    return kind == Kind.DATE || kind == Kind.FIRST_DATE;
   }
 
   /** An open end stays open. */

@@ -30,16 +30,34 @@ final class Spans {
     List<StepMatch> united = new ArrayList<>();
     for (List<StepMatch> run :
         runs(spans.filter(row -> row.isSpan() && row.from().isAtOrBefore(row.to())), 0)) {
-      long clock = run.stream().mapToLong(row -> row.from().clock()).min().orElseThrow();
-      Moment from = new Moment(run.getFirst().start(), clock, Kind.TIMED);
-      run.forEach(row -> united.add(StepMatch.period(from, row.to())));
+      for (Moment from : starts(run.stream().map(StepMatch::from).toList())) {
+        run.forEach(row -> united.add(StepMatch.period(from, row.to())));
+      }
     }
+    united.sort(comparing(StepMatch::from, Moment.ORDER));
     return united;
+  }
+
+  /** The earliest of those that were clipped to a date, and of the others. */
+  private static List<Moment> starts(List<Moment> all) {
+    List<Moment> starts = new ArrayList<>();
+    all.stream()
+        .filter(from -> from.kind() == Kind.FIRST_DATE)
+        .mapToLong(Moment::local)
+        .min()
+        .ifPresent(date -> starts.add(new Moment(date, date, Kind.FIRST_DATE)));
+    List<Moment> others = all.stream().filter(from -> from.kind() != Kind.FIRST_DATE).toList();
+    others.stream()
+        .mapToLong(Moment::clock)
+        .min()
+        .ifPresent(clock -> starts.add(new Moment(others.getFirst().time(), clock, Kind.TIMED)));
+    return starts;
   }
 
   /** In the order of their starts, a span takes along all up to the last one that it reaches. */
   private static List<List<StepMatch>> runs(Stream<StepMatch> spans, long gap) {
     List<StepMatch> all = spans.sorted(comparing(StepMatch::from, Moment.ORDER)).toList();
+    boolean hasFirstDates = all.stream().anyMatch(row -> row.from().kind() == Kind.FIRST_DATE);
     List<List<StepMatch>> runs = new ArrayList<>();
     for (int first = 0, last = 0; first < all.size(); first = ++last) {
       for (int at = first; at <= last; at++) {
@@ -48,9 +66,9 @@ final class Spans {
         long horizon = Math.max(row.start(), row.to().time() + gap) + 5 * Times.SECONDS_PER_DAY;
         for (int next = last + 1; next < all.size() && all.get(next).start() <= horizon; next++) {
           if (all.get(next).start() == row.start()
-              || row.to().secondsUntil(all.get(next).from()) <= gap) {
+              || gapBetween(row.to(), all.get(next).from()) <= gap) {
             last = next;
-          } else if (!row.to().isDateEnd()) {
+          } else if (!row.to().isDateEnd() && !hasFirstDates) {
             break;
           }
         }
@@ -58,6 +76,12 @@ final class Spans {
       runs.add(all.subList(first, last + 1));
     }
     return runs;
+  }
+
+  private static long gapBetween(Moment end, Moment start) {
+    return start.kind() == Kind.FIRST_DATE && !end.isDateEnd()
+        ? start.local() - end.local()
+        : end.secondsUntil(start);
   }
 
   static Optional<StepMatch> clipped(StepMatch period, Range times, Range dates) {
@@ -74,7 +98,11 @@ final class Spans {
     }
     if (from.local() < dates.min()) {
       long time = Math.max(from.time(), dates.min());
-      from = new Moment(to.isDateEnd() ? time : Math.min(time, to.time()), dates.min(), Kind.DATE);
+      from =
+          new Moment(
+              to.isDateEnd() ? time : Math.min(time, to.time()), dates.min(), Kind.FIRST_DATE);
+    } else if (from.isDate() && from.local() == dates.min() && from.time() <= dates.min()) {
+      from = new Moment(from.time(), dates.min(), Kind.FIRST_DATE);
     }
     return Optional.of(StepMatch.period(from, to));
   }
@@ -83,7 +111,7 @@ final class Spans {
   static Period shown(StepMatch period) {
     Moment from = period.from();
     Moment to = period.to();
-    boolean isOfDates = from.kind() == Kind.DATE && to.isDateEnd();
+    boolean isOfDates = from.isDate() && to.isDateEnd();
     long end = isOfDates ? from.time() + from.secondsUntil(to) : to.time();
     long endDate = to.isDateEnd() && !isOfDates ? Times.startOfDay(to.clock()) : to.date();
     return new Period(

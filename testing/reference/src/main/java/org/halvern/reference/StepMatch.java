@@ -18,6 +18,7 @@ record StepMatch(Moment from, Moment to, boolean isSpan, String code, long date,
         Moment.of(
             event.time(),
             event.localDate(),
+            event.details().offset(),
             event.details().dateAlone() ? Kind.DATE : Kind.TIMED,
             scale);
     End end = event.details().end();
@@ -29,6 +30,7 @@ record StepMatch(Moment from, Moment to, boolean isSpan, String code, long date,
               : Moment.of(
                   end.lastSecond(),
                   end.localDate(),
+                  end.offset(),
                   end.dateAlone() ? Kind.DATE_END : Kind.TIMED,
                   scale);
       // Only a row as written ends before it starts. Another may seem to, by its two zones.

@@ -113,8 +113,7 @@ final class Steps {
       all = Spans.united(rows(spans, Guard.Tally.INSTANTS).stream());
       united.put(spans, all);
     }
-    return all.stream()
-        .filter(span -> span.from().isAtOrBefore(from) && to.isAtOrBefore(span.to()));
+    return all.stream().filter(span -> span.from().startsBy(from) && to.isAtOrBefore(span.to()));
   }
 
   boolean allows(List<Guard> guards, StepMatch row) {
@@ -167,7 +166,7 @@ final class Steps {
           found.filter(
               row ->
                   span != null
-                      && span.start() <= row.start()
+                      && span.from().startsBy(row.from())
                       && row.from().isAtOrBefore(span.to())
                       && (!clip.wholly() || row.to().isAtOrBefore(span.to())));
     }

@@ -11,15 +11,18 @@ import org.halvern.model.AsWritten;
 import org.halvern.model.Details;
 import org.halvern.model.End;
 import org.halvern.model.Event;
+import org.halvern.model.Offsets;
 import org.halvern.model.Times;
 import org.jspecify.annotations.Nullable;
 
 /** Random queries with spans, places, groups and exits, and timelines that have what they read. */
 public final class StudyGenerator {
+  private static final int[] OFFSET_HOURS = {0, -5, 9, -12, 14, -1, 1};
   private static final long DAY = Times.SECONDS_PER_DAY;
 
   private final Random random;
   private final int stretch;
+  private int offsetsGiven;
 
   /**
    * @param stretch multiplies every distance in time
@@ -53,6 +56,10 @@ public final class StudyGenerator {
         event
             .details()
             .withTags(ImmutableSortedMap.copyOf(tags))
+            .withDating(
+                event.details().dayShift(),
+                event.details().dateAlone(),
+                event.details().dateAlone() ? 0 : offset(time, event.details().dayShift()))
             .withEnd(end(time))
             .withVisit(pick("", "v1", "v1", "v2"));
     Event own = event.at(time, details);
@@ -67,14 +74,39 @@ public final class StudyGenerator {
       case 0, 15 -> End.OPEN;
       case 1, 2, 3, 4 -> null;
       case 5, 6, 7, 8, 9 -> new End(Math.max(start, Times.startOfDay(later)), 0, true);
-      default -> new End(later + pick(0L, 0L, 1L, DAY / 2), pick(-1, 0, 0, 1), false);
+      default -> {
+        long time = later + pick(0L, 0L, 1L, DAY / 2);
+        int dayShift = pick(-1, 0, 0, 1);
+        yield new End(time, dayShift, false, offset(time, dayShift));
+      }
     };
+  }
+
+  /** It draws no number, so that a seed keeps its events and queries. */
+  private int offset(long time, int dayShift) {
+    return Offsets.stored(
+        time, dayShift, OFFSET_HOURS[offsetsGiven++ % OFFSET_HOURS.length] * 3600L);
   }
 
   public String query() {
     String settings = pick("", "", "BY DAY; ", "AS WRITTEN; BY DAY; ", "AS WRITTEN; ");
     String entries = pattern(2) + (random.nextInt(8) == 0 ? ") AND NOT (" + step(1) : "");
     return settings + "(" + entries + ")" + (random.nextBoolean() ? exits(2) : "");
+  }
+
+  /** One that asks what a clipped span holds, which {@link #query} seldom does. */
+  public String queryOfClippedSpans() {
+    String clipped = "(%s CLIPPED FROM \"%s\")".formatted(pick("\"A\"", "\"B\"", "\"D*\""), date());
+    String other = pick("\"C\"", "(\"C\" CLIPPED FROM \"%s\")".formatted(date()));
+    String spans =
+        pick("%s", "(%s OR %s)", "((%s OR %s) JOINED WITHIN 0 DAYS)").formatted(clipped, other);
+    return pick("\"A\"", "\"B\"", "(FIRST \"*\")")
+        + pick(
+            " AND DURING " + spans,
+            " AND NOT DURING " + spans,
+            " AND DURING " + spans + " " + between(),
+            " AND AT LEAST 2 \"*\" " + pick("", "WHOLLY ") + "IN THE SAME SPAN OF " + spans,
+            " LASTING UNTIL THE END OF " + spans);
   }
 
   private String pattern(int depth) {

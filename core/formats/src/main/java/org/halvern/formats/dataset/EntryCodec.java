@@ -231,6 +231,7 @@ final class EntryCodec {
     if (when != null) {
       out.writeSInt64NoTag(when.date() / SECONDS_PER_DAY);
       out.writeSInt64NoTag(when.time() - when.date());
+      out.writeSInt32NoTag(when.ahead());
     }
   }
 
@@ -240,7 +241,7 @@ final class EntryCodec {
       return null;
     }
     long date = in.readSInt64() * SECONDS_PER_DAY;
-    return new When(date + in.readSInt64(), date, PRECISIONS[precision - 1]);
+    return new When(date + in.readSInt64(), date, PRECISIONS[precision - 1], in.readSInt32());
   }
 
   private static void writeTime(@Nullable Long time, CodedOutputStream out) throws IOException {

@@ -16,6 +16,7 @@ import org.halvern.formats.table.When;
 import org.halvern.model.Details;
 import org.halvern.model.End;
 import org.halvern.model.Event;
+import org.halvern.model.Offsets;
 import org.halvern.model.Times;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,7 @@ final class EventMaker {
           new Details(
               dayShift(start),
               !start.isTimed(),
+              offset(start),
               end(happening, code.text()),
               fact.bound,
               tags.tags(),
@@ -136,7 +138,12 @@ final class EventMaker {
       return null;
     }
     long time = Math.max(end.time(), happening.start.time());
-    return new End(time, dayShift(new When(time, end.date(), end.precision())), !end.isTimed());
+    var moved = new When(time, end.date(), end.precision(), end.ahead());
+    return new End(time, dayShift(moved), !end.isTimed(), offset(moved));
+  }
+
+  private static int offset(When when) {
+    return when.isTimed() ? Offsets.stored(when.time(), dayShift(when), when.ahead()) : 0;
   }
 
   static int dayShift(When when) {

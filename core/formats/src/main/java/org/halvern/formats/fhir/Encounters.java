@@ -150,7 +150,8 @@ record Encounters(
             Times.startOfDay(start.time() + seconds)
                 + start.date()
                 - Times.startOfDay(start.time()),
-            start.precision())
+            start.precision(),
+            start.ahead())
         : When.day(start.date() + seconds);
   }
 

@@ -73,7 +73,9 @@ public record OmopTimes(String date, String datetime) {
     boolean isNear =
         Math.abs(time.date() - day.date()) <= SECONDS_PER_DAY
             && Math.abs(Times.startOfDay(time.time()) - day.date()) <= SECONDS_PER_DAY;
-    return isNear && time.isTimed() ? new When(time.time(), day.date(), time.precision()) : day;
+    return isNear && time.isTimed()
+        ? new When(time.time(), day.date(), time.precision(), time.ahead())
+        : day;
   }
 
   /** A time that has no date column beside it, or a date alone if it is midnight as written. */

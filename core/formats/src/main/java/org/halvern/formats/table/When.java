@@ -3,6 +3,7 @@ package org.halvern.formats.table;
 import static org.halvern.model.Times.SECONDS_PER_DAY;
 
 import java.time.LocalDate;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.halvern.formats.DatedTime;
@@ -15,8 +16,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param time the instant; without a time of day, {@code date}
  * @param date the local date, as its 00:00 UTC; of a month or year, its first
+ * @param ahead the seconds by which its clock was ahead of UTC. Two that differ only in that are
+ *     equal, since which rows are one, and so their ids, must not depend on it
  */
-public record When(long time, long date, Precision precision) {
+public record When(long time, long date, Precision precision, int ahead) {
   /** How much of the time was given. */
   public enum Precision {
     TIME,
@@ -27,6 +30,11 @@ public record When(long time, long date, Precision precision) {
 
   private static final Pattern PARTIAL = Pattern.compile("(\\d{4})(?:-(\\d\\d)(?:-00)?)?");
   private static final int MONTH_CHARS = "2024-01".length();
+
+  /** One with no offset. */
+  public When(long time, long date, Precision precision) {
+    this(time, date, precision, 0);
+  }
 
   /** The date alone on which the UTC instant falls. */
   public static When day(long time) {
@@ -57,7 +65,10 @@ public record When(long time, long date, Precision precision) {
     }
     DatedTime dated = WrittenTimes.parseDated(text, notation);
     return new When(
-        dated.time(), dated.localDate(), dated.dateAlone() ? Precision.DAY : Precision.TIME);
+        dated.time(),
+        dated.localDate(),
+        dated.dateAlone() ? Precision.DAY : Precision.TIME,
+        dated.ahead());
   }
 
   /** Null for none, and for a month or year. */
@@ -94,5 +105,18 @@ public record When(long time, long date, Precision precision) {
   /** Whether this is surely earlier: by the clock if both have one, and otherwise by the date. */
   public boolean isBefore(When other) {
     return (isTimed() && other.isTimed()) ? time < other.time : date < other.date;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof When that
+        && time == that.time
+        && date == that.date
+        && precision == that.precision;
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(time, date, precision);
   }
 }

@@ -38,10 +38,15 @@ final class Clipping {
       if (!Datings.inOrder(start, ofStart, end, ofEnd) || Datings.local(end, ofEnd) < dates.min()) {
         continue;
       }
-      if (Datings.local(start, ofStart) < dates.min()) {
+      long localStart = Datings.local(start, ofStart);
+      if (localStart < dates.min()
+          || (localStart == dates.min() && start <= localStart && Datings.isDate(ofStart))) {
         // East of UTC, a period can end on the first date before that date's 00:00 UTC.
-        start = Math.min(Math.max(start, dates.min()), Datings.isDateEnd(ofEnd) ? FOREVER : end);
-        ofStart = Datings.of(Datings.DATE, start, dates.min());
+        start =
+            localStart == dates.min()
+                ? start
+                : Math.min(Math.max(start, dates.min()), Datings.isDateEnd(ofEnd) ? FOREVER : end);
+        ofStart = Datings.of(Datings.FIRST_DATE, start, dates.min());
       }
       clipped.add(origin + start, origin + end, 0, 0, Datings.ofRow(ofStart, ofEnd));
     }

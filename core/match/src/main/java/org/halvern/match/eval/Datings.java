@@ -2,6 +2,7 @@ package org.halvern.match.eval;
 
 import static org.halvern.model.Times.SECONDS_PER_DAY;
 
+import org.halvern.model.Offsets;
 import org.halvern.model.Times;
 
 /**
@@ -21,13 +22,17 @@ public final class Datings {
   /** An end that is a date alone. Its instant is usually the last second of that day in UTC. */
   public static final int DATE_END = 2;
 
+  /**
+   * The start of a period that is clipped to that date. It is a {@link #DATE}, but a span that
+   * starts so holds all of its local date and none of the one before.
+   */
+  static final int FIRST_DATE = 3;
+
+  /** Of a local time that is compared with the clocks of others. */
+  static final long BY_CLOCK = DATE_END;
+
   private static final int KIND_BITS = 2;
   private static final long REST_OF_DAY = SECONDS_PER_DAY - 1;
-
-  /** Offsets are not stored. These stand for the evening before a UTC date, and the night after. */
-  private static final long LOCAL_TIME_BEHIND = 21 * 3600;
-
-  private static final long LOCAL_TIME_AHEAD = 3 * 3600;
 
   private Datings() {}
 
@@ -37,12 +42,10 @@ public final class Datings {
     return (ahead << KIND_BITS) | kind;
   }
 
-  /** Of a time of day with this local date. */
-  public static long ofTimed(long time, long date) {
-    long shift = date - Times.startOfDay(time);
-    return shift == 0
-        ? 0
-        : of(TIMED, time, date + (shift < 0 ? LOCAL_TIME_BEHIND : LOCAL_TIME_AHEAD));
+  /** Of a time of day with this local date and {@link Offsets offset}. */
+  public static long ofTimed(long time, long date, int offset) {
+    int dayShift = (int) ((date - Times.startOfDay(time)) / SECONDS_PER_DAY);
+    return of(TIMED, time, time + Offsets.seconds(time, dayShift, offset));
   }
 
   public static long ofRow(long start, long end) {
@@ -57,12 +60,21 @@ public final class Datings {
     return row >> Integer.SIZE;
   }
 
-  public static int kind(long dating) {
+  private static int kind(long dating) {
     return (int) (dating & ((1 << KIND_BITS) - 1));
   }
 
   public static boolean isDateEnd(long dating) {
     return kind(dating) == DATE_END;
+  }
+
+  /** Whether it is a date alone that is no span's end. */
+  public static boolean isDate(long dating) {
+    return kind(dating) == DATE || isFirstDate(dating);
+  }
+
+  static boolean isFirstDate(long dating) {
+    return kind(dating) == FIRST_DATE;
   }
 
   private static long ahead(long dating) {
@@ -76,7 +88,7 @@ public final class Datings {
 
   /** The local time, with a date alone at its day's last second. */
   public static long clock(long time, long dating) {
-    return time + ahead(dating) + (kind(dating) == DATE ? REST_OF_DAY : 0);
+    return time + ahead(dating) + (isDate(dating) ? REST_OF_DAY : 0);
   }
 
   /** Whether one time is at or before another. */

@@ -218,7 +218,7 @@ public final class Evaluator {
                 0,
                 false);
         case Op.Cover cover ->
-            SpanSweeps.cover(rows, operand(cover.joined()), time(cover.at()), cover, scratch);
+            Covers.of(rows, operand(cover.joined()), time(cover.at()), cover, scratch);
         case Op.Birthday birthday -> birthdays(time(birthday.birth()), birthday);
       };
     }
@@ -334,7 +334,12 @@ public final class Evaluator {
         case Op.Count count ->
             count(operand(count.among()), time(count.low()), time(count.high()), count.atLeast());
         case Op.NarrowCount narrow ->
-            new NarrowCounts(operand(narrow.among()), narrow, scratch).test(rows, this::time);
+            new NarrowCounts(
+                    operand(narrow.among()),
+                    program.op(narrow.among()) instanceof Op.United,
+                    narrow,
+                    scratch)
+                .test(rows, this::time);
         case Op.Not not -> {
           long[] passes = test(not.test());
           for (int row = 0; row < size; row++) {

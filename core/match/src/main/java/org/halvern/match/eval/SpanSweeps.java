@@ -1,6 +1,8 @@
 package org.halvern.match.eval;
 
 import java.util.Arrays;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import org.halvern.match.plan.Op;
 import org.halvern.model.Keys;
 
@@ -43,109 +45,93 @@ public final class SpanSweeps {
 
   /** See {@link Op.United}. */
   static Rows united(Rows rows, Scratch scratch) {
-    long[] starts = scratch.longs(rows.size);
-    long[] datings = rows.datings == null ? null : scratch.longs(rows.size);
+    if (rows.datings == null) {
+      long[] starts = scratch.longs(rows.size);
+      forEachRun(rows, 0, scratch, (from, to) -> Arrays.fill(starts, from, to, rows.starts[from]));
+      return new Rows(starts, rows.size, rows.endsOrStarts(), null, null, null);
+    }
+    RowsBuilder united = new RowsBuilder(scratch);
     forEachRun(
         rows,
         0,
         scratch,
         (from, to) -> {
-          Arrays.fill(starts, from, to, rows.starts[from]);
-          if (datings != null) {
-            long clock = Keys.SENTINEL;
-            for (int row = from; row < to; row++) {
+          long start = Keys.SENTINEL;
+          long clock = Keys.SENTINEL;
+          long firstDate = Keys.SENTINEL;
+          for (int row = from; row < to; row++) {
+            if (Datings.isFirstDate(rows.startDating(row))) {
+              firstDate = Math.min(firstDate, localStart(rows, row));
+            } else {
+              start = Math.min(start, rows.starts[row]);
               clock = Math.min(clock, startClock(rows, row));
             }
-            long ofStart = Datings.of(Datings.TIMED, starts[from], clock);
-            for (int row = from; row < to; row++) {
-              datings[row] = Datings.ofRow(ofStart, rows.endDating(row));
-            }
           }
+          addFrom(start, Datings.of(Datings.TIMED, start, clock), rows, from, to, united);
+          addFrom(firstDate, Datings.FIRST_DATE, rows, from, to, united);
         });
-    return new Rows(
-        starts, rows.size, rows.ends == null ? rows.starts : rows.ends, null, null, datings);
+    return united.build();
+  }
+
+  private static void addFrom(
+      long start, long ofStart, Rows rows, int from, int to, RowsBuilder united) {
+    for (int row = from; start != Keys.SENTINEL && row < to; row++) {
+      united.add(
+          start, rows.endsOrStarts()[row], 0, 0, Datings.ofRow(ofStart, rows.endDating(row)));
+    }
   }
 
   /** Cuts the rows between two starts wherever none before ends within the gap of any after. */
   private static void forEachRun(Rows rows, long gap, Scratch scratch, Run run) {
+    long[] leastStarts = rows.starts;
     long[] leastClocks = rows.starts;
+    long[] leastFirstDates = null;
     if (rows.datings != null) {
-      leastClocks = scratch.longs(rows.size);
-      leastClocks[rows.size] = Keys.SENTINEL;
-      for (int row = rows.size - 1; row >= 0; row--) {
-        leastClocks[row] = Math.min(leastClocks[row + 1], startClock(rows, row));
-      }
+      IntPredicate isFirstDate = row -> Datings.isFirstDate(rows.startDating(row));
+      leastStarts =
+          leastFrom(rows, row -> isFirstDate.test(row) ? Keys.SENTINEL : rows.starts[row], scratch);
+      leastClocks = leastFrom(rows, row -> startClock(rows, row), scratch);
+      leastFirstDates =
+          leastFrom(
+              rows, row -> isFirstDate.test(row) ? localStart(rows, row) : Keys.SENTINEL, scratch);
     }
     long[] ends = rows.endsOrStarts();
     long latest = -Keys.SENTINEL;
+    long latestLocal = -Keys.SENTINEL;
     long latestClock = -Keys.SENTINEL;
     for (int row = 0, from = 0; row < rows.size; row++) {
-      latest = Math.max(latest, rows.starts[row] - gap);
       if (Datings.isDateEnd(rows.endDating(row))) {
         latestClock = Math.max(latestClock, Datings.clock(ends[row], rows.endDating(row)));
       } else {
         latest = Math.max(latest, ends[row]);
+        latestLocal = Math.max(latestLocal, Datings.local(ends[row], rows.endDating(row)));
       }
-      if (latest + gap < rows.starts[row + 1] && latestClock + gap < leastClocks[row + 1]) {
+      if (rows.starts[row] < rows.starts[row + 1]
+          && latest + gap < leastStarts[row + 1]
+          && latestClock + gap < leastClocks[row + 1]
+          && (leastFirstDates == null || latestLocal + gap < leastFirstDates[row + 1])) {
         run.accept(from, row + 1);
         from = row + 1;
       }
     }
   }
 
+  /** For each row, the least value of it and those after it. */
+  private static long[] leastFrom(Rows rows, IntToLongFunction value, Scratch scratch) {
+    long[] least = scratch.longs(rows.size);
+    least[rows.size] = Keys.SENTINEL;
+    for (int row = rows.size - 1; row >= 0; row--) {
+      least[row] = Math.min(least[row + 1], value.applyAsLong(row));
+    }
+    return least;
+  }
+
   private static long startClock(Rows rows, int row) {
     return Datings.clock(rows.starts[row], rows.startDating(row));
   }
 
-  /** See {@link Op.Cover}. */
-  static Column cover(Rows rows, Rows spans, Column at, Op.Cover cover, Scratch scratch) {
-    boolean end = cover.end();
-    long[] edges = scratch.longs(rows.size);
-    long[] datings = spans.datings == null || !end ? null : scratch.longs(rows.size);
-    Sweeps.ranks(spans, at, 1, rows.size, edges);
-    long[] ends = spans.endsOrStarts();
-    long[] timed = latestEnds(spans, false, scratch);
-    long[] dated = latestEnds(spans, true, scratch);
-    for (int row = 0; row < rows.size; row++) {
-      int one = ifHolds(spans, (int) timed[(int) edges[row]], at, row);
-      int other = ifHolds(spans, (int) dated[(int) edges[row]], at, row);
-      int span = one < 0 || (other >= 0 && endsBefore(spans, one, other)) ? other : one;
-      edges[row] =
-          span >= 0
-              ? (end ? ends : spans.starts)[span]
-              : Keys.origin(rows.starts[row]) + cover.orElse();
-      if (datings != null) {
-        datings[row] = span < 0 ? 0 : spans.endDating(span);
-      }
-    }
-    return new Column(edges, 0, false, datings);
-  }
-
-  /** For each n, the one of the first n spans that ends last with that kind of end, or -1. */
-  private static long[] latestEnds(Rows spans, boolean ofDateEnds, Scratch scratch) {
-    long[] latest = scratch.longs(spans.size);
-    latest[0] = -1;
-    for (int span = 0; span < spans.size; span++) {
-      int best = (int) latest[span];
-      boolean isBetter =
-          Datings.isDateEnd(spans.endDating(span)) == ofDateEnds
-              && (best < 0 || endsBefore(spans, best, span));
-      latest[span + 1] = isBetter ? span : best;
-    }
-    return latest;
-  }
-
-  private static boolean endsBefore(Rows spans, int one, int other) {
-    long[] ends = spans.endsOrStarts();
-    return Datings.isBefore(ends[one], spans.endDating(one), ends[other], spans.endDating(other));
-  }
-
-  private static int ifHolds(Rows spans, int span, Column at, int row) {
-    return span >= 0
-            && Datings.inOrder(
-                at.get(row), at.dating(row), spans.endsOrStarts()[span], spans.endDating(span))
-        ? span
-        : -1;
+  private static long localStart(Rows rows, int row) {
+    return Datings.local(rows.starts[row], rows.startDating(row));
   }
 
   /** See {@link Op.FindEnd}. It is linear while the windows only move forwards. */

@@ -53,7 +53,7 @@ public record Member(String name, List<long[]> outputs) {
     long localStart = Datings.local(start, ofStart);
     long localEnd = Datings.local(end, ofEnd);
     long last = end;
-    if (Datings.isDateEnd(ofEnd) && Datings.kind(ofStart) == Datings.DATE) {
+    if (Datings.isDateEnd(ofEnd) && Datings.isDate(ofStart)) {
       last = start + localEnd - localStart;
     } else if (Datings.isDateEnd(ofEnd)) {
       localEnd = Datings.clock(end, ofEnd);

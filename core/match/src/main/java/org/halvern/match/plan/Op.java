@@ -43,7 +43,8 @@ public sealed interface Op {
 
   /**
    * Each span, now from the start of all that it is joined with. They keep their own ends, since of
-   * a date alone and a time on that date, each may hold what the other does not.
+   * a date alone and a time on that date, each may hold what the other does not. For the same
+   * reason a span is there twice if only some of those starts were clipped to a date.
    *
    * @param hasDateEnds whether an end may be a date alone
    */

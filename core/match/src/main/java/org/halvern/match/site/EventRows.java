@@ -123,6 +123,7 @@ final class EventRows implements Timelines.EventSink {
         dating(
             start,
             date,
+            leaf.dates() == Leaf.Dates.COMPARED ? event.offset() : 0,
             leaf.dates() == Leaf.Dates.COMPARED && event.isDateAlone()
                 ? Datings.DATE
                 : Datings.TIMED);
@@ -140,7 +141,10 @@ final class EventRows implements Timelines.EventSink {
               end.isOpen()
                   ? 0
                   : dating(
-                      own, end.localDate(), end.dateAlone() ? Datings.DATE_END : Datings.TIMED);
+                      own,
+                      end.localDate(),
+                      end.offset(),
+                      end.dateAlone() ? Datings.DATE_END : Datings.TIMED);
           // Only a row as written ends before it starts. Another may seem to, by its two zones.
           if (end.time() < event.time() || Datings.inOrder(start, ofStart, own, ofOwn)) {
             last = own;
@@ -163,12 +167,14 @@ final class EventRows implements Timelines.EventSink {
         Datings.ofRow(ofStart, ofLast));
   }
 
-  private long dating(long time, long date, int kind) {
+  private long dating(long time, long date, int offset, int kind) {
     return switch (leaf.dates()) {
       case NONE -> 0;
       case SHOWN -> Datings.of(Datings.TIMED, Times.startOfDay(time), date);
       case COMPARED ->
-          kind == Datings.TIMED ? Datings.ofTimed(time, date) : Datings.of(kind, time, date);
+          kind == Datings.TIMED
+              ? Datings.ofTimed(time, date, offset)
+              : Datings.of(kind, time, date);
     };
   }
 

@@ -25,6 +25,9 @@ public final class EventHash {
     if (end != null) {
       hash.putLong(end.time()).putInt(end.dayShift()).putBoolean(end.dateAlone());
     }
+    if (details.offset() != 0 || (end != null && end.offset() != 0)) {
+      hash.putInt(details.offset()).putInt(end == null ? 0 : end.offset());
+    }
     hash.putString(details.visit()).putString(details.source()).putInt(details.tags().size());
     details.tags().forEach((key, value) -> hash.putString(key).putString(value));
     details.rowCodes().forEach(hash::putString);

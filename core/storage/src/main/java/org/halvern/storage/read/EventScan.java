@@ -37,7 +37,7 @@ final class EventScan implements Timelines.Row {
 
   private int endOfSeries;
   private @Nullable String code;
-  private DetailColumns.@Nullable Ends ends;
+  private DetailColumns.@Nullable Edges edges;
   private @Nullable RowReader reader;
 
   @SuppressWarnings("NullAway.Init") // It stands for no row until it is given a segment.
@@ -110,7 +110,7 @@ final class EventScan implements Timelines.Row {
           Sorted.gallop(segment.series::firstRow, series + 1, segment.series.size(), row + 1) - 1;
       endOfSeries = segment.series.firstRow(series + 1);
       code = null;
-      ends = null;
+      edges = null;
     }
     return series;
   }
@@ -126,14 +126,20 @@ final class EventScan implements Timelines.Row {
   }
 
   @Override
+  public int offset() {
+    return segment.details == null ? 0 : edges(segment.details).offset(row);
+  }
+
+  @Override
   public @Nullable End end() {
-    if (segment.details == null) {
-      return null;
-    }
+    return segment.details == null ? null : edges(segment.details).end(row, time);
+  }
+
+  private DetailColumns.Edges edges(DetailColumns details) {
     int number = series();
-    DetailColumns.Ends known = ends == null ? segment.details.endsOf(number) : ends;
-    ends = known;
-    return known.of(row, time);
+    DetailColumns.Edges known = edges == null ? details.edgesOf(number) : edges;
+    edges = known;
+    return known;
   }
 
   @Override

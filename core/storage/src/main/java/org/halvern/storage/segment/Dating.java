@@ -6,15 +6,17 @@ import org.halvern.model.Times;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How a row's times are dated, in a byte that is 0 for a plain row. It leaves one number to store
+ * How a row's times are dated, in a number that is 0 for a plain row. It leaves one number to store
  * for an end that is not open.
  *
  * <pre>
- * from the lowest bit: dayShift:i2 endDayShift:i2 endKind:u3 isMovedDate:u1
+ * from the lowest bit: dayShift:i2 endDayShift:i2 endKind:u3 isMovedDate:u1 offset:i12 endOffset:i12
  * </pre>
  */
 final class Dating {
-  static final int BITS = 8;
+  private static final int KIND_BITS = 8;
+  private static final int OFFSET_BITS = 12;
+  private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
 
   private static final int NO_END = 0;
   private static final int OPEN = 1;
@@ -31,8 +33,39 @@ final class Dating {
   static int of(long time, Details details) {
     End end = details.end();
     boolean moved = details.dateAlone() && time != Times.localDate(time, details.dayShift());
-    int dating = (details.dayShift() & 3) | (moved ? IS_MOVED_DATE : 0);
-    return end == null ? dating : dating | (end.dayShift() & 3) << 2 | kindOf(end) << 4;
+    int dating =
+        (details.dayShift() & 3)
+            | (moved ? IS_MOVED_DATE : 0)
+            | (details.offset() & OFFSET_MASK) << KIND_BITS;
+    return end == null
+        ? dating
+        : dating
+            | (end.dayShift() & 3) << 2
+            | kindOf(end) << 4
+            | end.offset() << (KIND_BITS + OFFSET_BITS);
+  }
+
+  /** With a variant's number. The offsets come last, as segments before version 3 have none. */
+  static long form(int variant, int dating) {
+    return (long) (dating >>> KIND_BITS) << Integer.SIZE
+        | (long) variant << KIND_BITS
+        | withoutOffsets(dating);
+  }
+
+  static int ofForm(long form) {
+    return (int) (form >>> Integer.SIZE) << KIND_BITS | withoutOffsets((int) form);
+  }
+
+  static int variantOf(long form) {
+    return (int) form >>> KIND_BITS;
+  }
+
+  static int withoutOffsets(int dating) {
+    return dating & ((1 << KIND_BITS) - 1);
+  }
+
+  static int offset(int dating) {
+    return dating << OFFSET_BITS >> (KIND_BITS + OFFSET_BITS);
   }
 
   static int dayShift(int dating) {
@@ -59,7 +92,12 @@ final class Dating {
       case OPEN -> End.OPEN;
       case DATE ->
           new End(Times.startOfDay(time) + distance * Times.SECONDS_PER_DAY, dayShift, true);
-      default -> new End(time + distance, dayShift, endKind(dating) == MOVED_DATE);
+      default ->
+          new End(
+              time + distance,
+              dayShift,
+              endKind(dating) == MOVED_DATE,
+              dating >> (KIND_BITS + OFFSET_BITS));
     };
   }
 

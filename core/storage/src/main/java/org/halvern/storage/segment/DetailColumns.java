@@ -1,6 +1,6 @@
 package org.halvern.storage.segment;
 
-import com.carrotsearch.hppc.IntIntHashMap;
+import com.carrotsearch.hppc.LongIntHashMap;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * series with one form spends no bits. Only series with an end that is not open have distances.
  *
  * <pre>
- * details = firstFormOfSeries:PackedColumn, (variant * 256 + dating):PackedColumn,
+ * details = firstFormOfSeries:PackedColumn, form:PackedColumn,
  *           formOfRow:PackedColumn, firstDistanceOfSeries:PackedColumn, endDistance:PackedColumn,
  *           VariantDictionary
  * </pre>
@@ -80,7 +80,8 @@ public final class DetailColumns {
     record Shape(Details variant, int dating) {}
     Set<Shape> seen = new HashSet<>();
     for (int at = 0; at < forms.size() && seen.size() <= MAX_SHAPES; at++) {
-      seen.add(new Shape(variants.withoutTexts(variantOf(at)), datingOf(at)));
+      seen.add(
+          new Shape(variants.withoutTexts(variantOf(at)), Dating.withoutOffsets(datingOf(at))));
     }
     return seen.size() > MAX_SHAPES
         ? null
@@ -149,10 +150,13 @@ public final class DetailColumns {
     };
   }
 
-  /** A made-up row with all that this form's rows share, but for tags, row codes and source. */
+  /**
+   * A made-up row with all that this form's rows share, but for tags, row codes, source and
+   * offsets.
+   */
   public Content shape(int series, int form) {
     int at = at(series, form);
-    return example(variants.withoutTexts(variantOf(at)), datingOf(at));
+    return example(variants.withoutTexts(variantOf(at)), Dating.withoutOffsets(datingOf(at)));
   }
 
   public int dayShift(int row) {
@@ -168,26 +172,34 @@ public final class DetailColumns {
     return variants.rowCodes(variantOf(at(series, (int) formOfRow.get(row))));
   }
 
-  public Ends endsOf(int series) {
-    return new Ends(series);
+  public Edges edgesOf(int series) {
+    return new Edges(series);
   }
 
-  /** The ends of one series' rows. */
-  public final class Ends {
+  /** The offsets and ends of one series' rows. */
+  public final class Edges {
     private final int firstForm;
     private final int distanceOfRowZero;
     private final boolean hasOneForm;
     private final int firstDating;
 
-    private Ends(int series) {
+    private Edges(int series) {
       firstForm = at(series, 0);
       distanceOfRowZero = (int) firstDistances.get(series) - table.firstRow(series);
       hasOneForm = formCount(series) == 1;
       firstDating = datingOf(firstForm);
     }
 
-    public @Nullable End of(int row, long time) {
-      int dating = hasOneForm ? firstDating : datingOf(firstForm + (int) formOfRow.get(row));
+    private int dating(int row) {
+      return hasOneForm ? firstDating : datingOf(firstForm + (int) formOfRow.get(row));
+    }
+
+    public int offset(int row) {
+      return Dating.offset(dating(row));
+    }
+
+    public @Nullable End end(int row, long time) {
+      int dating = dating(row);
       return Dating.end(
           dating,
           time,
@@ -200,17 +212,17 @@ public final class DetailColumns {
   }
 
   private int variantOf(int at) {
-    return (int) (forms.get(at) >>> Dating.BITS);
+    return Dating.variantOf(forms.get(at));
   }
 
   private int datingOf(int at) {
-    return (int) forms.get(at) & ((1 << Dating.BITS) - 1);
+    return Dating.ofForm(forms.get(at));
   }
 
   private static Content example(Details variant, int dating) {
     long time = Dating.someTime(dating);
     Details details =
-        variant.withOwnParts(Dating.dayShift(dating), Dating.end(dating, time, 1), "");
+        variant.withOwnParts(Dating.dayShift(dating), 0, Dating.end(dating, time, 1), "");
     return new Content(0, "", "", time, Double.NaN, details);
   }
 
@@ -222,7 +234,7 @@ public final class DetailColumns {
     private final PackedColumnWriter firstDistances = new PackedColumnWriter();
     private final PackedColumnWriter endDistances = new PackedColumnWriter();
     private final Iterator<SeriesTable.Draft> series;
-    private IntIntHashMap places = new IntIntHashMap();
+    private LongIntHashMap places = new LongIntHashMap();
     private int rowsLeft;
     private boolean hasEndDistances;
 
@@ -230,15 +242,15 @@ public final class DetailColumns {
       series = sorted.iterator();
     }
 
-    /** The form is a variant's number above a {@link Dating}. */
-    void add(int form, long endDistance) {
+    /** See {@link Dating#form}. */
+    void add(long form, long endDistance) {
       if (rowsLeft-- == 0) {
         SeriesTable.Draft next = series.next();
         rowsLeft = next.rows - 1;
         hasEndDistances = next.hasEndDistances;
         firstForms.add(forms.size());
         firstDistances.add(endDistances.size());
-        places = new IntIntHashMap();
+        places = new LongIntHashMap();
       }
       int place = places.getOrDefault(form, -1);
       if (place < 0) {

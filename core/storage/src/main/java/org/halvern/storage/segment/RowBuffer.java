@@ -100,7 +100,7 @@ public final class RowBuffer implements AutoCloseable {
     hasDetails = true;
     of.hasEndDistances |= Dating.hasEndDistance(dating);
     return new RowRecords.Numbered(
-        variants.numberOf(details) << Dating.BITS | dating,
+        Dating.form(variants.numberOf(details), dating),
         visitIds.keyOf(details.visit()),
         Dating.endDistance(content.time(), details.end()));
   }

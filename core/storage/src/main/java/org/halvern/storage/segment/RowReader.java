@@ -20,7 +20,7 @@ public final class RowReader {
   private final int[] visitIndexes;
   private final boolean keepsVariants;
   private @Nullable Details[] variants = new Details[0];
-  private DetailColumns.@Nullable Ends ends;
+  private DetailColumns.@Nullable Edges edges;
   private int series;
   private int firstRow;
   private int endRow;
@@ -64,7 +64,8 @@ public final class RowReader {
             : variant(row)
                 .withOwnParts(
                     columns.dayShift(row),
-                    Objects.requireNonNull(ends).of(row, time),
+                    Objects.requireNonNull(edges).offset(row),
+                    edges.end(row, time),
                     visit(row, patient));
     return new Content(patient, code, unit, time, segment.values.get(row), details);
   }
@@ -84,7 +85,7 @@ public final class RowReader {
     code = segment.series.codes.get(series);
     unit = segment.series.unit(series);
     if (segment.details != null) {
-      ends = segment.details.endsOf(series);
+      edges = segment.details.edgesOf(series);
       variants = new Details[keepsVariants ? segment.details.formCount(series) : 0];
     }
   }

@@ -11,7 +11,7 @@ import org.halvern.storage.codec.OffHeap;
  * <pre>
  * record  = value:f64 (idLength * 4 + hasDetails * 2 + hasHistory):i32 id:byte*
  *           [ details ] [ history ]
- * details = form:i32 visit:i32 endDistance:i64           (absent if all are 0)
+ * details = form:i64 visit:i32 endDistance:i64           (absent if all are 0)
  * history = revision:i64 born:i64 count:i32 kill:i64*     (absent for revision 1, born at 0, no kills)
  * </pre>
  */
@@ -22,9 +22,9 @@ final class RowRecords implements AutoCloseable {
 
   private static final int SHAPE = 8;
   private static final int ID = 12;
-  private static final int VISIT = 4;
-  private static final int END_DISTANCE = 8;
-  private static final int DETAILS_BYTES = 16;
+  private static final int VISIT = 8;
+  private static final int END_DISTANCE = 12;
+  private static final int DETAILS_BYTES = 20;
   private static final int BORN = 8;
   private static final int KILL_COUNT = 16;
   private static final int KILLS = 20;
@@ -43,7 +43,7 @@ final class RowRecords implements AutoCloseable {
   }
 
   /** A row's details as numbers: see {@link DetailColumns} and {@link VisitColumns}. */
-  record Numbered(int form, int visit, long endDistance) {
+  record Numbered(long form, int visit, long endDistance) {
     static final Numbered NONE = new Numbered(0, VisitColumns.NONE, 0);
   }
 
@@ -60,7 +60,7 @@ final class RowRecords implements AutoCloseable {
     memory.setIntAt(record + SHAPE, id.length * 4 + (hasDetails ? 2 : 0) + (hasHistory ? 1 : 0));
     memory.setBytesAt(record + ID, id);
     if (hasDetails) {
-      memory.setIntAt(afterId, details.form);
+      memory.setLongAt(afterId, details.form);
       memory.setIntAt(afterId + VISIT, details.visit);
       memory.setLongAt(afterId + END_DISTANCE, details.endDistance);
     }
@@ -99,8 +99,8 @@ final class RowRecords implements AutoCloseable {
     memory.copyTo(record + ID, target, idLength(record));
   }
 
-  int form(int record) {
-    return hasDetails(record) ? memory.intAt(afterId(record)) : 0;
+  long form(int record) {
+    return hasDetails(record) ? memory.longAt(afterId(record)) : 0;
   }
 
   int visit(int record) {

@@ -72,6 +72,7 @@ public final class VariantDictionary {
     return new Details(
         0,
         isDateAlone(variant),
+        0,
         null,
         bound(variant),
         tags.buildOrThrow(),

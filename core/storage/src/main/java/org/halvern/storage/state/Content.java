@@ -4,12 +4,14 @@ import java.util.Objects;
 import org.halvern.model.Details;
 import org.halvern.model.End;
 import org.halvern.model.Event;
+import org.halvern.model.Offsets;
 import org.halvern.model.Times;
 import org.halvern.storage.PatientTable;
 
 /**
  * A row's content. Two are equal if two copies of one revision may be so: they then differ at most
- * in their local dates and sources. The empty code marks a retraction, and all of those are equal.
+ * in their local dates, offsets and sources. The empty code marks a retraction, and all of those
+ * are equal.
  */
 public record Content(
     int patient, String code, String unit, long time, double value, Details details) {
@@ -33,6 +35,8 @@ public record Content(
             && event.time() <= Times.LATEST
             && Math.abs(event.details().dayShift()) <= 1
             && (end == null || (end.time() >= event.time() && Math.abs(end.dayShift()) <= 1))
+            && Math.abs(event.details().offset()) <= Offsets.MOST_MINUTES
+            && (end == null || Math.abs(end.offset()) <= Offsets.MOST_MINUTES)
             && !Double.isInfinite(event.value());
     if (event.id().isEmpty() || event.revision() < 1 || !(event.deleted() || contentFits)) {
       throw new IllegalArgumentException("an event was not validated before it was stored");

@@ -33,6 +33,7 @@ import org.halvern.site.state.SiteState;
 import org.halvern.site.state.SiteViews;
 import org.halvern.storage.CorruptStoreException;
 import org.halvern.storage.StoreView;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@code GET /v1/export}: the site's live events at a snapshot. While the ledger can give none that
@@ -83,7 +84,7 @@ public final class ExportRoute {
             StreamedReply.send(
                 request,
                 binary ? EventStream.MEDIA_TYPE : "text/csv; charset=utf-8",
-                out -> send(view, out, binary));
+                out -> send(view, out, binary ? accepted : null));
             return true;
           } catch (CorruptStoreException e) {
             views.reportDamage(String.valueOf(e.getMessage()));
@@ -151,9 +152,10 @@ public final class ExportRoute {
     }
   }
 
-  private static void send(StoreView view, OutputStream output, boolean binary) throws IOException {
-    if (binary) {
-      EventStreamWriter stream = new EventStreamWriter(output);
+  private static void send(StoreView view, OutputStream output, @Nullable String binaryTypes)
+      throws IOException {
+    if (binaryTypes != null) {
+      EventStreamWriter stream = EventStreamWriter.accepted(binaryTypes, output);
       copy(view, stream);
       stream.finish();
     } else {

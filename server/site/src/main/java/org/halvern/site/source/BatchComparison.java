@@ -182,6 +182,7 @@ final class BatchComparison {
                 && end.localDate() == storedEnd.localDate());
     return event.details().dateAlone() == stored.details().dateAlone()
         && (event.details().dateAlone() || event.localDate() == stored.localDate())
+        && event.details().offset() == stored.details().offset()
         && endsAlike;
   }
 

@@ -295,7 +295,7 @@ final class DataSetEvents {
     batch.relyOn(closing);
     End end = span.code().equals(Codes.OBSERVATION_PERIOD) ? End.OPEN : null;
     if (!closing.deleted() && closing.time() >= span.time()) {
-      end = new End(closing.time(), closing.details().dayShift(), closing.details().dateAlone());
+      end = End.at(closing);
     }
     return span.with(span.details().withEnd(end));
   }

@@ -80,6 +80,7 @@ final class StoredDates {
   private static Event datedAs(Event event, Event other) {
     Details dating = other.details();
     return event.at(
-        other.time(), event.details().withDating(dating.dayShift(), dating.dateAlone()));
+        other.time(),
+        event.details().withDating(dating.dayShift(), dating.dateAlone(), dating.offset()));
   }
 }

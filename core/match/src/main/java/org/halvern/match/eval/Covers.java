@@ -1,0 +1,104 @@
+package org.halvern.match.eval;
+
+import java.util.Arrays;
+import org.halvern.match.plan.Op;
+import org.halvern.model.Keys;
+
+/** Works out an {@link Op.Cover}. */
+final class Covers {
+  private final Rows spans;
+  private final Column at;
+  private final int size;
+  private final Scratch scratch;
+
+  private Covers(Rows spans, Column at, int size, Scratch scratch) {
+    this.spans = spans;
+    this.at = at;
+    this.size = size;
+    this.scratch = scratch;
+  }
+
+  static Column of(Rows rows, Rows spans, Column at, Op.Cover cover, Scratch scratch) {
+    var covers = new Covers(spans, at, rows.size, scratch);
+    long[] timed = covers.holding(false);
+    long[] dated = covers.holding(true);
+    long[] edges = scratch.longs(rows.size);
+    long[] datings = spans.datings == null ? null : scratch.longs(rows.size);
+    for (int row = 0; row < rows.size; row++) {
+      int span = covers.endingLast((int) timed[row], (int) dated[row]);
+      edges[row] =
+          span >= 0
+              ? (cover.end() ? spans.endsOrStarts() : spans.starts)[span]
+              : Keys.origin(rows.starts[row]) + cover.orElse();
+      if (datings != null) {
+        datings[row] = span < 0 ? 0 : cover.end() ? spans.endDating(span) : covers.ofStart(span);
+      }
+    }
+    return new Column(edges, 0, false, datings);
+  }
+
+  /** For each time, the span that holds it and ends last with that kind of end, or -1. */
+  private long[] holding(boolean ofDateEnds) {
+    long[] found = scratch.longs(size);
+    Arrays.fill(found, 0, size, -1);
+    improve(found, ofDateEnds, false);
+    if (spans.datings != null) {
+      improve(found, ofDateEnds, true);
+    }
+    return found;
+  }
+
+  private void improve(long[] found, boolean ofDateEnds, boolean ofFirstDates) {
+    long[] latest = scratch.longs(spans.size);
+    latest[0] = -1;
+    for (int span = 0; span < spans.size; span++) {
+      boolean counts =
+          Datings.isDateEnd(spans.endDating(span)) == ofDateEnds
+              && Datings.isFirstDate(spans.startDating(span)) == ofFirstDates;
+      latest[span + 1] = endingLast((int) latest[span], counts ? span : -1);
+    }
+    if (latest[spans.size] >= 0) {
+      long[] ranks = scratch.longs(size);
+      Sweeps.ranks(spans, ofFirstDates ? localTimes() : at, 1, size, ranks);
+      for (int row = 0; row < size; row++) {
+        int span = (int) latest[(int) ranks[row]];
+        found[row] = endingLast((int) found[row], lastsUntil(span, row) ? span : -1);
+      }
+      scratch.release(ranks);
+    }
+    scratch.release(latest);
+  }
+
+  private Column localTimes() {
+    long[] times = scratch.longs(size);
+    for (int row = 0; row < size; row++) {
+      times[row] = Datings.local(at.get(row), at.dating(row));
+    }
+    return new Column(times, 0, false);
+  }
+
+  private boolean lastsUntil(int span, int row) {
+    return span >= 0
+        && Datings.inOrder(
+            at.get(row), at.dating(row), spans.endsOrStarts()[span], spans.endDating(span));
+  }
+
+  /** Either may be -1 for none. Of two that end alike, it is the one that starts first. */
+  private int endingLast(int one, int other) {
+    if (one < 0 || other < 0) {
+      return Math.max(one, other);
+    }
+    int first = Math.min(one, other);
+    int second = Math.max(one, other);
+    long[] ends = spans.endsOrStarts();
+    return Datings.isBefore(
+            ends[first], spans.endDating(first), ends[second], spans.endDating(second))
+        ? second
+        : first;
+  }
+
+  /** A first date limits by local clock, as the end of a date does. */
+  private long ofStart(int span) {
+    return Datings.isFirstDate(spans.startDating(span)) ? Datings.BY_CLOCK : 0;
+  }
+}

@@ -128,7 +128,7 @@ class CommandsTest {
 
     assertThat(CLUSTER.run("export", "--site", "b").succeeded().out()).doesNotContain("Z:x");
     String earlier = CLUSTER.run("export", "--site", "b", "--snapshot", before).succeeded().out();
-    assertThat(earlier).contains("p,Z:x,2024-07-01T13:00:00Z");
+    assertThat(earlier).contains("p,Z:x,2024-07-01T08:00:00-05:00");
     assertThat(load("b", earlier).out()).contains("0 new events");
     assertThat(CLUSTER.run("verify", "--snapshot", before, "\"Z:x\"").succeeded().out())
         .contains("Brute force: 1 patient,");

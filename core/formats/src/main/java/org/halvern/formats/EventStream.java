@@ -39,7 +39,7 @@ import org.halvern.model.Event;
  * when it is full. A retraction's details are only its variant.
  *
  * <p>Several threads can write one stream, each as a writer of its own. Tables and defaults are
- * those of the block's writer, and all but writer 0 have smaller tables. Version 2 is version 3
+ * those of the block's writer, and all but writer 0 have smaller tables. Version 2 is version 4
  * without the {@link org.halvern.model.Offsets}, of which only a timed end has one of its own.
  * Version 1 is version 2 with one writer and without details.
  */

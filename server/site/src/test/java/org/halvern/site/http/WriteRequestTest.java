@@ -41,7 +41,8 @@ class WriteRequestTest {
         .containsExactly(
             new Event("e1", 2, false, "007", "X:1", 86_400, 15, "U/L")
                 .with(Details.NONE.withDating(0, true)),
-            new Event("e2", 1, false, "7", "X:1", 0, Double.NaN, ""),
+            new Event("e2", 1, false, "7", "X:1", 0, Double.NaN, "")
+                .with(Details.NONE.withDating(0, false, 60)),
             Event.retraction("e3", 3));
     assertThat(request.correction())
         .contains(new CorrectionScope("c-17", ImmutableSortedSet.of("a", "b")));

@@ -50,7 +50,7 @@ It used to answer without the rarest codes, where a rare disease could show no p
 | `attrition` | Each stage as if it were asked alone, but raised to any later stage that came out higher. |
 | `breakdown` | Each cell by itself, so they need not add up. A year with a low count is left out, and so is person-time. |
 | `certainCount`, `maxCount`, `undeterminedCount` | Blurred, and then widened by 15, so that `certainCount` ≤ the exact count ≤ `maxCount` ≤ `certainCount + undeterminedCount` holds. Read text in `certainCount` as 0; the other two are always numbers. The true number of certain patients may be higher than shown. |
-| `unmatchedCodes` | Also the codes that are not *common*, and the prefixes and `UNDER`s with no common code. A code or unit is common if 11 patients have it at one site. |
+| `unmatchedCodes` | Also the codes that are not *common*, and the prefixes and `UNDER`s with no common code. A code or unit is common if enough patients have it at one site: [from 11 to 21](bugs/thresholds-without-noise.md). |
 | `notes`, errors about units | Judged by the query's common codes alone, before its filters and `EXCEPT`s. A rare unit is not shown, and cannot be named in a comparison; `ANY UNIT` includes it. |
 | A code search | Common codes and their common units, with blurred counts. A rare code is found only if it is in the vocabulary, and looks like one that nobody has. `events` is `"withheld"` where `patients` is text. |
 | `stats`, `explain` | Only the three times. Rounds, bytes and instants grow with the cohort. |

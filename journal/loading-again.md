@@ -49,10 +49,6 @@ Each replica's `write_bytes` rose by 1.2 GB meanwhile, which looked like a rewri
 
 A first load pays for numbering patients only once the upload is whole: its 110 s of parsing and about 105 s of building segments no longer overlap. Building chunks on several threads should win that back.
 
-## Left open
-
-A replica that dies between numbering a load's patients and adopting it, with a client that never retries, leaves their names until the site's next erasure.
-
 ## The cost of a refresh
 
 When a source is loaded again, the replica that receives it looks up each event's id, and logs only the new events and the ids of those that go. It keeps them in memory or on disk until the upload is whole, so an abandoned upload leaves nothing, and needs two bits of memory for each stored event, and the ids of up to four segments.

@@ -10,12 +10,8 @@ All are from reading, unless they say otherwise.
 - **`accept-loss` on a ledger that has not heard the site since a rebuild** compares the replicas with that ledger's floor, which may be old, and so may say that nothing was lost.
 - **A site is confirmed by any majority of its replicas after the ledger restarts.** If the ledger and one of those were both rolled back, and the other lagged, a write that only the silent third holds is missed. After a rebuild this is closed. Closing it here would make every restart of the ledger wait for each restarted site's dead replica.
 - **Witnesses of a revocation are counted by today's `cluster.yaml`.** Adding several sites or gateways between a revocation and a rollback can give a majority that never saw it.
-- **The list of tokens is capped at 1 MiB and never shrinks.** A tester fitted 8,400. Names must stay unique for the audit trail, but nodes need not be sent the expired ones.
-- **`audit --since` stops at the first page with no entry in time.** With `--act` or `--who`, one late entry from a cut-off replica can make such a page, and hide entries with lower numbers.
 - **The record of an export made without the ledger waits in one replica's folder**, so one lost disk loses it.
-- **`archive-audit` with a date in the future** can delete a long query's text between its storing and its entry, if an archived entry had the same text. Later archives would then fail.
 - **If the one ledger node with data pauses just after `rebuild-ledger` has inspected it**, the empty ones may found a new ledger, and its history is set aside.
-- **A retired or moved node's certificate stays valid**, and `bundle --revoke` cannot name a node that has left `cluster.yaml`.
 - **While a site is down, each release of one of its parts sorts all of its released parts again**, in the applying thread. Tens of thousands may delay other sites' writes.
 
 ## Ruled out

@@ -41,8 +41,9 @@ ask <- function(gateway, path, request, wait) {
     if (is.raw(reply)) return(reply)
     if (identical(reply$body$retry, "never")) stop(reply)
     if (inherits(reply, "halvern_incomplete")) incomplete <- reply
-    # A snapshot with no bound can never be finished.
-    if (left() == 0 || isTRUE(is.na(incomplete$at_most))) stop(if (is.null(incomplete)) reply else incomplete)
+    # A snapshot with no bound, or with a lost site, can never be finished.
+    hopeless <- isTRUE(is.na(incomplete$at_most)) || !is.null(incomplete$body$lostSites)
+    if (left() == 0 || hopeless) stop(if (is.null(incomplete)) reply else incomplete)
     Sys.sleep(min(pause_seconds, left()))
     if (!is.null(incomplete)) {
       request$snapshot <- incomplete$snapshot

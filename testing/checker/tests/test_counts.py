@@ -57,7 +57,7 @@ def a_large_cohort_is_called_small(story: Story, planted: bool) -> None:
 
 @plants(Planted, "unmatched-codes")
 def a_common_code_is_hidden_from_a_token_for_counts(story: Story, planted: bool) -> None:
-    patients = 11 if planted else 10
+    patients = 21 if planted else 20
     count(story, patients, "fewer than 11")
     story.now += 31
     count(story, patients, "fewer than 11").body["unmatchedCodes"] = [NAMES.code("A")]
@@ -179,7 +179,7 @@ def a_blurred_count_comes_with_sizes(story: Story, planted: bool) -> None:
 
 @plants(Planted, "mixed-units")
 def a_common_unit_is_refused_as_rare(story: Story, planted: bool) -> None:
-    patients = range(11 if planted else 10)
+    patients = range(21 if planted else 20)
     story.write("a", 1, *(event(f"e{each}", each, "U", 0, value=5)._replace(unit="mg") for each in patients))
     story.ask(1, 0)
     story.now += 31
@@ -189,7 +189,7 @@ def a_common_unit_is_refused_as_rare(story: Story, planted: bool) -> None:
 
 @plants(Planted, "unmatched-codes", faults_known=True)
 def the_first_totals_are_late(story: Story, planted: bool) -> None:
-    count(story, 11, "fewer than 11")
+    count(story, 21, "fewer than 11")
     story.mark("load-start")
     story.now += 12 if planted else 9
-    count(story, 11, "fewer than 11").body["unmatchedCodes"] = [NAMES.code("A")]
+    count(story, 21, "fewer than 11").body["unmatchedCodes"] = [NAMES.code("A")]

@@ -93,8 +93,8 @@ class Contents:
         return self._live_by_code[code] > 0
 
     def common(self) -> set[CodeAndUnit]:
-        """What 11 patients have at one site."""
-        return {what for (what, _), patients in self._holders.items() if len(patients) >= 11}
+        """What 21 patients have at one site. From 11 on, a secret threshold decides."""
+        return {what for (what, _), patients in self._holders.items() if len(patients) >= 21}
 
     def difference(self, members: list[str], expected: set[str]) -> str:
         extra, lacking = sorted(set(members) - expected), sorted(expected - set(members))

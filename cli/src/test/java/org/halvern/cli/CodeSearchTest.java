@@ -38,8 +38,8 @@ class CodeSearchTest {
     write(25, i -> event("one" + i, 1, "p", "SNOMED:1", "unit " + i));
     write(25, i -> event("text" + i, 1, "p", "TEXT:MRN 4711", ""));
     write(30, i -> event("lab" + i, 1, "p" + i, "LAB:1", i == 0 ? "ask Dr Ruiz" : "mg"));
-    save("a", 12, i -> event("moved" + i, 1, "p" + i, "TEXT:joined", ""));
-    write(12, i -> event("moved" + i, 2, "p", "TEXT:joined", ""));
+    save("a", 22, i -> event("moved" + i, 1, "p" + i, "TEXT:joined", ""));
+    write(22, i -> event("moved" + i, 2, "p", "TEXT:joined", ""));
     save("b", MANY, i -> event("code" + i, 1, "p" + i % 500, "NOTE:" + i, ""));
     save("b", MANY, i -> event("unit" + i, 1, "p" + i % 500, "DOSE:1", "u" + i));
 

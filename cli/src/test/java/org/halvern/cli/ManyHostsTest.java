@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -176,8 +178,10 @@ class ManyHostsTest {
       } finally {
         hostOfReplica.forEach((node, host) -> onHost(host, "down", "--node", node).succeeded());
       }
+      Certificate retired = certificateIn(operator.tlsDir().resolve("c-1.crt"));
       bundle();
       traffic.awaitRound();
+      assertThat(new LiveTls(operator, "a-1").revokes(retired)).isTrue();
       assertThat(client.query(query).requireComplete().count()).isZero();
     }
     assertThat(operator.readConfig()).isEqualTo(before);
@@ -309,5 +313,11 @@ class ManyHostsTest {
     return Run.of(
         Stream.concat(Stream.of(words), Stream.of("--dir", folder.resolve(host), "--host", host))
             .toArray());
+  }
+
+  private static Certificate certificateIn(Path file) throws Exception {
+    try (var in = Files.newInputStream(file)) {
+      return CertificateFactory.getInstance("X.509").generateCertificate(in);
+    }
   }
 }

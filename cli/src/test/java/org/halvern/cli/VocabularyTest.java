@@ -48,6 +48,8 @@ class VocabularyTest {
     assertThat(search("BLEED").findValuesAsText("code"))
         .containsExactly("SNOMED:30", "SNOMED:20", "SNOMED:10");
     assertThat(search("bleed", "upp").findValuesAsText("name")).containsExactly("Upper bleed");
+    assertThat(search("OMOP:1").findValuesAsText("code")).containsExactly("SNOMED:10");
+    assertThat(search("OMOP:3").findValuesAsText("patients")).containsExactly("2");
 
     damageTheGatewaysCopies();
     assertThat(CLUSTER.run("query", "--json", UNDER_BLEED).succeeded().json().path("count").asInt())

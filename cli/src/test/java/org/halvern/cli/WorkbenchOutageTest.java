@@ -5,7 +5,6 @@ import static org.halvern.cli.Browser.eventually;
 
 import java.util.List;
 import org.halvern.model.Event;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,7 +73,6 @@ class WorkbenchOutageTest extends WorkbenchFixture {
   }
 
   @Test
-  @KnownBug("It cannot be finished now")
   void aTokensLastQueryOfTheDayIsFinished() throws Exception {
     Run token = CLUSTER.run("token create", "last", "--role=counts", "--queries-per-day=1");
     browser.openInANewTab(page, token.succeeded().out().strip());
@@ -87,6 +85,9 @@ class WorkbenchOutageTest extends WorkbenchFixture {
     }
     eventually(() -> assertThat(browser.text("#result")).doesNotContain("once they are back"));
     assertThat(browser.text("#result")).contains("Complete");
+    // Once it is finished, it is no longer free.
+    browser.driver.navigate().refresh();
+    browser.sees("#result", "has used its 1 queries");
   }
 
   @Test

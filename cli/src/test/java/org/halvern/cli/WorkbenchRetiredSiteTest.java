@@ -3,8 +3,9 @@ package org.halvern.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.halvern.testkit.KnownBug;
+import org.halvern.cli.common.ExitCode;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 
 @EnabledIf(
@@ -12,7 +13,7 @@ import org.junit.jupiter.api.condition.EnabledIf;
     disabledReason = "needs chromium and chromedriver on the path")
 class WorkbenchRetiredSiteTest extends WorkbenchFixture {
   @Test
-  @KnownBug("once they are back")
+  @Timeout(120)
   void aLinkFromBeforeARetirementDoesNotWaitForTheSite() throws Exception {
     browser.run(BLEEDS);
     browser.sees(".count", "25");
@@ -24,5 +25,12 @@ class WorkbenchRetiredSiteTest extends WorkbenchFixture {
     browser.openInANewTab(link, admin);
     browser.sees(".incomplete", "this is not the cohort");
     assertThat(browser.text("#result")).doesNotContain("once they are back");
+    browser.sees(".incomplete", "gone for good from b", "at most");
+    String snapshot = browser.text(".snapshot code");
+    browser.click("Run on the newest snapshot");
+    browser.sees(".complete", "Complete");
+
+    Run waited = CLUSTER.run("query", "--snapshot", snapshot, "--wait=1h", BLEEDS);
+    assertThat(waited.expect(ExitCode.INCOMPLETE).out()).contains("gone for good from b");
   }
 }

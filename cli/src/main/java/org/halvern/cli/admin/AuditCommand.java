@@ -11,7 +11,6 @@ import java.io.InputStream;
 import java.net.URLEncoder;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.function.Function;
 import org.halvern.cli.common.ClusterOptions;
@@ -93,27 +92,24 @@ public final class AuditCommand extends HalvernCommand {
 
   private void list(Function<String, JsonNode> get) {
     long left = limit != null ? limit : since == null ? 100 : Long.MAX_VALUE;
-    Instant earliest = since == null ? Instant.MIN : since.atStartOfDay(ZoneOffset.UTC).toInstant();
+    // Times are not in order: a node's clock may be behind, and an export may be recorded late.
     String filter =
-        "/v1/audit?site=%s&who=%s&act=%s".formatted(encode(site), encode(who), encode(act));
+        "/v1/audit?site=%s&who=%s&act=%s%s"
+            .formatted(
+                encode(site), encode(who), encode(act), since == null ? "" : "&since=" + since);
     for (String before = ""; left > 0; ) {
       JsonNode page = get.apply(filter + "&limit=" + Math.min(left, PAGE_ENTRIES) + before);
-      boolean anyInTime = page.path("entries").isEmpty();
       for (JsonNode entry : page.path("entries")) {
-        if (!Instant.parse(entry.path("time").asText()).isBefore(earliest)) {
-          out().println(json ? entry.toString() : line(entry));
-          anyInTime = true;
-          left--;
+        out().println(json ? entry.toString() : line(entry));
+        left--;
+      }
+      if (!page.has("nextBefore")) {
+        if (page.has("archivedThrough")) {
+          err()
+              .printf(
+                  "The entries up to number %s are in an admin's archive.%n",
+                  page.path("archivedThrough"));
         }
-      }
-      if (anyInTime && !page.has("nextBefore") && page.has("archivedThrough")) {
-        err()
-            .printf(
-                "The entries up to number %s are in an admin's archive.%n",
-                page.path("archivedThrough"));
-      }
-      // Not the first early entry, which may only come from a node whose clock is behind.
-      if (!anyInTime || !page.has("nextBefore")) {
         return;
       }
       before = "&before=" + page.path("nextBefore").asLong();

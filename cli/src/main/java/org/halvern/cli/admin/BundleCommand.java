@@ -66,6 +66,10 @@ public final class BundleCommand extends HalvernCommand {
     if (revoke) {
       out().println("Revoked " + counted(bundles.revokeReplaced(nodes), "certificate") + ".");
     }
+    int departed = bundles.revokeDeparted();
+    if (departed > 0) {
+      out().printf("Revoked %s of nodes that have left.%n", counted(departed, "certificate"));
+    }
     bundles.write(this::bundleOf);
     out()
         .printf(

@@ -19,6 +19,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -118,10 +121,7 @@ public final class CertificateAuthority {
                     .createAuthorityKeyIdentifier(certificate.getSubjectPublicKeyInfo()));
     Path file = directory.tlsDir().resolve(node.name() + ".crt");
     if (Files.exists(file)) {
-      // Kept so that it can be revoked. A crash must not leave it beside the new key.
-      X509CertificateHolder old = read(file, X509CertificateHolder.class);
-      write(replacedFolder().resolve(old.getSerialNumber().toString(16) + ".crt"), old);
-      Files.delete(file);
+      setAside(file); // A crash must not leave it beside the new key.
     }
     write(
         directory.tlsDir().resolve(node.name() + ".key"),
@@ -129,8 +129,44 @@ public final class CertificateAuthority {
     write(file, sign(leaf, key));
   }
 
+  /** Keeps a certificate only so that it can be revoked. */
+  private void setAside(Path file) throws IOException {
+    X509CertificateHolder old = read(file, X509CertificateHolder.class);
+    write(replacedFolder().resolve(old.getSerialNumber().toString(16) + ".crt"), old);
+    Files.delete(file);
+  }
+
+  /** Revokes every certificate of any node that is not one of these, and counts them. */
+  public int revokeAllBut(List<NodeConfig> nodes) throws IOException, GeneralSecurityException {
+    Predicate<X500Name> hasLeft = Predicate.not(subjectsOf(nodes)::contains);
+    for (Path file : MoreFiles.listFiles(directory.tlsDir())) {
+      if (MoreFiles.getFileExtension(file).equals("crt")
+          && !file.equals(certificateFile(directory))
+          && hasLeft.test(read(file, X509CertificateHolder.class).getSubject())) {
+        Files.deleteIfExists(file.resolveSibling(MoreFiles.getNameWithoutExtension(file) + ".key"));
+        setAside(file);
+      }
+    }
+    List<Path> left = replacedOf(hasLeft);
+    return left.isEmpty() ? 0 : revoke(left);
+  }
+
   /** Revokes the certificates that these nodes had before their present ones, and counts them. */
   public int revokeReplaced(List<NodeConfig> nodes) throws IOException, GeneralSecurityException {
+    return revoke(replacedOf(subjectsOf(nodes)::contains));
+  }
+
+  private List<Path> replacedOf(Predicate<X500Name> subjects) throws IOException {
+    List<Path> found = new ArrayList<>();
+    for (Path replaced : MoreFiles.listFiles(Files.createDirectories(replacedFolder()))) {
+      if (subjects.test(read(replaced, X509CertificateHolder.class).getSubject())) {
+        found.add(replaced);
+      }
+    }
+    return found;
+  }
+
+  private int revoke(List<Path> revoked) throws IOException, GeneralSecurityException {
     Date backdated = Date.from(Instant.now().minus(BACKDATING));
     var list = new X509v2CRLBuilder(certificate.getSubject(), backdated);
     list.setNextUpdate(certificate.getNotAfter());
@@ -138,14 +174,9 @@ public final class CertificateAuthority {
     if (Files.exists(file)) {
       list.addCRL(read(file, X509CRLHolder.class));
     }
-    List<X500Name> subjects = nodes.stream().map(CertificateAuthority::subjectOf).toList();
-    List<Path> revoked = new ArrayList<>();
-    for (Path replaced : MoreFiles.listFiles(Files.createDirectories(replacedFolder()))) {
+    for (Path replaced : revoked) {
       X509CertificateHolder old = read(replaced, X509CertificateHolder.class);
-      if (subjects.contains(old.getSubject())) {
-        list.addCRLEntry(old.getSerialNumber(), backdated, CRLReason.superseded);
-        revoked.add(replaced);
-      }
+      list.addCRLEntry(old.getSerialNumber(), backdated, CRLReason.superseded);
     }
     write(file, list.build(signer(key)));
     for (Path replaced : revoked) {
@@ -156,6 +187,10 @@ public final class CertificateAuthority {
 
   private Path replacedFolder() {
     return directory.secretsDir().resolve("replaced");
+  }
+
+  private static Set<X500Name> subjectsOf(List<NodeConfig> nodes) {
+    return nodes.stream().map(CertificateAuthority::subjectOf).collect(Collectors.toSet());
   }
 
   private static X500Name subjectOf(NodeConfig node) {

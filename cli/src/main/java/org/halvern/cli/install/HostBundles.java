@@ -120,6 +120,11 @@ public final class HostBundles {
     return authority.revokeReplaced(nodes);
   }
 
+  /** Revokes the certificates of nodes that have left the configuration, and counts them. */
+  public int revokeDeparted() throws IOException, GeneralSecurityException {
+    return authority.revokeAllBut(config.nodes());
+  }
+
   private interface HostWork {
     void run(HostConfig host) throws IOException, GeneralSecurityException;
   }

@@ -91,6 +91,12 @@ final class AnswerText {
     out.printf(
         "By the events of the other sites alone, which is not the cohort: %s.%n",
         patients(answer, "reachableCount"));
+    if (!answer.canBeFinished()) {
+      out.printf(
+          "This snapshot is gone for good from %s. Ask again on a new one.%n",
+          String.join(", ", answer.lostSites()));
+      return;
+    }
     out.println("Once the sites are back, ask again with --snapshot " + answer.snapshotId());
     out.println("With --wait 10m as well, it finishes by itself.");
   }

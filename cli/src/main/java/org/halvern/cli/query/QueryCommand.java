@@ -1,5 +1,6 @@
 package org.halvern.cli.query;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import org.halvern.cli.common.ClusterOptions;
@@ -58,7 +59,11 @@ public final class QueryCommand extends HalvernCommand {
       throw asked.explained(refusal);
     }
     if (json) {
-      out().println(answer.body());
+      // Not as one text, which for millions of members would not fit.
+      new ObjectMapper()
+          .disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET)
+          .writeValue(out(), answer.body());
+      out().println();
     } else {
       AnswerText.print(answer, out());
     }

@@ -8,7 +8,9 @@ import org.halvern.model.Refusal;
 
 /** A gateway's answer. An incomplete one has no count, so it cannot be taken for a cohort. */
 public sealed interface Answer {
-  /** The HTTP body, with any fields that have no method here. */
+  /**
+   * The HTTP body, with any fields that have no method here. Its lists of patients are read-only.
+   */
   JsonNode body();
 
   /** The exact cohort, though its count may be {@link #isBlurred blurred}. */
@@ -19,7 +21,7 @@ public sealed interface Answer {
 
     /** In no set order. The request must have asked for them. */
     public List<String> members() {
-      return ClientJson.strings(body.required("members"));
+      return PackedJson.textsOf(body.required("members"));
     }
   }
 
@@ -35,12 +37,22 @@ public sealed interface Answer {
 
     /** In no set order. The request must have asked for members, with an admin's token. */
     public List<String> certainMembers() {
-      return ClientJson.strings(body.required("certainMembers"));
+      return PackedJson.textsOf(body.required("certainMembers"));
     }
 
     /** False if a missing site may know anyone, as after a rebuild of the ledger. */
     public boolean isBounded() {
       return body.has("undeterminedCount");
+    }
+
+    /** The missing sites that were retired, or have lost this snapshot's version for good. */
+    public List<String> lostSites() {
+      return ClientJson.strings(body.path("lostSites"));
+    }
+
+    /** Whether its snapshot gives the exact cohort once the missing sites are back. */
+    public boolean canBeFinished() {
+      return isBounded() && lostSites().isEmpty();
     }
 
     /** Only if the answer {@link #isBounded}. */

@@ -35,8 +35,8 @@ final class Finishing {
     }
     Deadline deadline = Deadline.after(Comparators.min(query.siteWait(), Duration.ofDays(3650)));
     Optional<Answer.Incomplete> last = first(query.withWait(Duration.ZERO), deadline, ask);
-    last.filter(Answer.Incomplete::isBounded).ifPresent(waits);
-    while (last.isPresent() && last.get().isBounded() && !deadline.passed()) {
+    last.filter(Answer.Incomplete::canBeFinished).ifPresent(waits);
+    while (last.isPresent() && last.get().canBeFinished() && !deadline.passed()) {
       try {
         last =
             ask.apply(

@@ -157,7 +157,7 @@ public final class HalvernClient implements AutoCloseable {
             }
             return Optional.empty();
           }
-          HttpReply reply = HttpReply.parse(status, body.readAllBytes());
+          HttpReply reply = HttpReply.readAnswer(status, body);
           if (!reply.isIncomplete()) {
             throw reply.refusal();
           }

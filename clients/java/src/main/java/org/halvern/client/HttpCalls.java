@@ -93,7 +93,7 @@ final class HttpCalls implements AutoCloseable {
         nodes,
         path,
         query,
-        HttpReply.HANDLER,
+        this::answerReader,
         (_, reply) -> {
           if (!reply.isIncomplete()) {
             reply.requireSuccess();
@@ -175,6 +175,14 @@ final class HttpCalls implements AutoCloseable {
     Duration limit = Comparators.min(STALL, retryTime);
     return HttpResponse.BodySubscribers.mapping(
         HttpResponse.BodySubscribers.ofInputStream(), body -> new WatchedBody(body, timer, limit));
+  }
+
+  /** The reply counts as under way until it is read, so that a node that pauses is still left. */
+  private HttpResponse.BodySubscriber<HttpReply> answerReader(HttpResponse.ResponseInfo head) {
+    HttpReply.requireFinal(head);
+    return new ReadingSubscriber<>(
+        body -> HttpReply.readAnswer(head.statusCode(), new WatchedBody(body, timer, STALL)),
+        executor);
   }
 
   private <B, T> T post(

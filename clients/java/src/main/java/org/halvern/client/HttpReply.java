@@ -1,9 +1,12 @@
 package org.halvern.client;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.http.HttpResponse;
 import org.halvern.model.ErrorCode;
@@ -13,13 +16,33 @@ import org.halvern.model.Refusal;
 public record HttpReply(int status, JsonNode body) {
   static final HttpResponse.BodyHandler<HttpReply> HANDLER =
       head -> {
-        // The JDK can pass a late "100 Continue" on as the answer, and then wait for its body.
-        if (head.statusCode() < 200) {
-          throw new IllegalStateException("an interim reply came in place of the answer");
-        }
+        requireFinal(head);
         return HttpResponse.BodySubscribers.mapping(
             HttpResponse.BodySubscribers.ofByteArray(), bytes -> parse(head.statusCode(), bytes));
       };
+
+  /** The JDK can pass a late "100 Continue" on as the answer, and then wait for its body. */
+  static void requireFinal(HttpResponse.ResponseInfo head) {
+    if (head.statusCode() < 200) {
+      throw new IllegalStateException("an interim reply came in place of the answer");
+    }
+  }
+
+  /** Reads the reply to a query to its end, and closes it. */
+  static HttpReply readAnswer(int status, InputStream body) throws IOException {
+    try (body;
+        JsonParser json = ClientJson.MAPPER.createParser(body)) {
+      json.disable(JsonParser.Feature.AUTO_CLOSE_SOURCE);
+      JsonNode answer;
+      try {
+        answer = PackedJson.readAnswer(json);
+      } catch (JsonProcessingException notJson) {
+        answer = MissingNode.getInstance();
+      }
+      body.transferTo(OutputStream.nullOutputStream());
+      return new HttpReply(status, answer);
+    }
+  }
 
   static HttpReply parse(int status, byte[] body) {
     try {

@@ -20,6 +20,7 @@ import org.halvern.model.query.Probes;
 import org.halvern.model.query.Query;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Selectors;
+import org.halvern.model.query.Threshold;
 import org.halvern.model.query.Trait;
 import org.halvern.model.query.UnitRules;
 
@@ -170,7 +171,7 @@ public final class DataChecks {
   }
 
   public Probes probes() {
-    return new Probes(List.copyOf(eventProbes), List.copyOf(unitProbes), 1);
+    return new Probes(List.copyOf(eventProbes), List.copyOf(unitProbes), Threshold.ANYONE);
   }
 
   /** The codes and prefixes, as written, that no site which answered has. */

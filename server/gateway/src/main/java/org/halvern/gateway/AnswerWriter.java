@@ -25,7 +25,7 @@ record AnswerWriter(QueryBody request, QueryResult answer, Asker asker, JsonGene
   void summary() throws IOException {
     json.writeStringField("status", "complete");
     count("count", disclosure().count(new Tallies(answer).cohort()));
-    strings("unmatchedCodes", answer.query().dataChecks().unmatchedCodes(asker.census(answer)));
+    strings("unmatchedCodes", answer.query().dataChecks().unmatchedCodes(answer.census()));
     if (request.attrition()) {
       attrition();
     }
@@ -49,6 +49,9 @@ record AnswerWriter(QueryBody request, QueryResult answer, Asker asker, JsonGene
   private void incomplete() throws IOException {
     json.writeStringField("status", "incomplete");
     strings("missingSites", answer.missingSites());
+    if (!answer.lostSites().isEmpty()) {
+      strings("lostSites", answer.lostSites());
+    }
     Tallies tallies = new Tallies(answer);
     Disclosure.Bounds bounds =
         disclosure()
@@ -73,7 +76,7 @@ record AnswerWriter(QueryBody request, QueryResult answer, Asker asker, JsonGene
       json.writeBooleanField("blurred", true);
       json.writeBooleanField("smallCountsHidden", true);
     }
-    strings("notes", answer.query().dataChecks().notes(asker.census(answer)));
+    strings("notes", answer.query().dataChecks().notes(answer.census()));
     json.writeStringField("reading", answer.query().reading());
     json.writeObjectFieldStart("snapshot");
     json.writeStringField("id", answer.snapshot().id());

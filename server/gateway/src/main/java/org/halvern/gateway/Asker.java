@@ -3,6 +3,8 @@ package org.halvern.gateway;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
+import com.google.common.hash.Hashing;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -19,9 +21,8 @@ import org.halvern.ledger.BlurKeys;
 import org.halvern.match.plan.Plan;
 import org.halvern.match.plan.Planner;
 import org.halvern.model.Cancellation;
+import org.halvern.model.Refusal;
 import org.halvern.model.Snapshot;
-import org.halvern.model.query.Census;
-import org.halvern.model.query.Probes;
 import org.halvern.node.Deadline;
 import org.halvern.node.auth.Permission;
 import org.halvern.node.auth.Principal;
@@ -41,13 +42,26 @@ final class Asker {
           Runtime.getRuntime().availableProcessors(),
           Thread.ofPlatform().name("plan-", 1).daemon().factory());
 
+  /** Less than what is kept back for an answer's delivery. */
+  private static final Duration MOST_WAIT_TO_NOTE = Duration.ofMillis(100);
+
+  /** The mean of {@link #ballastBytes}: that of a few thousand members. */
+  private static final int MEAN_BALLAST_BYTES = 256 << 10;
+
+  private static final SecureRandom BALLAST = new SecureRandom();
+
   private final Principal principal;
   private final Planner.Output output;
   private final KnownTotals totals;
   private final BlurKeys keys;
   private @Nullable Blurring blurring;
 
-  private record Blurring(Disclosure disclosure, CommonCodes common) {}
+  /** As the ledger knows the question, once {@link #noted} is done. */
+  private boolean isUnfinished;
+
+  private CompletableFuture<?> noted = CompletableFuture.completedFuture(true);
+
+  private record Blurring(Disclosure disclosure, CommonCodes common, long question) {}
 
   Asker(Principal principal, Planner.Output output, KnownTotals totals, BlurKeys keys) {
     this.output = output;
@@ -62,7 +76,7 @@ final class Asker {
    * @param query as the snapshot reads it, and expanded
    */
   Question plan(ParsedQuery query, QueryBody request, Snapshot snapshot, Deadline deadline) {
-    UnaryOperator<Plan> adapt = adapter(snapshot, deadline);
+    UnaryOperator<Plan> adapt = adapter(request, snapshot, deadline);
     CompletableFuture<Question> planned = new CompletableFuture<>();
     Runnable planning =
         () ->
@@ -84,24 +98,58 @@ final class Asker {
     }
   }
 
-  private UnaryOperator<Plan> adapter(Snapshot snapshot, Deadline deadline) {
+  private UnaryOperator<Plan> adapter(QueryBody request, Snapshot snapshot, Deadline deadline) {
     if (!Disclosure.blursFor(principal)) {
       return plan -> plan;
     }
-    CommonCodes common = startBlurring(snapshot, deadline).common;
+    CommonCodes common = startBlurring(request, snapshot, deadline).common;
     return plan -> plan.forBlurring(common.limit(plan.probes(), deadline));
   }
 
   /** A request that waits for a site is one query, however often it is tried. */
-  private Blurring startBlurring(Snapshot snapshot, Deadline deadline) {
+  private Blurring startBlurring(QueryBody request, Snapshot snapshot, Deadline deadline) {
     if (blurring == null) {
-      Future<byte[]> key = keys.spendQuery(principal.name());
+      long question =
+          Hashing.sha256()
+              .hashUnencodedChars(snapshot.id() + request.options() + request.text())
+              .asLong();
+      Future<BlurKeys.Grant> asked = keys.spendQuery(principal.name(), question);
       NetworkCodes codes =
           totals.renewedFor(
               snapshot, Comparators.min(MOST_WAIT_FOR_TOTALS, deadline.left().dividedBy(8)));
-      blurring = new Blurring(Disclosure.blurred(BlurKeys.await(key, deadline)), codes.common());
+      BlurKeys.Grant grant = BlurKeys.await(asked, deadline);
+      isUnfinished = grant.wasUnfinished();
+      Disclosure disclosure = Disclosure.blurred(grant.key().toByteArray());
+      blurring = new Blurring(disclosure, codes.common(disclosure.threshold()), question);
     }
     return blurring;
+  }
+
+  /** Makes asking the same again free while it is unfinished, and no longer. */
+  void noteOutcome(boolean unfinished) {
+    if (blurring == null || unfinished == isUnfinished) {
+      return;
+    }
+    isUnfinished = unfinished;
+    long question = blurring.question;
+    noted =
+        noted
+            .handle((_, _) -> true)
+            .thenCompose(_ -> keys.noteOutcome(name(), question, unfinished));
+    try {
+      Deadline.after(MOST_WAIT_TO_NOTE).await(noted, "the ledger is slow");
+    } catch (Refusal _) {
+      // The answer is due, and the note may yet arrive.
+    }
+  }
+
+  /**
+   * Memory that an attempt is charged for no purpose. Whether it is refused for lack of memory
+   * would otherwise tell a blurred token its cohort's exact size, at a limit which that token can
+   * move.
+   */
+  long ballastBytes() {
+    return disclosure().blurs() ? (long) (MEAN_BALLAST_BYTES * BALLAST.nextExponential()) : 0;
   }
 
   /** Once the query is planned. */
@@ -122,18 +170,9 @@ final class Asker {
     return totals;
   }
 
-  Census census(QueryResult answer) {
-    Probes probes = answer.question().plan().plan.probes();
-    Census census = answer.findings().census(probes);
-    if (blurring != null) {
-      blurring.common.hideRareUnits(census, probes);
-    }
-    return census;
-  }
-
   /** Refuses a comparison that the stored units make unsound. */
   QueryResult checked(QueryResult answer) {
-    answer.query().dataChecks().checkUnits(census(answer), answer.isComplete());
+    answer.query().dataChecks().checkUnits(answer.census(), answer.isComplete());
     return answer;
   }
 }

@@ -108,6 +108,8 @@ record Coordinator(
     }
     memory.charge(QueryWeight.toPlan(query));
     Question question = asker.plan(query, request, snapshot, deadline);
+    // Only now that the query is paid for, or a token could draw until it got little.
+    memory.charge(asker.ballastBytes());
     Setting setting =
         new Setting(
             question.plan(),
@@ -137,6 +139,7 @@ record Coordinator(
             question,
             snapshot,
             ImmutableSortedSet.copyOf(outcome.missingSites()),
+            found.lostSites(),
             findings,
             new QueryResult.Timing(
                 NANOSECONDS.toMillis(outcome.startNanos() - queued),

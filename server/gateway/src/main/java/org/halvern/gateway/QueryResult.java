@@ -2,6 +2,7 @@ package org.halvern.gateway;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSortedSet;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -12,6 +13,7 @@ import org.halvern.match.merge.Findings;
 import org.halvern.match.merge.MaxCount;
 import org.halvern.model.SiteVersion;
 import org.halvern.model.Snapshot;
+import org.halvern.model.query.Census;
 import org.halvern.model.query.Selector;
 
 /** All that can be said about one query. It is the exact cohort only if no site is missing. */
@@ -19,6 +21,7 @@ record QueryResult(
     Question question,
     Snapshot snapshot,
     ImmutableSortedSet<String> missingSites,
+    ImmutableSet<String> lostSites,
     Findings findings,
     Timing timing) {
 
@@ -29,8 +32,17 @@ record QueryResult(
     return question.query();
   }
 
+  Census census() {
+    return findings.census(question.plan().plan.probes());
+  }
+
   boolean isComplete() {
     return missingSites.isEmpty();
+  }
+
+  /** Whether it is incomplete, but need not be once its sites are back. */
+  boolean canBeFinished() {
+    return !isComplete() && lostSites.isEmpty() && !snapshot.hasUnknownSites();
   }
 
   /** The most that the exact count can be. It means nothing if the snapshot has an unknown site. */

@@ -15,6 +15,7 @@ import org.halvern.gateway.codes.KnownTotals;
 import org.halvern.language.ParsedQuery;
 import org.halvern.ledger.BlurKeys;
 import org.halvern.match.plan.Planner;
+import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
 import org.halvern.node.auth.Permission;
@@ -88,8 +89,17 @@ record QueryRoute(
                   : request.index() ? Planner.Output.INDEX : Planner.Output.NONE;
       Asker asker = new Asker(principal, output, totals, keys);
       BooleanSupplier abandoned = () -> ClientWatch.hasLeft(http);
-      QueryResult answer =
-          waiting.answer(request, asker, account, TokenCheck.of(http), start, abandoned);
+      QueryResult answer;
+      try {
+        answer = waiting.answer(request, asker, account, TokenCheck.of(http), start, abandoned);
+      } catch (Refusal refusal) {
+        // These two turn on the cohort's size, so they are paid for like an answer.
+        if (refusal.code() == ErrorCode.TOO_COSTLY || refusal.code() == ErrorCode.SHORT_OF_MEMORY) {
+          asker.noteOutcome(/* unfinished= */ false);
+        }
+        throw refusal;
+      }
+      asker.noteOutcome(answer.canBeFinished());
       if (export != null && answer.isComplete()) {
         export.send(http, answer, asker);
       } else {

@@ -14,7 +14,8 @@ final class Tallies {
   private final ParsedQuery query;
 
   private final Findings findings;
-  private final QueryHash meanings = new QueryHash();
+  private final QueryHash meanings = new QueryHash(/* withIndex= */ false);
+  private final QueryHash cellMeanings = new QueryHash(/* withIndex= */ true);
   private final int stages;
 
   Tallies(QueryResult answer) {
@@ -36,14 +37,14 @@ final class Tallies {
   }
 
   Tally certain() {
-    return tally(findings.certain(), fingerprint(stages), whole());
+    return bound("certain", findings.certain(), fingerprint(stages));
   }
 
   Tally possible() {
-    return tally(
+    return bound(
+        "possible",
         findings.certain() + findings.undetermined(),
-        fingerprint(stages) + fingerprint(stages + 1),
-        whole());
+        fingerprint(stages) + fingerprint(stages + 1));
   }
 
   /**
@@ -52,7 +53,7 @@ final class Tallies {
   Tally most(long maxCount) {
     return maxCount == possible().count()
         ? possible()
-        : tally(maxCount, fingerprint(stages - 1), whole());
+        : bound("most", maxCount, fingerprint(stages - 1));
   }
 
   /** One cell of a breakdown's table. */
@@ -61,7 +62,14 @@ final class Tallies {
     return new Tally(
         count,
         members,
-        findings.fingerprints().isEmpty() ? 0 : meanings.of(List.of(whole(), byDay, table, label)));
+        findings.fingerprints().isEmpty()
+            ? 0
+            : cellMeanings.of(List.of(whole(), byDay, table, label)));
+  }
+
+  /** With the cohort's own noise, a bound would differ from it only if some patient is in doubt. */
+  private Tally bound(String name, long count, long members) {
+    return new Tally(count, members, meanings.of(List.of(cohort().meaning(), name)));
   }
 
   private Cohort whole() {

@@ -41,14 +41,11 @@ record Waiting(Coordinator coordinator, Predicate<Set<String>> anyDown) {
     Deadline deadline = new Deadline(startNanos + request.siteWait().toNanos());
     long bodyBytes = memory.heldBytes();
     QueryResult answer = coordinator.answer(request, asker, memory, startNanos, abandoned);
+    asker.noteOutcome(answer.canBeFinished());
     // Each attempt is a whole query, so one that fails though its sites are up makes the next wait.
     Duration pause = POLL_PERIOD;
     Deadline next = Deadline.now();
-    // A snapshot with an unknown site can never be finished.
-    while (!answer.isComplete()
-        && !answer.snapshot().hasUnknownSites()
-        && !deadline.passed()
-        && !abandoned.getAsBoolean()) {
+    while (answer.canBeFinished() && !deadline.passed() && !abandoned.getAsBoolean()) {
       Thread.sleep(deadline.leftAtMost(POLL_PERIOD));
       if (next.passed() && !anyDown.test(answer.missingSites())) {
         long before = memory.heldBytes();

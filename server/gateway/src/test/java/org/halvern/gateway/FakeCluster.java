@@ -21,11 +21,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.halvern.gateway.codes.KnownTotals;
 import org.halvern.gateway.flow.FlowSettings;
 import org.halvern.gateway.run.SystemClock;
 import org.halvern.ledger.Act;
+import org.halvern.ledger.BlurKeys;
 import org.halvern.ledger.Directories;
 import org.halvern.ledger.Snapshots;
 import org.halvern.match.site.SiteMatcher;
@@ -62,6 +64,18 @@ final class FakeCluster implements Snapshots, AutoCloseable {
   record Reply(int status, JsonNode body) {
     int millis() {
       return body.required("stats").required("millis").asInt();
+    }
+  }
+
+  private static final class FreeKeys implements BlurKeys {
+    @Override
+    public Future<Grant> spendQuery(String token, long question) {
+      return CompletableFuture.completedFuture(new Grant(ByteString.copyFromUtf8("key"), false));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> noteOutcome(String token, long question, boolean unfinished) {
+      return CompletableFuture.completedFuture(true);
     }
   }
 
@@ -139,7 +153,7 @@ final class FakeCluster implements Snapshots, AutoCloseable {
                       directories,
                       (_, _) -> TinyDomain.VOCABULARY,
                       KnownTotals.NONE,
-                      _ -> CompletableFuture.completedFuture(new byte[32]),
+                      new FreeKeys(),
                       settings)));
     }
   }
@@ -231,7 +245,7 @@ final class FakeCluster implements Snapshots, AutoCloseable {
       return CompletableFuture.failedFuture(new Refusal(ErrorCode.NO_LEDGER, "no majority"));
     }
     return id.equals(data.snapshot().id())
-        ? CompletableFuture.completedFuture(new Found(data.snapshot(), goneSites))
+        ? CompletableFuture.completedFuture(new Found(data.snapshot(), goneSites, goneSites))
         : CompletableFuture.failedFuture(new Refusal(Refusal.Kind.NOT_FOUND, "no such snapshot"));
   }
 
@@ -239,7 +253,8 @@ final class FakeCluster implements Snapshots, AutoCloseable {
   public CompletableFuture<Found> take(Optional<String> id, Act act, Duration timeout) {
     return id.isPresent()
         ? find(id.get(), timeout)
-        : CompletableFuture.completedFuture(new Found(data.snapshot(), ImmutableSet.of()));
+        : CompletableFuture.completedFuture(
+            new Found(data.snapshot(), ImmutableSet.of(), ImmutableSet.of()));
   }
 
   /** Sends a query to the first gateway. Cancelling the future hangs up. */

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.halvern.gateway.FakeCluster.Reply;
 import org.halvern.gateway.flow.FlowSettings;
@@ -215,6 +216,9 @@ class GatewayTest {
     String id = members().body().at("/snapshot/id").asText();
     cluster.goneSites = ImmutableSet.of("a");
     assertIncomplete(cluster.query(Map.of("query", QUERY, "members", true, "snapshot", id)), "a");
+    var notAwaited = cluster.submit(Map.of("query", QUERY, "snapshot", id, "waitMs", 3_600_000));
+    assertThat(notAwaited.orTimeout(1, TimeUnit.MINUTES).join().body().path("lostSites"))
+        .hasToString("[\"a\"]");
   }
 
   @Test

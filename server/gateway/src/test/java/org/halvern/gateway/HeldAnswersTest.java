@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -172,5 +174,21 @@ class HeldAnswersTest {
       Reply reply = cluster.query(Map.of("query", query, "timeoutMs", HOUR));
       assertThat(reply.body().path("code").asText()).isEqualTo("too_costly");
     }
+  }
+
+  @Test
+  void theLimitOnMemoryTellsABlurredTokenNoExactSize() throws IOException {
+    Principal blurred = Principal.permanent("blurred", TokenRole.parse("counts").orElseThrow());
+    cluster.gateway("gateway-1").http().alsoAccept((_, _) -> Optional.of(blurred));
+    // Its text leaves about as much room as its members and the usual ballast take.
+    Map<String, Object> padded =
+        Map.of("query", "\"A\"" + " ".repeat(390_000), "breakdown", true, "timeoutMs", HOUR);
+    Set<Integer> statuses = new HashSet<>();
+    revoked.set(true);
+    cluster.token = "blurred";
+    for (int tries = 0; tries < 200 && statuses.size() < 2; tries++) {
+      statuses.add(cluster.query(padded).status() == 200 ? 200 : 0);
+    }
+    assertThat(statuses).hasSize(2);
   }
 }

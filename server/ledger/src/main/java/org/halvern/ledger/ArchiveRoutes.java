@@ -5,9 +5,6 @@ import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
 import java.io.IOException;
 import java.time.Instant;
-import java.time.LocalDate;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeParseException;
 import java.util.Map;
 import org.halvern.ledger.wire.AuditArchive;
 import org.halvern.model.Refusal;
@@ -42,15 +39,7 @@ record ArchiveRoutes(AuditArchiver archiver) {
   }
 
   private void oldest(Context request) throws IOException {
-    Instant before;
-    try {
-      before =
-          LocalDate.parse(String.valueOf(request.queryParam("before")))
-              .atStartOfDay(ZoneOffset.UTC)
-              .toInstant();
-    } catch (DateTimeParseException e) {
-      throw new Refusal(Refusal.Kind.BAD_INPUT, "\"before\" must be a date such as 2026-01-31");
-    }
+    Instant before = Parameters.startOfDate("before", String.valueOf(request.queryParam("before")));
     StreamedReply.send(request, "application/jsonl", out -> archiver.writeOldest(before, out));
   }
 

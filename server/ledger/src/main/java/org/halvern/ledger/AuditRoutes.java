@@ -35,7 +35,10 @@ public final class AuditRoutes {
     AuditRoutes routes = new AuditRoutes(trail, site);
     Permission needed = site == null ? Permission.ADMIN : Permission.audit(site);
     node.http()
-        .get("/v1/audit?before&limit&who&act&site", needed, (request, _) -> routes.list(request));
+        .get(
+            "/v1/audit?before&limit&who&act&site&since",
+            needed,
+            (request, _) -> routes.list(request));
     node.http().get("/v1/audit/{number}", needed, (request, _) -> routes.subject(request));
     if (site == null) {
       new ArchiveRoutes(trail.archiver()).addTo(node.http());
@@ -49,6 +52,7 @@ public final class AuditRoutes {
           Refusal.Kind.BAD_INPUT, "this replica has only the trail of site " + ownSite);
     }
     String before = request.queryParam("before");
+    String since = request.queryParam("since");
     String limit = request.queryParam("limit");
     ReadAudit read =
         ReadAudit.newBuilder()
@@ -59,6 +63,8 @@ public final class AuditRoutes {
                     : (int) Parameters.number("limit", limit, MOST_ENTRIES))
             .setWho(text(request, "who"))
             .setAct(text(request, "act"))
+            .setSinceMillis(
+                since == null ? 0 : Parameters.startOfDate("since", since).toEpochMilli())
             .build();
     AuditPage page = trail.read(ownSite == null ? site : ownSite, read);
     ObjectNode body = Json.MAPPER.createObjectNode();

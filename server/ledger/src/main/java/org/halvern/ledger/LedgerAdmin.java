@@ -1,6 +1,9 @@
 package org.halvern.ledger;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.halvern.ledger.wire.AcceptLoss;
 import org.halvern.ledger.wire.Command;
@@ -80,7 +83,23 @@ public final class LedgerAdmin {
   }
 
   public TokenList tokens() {
-    return ledger.call(Command.newBuilder().setReadTokens(NOTHING)).getTokenList();
+    TokenList listed = ledger.call(Command.newBuilder().setReadTokens(NOTHING)).getTokenList();
+    // By name, since one may leave the list between the calls.
+    Map<String, StoredToken> all = new TreeMap<>();
+    listed.getTokensList().forEach(token -> all.put(token.getName(), token));
+    for (List<StoredToken> page = formerTokensAfter("");
+        !page.isEmpty();
+        page = formerTokensAfter(page.getLast().getName())) {
+      page.forEach(token -> all.put(token.getName(), token));
+    }
+    return listed.toBuilder().clearTokens().addAllTokens(all.values()).build();
+  }
+
+  private List<StoredToken> formerTokensAfter(String name) {
+    return ledger
+        .call(Command.newBuilder().setReadFormerTokens(name))
+        .getTokenList()
+        .getTokensList();
   }
 
   /** Creating the same token again changes nothing. */

@@ -161,10 +161,7 @@ public final class LedgerClient implements AutoCloseable {
 
   /** For gateways alone. */
   public BlurKeys blurKeys() {
-    return token ->
-        Ledger.inBackground(
-            () ->
-                ledger.callOnce(Command.newBuilder().setSpendQuery(token)).getData().toByteArray());
+    return new RemoteBlurKeys(ledger);
   }
 
   public Blobs blobs() {

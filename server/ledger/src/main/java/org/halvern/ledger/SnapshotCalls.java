@@ -94,7 +94,10 @@ final class SnapshotCalls implements Snapshots {
   private Found ask(Command.Builder command, Duration timeout) {
     Cut cut =
         ledger.call(command.getAuditCount() > 0 ? Ledger.once(command) : command, timeout).getCut();
-    return new Found(Messages.snapshot(cut), ImmutableSet.copyOf(cut.getGoneSitesList()));
+    return new Found(
+        Messages.snapshot(cut),
+        ImmutableSet.copyOf(cut.getGoneSitesList()),
+        ImmutableSet.copyOf(cut.getLostSitesList()));
   }
 
   private void sendBarriers() {

@@ -13,8 +13,9 @@ public interface Snapshots {
    *
    * @param goneSites those of its sites that were retired later, are known to have lost its
    *     version, or may know more than the ledger does; they count as missing
+   * @param lostSites those of the gone ones that never serve it again
    */
-  record Found(Snapshot snapshot, ImmutableSet<String> goneSites) {}
+  record Found(Snapshot snapshot, ImmutableSet<String> goneSites, ImmutableSet<String> lostSites) {}
 
   /**
    * A snapshot that holds every write acknowledged before this call. Concurrent callers share a

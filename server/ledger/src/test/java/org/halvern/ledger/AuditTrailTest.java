@@ -1,15 +1,23 @@
 package org.halvern.ledger;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.hash.Hashing;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.halvern.ledger.wire.AuditEntry;
 import org.halvern.ledger.wire.AuditPage;
+import org.halvern.ledger.wire.Command;
+import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.ReadAudit;
 import org.halvern.model.Snapshot;
 import org.junit.jupiter.api.AfterEach;
@@ -71,6 +79,29 @@ class AuditTrailTest {
     assertThat(all("").reversed())
         .extracting(AuditEntry::getNumber)
         .isEqualTo(LongStream.rangeClosed(1, 2503).boxed().toList());
+  }
+
+  @Test
+  void aTextIsKeptForItsEntryThoughOthersComeFirstAndAreArchived() throws IOException {
+    Act act = Act.query("ada", "x".repeat(AuditTrail.MAX_INLINE_CHARS + 1), List.of());
+    ledger.audit.record(act);
+    AuditEntry late = ledger.audit.entryFor(act);
+    ledger.audit.record(Act.onSite("bob", Act.BACKUP, "b"));
+    archiveThrough(2);
+
+    ledger.call(Command.newBuilder().setNote(Nothing.getDefaultInstance()).addAudit(late));
+
+    assertThat(archiveThrough(4)).contains(act.subject());
+    assertThatThrownBy(() -> ledger.audit.copySubject(late, OutputStream.nullOutputStream()))
+        .hasMessageContaining("no blob");
+  }
+
+  private String archiveThrough(long last) throws IOException {
+    var file = new ByteArrayOutputStream();
+    ledger.audit.archiver().writeOldest(Instant.MAX, file);
+    String hash = Hashing.sha256().hashBytes(file.toByteArray()).toString();
+    ledger.audit.archiver().remove("admin", last, hash);
+    return file.toString(UTF_8);
   }
 
   private static Snapshot ask(Snapshots snapshots, String who, Optional<String> id) {

@@ -93,4 +93,40 @@ class IssuedTokensTest {
     assertThatThrownBy(() -> tokens.authenticate(TOKEN, Permission.STATUS))
         .hasMessageContaining("revoked");
   }
+
+  @Test
+  void deadTokensMakeRoomAndKeepTheirNames() {
+    for (int day = 0; day < 300; day++) {
+      ledger.admin.createToken("admin", large("t" + day, day, day + (day % 2 == 0 ? 1 : 9999)));
+      if (day % 2 == 1) {
+        ledger.admin.revokeToken("admin", "t" + day);
+      }
+    }
+    assertThat(tokens.authenticate(TOKEN, Permission.COUNT)).isPresent();
+    assertThat(ledger.admin.tokens().getTokensList()).hasSize(301);
+    ledger.admin.revokeToken("admin", "t0");
+    StoredToken first = large("t0", 300, 9999);
+    assertThatThrownBy(() -> ledger.admin.createToken("admin", first))
+        .hasMessageContaining("that name already");
+    assertThatThrownBy(
+            () -> ledger.admin.createToken("admin", first.toBuilder().setName("x").build()))
+        .hasMessageContaining("that hash already");
+    assertThatThrownBy(
+            () -> {
+              for (int i = 0; i < 200; i++) {
+                ledger.admin.createToken("admin", large("valid" + i, 300, 9999));
+              }
+            })
+        .hasMessageContaining("valid tokens fill");
+  }
+
+  private static StoredToken large(String name, long createdMillis, long expiresMillis) {
+    return StoredToken.newBuilder()
+        .setName(name)
+        .setHash(Authenticator.hash(name))
+        .addRoles("x".repeat(10_000))
+        .setCreatedMillis(createdMillis)
+        .setExpiresMillis(expiresMillis)
+        .build();
+  }
 }

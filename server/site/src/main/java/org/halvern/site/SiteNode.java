@@ -35,6 +35,7 @@ import org.halvern.site.write.Eraser;
 import org.halvern.site.write.EventWriter;
 import org.halvern.site.write.LeaderChores;
 import org.halvern.site.write.Numbering;
+import org.halvern.site.write.OrphanedNames;
 import org.halvern.site.write.Reporter;
 import org.halvern.site.write.Siblings;
 import org.halvern.site.write.SiteLog;
@@ -117,12 +118,14 @@ public final class SiteNode implements AutoCloseable {
         new LeaderChores(
             log, state, reporter, () -> ledgerClient.seen().getEpoch(), settings.orphanAge());
     StoreUpkeep upkeep = new StoreUpkeep(replica, state, settings.scrubInterval());
+    var orphans = new OrphanedNames(log, state, eraser, siblings::anyLoads, settings.orphanAge());
     chores =
         List.of(
             new Chore("leader-chores", LEADER_CHORE_PAUSE, leaderChores::tidy),
             new Chore("floor", LEADER_CHORE_PAUSE, ledgerClient::learnFloor),
             new Chore("late-audit", CHORE_PAUSE, ledgerClient.lateAudit()::send),
             new Chore("eraser", CHORE_PAUSE, eraser::tidy),
+            new Chore("orphaned-names", CHORE_PAUSE, orphans::tidy),
             new Chore("upkeep", CHORE_PAUSE, upkeep::tidy));
   }
 

@@ -9,7 +9,7 @@ import org.halvern.storage.StoreOptions;
  *
  * @param writeMemoryBytes the heap that live writes may hold together
  * @param loadsAtOnce how many bulk loads one replica builds at a time; further ones wait
- * @param orphanAge how long a staged load may wait for its adoption
+ * @param orphanAge how long a staged load may wait for its adoption, and a name for its load
  * @param scrubInterval how often the checksums of all segments are verified
  */
 public record SiteSettings(

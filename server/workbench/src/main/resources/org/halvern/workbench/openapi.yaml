@@ -517,6 +517,7 @@ paths:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - {name: who, in: query, schema: {type: string}}
         - {name: act, in: query, schema: {type: string}}
+        - {name: since, in: query, description: "Passes over entries before this UTC date. Times are not in order, so read every page.", schema: {type: string, format: date}}
         - {name: site, in: query, description: On the ledger only., schema: {type: string}}
       responses:
         "200":
@@ -1028,6 +1029,7 @@ components:
       properties:
         status: {const: incomplete}
         missingSites: {$ref: "#/components/schemas/Texts"}
+        lostSites: {$ref: "#/components/schemas/Texts", description: "Present if some of the missing sites were retired, or have lost their version, so that the answer can never be finished."}
         certainCount: {$ref: "#/components/schemas/Count"}
         undeterminedCount: {$ref: "#/components/schemas/Count"}
         maxCount: {$ref: "#/components/schemas/Count"}

@@ -83,17 +83,24 @@ function personTime({ breakdown }) {
 }
 
 /**
+ * A snapshot never gives a cohort if it has lost a site, or has one of which nothing is known.
+ * @param {import("./types.js").Answer} answer
+ */
+export function canBeFinished(answer) {
+  return answer.status === "incomplete" && answer.maxCount !== undefined && !answer.lostSites;
+}
+
+/**
  * @param {Incomplete} answer
  * @param {Setting} setting
  * @param {boolean} waiting whether the page is finishing it
  * @param {string} [obstacle] why the last try at that was refused
  */
 export function drawIncomplete(answer, { question, run }, waiting, obstacle) {
-  const { missingSites, certainCount, maxCount, reachableCount } = answer;
-  const next =
-    maxCount === undefined
-      ? button(["Run on the newest snapshot"], () => run({ query: question.query }), "primary")
-      : button(["Finish on the same snapshot"], () => run(question), "primary");
+  const { missingSites, lostSites, certainCount, maxCount, reachableCount } = answer;
+  const next = canBeFinished(answer)
+    ? button(["Finish on the same snapshot"], () => run(question), "primary")
+    : button(["Run on the newest snapshot"], () => run({ query: question.query }), "primary");
   return element(
     "div",
     "incomplete",
@@ -101,6 +108,7 @@ export function drawIncomplete(answer, { question, run }, waiting, obstacle) {
     !!obstacle && element("p", "notice bad verbatim", `It cannot be finished now. ${obstacle}`),
     element("p", "", `No answer from ${counted(missingSites.length, "site")}, when last asked:`),
     element("ul", "chips", ...missingSites.map((site) => element("li", "", site))),
+    !!lostSites && element("p", "", `This snapshot is gone for good from ${lostSites.join(", ")}.`),
     element(
       "dl",
       "bounds",

@@ -5,7 +5,7 @@ import { drawBreakdown } from "./breakdown.js";
 import { byId, element } from "./dom.js";
 import { linkTo, showInAddressBar } from "./link.js";
 import { lookUp, showNames } from "./names.js";
-import { drawComplete, drawIncomplete, drawRefusal } from "./result.js";
+import { canBeFinished, drawComplete, drawIncomplete, drawRefusal } from "./result.js";
 
 /** @import { Answer, Question } from "./types.js" */
 
@@ -18,8 +18,8 @@ import { drawComplete, drawIncomplete, drawRefusal } from "./result.js";
  * @property {(question: Question) => void} run runs it once there is a token
  */
 
-/** How long one request waits for missing sites. Each costs a blurred token one of its queries. */
-const WAIT_MILLIS = { exact: 10_000, blurred: 600_000 };
+/** How long one request waits for missing sites. */
+const WAIT_MILLIS = 10_000;
 
 export class Runner {
   /** The question that is being finished, with its snapshot. @type {Question | undefined} */
@@ -107,14 +107,13 @@ export class Runner {
    */
   async #finish(query, first, breakdown, signal) {
     const question = { query, snapshot: first.snapshot.id };
-    const waitMs = first.blurred ? WAIT_MILLIS.blurred : WAIT_MILLIS.exact;
     let answer = first;
     let shown = `${missingIn(answer)}`;
     this.unfinished = question;
     try {
       while (canBeFinished(answer)) {
         answer = await persist(
-          () => ask({ ...question, breakdown, waitMs, timeoutMs: timeoutMs() }, signal),
+          () => ask({ ...question, breakdown, waitMs: WAIT_MILLIS, timeoutMs: timeoutMs() }, signal),
           signal,
           ({ message }) => {
             if (shown !== message) this.#present(question, answer, message);
@@ -189,14 +188,6 @@ export class Runner {
     byId("breakdown", HTMLElement).replaceChildren(...charts);
     byId("breakdown-card", HTMLElement).hidden = charts.length === 0;
   }
-}
-
-/**
- * A snapshot with a site of which nothing is known has no bound, and never gives a cohort.
- * @param {Answer} answer
- */
-function canBeFinished(answer) {
-  return answer.status === "incomplete" && answer.maxCount !== undefined;
 }
 
 /** @param {Answer} answer */

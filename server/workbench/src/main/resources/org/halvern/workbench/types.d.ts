@@ -39,6 +39,7 @@ export interface Incomplete {
   status: "incomplete";
   notes: string[];
   missingSites: string[];
+  lostSites?: string[];
   certainCount: Count;
   maxCount?: Count;
   reachableCount: Count;

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.halvern.match.wire.Reply;
 import org.halvern.match.wire.Request;
@@ -20,6 +21,7 @@ import org.halvern.model.Times;
 import org.halvern.model.query.Comparison;
 import org.halvern.model.query.Probes;
 import org.halvern.model.query.Selector;
+import org.halvern.model.query.Threshold;
 
 /** Answers a request's {@link Probes}. */
 final class Probing {
@@ -46,13 +48,10 @@ final class Probing {
             if (i < asked.size()) {
               found[i] =
                   isFound(
-                      probes.events().get(asked.get(i)),
-                      probes.leastPatients(),
-                      timelines,
-                      patients);
+                      probes.events().get(asked.get(i)), probes.threshold(), timelines, patients);
             } else {
               int probe = i - asked.size();
-              unitsOf(probes.units().get(probe), probes.leastPatients(), timelines, patients)
+              unitsOf(probes.units().get(probe), probes.threshold(), timelines, patients)
                   .forEach((unit, code) -> units.add(new Reply.StoredUnit(probe, unit, code)));
             }
           }
@@ -64,35 +63,55 @@ final class Probing {
   }
 
   /** Code by code, or the difference between two lists could be one patient. */
-  private static boolean isFound(Selector probe, int least, Timelines timelines, int patients) {
+  private static boolean isFound(
+      Selector probe, Threshold threshold, Timelines timelines, int patients) {
     if (!timelines.hasEvents(probe)) {
       return false;
+    } else if (!threshold.hidesFew()) {
+      return true;
     }
-    if (least > 1
-        && probe instanceof Selector.Filtered filter
-        && filter.of() instanceof Selector.AnyOf codes) {
-      return codes.branches().stream()
-          .map(filter::on)
-          .anyMatch(one -> hasHolders(timelines.select(one), least, patients));
-    }
-    return true;
+    Selector codes = probe instanceof Selector.Filtered filter ? filter.of() : probe;
+    UnaryOperator<Selector> filtered =
+        probe instanceof Selector.Filtered filter ? filter::on : code -> code;
+    return ((Selector.AnyOf) codes)
+        .branches().stream()
+            .anyMatch(
+                code ->
+                    hasHolders(
+                        timelines.select(filtered.apply(code)),
+                        threshold.of(((Selector.Named) code).text()),
+                        patients));
   }
 
   private static Map<String, String> unitsOf(
-      Selector probe, int least, Timelines timelines, int patients) {
-    Map<String, String> units = new HashMap<>(timelines.units(probe));
-    if (least > 1 && probe instanceof Selector.AnyOf codes && units.remove("") != null) {
-      codes.branches().stream()
-          .filter(code -> hasHolders(timelines.select(withNoUnit(code)), least, patients))
-          .findFirst()
-          .ifPresent(code -> units.put("", ((Selector.Named) code).text()));
+      Selector probe, Threshold threshold, Timelines timelines, int patients) {
+    if (!threshold.hidesFew()) {
+      return timelines.units(probe);
+    }
+    Map<String, String> units = new HashMap<>();
+    for (Selector branch : ((Selector.AnyOf) probe).branches()) {
+      Cancellation.check();
+      var asked = (Selector.Valued) branch;
+      String code = ((Selector.Named) asked.of()).text();
+      String unit = ((Selector.Unit.Exactly) asked.unit()).text();
+      Selector values = withAnyValue(asked);
+      if (!units.containsKey(unit)
+          && timelines.hasEvents(values)
+          && hasHolders(timelines.select(values), threshold.of(code), patients)) {
+        units.put(unit, code);
+      }
     }
     return units;
   }
 
-  private static Selector withNoUnit(Selector code) {
-    return new Selector.Valued(
-        code, Comparison.GREATER_OR_EQUAL, -Double.MAX_VALUE, new Selector.Unit.Exactly(""));
+  /** A bound such as {@code <5} passes only one of the two. */
+  private static Selector withAnyValue(Selector.Valued asked) {
+    return new Selector.AnyOf(
+        List.of(
+            new Selector.Valued(
+                asked.of(), Comparison.GREATER_OR_EQUAL, -Double.MAX_VALUE, asked.unit()),
+            new Selector.Valued(
+                asked.of(), Comparison.LESS_OR_EQUAL, Double.MAX_VALUE, asked.unit())));
   }
 
   private static boolean hasHolders(Timelines.Selection events, int least, int patients) {

@@ -19,7 +19,7 @@ public final class Census {
 
   public Census(Probes probes) {
     eventProbes = probes.events().size();
-    ofManyOnly = probes.leastPatients() > 1;
+    ofManyOnly = probes.threshold().hidesFew();
     probes.units().forEach(_ -> units.add(new TreeMap<>()));
   }
 
@@ -29,11 +29,6 @@ public final class Census {
 
   public void addUnit(int probe, String unit, String code) {
     units.get(probe).merge(unit, code, (one, other) -> one.compareTo(other) <= 0 ? one : other);
-  }
-
-  /** Removes a probe's units, and returns them. */
-  public Map<String, String> takeUnits(int probe) {
-    return units.set(probe, new TreeMap<>());
   }
 
   /** Whether it leaves out what only a few patients have. */

@@ -7,9 +7,10 @@ import java.util.List;
  *
  * @param events for each of these, whether it accepts any event
  * @param units for each of these, the units of its values
- * @param leastPatients a filter on a list of codes counts only if this many patients pass it under
- *     one of the codes, and so does the lack of a unit
+ * @param threshold if it hides few, each event probe is a list of codes, or a filter on one, and
+ *     each unit probe is a list of comparisons of one code in one unit. One of the list must then
+ *     have that many patients by itself.
  */
-public record Probes(List<Selector> events, List<Selector> units, int leastPatients) {
-  public static final Probes NONE = new Probes(List.of(), List.of(), 1);
+public record Probes(List<Selector> events, List<Selector> units, Threshold threshold) {
+  public static final Probes NONE = new Probes(List.of(), List.of(), Threshold.ANYONE);
 }

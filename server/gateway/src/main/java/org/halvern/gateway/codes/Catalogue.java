@@ -1,6 +1,5 @@
 package org.halvern.gateway.codes;
 
-import com.google.common.collect.Maps;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -13,8 +12,8 @@ import org.halvern.gateway.privacy.Tally;
 /**
  * The codes of the sites and of the vocabulary, as one token may see them.
  *
- * @param stored if counts are blurred, only the common ones, so that nothing tells a rare code from
- *     one that nobody has
+ * @param stored if counts are blurred, only the common ones and their common units, so that nothing
+ *     tells a rare code from one that nobody has
  */
 record Catalogue(Map<String, StoredCode> stored, StoredNames names, Disclosure disclosure) {
   /** A row of a search's result. Its counts are as {@link Disclosure} gives them. */
@@ -44,7 +43,7 @@ record Catalogue(Map<String, StoredCode> stored, StoredNames names, Disclosure d
     return new Hit(
         concept.code(),
         concept.name(),
-        new TreeSet<>(Maps.filterValues(usage.units(), disclosure::showsText).keySet()),
+        new TreeSet<>(usage.units().keySet()),
         patients,
         patients instanceof Long ? count(concept, "events", usage.events()) : "withheld",
         concept.descendants());

@@ -168,11 +168,14 @@ public final class CodeRoutes {
       StoredNames names = namesIn(version == 0 ? null : vocabularies.at(version, deadline), count);
       Disclosure disclosure =
           Disclosure.blursFor(principal)
-              ? Disclosure.blurred(BlurKeys.await(keys.spendQuery(""), deadline))
+              ? Disclosure.blurred(
+                  BlurKeys.await(keys.spendQuery("", 0), deadline).key().toByteArray())
               : Disclosure.EXACT;
       Catalogue catalogue =
           new Catalogue(
-              disclosure.blurs() ? count.codes().common().byCode : count.codes().byCode,
+              disclosure.blurs()
+                  ? count.codes().common(disclosure.threshold()).byCode
+                  : count.codes().byCode,
               names,
               disclosure);
       Object found = work.apply(catalogue, scheduler.job(Priority.fresh(), deadline::passed));

@@ -5,7 +5,9 @@ import com.google.common.collect.Comparators;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.halvern.formats.vocabulary.VocabularyFile;
 import org.halvern.formats.vocabulary.VocabularyFile.Concept;
@@ -24,6 +26,10 @@ final class CodeSearch {
   private record Match(Hit hit, boolean hasWholeWords) {}
 
   private final String text;
+
+  /** The text, and its other spellings in a query: a concept's code and its {@code OMOP:id}. */
+  private final Set<String> exact = new HashSet<>();
+
   private final List<String> words;
   private final List<String> stems;
   private final int limit;
@@ -36,8 +42,13 @@ final class CodeSearch {
     this.stems = words.stream().map(Words::stem).toList();
     this.limit = limit;
     this.catalogue = catalogue;
+    exact.add(this.text);
+    VocabularyFile all = catalogue.names().vocabulary();
+    if (all != null) {
+      exact.addAll(all.synonyms(this.text));
+    }
     this.bestFirst =
-        Comparator.comparing((Match match) -> !match.hit.code().equals(this.text))
+        Comparator.comparing((Match match) -> !exact.contains(match.hit.code()))
             .thenComparing(match -> match.hit.rank() == 0)
             .thenComparing(match -> !match.hasWholeWords)
             .thenComparingLong(match -> -match.hit.rank())
@@ -51,11 +62,15 @@ final class CodeSearch {
         scan(job, codes.size(), (from, to) -> catalogue.named(codes.subList(from, to)));
     VocabularyFile all = catalogue.names().vocabulary();
     if (all != null) {
-      // With enough stored codes, only an exact match could still get in.
       Stream<Match> others =
-          found.size() < limit
-              ? scan(job, all.size(), (from, to) -> all.concepts(from, to, stems)).stream()
-              : all.find(text).stream().map(this::match);
+          exact.stream().flatMap(code -> all.find(code).stream()).map(this::match);
+      // With enough stored codes, only an exact match could still get in.
+      if (found.size() < limit) {
+        others =
+            Stream.concat(
+                others,
+                scan(job, all.size(), (from, to) -> all.concepts(from, to, stems)).stream());
+      }
       found = best(Stream.concat(found.stream(), others).distinct());
     }
     return found.stream().map(Match::hit).toList();
@@ -72,7 +87,11 @@ final class CodeSearch {
         slice -> {
           int from = slice * SLICE_CODES;
           List<Concept> concepts = candidates.between(from, Math.min(count, from + SLICE_CODES));
-          found.addAll(best(concepts.stream().filter(one -> has(one, stems)).map(this::match)));
+          found.addAll(
+              best(
+                  concepts.stream()
+                      .filter(one -> has(one, stems) || exact.contains(one.code()))
+                      .map(this::match)));
         });
     return best(found.stream());
   }

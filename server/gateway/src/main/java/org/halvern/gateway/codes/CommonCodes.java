@@ -1,24 +1,20 @@
 package org.halvern.gateway.codes;
 
-import static java.util.stream.Collectors.toSet;
-
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Maps;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import org.halvern.gateway.privacy.Disclosure;
+import java.util.stream.Stream;
 import org.halvern.model.AsWritten;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
-import org.halvern.model.Units;
-import org.halvern.model.query.Census;
 import org.halvern.model.query.CodeCounts;
+import org.halvern.model.query.Comparison;
 import org.halvern.model.query.Measure;
 import org.halvern.model.query.Probes;
 import org.halvern.model.query.Selector;
+import org.halvern.model.query.Threshold;
 import org.halvern.node.Deadline;
 
 /**
@@ -32,20 +28,27 @@ public final class CommonCodes {
   /** The probes of one query share this many codes, however many they are. */
   private static final int MOST_PROBED_IN_ALL = 100_000;
 
-  final Map<String, StoredCode> byCode;
+  final Map<String, StoredCode> byCode = new HashMap<>();
+  final Threshold threshold;
   private final CodeCounts sorted;
 
-  CommonCodes(Map<String, StoredCode> all) {
-    // Not by the sum, which at 12 sites may be one patient.
-    byCode =
-        new HashMap<>(
-            Maps.filterValues(all, code -> code.mostPatientsAtOneSite() >= Disclosure.MANY));
+  CommonCodes(Map<String, StoredCode> all, Threshold threshold) {
+    this.threshold = threshold;
+    all.forEach(
+        (code, usage) -> {
+          int least = threshold.of(code);
+          // Not by the sum, which at 12 sites may be one patient.
+          if (usage.mostPatientsAtOneSite() >= least) {
+            byCode.put(code, usage.withUnitsOf(least));
+          }
+        });
     sorted = new CodeCounts(byCode.keySet(), code -> code, _ -> 1);
   }
 
   /**
    * The same probes, of common codes alone and without the query's own filters or numbers. Even if
-   * many patients had to pass it, halving a number would find the value of one.
+   * many patients had to pass it, halving a number would find the value of one. The sites apply the
+   * threshold again, since the totals are not those of the snapshot.
    */
   public Probes limit(Probes probes, Deadline deadline) {
     long lists =
@@ -60,8 +63,10 @@ public final class CommonCodes {
                         .<Selector>map(filter -> filter.on(commonest(filter.of(), most, deadline)))
                         .orElseGet(() -> commonest(probe, 1, deadline)))
             .toList(),
-        probes.units().stream().map(probe -> commonest(probe, most, deadline)).toList(),
-        (int) Disclosure.MANY);
+        probes.units().stream()
+            .map(probe -> inEachUnit(commonest(probe, most, deadline), most))
+            .toList(),
+        threshold);
   }
 
   /** The part of a probe that asks how events were recorded. */
@@ -77,39 +82,43 @@ public final class CommonCodes {
     };
   }
 
-  private Selector commonest(Selector selector, int most, Deadline deadline) {
+  private Selector.AnyOf commonest(Selector selector, int most, Deadline deadline) {
     if (deadline.passed()) {
       throw new Refusal(ErrorCode.OUT_OF_TIME, "the query's codes could not be checked in time");
     }
     return new Selector.AnyOf(
         sorted
             .codesOf(selector)
-            .collect(
-                Comparators.greatest(
-                    most, Comparator.comparingLong((String code) -> usageOf(code).patients())))
+            .collect(Comparators.greatest(most, Comparator.comparingLong(this::noisySize)))
             .stream()
             .<Selector>map(Selector.Code::new)
             .toList());
   }
 
-  /** Keeps the common units, each with a spelling and a code under which it is common. */
-  public void hideRareUnits(Census census, Probes limited) {
-    for (int probe = 0; probe < limited.units().size(); probe++) {
-      Map<String, String> found = census.takeUnits(probe);
-      // The totals do not count values with no unit, so the sites have judged those.
-      if (found.containsKey("")) {
-        census.addUnit(probe, "", found.get(""));
-      }
-      Set<String> stored = found.keySet().stream().map(Units::canonical).collect(toSet());
-      for (String code : sorted.codesOf(limited.units().get(probe)).toList()) {
-        for (var unit : usageOf(code).units().entrySet()) {
-          if (unit.getValue() >= Disclosure.MANY
-              && stored.contains(Units.canonical(unit.getKey()))) {
-            census.addUnit(probe, unit.getKey(), code);
-          }
-        }
-      }
-    }
+  /** The order of two exact counts can turn on one patient. */
+  private long noisySize(String code) {
+    return usageOf(code).patients() - threshold.of(code);
+  }
+
+  /** Each code in each of its common units, and in none, which the totals do not count. */
+  private Selector inEachUnit(Selector.AnyOf codes, int mostCodes) {
+    return new Selector.AnyOf(
+        codes.branches().stream()
+            .flatMap(
+                code ->
+                    Stream.concat(
+                            usageOf(((Selector.Named) code).text()).units().keySet().stream(),
+                            Stream.of(""))
+                        .distinct()
+                        .map(
+                            unit ->
+                                new Selector.Valued(
+                                    code, Comparison.EQUAL, 0, new Selector.Unit.Exactly(unit))))
+            .limit(2L * mostCodes)
+            // A site names the first code that has a unit, which must not tell the commonest.
+            .sorted(Comparator.comparing(asked -> ((Selector.Named) asked.of()).text()))
+            .map(Selector.class::cast)
+            .toList());
   }
 
   private StoredCode usageOf(String code) {

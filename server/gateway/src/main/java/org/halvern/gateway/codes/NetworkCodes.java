@@ -1,13 +1,13 @@
 package org.halvern.gateway.codes;
 
-import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.halvern.match.plan.Planner;
 import org.halvern.model.query.CodeCounts;
 import org.halvern.model.query.Selector;
+import org.halvern.model.query.Threshold;
+import org.jspecify.annotations.Nullable;
 
 /** The codes that sites store, summed over the network. Immutable. */
 public final class NetworkCodes {
@@ -20,7 +20,7 @@ public final class NetworkCodes {
 
   private final long patients;
   private final CodeCounts events;
-  private final Supplier<CommonCodes> common;
+  private @Nullable CommonCodes common;
 
   /**
    * @param patients each counted once at every site that knows them
@@ -30,11 +30,14 @@ public final class NetworkCodes {
     this.partialSites = partialSites;
     this.patients = patients;
     events = new CodeCounts(byCode.entrySet(), Map.Entry::getKey, code -> code.getValue().events());
-    common = Suppliers.memoize(() -> new CommonCodes(byCode));
   }
 
-  public CommonCodes common() {
-    return common.get();
+  /** The threshold changes only if the ledger is rebuilt. */
+  public synchronized CommonCodes common(Threshold threshold) {
+    if (common == null || !common.threshold.equals(threshold)) {
+      common = new CommonCodes(byCode, threshold);
+    }
+    return common;
   }
 
   /**

@@ -4,6 +4,7 @@ import static com.google.common.collect.ImmutableMap.toImmutableMap;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.halvern.node.summaries.StoredCodes;
@@ -25,6 +26,14 @@ record StoredCode(
         row.getPatients(),
         row.getEvents(),
         row.getPatients());
+  }
+
+  /** Without the units that fewer patients have. */
+  StoredCode withUnitsOf(long least) {
+    Map<String, Long> kept = Maps.filterValues(units, holders -> holders >= least);
+    return kept.size() == units.size()
+        ? this
+        : new StoredCode(ImmutableMap.copyOf(kept), patients, events, mostPatientsAtOneSite);
   }
 
   StoredCode plus(StoredCode other) {

@@ -5,6 +5,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.List;
+import org.halvern.model.query.Threshold;
 import org.halvern.node.auth.Permission;
 import org.halvern.node.auth.Principal;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 public final class Disclosure {
   public static final Disclosure EXACT = new Disclosure(null);
 
-  /** Stored text is shown to a blurred token only if this many patients have it at one site. */
-  public static final long MANY = 11;
+  /** No lower count is shown to a blurred token, nor text that fewer patients have. */
+  private static final long MANY = 11;
 
   public static final String FEW = "fewer than " + MANY;
 
@@ -48,9 +49,11 @@ public final class Disclosure {
     return keyed != null;
   }
 
-  /** Whether text that a site stored, and that this many patients have there, may be shown. */
-  public boolean showsText(long patients) {
-    return !blurs() || patients >= MANY;
+  /** How many patients must have some text, or some kind of record, for it to be shown. */
+  public Threshold threshold() {
+    return keyed == null
+        ? Threshold.ANYONE
+        : new Threshold((int) MANY, 2 * NOISE, keyed.hashUnencodedChars("threshold").asLong());
   }
 
   public Object count(Tally tally) {

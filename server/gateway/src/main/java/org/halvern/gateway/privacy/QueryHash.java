@@ -6,28 +6,59 @@ import java.lang.reflect.RecordComponent;
 import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.stream.LongStream;
+import org.halvern.model.query.Cohort;
+import org.halvern.model.query.Guard;
+import org.halvern.model.query.Measure;
 import org.halvern.model.query.Pattern;
+import org.halvern.model.query.Selector;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Hashes a checked query, or any tree of records, so that its wording does not count: names,
- * comments, units of time, and the order or repeats of anything but a sequence's steps.
+ * comments, units of time, and such order or repeats as change nothing.
  */
 public final class QueryHash {
   private final IdentityHashMap<Object, Long> known = new IdentityHashMap<>();
+  private final boolean withIndex;
+
+  /** What counts in a list besides its items. */
+  private enum Kept {
+    NOTHING,
+    REPEATS,
+    ORDER
+  }
+
+  /**
+   * @param withIndex whether what is counted turns on the index, and so on the order of an AND
+   */
+  public QueryHash(boolean withIndex) {
+    this.withIndex = withIndex;
+  }
 
   /** Trees that share parts are hashed faster by one instance. */
   public long of(Object tree) {
-    return hash(tree, false);
+    return hash(tree, Kept.NOTHING);
   }
 
-  private long hash(@Nullable Object node, boolean ordered) {
+  /** Two queries with one hash but other members would give their difference away. */
+  private Kept keptIn(Record record) {
+    return switch (record) {
+      case Selector _, Pattern.Alternatives _, Pattern.Guarded _, Cohort.Union _, Measure _ ->
+          Kept.NOTHING;
+      case Cohort.Intersection _ -> withIndex ? Kept.ORDER : Kept.NOTHING;
+      case Guard _ -> Kept.REPEATS;
+      default -> Kept.ORDER;
+    };
+  }
+
+  private long hash(@Nullable Object node, Kept kept) {
     Hasher hasher = Hashing.murmur3_128().newHasher();
     switch (node) {
       case null -> {}
       case Collection<?> items -> {
-        LongStream hashes = items.stream().mapToLong(item -> hash(item, false));
-        (ordered ? hashes : hashes.sorted().distinct()).forEachOrdered(hasher::putLong);
+        LongStream hashes = items.stream().mapToLong(item -> hash(item, Kept.NOTHING));
+        hashes = kept == Kept.ORDER ? hashes : hashes.sorted();
+        (kept == Kept.NOTHING ? hashes.distinct() : hashes).forEachOrdered(hasher::putLong);
       }
       case Record record -> {
         // Definitions are shared, and a tree that repeats them can be exponentially large.
@@ -35,7 +66,7 @@ public final class QueryHash {
         if (hash == null) {
           hasher.putUnencodedChars(record.getClass().getSimpleName());
           for (RecordComponent part : record.getClass().getRecordComponents()) {
-            hasher.putLong(hash(read(part, record), record instanceof Pattern.Sequence));
+            hasher.putLong(hash(read(part, record), keptIn(record)));
           }
           hash = hasher.hash().asLong();
           known.put(record, hash);

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.halvern.language.ParsedQuery;
 import org.halvern.model.query.Probes;
 import org.halvern.model.query.Selector;
+import org.halvern.model.query.Threshold;
 import org.halvern.node.Deadline;
 import org.junit.jupiter.api.Test;
 
@@ -18,7 +19,9 @@ class CommonCodesTest {
   void manyComparisonsShareABoundedNumberOfProbedCodes() {
     var common = new StoredCode(ImmutableMap.of(), 12, 12, 12);
     var codes =
-        new CommonCodes(IntStream.range(0, 1000).boxed().collect(toMap(i -> "L" + i, _ -> common)));
+        new CommonCodes(
+            IntStream.range(0, 1000).boxed().collect(toMap(i -> "L" + i, _ -> common)),
+            new Threshold(11, 0, 0));
     String query =
         IntStream.range(0, 500)
             .mapToObj("(\"L*\" OR \"M%d\") > 1"::formatted)

@@ -80,8 +80,21 @@ class DisclosureTest {
         .isNotEqualTo(meaningOf("'a' AND 'c' AND NOT 'b'"));
   }
 
+  @Test
+  void queriesThatCanCountOthersHaveAnotherMeaning() {
+    String twoOf = "'x' AND AT LEAST 2 OF ('a' AT ANY TIME, 'b' AT ANY TIME, %s)";
+    assertThat(meaningOf(twoOf.formatted("'c' AT ANY TIME")))
+        .isNotEqualTo(meaningOf(twoOf.formatted("'c' AT ANY TIME, 'c' AT ANY TIME")));
+    assertThat(meaningOf("'a' AND 'b'", /* withIndex= */ true))
+        .isNotEqualTo(meaningOf("'b' AND 'a'", /* withIndex= */ true));
+  }
+
   private static long meaningOf(String text) {
-    return new QueryHash().of(ParsedQuery.parse(text.replace('\'', '"')).query());
+    return meaningOf(text, /* withIndex= */ false);
+  }
+
+  private static long meaningOf(String text, boolean withIndex) {
+    return new QueryHash(withIndex).of(ParsedQuery.parse(text.replace('\'', '"')).query());
   }
 
   private static long distinct(IntFunction<Object> shown) {

@@ -36,10 +36,16 @@ final class Access {
       case FLOOR -> ownSite || !site;
       case READ_AUDIT -> ownSite || caller.role() == Role.LEDGER;
       case NOTE, READ_TOKENS, TOKEN_VERSION -> true;
-      case CREATE_TOKEN, REVOKE_TOKEN, READ_AUDIT_AFTER, ARCHIVE_AUDIT, READ_ARCHIVES ->
+      case CREATE_TOKEN,
+          REVOKE_TOKEN,
+          READ_FORMER_TOKENS,
+          READ_AUDIT_AFTER,
+          ARCHIVE_AUDIT,
+          READ_ARCHIVES ->
           caller.role() == Role.LEDGER;
       case NEWEST_SNAPSHOT, FIND_SNAPSHOT, READ_CHUNK, BLOB_CHUNK_COUNT, VOCABULARY_BLOB -> true;
-      case READ_DIRECTORY, READ_NAMES, SPEND_QUERY -> caller.role() == Role.GATEWAY;
+      case READ_DIRECTORY, READ_NAMES, SPEND_QUERY, NOTE_UNFINISHED, NOTE_FINISHED ->
+          caller.role() == Role.GATEWAY;
       case WRITE_CHUNK, SET_VOCABULARY -> !site;
       case ADD_SITE, RETIRE_SITE, ACCEPT_LOSS, PIN, UNPIN, EXPIRE_OLDER_THAN_MILLIS, OVERVIEW ->
           caller.role() == Role.LEDGER;

@@ -41,6 +41,9 @@ final class AuditLog {
       }
       store.put(KeySpace.AUDIT.key(count), entry.build());
       noteUse(entry.getSubjectBlob(), count);
+      if (!entry.getSubjectBlob().isEmpty()) {
+        countAwaited(entry.getSubjectBlob(), -1);
+      }
     }
     store.putLong(COUNT, count);
   }
@@ -48,6 +51,24 @@ final class AuditLog {
   /** A text is stored before its entry, and must not be deleted between the two. */
   void expectUseOf(String blob) {
     noteUse(blob, store.getLong(COUNT) + 1);
+  }
+
+  /** Other entries may come first, take the expected number, and be archived. */
+  void awaitEntryFor(String blob) {
+    countAwaited(blob, 1);
+  }
+
+  private void countAwaited(String blob, int change) {
+    long awaited = store.getLong(awaitedKey(blob)) + change;
+    if (awaited > 0) {
+      store.putLong(awaitedKey(blob), awaited);
+    } else if (awaited == 0) {
+      store.delete(awaitedKey(blob));
+    }
+  }
+
+  private static byte[] awaitedKey(String blob) {
+    return KeySpace.HEAD.key("entries awaited for blob " + blob);
   }
 
   /** Replicas replay different stretches of release 0.1.0's log, so its blobs are not followed. */
@@ -86,7 +107,7 @@ final class AuditLog {
     store.putLong(ARCHIVED_THROUGH, archive.getLast());
     for (String blob : command.getSubjectBlobsList()) {
       long lastUse = store.getLong(KeySpace.LAST_USES.key(blob));
-      if (lastUse > 0 && lastUse <= archive.getLast()) {
+      if (lastUse > 0 && lastUse <= archive.getLast() && store.get(awaitedKey(blob)) == null) {
         blobs.delete(blob);
         store.delete(KeySpace.LAST_USES.key(blob));
       }
@@ -131,6 +152,7 @@ final class AuditLog {
       number--;
       bytes += entry.getSerializedSize();
       if ((site.isEmpty() || entry.getSitesList().contains(site))
+          && (read.getSinceMillis() == 0 || entry.getTimeMillis() >= read.getSinceMillis())
           && (read.getWho().isEmpty() || read.getWho().equals(entry.getWho()))
           && (read.getAct().isEmpty() || read.getAct().equals(entry.getAct()))) {
         page.addEntries(entry);

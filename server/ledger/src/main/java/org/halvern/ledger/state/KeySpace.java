@@ -43,8 +43,10 @@ enum KeySpace {
   ARCHIVES('w'),
   /** Blob id to the number of the last audit entry that may name it. */
   LAST_USES('l'),
-  /** Name to {@code StoredToken}, kept for good, so that a name means one token. */
-  TOKENS('t');
+  /** Name to {@code StoredToken}, for the list that nodes are sent. */
+  TOKENS('t'),
+  /** The same for dead ones that have left it. Kept for good, so that a name means one token. */
+  FORMER_TOKENS('o');
 
   private final byte letter;
 

@@ -314,6 +314,9 @@ public final class LedgerState implements AutoCloseable {
       case WRITE_CHUNK -> {
         blobs.write(command.getWriteChunk());
         audit.expectUseOf(command.getWriteChunk().getBlobId());
+        if (command.getWriteChunk().getLast() && format == FORMAT) {
+          audit.awaitEntryFor(command.getWriteChunk().getBlobId());
+        }
       }
       case READ_CHUNK -> result.setData(blobs.read(command.getReadChunk()));
       case BLOB_CHUNK_COUNT -> result.setNumber(blobs.chunkCount(command.getBlobChunkCount()));
@@ -328,11 +331,22 @@ public final class LedgerState implements AutoCloseable {
       case READ_AUDIT_AFTER -> result.setAuditPage(audit.readAfter(command.getReadAuditAfter()));
       case ARCHIVE_AUDIT -> audit.archive(command.getArchiveAudit());
       case READ_ARCHIVES -> result.setAuditPage(audit.archives());
-      case CREATE_TOKEN -> tokens.create(command.getCreateToken());
+      case CREATE_TOKEN ->
+          tokens.create(command.getCreateToken(), /* mayMakeRoom= */ format == FORMAT);
       case SPEND_QUERY -> {
-        trustedTokens().spendQuery(command.getSpendQuery(), ageMillis());
+        if (trustedTokens().isUnfinished(command.getSpendQuery(), command.getQuestion())) {
+          result.setWasUnfinished(true);
+        } else {
+          tokens.spendQuery(command.getSpendQuery(), ageMillis());
+        }
         result.setData(TokenTable.blurKey(genesis().orElseThrow()));
       }
+      case NOTE_UNFINISHED ->
+          tokens.noteOutcome(command.getNoteUnfinished(), command.getQuestion(), true);
+      case NOTE_FINISHED ->
+          tokens.noteOutcome(command.getNoteFinished(), command.getQuestion(), false);
+      case READ_FORMER_TOKENS ->
+          result.setTokenList(trustedTokens().formerAfter(command.getReadFormerTokens()));
       case REVOKE_TOKEN -> tokens.revoke(command.getRevokeToken());
       case READ_TOKENS -> result.setTokenList(trustedTokens().list());
       case TOKEN_VERSION -> result.setNumber(trustedTokens().version());

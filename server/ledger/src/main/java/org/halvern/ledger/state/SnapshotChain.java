@@ -102,10 +102,10 @@ final class SnapshotChain {
     Cut.Builder found = cut.toBuilder().setId(ids.of(cut));
     for (Version version : cut.getVersionsList()) {
       String site = version.getSite();
-      if (version.getUnknown()
-          || !sites.isActive(site)
-          || cut.getSequence() >= recovery.doubtedFrom().getOrDefault(site, Long.MAX_VALUE)
-          || isKnownLost(cut, version)) {
+      if (!sites.isActive(site) || (!version.getUnknown() && isKnownLost(cut, version))) {
+        found.addGoneSites(site).addLostSites(site);
+      } else if (version.getUnknown()
+          || cut.getSequence() >= recovery.doubtedFrom().getOrDefault(site, Long.MAX_VALUE)) {
         found.addGoneSites(site);
       }
     }

@@ -4,7 +4,11 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.halvern.ledger.BlurKeys;
 import org.halvern.ledger.wire.Genesis;
 import org.halvern.ledger.wire.StoredToken;
@@ -17,6 +21,8 @@ final class TokenTable {
   /** Nodes read the whole list in one reply. */
   private static final int MAX_LIST_BYTES = 1 << 20;
 
+  private static final int MOST_UNFINISHED = BlurKeys.DEFAULT_QUERIES_PER_DAY;
+
   private static final byte[] VERSION = KeySpace.HEAD.key("token version");
 
   private final Store store;
@@ -25,7 +31,10 @@ final class TokenTable {
     this.store = store;
   }
 
-  void create(StoredToken token) {
+  /**
+   * @param mayMakeRoom whether dead tokens leave a list that is full, which they did not in 0.2.0
+   */
+  void create(StoredToken token, boolean mayMakeRoom) {
     TokenList all = list();
     for (StoredToken other : all.getTokensList()) {
       boolean sameName = other.getName().equals(token.getName());
@@ -33,24 +42,101 @@ final class TokenTable {
       if (sameName && sameHash && !other.getRevoked() && sameTerms(other, token)) {
         return;
       } else if (sameName || sameHash) {
-        throw new Refusal(
-            Refusal.Kind.CONFLICT,
-            "a token has had that %s already; the audit trail needs each to be used once"
-                .formatted(sameName ? "name" : "hash"));
+        throw usedAlready(sameName ? "name" : "hash");
       }
     }
-    if (all.getSerializedSize() + token.getSerializedSize() > MAX_LIST_BYTES) {
-      throw new Refusal(Refusal.Kind.TOO_LARGE, "the list of tokens has reached its 1 MiB");
+    if (store.get(KeySpace.FORMER_TOKENS.key(token.getName())) != null) {
+      throw usedAlready("name");
+    } else if (store.get(formerHash(token)) != null) {
+      throw usedAlready("hash");
+    }
+    int excess = all.getSerializedSize() + token.getSerializedSize() - MAX_LIST_BYTES;
+    if (excess > 0) {
+      List<StoredToken> dead =
+          all.getTokensList().stream()
+              .filter(old -> old.getRevoked() || old.getExpiresMillis() <= token.getCreatedMillis())
+              .toList();
+      if (!mayMakeRoom) {
+        throw new Refusal(Refusal.Kind.TOO_LARGE, "the list of tokens has reached its 1 MiB");
+      } else if (dead.stream().mapToInt(StoredToken::getSerializedSize).sum() < excess) {
+        throw new Refusal(
+            Refusal.Kind.TOO_LARGE, "the valid tokens fill their list's 1 MiB; revoke some");
+      }
+      dead.forEach(this::takeOffList);
     }
     put(token);
   }
 
+  private static Refusal usedAlready(String what) {
+    return new Refusal(
+        Refusal.Kind.CONFLICT,
+        "a token has had that %s already; the audit trail needs each to be used once"
+            .formatted(what));
+  }
+
+  private void takeOffList(StoredToken dead) {
+    store.delete(KeySpace.TOKENS.key(dead.getName()));
+    store.delete(unfinishedKey(dead.getName()));
+    store.put(KeySpace.FORMER_TOKENS.key(dead.getName()), dead);
+    store.putLong(formerHash(dead), 1);
+  }
+
+  private static byte[] formerHash(StoredToken token) {
+    return KeySpace.HEAD.key("hash of a former token " + token.getHash());
+  }
+
+  /** It is empty only after the last. */
+  TokenList formerAfter(String name) {
+    TokenList.Builder page = TokenList.newBuilder();
+    int[] bytes = {0};
+    store.scan(
+        KeySpace.FORMER_TOKENS.key(name + '\0'),
+        KeySpace.FORMER_TOKENS.end(),
+        (_, value) -> {
+          page.addTokens(Store.parse(value, StoredToken.parser()));
+          bytes[0] += value.length;
+          return bytes[0] < MAX_LIST_BYTES / 2;
+        });
+    return page.build();
+  }
+
   void revoke(String name) {
-    StoredToken token = store.get(KeySpace.TOKENS.key(name), StoredToken.parser());
-    if (token == null) {
-      throw new Refusal(Refusal.Kind.NOT_FOUND, "no token has that name");
+    for (KeySpace table : List.of(KeySpace.TOKENS, KeySpace.FORMER_TOKENS)) {
+      StoredToken token = store.get(table.key(name), StoredToken.parser());
+      if (token != null) {
+        store.put(table.key(name), token.toBuilder().setRevoked(true).build());
+        store.putLong(VERSION, version() + 1);
+        return;
+      }
     }
-    put(token.toBuilder().setRevoked(true).build());
+    throw new Refusal(Refusal.Kind.NOT_FOUND, "no token has that name");
+  }
+
+  boolean isUnfinished(String name, long question) {
+    return unfinished(name).contains(question);
+  }
+
+  void noteOutcome(String name, long question, boolean isUnfinished) {
+    List<Long> others = unfinished(name).stream().filter(other -> other != question).toList();
+    List<Long> kept =
+        Stream.concat(Stream.of(question).filter(_ -> isUnfinished), others.stream())
+            .limit(MOST_UNFINISHED)
+            .toList();
+    ByteBuffer bytes = ByteBuffer.allocate(kept.size() * Long.BYTES);
+    kept.forEach(bytes::putLong);
+    store.put(unfinishedKey(name), bytes.array());
+  }
+
+  /** Newest first. */
+  private List<Long> unfinished(String name) {
+    byte[] bytes = Objects.requireNonNullElse(store.get(unfinishedKey(name)), new byte[0]);
+    long[] questions = new long[bytes.length / Long.BYTES];
+    ByteBuffer.wrap(bytes).asLongBuffer().get(questions);
+    return Longs.asList(questions);
+  }
+
+  private static byte[] unfinishedKey(String name) {
+    return KeySpace.HEAD.key("unfinished questions of token " + name);
   }
 
   /** A token's day starts with its first query after the last one ended, by the ledger's age. */

@@ -5,6 +5,10 @@ import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import com.google.common.primitives.Longs;
 import io.javalin.http.Context;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeParseException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -52,5 +56,18 @@ public final class Parameters {
           Refusal.Kind.BAD_INPUT, "\"" + name + "\" must be a whole number from 1 to " + most);
     }
     return number;
+  }
+
+  /** The start of a date, in UTC. */
+  public static Instant startOfDate(String name, String text) {
+    try {
+      if (text.length() == "2026-01-31".length()) {
+        return LocalDate.parse(text).atStartOfDay(ZoneOffset.UTC).toInstant();
+      }
+    } catch (DateTimeParseException _) {
+      // Refused below.
+    }
+    throw new Refusal(
+        Refusal.Kind.BAD_INPUT, "\"%s\" must be a date such as 2026-01-31".formatted(name));
   }
 }

@@ -381,6 +381,7 @@ public final class BulkLoader {
 
   private <T> T inScratchFolder(Job<T> job) throws IOException {
     Path folder = Files.createTempDirectory(Files.createDirectories(scratch), "upload-");
+    log.siblings().ownLoads.incrementAndGet();
     try {
       return job.run(folder);
     } catch (UncheckedIOException | CorruptStoreException e) {
@@ -388,6 +389,7 @@ public final class BulkLoader {
       requireRoom();
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "this replica could not write the load to disk");
     } finally {
+      log.siblings().ownLoads.decrementAndGet();
       Folders.discard(folder);
     }
   }

@@ -69,6 +69,11 @@ public final class Eraser {
     }
   }
 
+  /** Among the patients from one number up to another. */
+  boolean hasUnusedNames(int from, int to) {
+    return from < to && unusedPatients(state.contents()).intersects(from, to);
+  }
+
   /** For a load that was refused after its patients had been numbered. */
   synchronized void eraseUnusedNames() {
     try {

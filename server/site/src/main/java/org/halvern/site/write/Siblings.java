@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
@@ -16,6 +17,8 @@ import org.halvern.replication.Mark;
 import org.halvern.replication.Replica;
 import org.halvern.site.proto.CoverRequest;
 import org.halvern.site.proto.Covered;
+import org.halvern.site.proto.LoadsQuestion;
+import org.halvern.site.proto.LoadsUnderWay;
 import org.halvern.site.proto.PrepareRequest;
 import org.halvern.site.proto.Prepared;
 import org.halvern.site.state.SiteState;
@@ -27,11 +30,19 @@ public final class Siblings {
   private static final RpcMethod<PrepareRequest, Prepared> PREPARE =
       RpcMethod.unary("site.v2/Prepare", PrepareRequest.parser(), Prepared.parser(), Role.SITE);
 
+  private static final RpcMethod<LoadsQuestion, LoadsUnderWay> LOADS =
+      RpcMethod.unary("site.v2/Loads", LoadsQuestion.parser(), LoadsUnderWay.parser(), Role.SITE);
+
+  private static final Duration MOST_WAIT_FOR_LOADS = Duration.ofSeconds(10);
+
   /** After this long the leader is taken for paused or dead. */
   private static final Duration MOST_WAIT_FOR_LEADER = Duration.ofSeconds(1);
 
   private static final Duration PREPARE_TIMEOUT = Duration.ofHours(1);
   private static final Duration PREPARE_GRACE = Duration.ofSeconds(2);
+
+  /** The loads that this replica is receiving or building. */
+  final AtomicInteger ownLoads = new AtomicInteger();
 
   private final NodeContext node;
   private final Replica replica;
@@ -49,6 +60,23 @@ public final class Siblings {
   public void serve() {
     answer(COVER, this::coverHere);
     answer(PREPARE, this::prepareHere);
+    answer(LOADS, (_, _) -> LoadsUnderWay.newBuilder().setCount(ownLoads.get()).build());
+  }
+
+  /** Whether a load is under way at any replica that answers. */
+  public boolean anyLoads() {
+    return ownLoads.get() > 0
+        || node.cluster().replicas(node.self().requireSite()).stream()
+            .filter(other -> !isSelf(other.name()))
+            .anyMatch(
+                other ->
+                    call(
+                            other.name(),
+                            LOADS,
+                            LoadsQuestion.getDefaultInstance(),
+                            MOST_WAIT_FOR_LOADS)
+                        .handle((loads, failure) -> failure == null && loads.getCount() > 0)
+                        .join());
   }
 
   /** Serves a method to the replicas of this site alone. */

@@ -1,0 +1,148 @@
+package org.halvern.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonParseException;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import java.io.IOException;
+import java.util.AbstractList;
+import java.util.AbstractMap;
+import java.util.AbstractSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.RandomAccess;
+import java.util.Set;
+import java.util.function.IntFunction;
+import org.halvern.model.NameList;
+import org.halvern.model.NameTable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads an answer as it arrives. Its lists of patients are kept as plain bytes, behind read-only
+ * nodes: as a tree, they would take several times as much.
+ */
+final class PackedJson {
+  private PackedJson() {}
+
+  static JsonNode readAnswer(JsonParser json) throws IOException {
+    if (json.nextToken() != JsonToken.START_OBJECT) {
+      return MissingNode.getInstance();
+    }
+    ObjectNode answer = ClientJson.object();
+    for (String field = json.nextFieldName(); field != null; field = json.nextFieldName()) {
+      JsonToken start = json.nextToken();
+      answer.set(
+          field,
+          switch (field) {
+            case "members", "certainMembers" -> readTexts(json, start);
+            case "index" -> readTextsByName(json, start);
+            default -> ClientJson.MAPPER.<JsonNode>readTree(json);
+          });
+    }
+    return answer;
+  }
+
+  /** A view of an array's texts. */
+  static List<String> textsOf(JsonNode array) {
+    return new View<>(array.size(), i -> array.get(i).asText());
+  }
+
+  private static JsonNode readTexts(JsonParser json, JsonToken start) throws IOException {
+    expect(json, start, JsonToken.START_ARRAY);
+    NameList texts = new NameList();
+    while (json.nextToken() != JsonToken.END_ARRAY) {
+      addText(json, texts);
+    }
+    return new ArrayNode(
+        JsonNodeFactory.instance, new View<>(texts.size(), i -> TextNode.valueOf(texts.get(i))));
+  }
+
+  private static JsonNode readTextsByName(JsonParser json, JsonToken start) throws IOException {
+    expect(json, start, JsonToken.START_OBJECT);
+    NameTable names = new NameTable();
+    NameList texts = new NameList();
+    for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+      if (names.intern(name) != texts.size()) {
+        throw new JsonParseException(json, "a patient comes twice");
+      }
+      json.nextToken();
+      addText(json, texts);
+    }
+    return new ObjectNode(JsonNodeFactory.instance, new TextsByName(names, texts));
+  }
+
+  private static void addText(JsonParser json, NameList texts) throws IOException {
+    expect(json, json.currentToken(), JsonToken.VALUE_STRING);
+    byte[] utf8 = json.getText().getBytes(UTF_8);
+    texts.add(utf8, 0, utf8.length);
+  }
+
+  private static void expect(JsonParser json, JsonToken found, JsonToken expected)
+      throws JsonParseException {
+    if (found != expected) {
+      throw new JsonParseException(json, "expected " + expected);
+    }
+  }
+
+  private static final class View<T> extends AbstractList<T> implements RandomAccess {
+    private final int size;
+    private final IntFunction<T> items;
+
+    View(int size, IntFunction<T> items) {
+      this.size = size;
+      this.items = items;
+    }
+
+    @Override
+    public T get(int index) {
+      return items.apply(Objects.checkIndex(index, size));
+    }
+
+    @Override
+    public int size() {
+      return size;
+    }
+  }
+
+  private static final class TextsByName extends AbstractMap<String, JsonNode> {
+    private final NameTable names;
+    private final NameList texts;
+
+    TextsByName(NameTable names, NameList texts) {
+      this.names = names;
+      this.texts = texts;
+    }
+
+    @Override
+    public @Nullable JsonNode get(@Nullable Object key) {
+      int number = key instanceof String name ? names.find(name) : NameTable.ABSENT;
+      return number == NameTable.ABSENT ? null : TextNode.valueOf(texts.get(number));
+    }
+
+    @Override
+    public Set<Map.Entry<String, JsonNode>> entrySet() {
+      return new AbstractSet<>() {
+        @Override
+        public Iterator<Map.Entry<String, JsonNode>> iterator() {
+          return new View<Map.Entry<String, JsonNode>>(
+                  size(), i -> Map.entry(names.names().get(i), TextNode.valueOf(texts.get(i))))
+              .iterator();
+        }
+
+        @Override
+        public int size() {
+          return texts.size();
+        }
+      };
+    }
+  }
+}

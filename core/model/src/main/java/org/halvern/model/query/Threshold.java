@@ -1,0 +1,22 @@
+package org.halvern.model.query;
+
+import com.google.common.hash.Hashing;
+
+/**
+ * How many patients must have something under a code, at one site, for it to be told. Each code has
+ * its own secret number, since a known one would tell exactly when the last of them came.
+ *
+ * @param spread a code's number is up to this much above {@code least}
+ */
+public record Threshold(int least, int spread, long secret) {
+  public static final Threshold ANYONE = new Threshold(1, 0, 0);
+
+  public boolean hidesFew() {
+    return least > 1;
+  }
+
+  public int of(String code) {
+    long hash = Hashing.sipHash24(secret, ~secret).hashUnencodedChars(code).asLong();
+    return least + Math.floorMod(hash, spread + 1);
+  }
+}

@@ -40,7 +40,7 @@ class SecurityTest {
     String a =
         header
             + rows("W", 40, 1)
-            + rows("Y", 11, 3)
+            + rows("Y", 21, 3)
             + rows("S", 6, 5)
             + rows("RARE:b", 9, 5)
             + rows("RARE:a", 1, 5);
@@ -116,7 +116,7 @@ class SecurityTest {
     JsonNode exact =
         CLUSTER.run("query", "--json", "--attrition", members, query).succeeded().json();
     assertThat(exact.path("attrition").findValuesAsText("count"))
-        .containsExactly("40", "35", "11", "10");
+        .containsExactly("40", "35", "21", "10");
     assertThat(exact.has("blurred")).isFalse();
   }
 

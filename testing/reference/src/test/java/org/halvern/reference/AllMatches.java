@@ -13,11 +13,13 @@ import org.halvern.model.query.Guard;
 import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Range;
 import org.halvern.model.query.Selector;
+import org.halvern.model.query.TimeScale;
 import org.halvern.testkit.ListTimelines;
 
 /** The language's meaning word for word: lists every match. Exponential, so for tiny input only. */
-record AllMatches(List<Event> events, boolean byDay) {
-  private record Match(long start, long end) {}
+record AllMatches(List<Event> events, TimeScale scale) {
+  /** {@code date} is the local date of the event at its start. */
+  private record Match(long start, long end, long date) {}
 
   Optional<Long> index(Cohort cohort) {
     return switch (cohort) {
@@ -36,18 +38,18 @@ record AllMatches(List<Event> events, boolean byDay) {
   private Set<Match> matches(Pattern pattern, Long previous) {
     Set<Match> found = new HashSet<>();
     switch (pattern) {
-      case Pattern.Each each -> instants(each.selector()).forEach(t -> found.add(new Match(t, t)));
+      case Pattern.Each each -> found.addAll(eventsOf(each.selector()));
       case Pattern.Edge edge -> {
         TreeSet<Long> all = instants(edge.of());
-        for (long t : instants(edge.kept())) {
-          if (t == (edge.first() ? all.first() : all.last())) {
-            found.add(new Match(t, t));
+        for (Match one : eventsOf(edge.kept())) {
+          if (one.start() == (edge.first() ? all.first() : all.last())) {
+            found.add(one);
           }
         }
       }
       case Pattern.Guarded guarded -> {
         found.addAll(matches(guarded.operand(), previous));
-        guarded.guards().forEach(g -> found.removeIf(match -> !holds(g, previous, match.start())));
+        guarded.guards().forEach(g -> found.removeIf(match -> !holds(g, previous, match)));
       }
       case Pattern.Alternatives any ->
           any.branches().forEach(branch -> found.addAll(matches(branch, previous)));
@@ -65,7 +67,7 @@ record AllMatches(List<Event> events, boolean byDay) {
           for (Match p : before) {
             for (Match q : matches(sequence.parts().get(i), p.end())) {
               if (contains(sequence.gaps().get(i - 1), q.start() - p.end())) {
-                found.add(new Match(p.start(), q.end()));
+                found.add(new Match(p.start(), q.end(), p.date()));
               }
             }
           }
@@ -75,7 +77,8 @@ record AllMatches(List<Event> events, boolean byDay) {
     return found;
   }
 
-  private boolean holds(Guard guard, Long previous, long t) {
+  private boolean holds(Guard guard, Long previous, Match match) {
+    long t = match.start();
     return switch (guard) {
       case Guard.Around(Selector term, Guard.Count count, Range offsets) ->
           allows(count, instants(term).stream().filter(c -> contains(offsets, c - t)).count());
@@ -86,9 +89,24 @@ record AllMatches(List<Event> events, boolean byDay) {
       case Guard.Age age -> {
         Long birth = birth();
         boolean byYear = age.turns() == Guard.Age.Turns.AT_NEW_YEAR;
-        yield birth != null && age.comparison().holds(age(utc(birth), utc(t), byYear), age.years());
+        if (birth == null) {
+          yield false;
+        }
+        boolean byDate = scale == TimeScale.LOCAL_DATES;
+        int years = age(utc(birth), utc(byDate ? match.date() : t), byYear);
+        yield age.comparison()
+            .holds(byDate && isBornBy(t) ? Math.max(0, years) : years, age.years());
       }
     };
+  }
+
+  private boolean isBornBy(long t) {
+    return events.stream()
+        .anyMatch(
+            event ->
+                event.code().equals("PERSON:birth")
+                    && !event.details().tags().containsKey("precision")
+                    && event.time() <= t);
   }
 
   private Long birth() {
@@ -134,16 +152,17 @@ record AllMatches(List<Event> events, boolean byDay) {
   }
 
   private TreeSet<Long> instants(Selector selector) {
-    TreeSet<Long> instants = new TreeSet<>();
-    for (Event event : events) {
-      if (ListTimelines.accepts(selector, event)) {
-        instants.add(timeOf(event));
-      }
-    }
-    return instants;
+    return new TreeSet<>(eventsOf(selector).stream().map(Match::start).toList());
+  }
+
+  private List<Match> eventsOf(Selector selector) {
+    return events.stream()
+        .filter(event -> ListTimelines.accepts(selector, event))
+        .map(event -> new Match(timeOf(event), timeOf(event), event.localDate()))
+        .toList();
   }
 
   private long timeOf(Event event) {
-    return byDay ? event.localDate() : event.time();
+    return scale == TimeScale.BY_DAY ? event.localDate() : event.time();
   }
 }

@@ -102,15 +102,20 @@ class ReferenceTest {
   }
 
   private static boolean assertAgrees(String text, List<Event> events, int seed) {
-    Query parsed = TinyDomain.parse(text).query();
-    // The listing knows instants alone, and so no age by local date.
-    Query query =
-        new Query(parsed.cohort(), parsed.byDay() ? TimeScale.BY_DAY : TimeScale.INSTANTS);
+    Query query = TinyDomain.parse(text).query();
+    if (!query.byDay()) {
+      // As on the snapshots of earlier releases.
+      assertAgrees(text, new Query(query.cohort(), TimeScale.INSTANTS), events, seed);
+    }
+    return assertAgrees(text, query, events, seed);
+  }
+
+  private static boolean assertAgrees(String text, Query query, List<Event> events, int seed) {
     Reference reference = new Reference(query);
     OptionalLong found = reference.indexInstant(events.stream().filter(reference::reads).toList());
     assertThat(found.stream().boxed().findAny())
         .as("seed %s, patient %s: %s", seed, events.getFirst().patient(), text)
-        .isEqualTo(new AllMatches(events, query.byDay()).index(query.cohort()));
+        .isEqualTo(new AllMatches(events, query.scale()).index(query.cohort()));
     return found.isPresent();
   }
 }

@@ -1,0 +1,23 @@
+# Tests that were replaced after 0.2.0
+
+A model that wrote none of the first table's changes compared each with the test that it replaced.
+
+| Test | What changed | Verdict |
+| --- | --- | --- |
+| `CodeSearchTest` | A `counts` token no longer gets a refusal or a note for one patient's unit. | The old test demanded a leak. The new one demands their absence, and `BlurredNotesTest` still demands both for common units. |
+| `FailingSitesTest` | A site that has been working for seconds, or returned before the query, is no longer named as missing. | The old tests demanded what the contract forbids. A site that returns just before the deadline must still be named. |
+| `GatewayTest` | Real deadlines and bounds on time are back, in place of a skipping clock. | Stricter. |
+| `RestartedLedgerTest` | Gateways no longer vouch for tokens. The rollback takes the gateway too, and one site of two is too few for a revocation. | Stricter on safety. The old rule let a revoked token return. |
+| `RecoveryTest` | A snapshot from before an erasure gets 410, where it had a missing site. A site that was never heard stays missing. | Both old results allowed a false member. The second costs availability. |
+| `LargeFileTest` | A backup on a full disk succeeds. | The old test demanded a refusal that the manual rules out. The new one also checks the backup's mark, and still the message. |
+| `LoadAgainTest` | The load has the patient of the event that would go. | As strict: it demands the same stop and report. `--instead-of legacy` now spares other patients' events, so the old input loses nothing. |
+| `ReferenceTest` | The second brute force ran only under the old rules for `AGE`. | **Weaker**: today's rules had no second opinion. Mended: `AllMatches` knows local dates, and every pair runs under both. |
+| `delta-medication`, `delta-changed-drug`, `fhir-references`, and the missing Medication in `fhir-rules.txt` | A load that lacks a Medication needs `--yes`. | The old result dropped an order and exited 0. The stop is asserted, and the events after `--yes` are as before. |
+| `foreign-pseudonym`, `fhir-references` | An export with absolute references needs `--server`. | The old result gave a patient another server's diagnosis. The cohort with `--server` is as before. |
+
+That model itself changed these, when [what is common](bugs/thresholds-without-noise.md) got noise.
+
+| Test | What changed |
+| --- | --- |
+| `BlurredNotesTest`, `SecurityTest`, `CodeSearchTest` | Groups that must be common have 21 patients or more, not 11. Ten must still be hidden. |
+| The checker's `common` | A code must be shown from 21 patients, not 11. |

@@ -113,7 +113,8 @@ export class Runner {
     try {
       while (canBeFinished(answer)) {
         answer = await persist(
-          () => ask({ ...question, breakdown, waitMs: WAIT_MILLIS, timeoutMs: timeoutMs() }, signal),
+          () =>
+            ask({ ...question, breakdown, waitMs: WAIT_MILLIS, timeoutMs: timeoutMs() }, signal),
           signal,
           ({ message }) => {
             if (shown !== message) this.#present(question, answer, message);

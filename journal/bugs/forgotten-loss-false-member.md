@@ -10,4 +10,6 @@
 
 **Cost.** Such a site keeps its old revisions until the snapshots from before the rebuild expire. A snapshot of 0.1.0 that needs renumbering answers incomplete.
 
+**Since then** the site [says how far back it went](forgotten-loss-breaks-kept-pin.md), and this cost is left only for losses that 0.2.0 accepted.
+
 **Test.** `RecoveryTest.aForgottenLossDoesNotGiveALostVersionTheNewHistorysPatients`.

@@ -3,5 +3,9 @@
 - **Found by** a model testing changes of a group's size.
 - **How it showed.** A ledger was cut from three nodes to one, and took a pin. The two were added again with their old folders and started first. They elected each other, and the pin was gone.
 - **Cause.** The one that stays cannot unseat a majority, so it forms the group again, and the two never learn of it. A site's floor stops them, but no witness need have seen a pin.
-- **Not fixed.** The two cannot tell this from an ordinary restart. A fix must either refuse to form a group while removed members could still elect a leader, which ends the cut from three nodes to one, or have the sites witness the forming before the ledger takes a command. Neither was tried.
-- **Test.** `ResizedGroupTest.removedNodesThatReturnOnTheirOldDisksDoNotOutvoteTheOneThatStayed`, expected to fail.
+- **It also split a running ledger.** A model testing the core copied the new bundles host by host. The first host's node formed a group of one while the other two went on, and its gateway gave complete answers that lacked acknowledged writes.
+- **Fix.** Nobody forms the group again while removed members, with those that stay, could elect a leader under their old ids (`GroupSurvey.removedElectors`). Every quorum of the old seats then includes a node that answered and will not vote again, so there is no second leader, and the best log at hand has all that was committed. Three nodes become one by way of two.
+- **Exceptions.** A site whose floor the ledger knows: nothing is acknowledged that the floor does not cover, so the two can neither lead nor hold more. A rebuild of the ledger. A restored backup or a renamed folder, whose members are no more.
+- **Cost.** A ledger that loses a majority from `cluster.yaml` in one edit stops until they are put back.
+- **Weighed and dropped.** Having the sites witness the forming keeps the cut in one step. It stops neither nodes that are still running, nor one that stays and lacks a pin.
+- **Test.** `ResizedGroupTest.removedNodesThatReturnOnTheirOldDisksDoNotOutvoteTheOneThatStayed`, whose first form demanded the cut in one step, and `theOneThatStaysDoesNotDropAnUnwitnessedWriteOfTheTwoThatWereRemoved`.

@@ -61,7 +61,10 @@ public final class LedgerAdmin {
   /** Lets the site report again with what it has left, unless it has moved past the lost one. */
   public Standing acceptLoss(String who, String site, long lostVersion, Holdings left) {
     AcceptLoss.Builder loss =
-        AcceptLoss.newBuilder().setLostVersion(lostVersion).setRestored(left.getPoint());
+        AcceptLoss.newBuilder()
+            .setLostVersion(lostVersion)
+            .setRestored(left.getPoint())
+            .setRestoredLosses(left.getLosses());
     return act(who, "accept-loss", site, about(site).setAcceptLoss(loss)).getStanding();
   }
 

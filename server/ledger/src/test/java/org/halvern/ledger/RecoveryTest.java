@@ -235,7 +235,56 @@ class RecoveryTest extends ThreeSites {
         "admin",
         restored.name,
         newest(restored).version(),
-        Holdings.newBuilder().setPoint(restored.now().point()).build());
+        Holdings.newBuilder()
+            .setPoint(restored.now().point())
+            .setLosses(restored.now().enrolment().getLosses())
+            .build());
+  }
+
+  @Test
+  void aForgottenLossLeavesAnEarlierSnapshotWholeWhenAnErasureFollows() {
+    a.write();
+    Snapshot kept = ledger.newest();
+    SiteLog restored = a.fork(new RemoteSiteLedger(ledger, "a"));
+    a.appendPatients(List.of("p"));
+    a.report();
+    Snapshot lost = ledger.newest();
+    Path backup = ledger.copy();
+    acceptLoss(restored);
+    ledger.restartFromCheckpoint();
+    IntStream.range(0, 5).forEach(_ -> restored.write());
+
+    ledger.rollBackTo(backup);
+    ledger.rebuild(0, "a", "b", "c");
+    restored.appendPatients(List.of("p"));
+    Stream.of(restored, b, c).forEach(SiteLog::write);
+    restored.erase(0);
+    restored.report();
+
+    assertThat(gone(kept)).isEmpty();
+    assertThat(again(kept).sites().get("a").history()).as("its numbering").isEqualTo(1);
+    assertThat(again(lost).sites().get("a").unknown()).isTrue();
+  }
+
+  @Test
+  void restoringAHistoryThatWasGivenUpLosesAllOfTheOneThatReplacedIt() {
+    a.write();
+    Snapshot kept = ledger.newest();
+    SiteLog older = a.fork(new RemoteSiteLedger(ledger, "a"));
+    IntStream.range(0, 5).forEach(_ -> a.write());
+    acceptLoss(older);
+    older.appendPatients(List.of("p"));
+    older.report();
+    Snapshot lost = ledger.newest();
+
+    acceptLoss(a);
+    a.appendPatients(List.of("p"));
+    a.report();
+    a.erase(0);
+    a.report();
+
+    assertThat(again(lost).sites().get("a").unknown()).as("it may know anyone").isTrue();
+    assertThat(gone(kept)).isEmpty();
   }
 
   @Test

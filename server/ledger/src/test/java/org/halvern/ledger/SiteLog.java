@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import org.halvern.ledger.wire.Enrolment;
+import org.halvern.ledger.wire.Enrolments;
 import org.halvern.ledger.wire.Note;
 import org.halvern.ledger.wire.Outcome;
 import org.halvern.ledger.wire.Standing;
@@ -130,12 +131,7 @@ public final class SiteLog implements SiteLedger.Lineage, SiteReport.Facts {
       return standing;
     }
     synchronized (this) {
-      enrolment =
-          Enrolment.newBuilder()
-              .setLedgerId(standing.getLedgerId())
-              .setEpoch(standing.getEpoch())
-              .setLosses(Math.max(enrolment.getLosses(), standing.getLosses()))
-              .build();
+      enrolment = Enrolments.merge(enrolment, Enrolments.at(standing));
     }
     return report();
   }

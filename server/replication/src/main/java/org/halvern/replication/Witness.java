@@ -43,6 +43,15 @@ public interface Witness {
   }
 
   /**
+   * Whether the group may be formed again without a majority of its members, who have left the
+   * configuration. They may hold entries that the others lack, and may return. So the floor must
+   * cover all that the group acknowledges, or an admin must have given up the rest.
+   */
+  default boolean standsInForMajority() {
+    return false;
+  }
+
+  /**
    * For a witness whose {@link #floor} is only a best effort: one that throws rather than answer
    * from too little. It is asked in place of this one when the replicas at hand cannot rule out
    * that one of them was rolled back while it was down.

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.halvern.model.Refusal;
+import org.halvern.node.DataFolder;
+import org.halvern.replication.files.Disk;
 import org.halvern.replication.state.Tuning;
 import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
@@ -84,23 +86,99 @@ class ResizedGroupTest {
 
   /** As with the ledger's pins, no witness has seen the write. */
   @Test
-  @KnownBug("acknowledged notes that are lost")
   void removedNodesThatReturnOnTheirOldDisksDoNotOutvoteTheOneThatStayed() throws IOException {
     try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
       Mark witnessed = group.floor.get();
       group.kill(THREE);
       group.network.group = List.of("a");
       group.start("a");
+      awaitRefusalToGoOnAlone(group);
+
+      group.network.group = List.of("a", "b");
+      group.start("b");
+      await("c has lost its seat", () -> hasSeats(group, "a", 2) && hasSeats(group, "b", 2));
+      group.write(1);
+      group.kill("b");
+      group.network.group = List.of("a");
+      await("a is alone", () -> hasSeats(group, "a", 1));
       group.write(1);
       group.kill("a");
       group.floor.set(witnessed);
 
       group.network.group = THREE;
       group.start("b", "c");
+      TestGroup.never("the two that were removed elect a leader", group::hasLeader);
+      group.start("a");
       group.write(1);
-
       group.awaitAgreement();
     }
+  }
+
+  @Test
+  void theOneThatStaysDoesNotDropAnUnwitnessedWriteOfTheTwoThatWereRemoved() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      Mark witnessed = group.floor.get();
+      group.kill("a");
+      group.write(1);
+      group.kill("b", "c");
+      group.floor.set(witnessed);
+      group.network.group = List.of("a");
+      group.start("a");
+      awaitRefusalToGoOnAlone(group);
+
+      group.network.group = THREE;
+      group.start("b", "c");
+      group.write(1);
+      group.awaitAgreement();
+    }
+  }
+
+  @Test
+  void aGroupWhoseWitnessSeesEveryWriteIsCutToOneAtOnce() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      group.witnessSeesEveryWrite = true;
+      group.kill(THREE);
+      group.network.group = List.of("a");
+      group.start("a");
+      group.write(1);
+      group.kill("a");
+
+      group.network.group = THREE;
+      group.start("b", "c");
+      TestGroup.never("the two that were removed elect a leader", group::hasLeader);
+      group.start("a");
+      group.write(1);
+      group.awaitAgreement();
+    }
+  }
+
+  @Test
+  void aBackupOfThreeIsRestoredAsAGroupOfOne() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      group.replica("a").backUp(root.resolve("backup"));
+      group.kill(THREE);
+      Disk.delete(group.dataDir("a"));
+      try (DataFolder folder = group.open("a")) {
+        Replicas.restoreBackup(root.resolve("backup"), folder);
+      }
+
+      group.network.group = List.of("a");
+      group.start("a");
+      group.write(1);
+      group.awaitAgreement();
+    }
+  }
+
+  private static void awaitRefusalToGoOnAlone(TestGroup group) {
+    await(
+        "a has decided",
+        () ->
+            group.hasLeader() || group.replica("a").status().detail().contains("[b, c] have left"));
+    assertThat(group.hasLeader()).as("a goes on without most of its group").isFalse();
+  }
+
+  private static boolean hasSeats(TestGroup group, String node, int seats) {
+    return group.knownMembers(node).size() == seats;
   }
 
   /** Returns the seated node that lacks the write. */

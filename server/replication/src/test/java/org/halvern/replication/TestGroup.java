@@ -60,6 +60,9 @@ public final class TestGroup implements AutoCloseable {
   /** Then the witness's best effort knows nothing, and its thorough answer fails. */
   volatile boolean witnessCutOff;
 
+  /** As a site's witness does, and the ledger's does not. */
+  volatile boolean witnessSeesEveryWrite;
+
   /** Given the node that asks. */
   volatile Consumer<String> beforeWitnessAnswers = _ -> {};
 
@@ -296,6 +299,11 @@ public final class TestGroup implements AutoCloseable {
       public Mark floor() {
         beforeWitnessAnswers.accept(asker);
         return witnessCutOff ? Mark.START : floor.get();
+      }
+
+      @Override
+      public boolean standsInForMajority() {
+        return witnessSeesEveryWrite;
       }
 
       @Override

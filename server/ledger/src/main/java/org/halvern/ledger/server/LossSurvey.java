@@ -47,6 +47,10 @@ final class LossSurvey {
         most = holdings;
       }
     }
+    if (most.getLosses() > standing.getLosses()) {
+      // The ledger has forgotten that loss. Only the site can say how far back it went.
+      return Optional.empty();
+    }
     if (most.getPoint().getPosition() == 0) {
       throw new Refusal(
           Refusal.Kind.CONFLICT,

@@ -125,6 +125,12 @@ final class SiteWitness implements Witness {
             .anyMatch(seen -> seen.getEpoch() > machine.epoch());
   }
 
+  /** No site need have seen a pin, a token or a vocabulary, so only a rebuild can do without. */
+  @Override
+  public boolean standsInForMajority() {
+    return isWaived();
+  }
+
   private List<String> awaitedSites(ClusterConfig cluster, Map<String, Seen> answers) {
     return unheardSites(cluster, answers.keySet()).stream()
         .filter(site -> !machine.isRetired(site))

@@ -376,7 +376,7 @@ public final class LedgerState implements AutoCloseable {
       long knownErasures = directory.place().getErasures();
       reports().take(recovery.undoubted(site), report);
       if (site.losses > knownLosses && format == FORMAT) {
-        site.takeLastLossForTotal();
+        site.noteForgottenLosses(knownLosses, logged.getKeptThroughList());
       }
       if (wasUnheard && directory.place().getErasures() != knownErasures && format == FORMAT) {
         site.blankedThrough = chain.newestSequence();

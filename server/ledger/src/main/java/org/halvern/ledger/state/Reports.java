@@ -104,6 +104,9 @@ record Reports(DirectoryStore directory, Corrections corrections, SnapshotChain 
   void acceptLoss(Site site, AcceptLoss loss) {
     requireAt(site, loss);
     goBack(site, loss.getRestored(), site.losses + 1);
+    if (loss.hasRestoredLosses()) {
+      site.noteRestored(loss.getRestoredLosses());
+    }
   }
 
   static void requireAt(Site site, AcceptLoss loss) {

@@ -2,6 +2,7 @@ package org.halvern.ledger.state;
 
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
@@ -61,6 +62,9 @@ final class Site {
 
   int losses;
 
+  /** See {@code Standing.kept_through}. */
+  List<Long> keptThrough = List.of();
+
   /** A loss was accepted, and the version is still the lost one. */
   boolean lossPending;
 
@@ -108,6 +112,7 @@ final class Site {
     abandoning = stored.getAbandoning();
     blankedThrough = stored.getBlankedThrough();
     losses = standing.getLosses();
+    keptThrough = standing.getKeptThroughList();
     lossPending = stored.getLossPending();
     lossPosition = stored.getLossPosition();
     lossSequence = stored.getLossSequence();
@@ -192,10 +197,40 @@ final class Site {
     lossList.add(lossList.removeLast().toBuilder().setSequence(sequence).build());
   }
 
-  /** For a loss that the ledger had forgotten: no report says how far back it went. */
-  void takeLastLossForTotal() {
-    lossPosition = 0;
-    lossList.add(lossList.removeLast().toBuilder().setPosition(0).build());
+  /**
+   * Notes how far back the loss that was just accepted goes. A history from before earlier losses
+   * parts from the last one where those did.
+   */
+  void noteRestored(int restoredLosses) {
+    long kept = point.getPosition();
+    for (int loss = restoredLosses; loss < losses - 1; loss++) {
+      kept = Math.min(kept, keptBy(keptThrough, loss));
+    }
+    List<Long> all = new ArrayList<>(keptThrough);
+    all.addAll(Collections.nCopies(losses - 1 - all.size(), 0L));
+    all.add(kept);
+    keptThrough = List.copyOf(all);
+    deepenLastLoss(kept);
+  }
+
+  /** Takes the site's word for how far back the losses went that the ledger had forgotten. */
+  void noteForgottenLosses(int knownLosses, List<Long> logged) {
+    for (int loss = 0; loss < losses; loss++) {
+      if (loss >= knownLosses || keptBy(logged, loss) != keptBy(keptThrough, loss)) {
+        deepenLastLoss(keptBy(logged, loss));
+      }
+    }
+    keptThrough = logged.stream().limit(losses).toList();
+  }
+
+  private static long keptBy(List<Long> keptThrough, int loss) {
+    return loss < keptThrough.size() ? keptThrough.get(loss) : 0;
+  }
+
+  private void deepenLastLoss(long position) {
+    lossPosition = Math.min(lossPosition, position);
+    StoredLoss last = lossList.removeLast();
+    lossList.add(last.toBuilder().setPosition(Math.min(last.getPosition(), position)).build());
   }
 
   private boolean hasKept(Version old, long sequence) {
@@ -233,6 +268,7 @@ final class Site {
         .setNoteCount(noteCount)
         .setBehind(behind)
         .setLosses(losses)
+        .addAllKeptThrough(keptThrough)
         .setJoining(joining)
         .setRetired(retired)
         .setWaitingParts(parts.waiting().size());

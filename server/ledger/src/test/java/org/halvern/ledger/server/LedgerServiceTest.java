@@ -21,7 +21,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.halvern.ledger.Act;
 import org.halvern.ledger.LedgerClient;
 import org.halvern.ledger.SiteLog;
+import org.halvern.ledger.SiteReport;
 import org.halvern.ledger.wire.Command;
+import org.halvern.ledger.wire.Enrolment;
 import org.halvern.ledger.wire.LedgerMethods;
 import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.ReadAudit;
@@ -50,7 +52,7 @@ class LedgerServiceTest {
     cluster =
         new LedgerCluster(
             folder,
-            List.of("x", "y", "aging", "restored", "leaving"),
+            List.of("x", "y", "aging", "restored", "forgotten", "leaving"),
             1,
             new LedgerNode.Timing(Duration.ofMillis(100), RETENTION));
   }
@@ -174,6 +176,21 @@ class LedgerServiceTest {
         .as("a repeat, by an admin who never got the first answer")
         .startsWith("200")
         .contains("\"version\":4", "\"lossesAccepted\":1")
+        .doesNotContain("lostVersion");
+  }
+
+  @Test
+  void aLossThatOnlyTheSiteRemembersIsNotAcceptedAgainAtItsPresentPosition() throws IOException {
+    SiteLog site = cluster.site("forgotten");
+    site.write();
+    Enrolment afterLoss = site.now().enrolment().toBuilder().setLosses(1).build();
+    cluster
+        .client("forgotten-1")
+        .showHoldings(
+            _ -> Optional.of(new SiteReport(9, 9, afterLoss, 0, 0, 0, 0, site)), (_, _) -> false);
+
+    assertThat(admin("POST", "sites/forgotten/accept-loss", ""))
+        .startsWith("200")
         .doesNotContain("lostVersion");
   }
 

@@ -231,7 +231,10 @@ final class GroupSupervisor {
     }
     Optional<String> leader = survey.leader().filter(node -> !node.equals(context.peers().self()));
     if (leader.isEmpty()) {
-      obstacle.setNoLeader(survey.whyNoLeader());
+      Problem why = survey.whyNoLeader();
+      Optional<Problem> removed = needOfRemovedNodes(survey);
+      // What seems lost may only have left the configuration.
+      obstacle.setNoLeader(removed.filter(_ -> why.cause() == Problem.Cause.DATA_LOST).orElse(why));
       if (trusted && survey.holdsOtherHistory()) {
         context.signals().distrust("most of its group holds another history");
       } else if (survey.holdsOtherHistory() && context.witness().knowsLaterHistory()) {
@@ -242,8 +245,12 @@ final class GroupSupervisor {
       // Checked by all, since the choice passes over replicas that are below the floor.
       boolean holdsFloor = member.isPresent() && member.get().floorGate().passes();
       boolean chosen = survey.refounder().equals(Optional.of(context.peers().self()));
-      if (holdsFloor && chosen && member.get().floorGate().passesAfresh()) {
-        restart(starter::refound);
+      if (holdsFloor && chosen) {
+        if (removed.isPresent() && !context.witness().standsInForMajority()) {
+          obstacle.setNoLeader(removed.get());
+        } else if (member.get().floorGate().passesAfresh()) {
+          restart(starter::refound);
+        }
       }
       return;
     }
@@ -259,6 +266,20 @@ final class GroupSupervisor {
     } else if (!confirmed.getStanding().getMembersList().contains(member.orElseThrow().id())) {
       context.signals().distrust("the group has gone on without it");
     }
+  }
+
+  /** What to say if the group cannot safely be formed again without nodes that were taken out. */
+  private Optional<Problem> needOfRemovedNodes(GroupSurvey survey) throws IOException {
+    List<String> electors = survey.removedElectors(standing(), context.peers().group());
+    if (electors.isEmpty() || starter.replacesItsGroup()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Problem(
+            Problem.Cause.OTHER,
+            electors
+                + " have left cluster.yaml, but are needed for a majority. Put them back and start"
+                + " them, empty if their disks are gone. Then take out one at a time"));
   }
 
   private void rebuild(String leader, boolean superseded) throws IOException {

@@ -128,6 +128,15 @@ final class MemberStarter {
     return context.checkpoints().anyOnDisk() || raftFolder.hasSegments();
   }
 
+  /** Whether the folder is a restored backup, or was another node's: its members are no more. */
+  boolean replacesItsGroup() throws IOException {
+    return member().filter(own -> !own.hasIdentity()).isPresent()
+        && (!raftFolder.hasSegments()
+            || member().stream()
+                .flatMap(own -> own.standing().getMembersList().stream())
+                .noneMatch(id -> MemberIds.node(id).equals(node)));
+  }
+
   /** Asks a leader to prove itself, and whether it holds all that is committed here. */
   PeerRequest.Builder confirmation() {
     Mark own = committed().orElse(MarkHistory.EMPTY).mark();

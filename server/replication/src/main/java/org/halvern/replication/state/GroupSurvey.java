@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,6 +15,7 @@ import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.halvern.node.Deadline;
 import org.halvern.node.Problem;
 import org.halvern.replication.peers.MemberIds;
@@ -188,6 +190,29 @@ public record GroupSurvey(List<Standing> answers, Map<String, Problem> unheard) 
         .filter(answer -> answer.getLastTerm() > 0 && !answer.getBelowFloor())
         .max(BY_LOG)
         .map(Standing::getNode);
+  }
+
+  /**
+   * The nodes that have left the configuration but not their seats, if they could elect a leader
+   * behind the back of one that forms the group again. They may also hold entries that it lacks.
+   */
+  public List<String> removedElectors(Standing refounder, List<String> nodes) {
+    List<String> removed =
+        Stream.concat(
+                refounder.getMembersList().stream(), refounder.getOutgoingMembersList().stream())
+            .filter(id -> !nodes.contains(MemberIds.node(id)))
+            .toList();
+    Set<String> voters = new HashSet<>(removed);
+    answers.stream()
+        .filter(answer -> answer.getKind() == Standing.Kind.MEMBER)
+        .map(Standing::getMemberId)
+        .filter(id -> !id.equals(refounder.getMemberId()))
+        .forEach(voters::add);
+    // They need not know of a change of members that is under way.
+    return isMajority(voters, refounder.getMembersList())
+            || isMajority(voters, refounder.getOutgoingMembersList())
+        ? removed.stream().map(MemberIds::node).distinct().sorted().toList()
+        : List.of();
   }
 
   /** For the operator. */

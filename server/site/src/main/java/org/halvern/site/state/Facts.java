@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.halvern.ledger.SiteReport;
 import org.halvern.ledger.wire.Enrolment;
+import org.halvern.ledger.wire.Enrolments;
 import org.halvern.ledger.wire.Note;
 import org.halvern.model.SiteVersion;
 import org.halvern.replication.Mark;
@@ -63,12 +64,8 @@ final class Facts implements SiteReport.Facts {
     upgradedAt = position;
   }
 
-  /** A delayed copy of an earlier enrolment changes nothing. */
   void enrol(Enrolment next) {
-    boolean later = enrolment.getLedgerId() == 0 || next.getEpoch() > enrolment.getEpoch();
-    enrolment =
-        (later ? next : enrolment)
-            .toBuilder().setLosses(Math.max(enrolment.getLosses(), next.getLosses())).build();
+    enrolment = Enrolments.merge(enrolment, next);
   }
 
   /** Replicas replay different stretches of the first format, so those count for nothing. */

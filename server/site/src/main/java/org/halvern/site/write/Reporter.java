@@ -167,12 +167,7 @@ public final class Reporter {
           Refusal.Kind.UNAVAILABLE,
           "this site has reported to another ledger; an admin must run \"halvern rebuild-ledger\"");
     }
-    Enrolment next =
-        Enrolment.newBuilder()
-            .setLedgerId(standing.getLedgerId())
-            .setEpoch(standing.getEpoch())
-            .setLosses(standing.getLosses())
-            .build();
+    Enrolment next = Enrolments.at(standing);
     byte[] entry = Commands.encode(Command.newBuilder().setEnrolment(next.toByteString()));
     replica.await(replica.propose(entry, EventWriter.TIMEOUT).mark(), EventWriter.TIMEOUT);
     SiteReport progress = state.contents().progress();

@@ -1,8 +1,8 @@
-# An export of 0.2.0 conflicts with the reloaded data set
-
-**Still open.**
+# An export of 0.2.0 conflicted with the reloaded data set
 
 - **Found by** a model testing the fixes to loading again.
-- **How it shows.** After OMOP is loaded again on this release, loading an export that 0.2.0 made is refused as a conflict. Nothing is saved or lost.
+- **How it showed.** After OMOP was loaded again on this release, loading an export that 0.2.0 made was refused as a conflict. Nothing was saved or lost.
 - **Cause.** The reload adds tags that do not enter an event's id, and two copies of one revision must agree in their tags.
-- **A fix** would have the store's comparison of contents pass over those tags, which replicas must all do alike. It was not tried.
+- **Fix.** Two copies of revision 1 also agree if one has `has_ids` and the other has just its tags less `NewerTags` (`Details.agreeWith`). The store and the comparison of loads both ask that. Passing over those keys everywhere would have hidden a conflict in a hospital's own `source_id`.
+- **Cost.** None known. A row that this release reads otherwise under the same id still conflicts with its old copy.
+- **Test.** The case `atlas-corrected-code`, and `WritePathTest.anOmopRowAsTheLastReleaseExportedItIsTheSameEvent`.

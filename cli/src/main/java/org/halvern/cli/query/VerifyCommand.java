@@ -17,6 +17,7 @@ import org.halvern.cli.common.NetworkVocabulary;
 import org.halvern.cli.common.ProgressDisplay;
 import org.halvern.client.Answer;
 import org.halvern.client.HalvernClient;
+import org.halvern.formats.DerivedTags;
 import org.halvern.formats.EventSink;
 import org.halvern.formats.EventStreamReader;
 import org.halvern.formats.atlas.AtlasDefinition;
@@ -141,7 +142,7 @@ public final class VerifyCommand extends HalvernCommand {
         var events = new EventStreamReader(new BufferedInputStream(export.body(), 1 << 16))) {
       events.transferTo(
           event -> {
-            sink.write(event.heldBy(site));
+            sink.write(DerivedTags.unmarked(event).heldBy(site));
             exportedEvents.increment();
             progress.add(1);
           });

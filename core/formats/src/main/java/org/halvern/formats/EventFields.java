@@ -43,7 +43,6 @@ public final class EventFields {
   private static final CharMatcher NUMBER_CHARS =
       CharMatcher.anyOf("0123456789+-.eE").precomputed();
 
-  /** Normalizing changes no text of lower characters, and is slow to find that out. */
   private EventFields() {}
 
   /** Parses fields whose times are ISO 8601, in UTC unless they have an offset. */
@@ -93,7 +92,24 @@ public final class EventFields {
             value.value(),
             texts.apply(Field.UNIT),
             details.isNone() ? Details.NONE : details);
+    event = unmarked(event, id);
     return retracts ? Event.retraction(event.id(), revision) : event;
+  }
+
+  /** An export's mark is no content, so it must not enter a derived id. */
+  private static Event unmarked(Event sent, String id) {
+    Details details = DerivedTags.unmarked(sent).details();
+    return details.tags().size() == sent.details().tags().size()
+        ? sent
+        : of(
+            id,
+            sent.revision(),
+            sent.patient(),
+            sent.code(),
+            sent.time(),
+            sent.value(),
+            sent.unit(),
+            details);
   }
 
   /** Makes a live event with no details. */

@@ -101,6 +101,19 @@ public record Details(
   }
 
   /**
+   * Whether two copies of that revision may have these details and the others. An OMOP row as
+   * release 0.2 exported it is still the row that has gained {@link NewerTags}.
+   */
+  public boolean agreeWith(Details other, long revision) {
+    boolean tagsAgree =
+        tags.equals(other.tags)
+            || (revision == 1
+                && (NewerTags.areAllThatWasAdded(tags, other.tags)
+                    || NewerTags.areAllThatWasAdded(other.tags, tags)));
+    return tagsAgree && content().withTags(other.tags).equals(other.content());
+  }
+
+  /**
    * The {@link #content} as bytes to hash, or none if it has nothing. They begin with a byte that
    * no UTF-8 has. Stored ids and hashes depend on them, so they must never change.
    */

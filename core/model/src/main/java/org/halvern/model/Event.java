@@ -51,12 +51,12 @@ public record Event(
     return new Event(id, revision, deleted, patient, code, time, value, unit, newDetails);
   }
 
-  /** Whether the two differ at most in their local dates, offsets and sources. */
+  /** Whether the two are copies of one revision; see {@link Details#agreeWith}. */
   public boolean sameContent(Event other) {
     if (deleted && other.deleted) {
       return id.equals(other.id) && revision == other.revision;
     }
-    return with(details.content()).equals(other.with(other.details.content()));
+    return with(other.details).equals(other) && details.agreeWith(other.details, revision);
   }
 
   public Event withCode(String newCode) {

@@ -217,7 +217,7 @@ public final class BulkWriter implements AutoCloseable {
   private boolean settle(Segment later, int laterRow, Segment earlier, int earlierRow) {
     long revision = later.revision(laterRow);
     int order = Long.compare(revision, earlier.revision(earlierRow));
-    if (order == 0 && !later.content(laterRow).equals(earlier.content(earlierRow))) {
+    if (order == 0 && !later.content(laterRow).agreesWith(earlier.content(earlierRow), revision)) {
       throw new Refusal(
           Refusal.Kind.CONFLICT,
           "two rows have the id \"%s\" and revision %d but differ; give the later a higher revision"

@@ -24,7 +24,6 @@ import org.halvern.site.http.BackupRoute;
 import org.halvern.site.http.ExportRoute;
 import org.halvern.site.http.WriteRoutes;
 import org.halvern.site.query.SiteQueries;
-import org.halvern.site.source.ConceptIds;
 import org.halvern.site.state.Contents;
 import org.halvern.site.state.Folders;
 import org.halvern.site.state.SiteState;
@@ -94,13 +93,7 @@ public final class SiteNode implements AutoCloseable {
     queries = SiteQueries.serve(node, views);
     totals = new TotalsService(node, views);
     new WriteRoutes(
-            node,
-            writer,
-            loader,
-            new ConceptIds(() -> state.contents().store()),
-            replica,
-            settings.writeMemoryBytes(),
-            settings.loadsAtOnce())
+            node, writer, loader, replica, settings.writeMemoryBytes(), settings.loadsAtOnce())
         .serve();
     new ExportRoute(node, ledgerClient, replica, state, views).serve();
     new BackupRoute(node, replica, ledgerClient, witness, eraser, scratch).serve();

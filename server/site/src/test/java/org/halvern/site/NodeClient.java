@@ -137,6 +137,7 @@ record NodeClient(HttpClient http, URI url, String token) {
         json.put("patient", event.patient()).put("code", event.code()).put("unit", event.unit());
         json.put("time", Instant.ofEpochSecond(event.time()).toString());
         json.put("value", event.hasValue() ? Double.valueOf(event.value()) : null);
+        event.details().tags().forEach(json.putObject("tags")::put);
       }
     }
     return body;

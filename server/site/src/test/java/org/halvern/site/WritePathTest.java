@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.halvern.site.Events.event;
 
+import com.google.common.collect.ImmutableSortedMap;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -13,13 +14,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.ZipInputStream;
 import org.halvern.formats.EventStream;
+import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.site.NodeClient.Reply;
 import org.junit.jupiter.api.AfterAll;
@@ -56,6 +60,52 @@ class WritePathTest {
       assertThat(export.events()).contains(event);
       assertThat(Long.parseLong(export.header("Halvern-Version"))).isGreaterThanOrEqualTo(version);
     }
+  }
+
+  @Test
+  void whatACorrectionKeepsOfAnOmopRowDependsOnNoStoredRow() {
+    a.write(omop("ids", 1, "1")).expect(200);
+    Event exported = live(a, "ids").iterator().next();
+
+    // Site b has never had the row, like a replica that lags.
+    b.write(revised(exported, 2).withCode("X:2")).expect(200);
+    assertThat(live(b, "ids").iterator().next().details().tags())
+        .isEqualTo(Map.of("has_ids", "no"));
+
+    a.write(Event.retraction("ids", 2)).expect(200);
+    a.load(List.of(revised(exported, 3))).expect(200);
+    assertThat(live(a, "ids")).containsExactly(revised(exported, 3));
+
+    a.part("ids", List.of("a"), revised(exported, 4)).expect(200);
+    a.write(Event.retraction("ids", 5)).expect(200);
+    a.part("ids", List.of("a"), revised(exported, 4)).expect(200);
+  }
+
+  @Test
+  void anOmopRowAsTheLastReleaseExportedItIsTheSameEvent() {
+    List<Event> old = Events.many("was", 500);
+    List<Event> reloaded =
+        old.stream().map(event -> event.with(omop("", 1, "1").details())).toList();
+    a.load(reloaded).expect(200);
+
+    a.write(old.getFirst()).expect(200);
+    a.load(old).expect(200);
+    a.load(Stream.concat(Stream.of(event("other", 1, "p")), old.stream()).toList()).expect(200);
+
+    assertThat(live(a, "was"))
+        .hasSize(500)
+        .allMatch(e -> e.details().tags().containsKey("has_ids"));
+    a.write(old.getFirst().with(omop("", 1, "2").details())).expect(409);
+    a.write(old.getFirst().withCode("X:other")).expect(409);
+  }
+
+  private static Event omop(String id, long revision, String concept) {
+    var tags = ImmutableSortedMap.of("has_ids", "yes", "standard_id", "OMOP:" + concept);
+    return event(id, revision, "p").with(Details.NONE.withTags(tags));
+  }
+
+  private static Event revised(Event event, long revision) {
+    return event(event.id(), revision, event.patient()).with(event.details());
   }
 
   @Test

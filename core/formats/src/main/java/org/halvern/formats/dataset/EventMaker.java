@@ -6,16 +6,20 @@ import com.dynatrace.hash4j.hashing.HashValue128;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.halvern.formats.DerivedTags;
 import org.halvern.formats.source.RowIds;
 import org.halvern.formats.table.When;
+import org.halvern.model.AsWritten;
 import org.halvern.model.Details;
 import org.halvern.model.End;
 import org.halvern.model.Event;
+import org.halvern.model.NewerTags;
 import org.halvern.model.Offsets;
 import org.halvern.model.Times;
 import org.jspecify.annotations.Nullable;
@@ -170,6 +174,12 @@ final class EventMaker {
       for (int i = 0; i < pairs.size(); i += 2) {
         tags.put(pairs.get(i), pairs.get(i + 1));
       }
+    }
+    boolean isOfOmop =
+        AsWritten.TABLES.contains(sources.table) || sources.table.equals("observation_period");
+    if (isOfOmop
+        && (DerivedTags.areAmong(tags) || !Collections.disjoint(tags.keySet(), Tags.OUTSIDE_IDS))) {
+      tags.putIfAbsent(Tags.HAS_IDS, NewerTags.NO);
     }
     return new TagSet(
         ImmutableSortedMap.copyOfSorted(tags),

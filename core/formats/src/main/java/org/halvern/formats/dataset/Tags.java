@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.util.Set;
 import org.halvern.formats.source.Declared;
 import org.halvern.model.AsWritten;
+import org.halvern.model.NewerTags;
 
 /**
  * The keys of the tags that data sets write. docs/loading.md and the README say what each holds.
@@ -28,24 +29,15 @@ public final class Tags {
   public static final String RECORDED = "recorded";
   public static final String WRITTEN_DATE = AsWritten.DATE;
   public static final String WRITTEN_END = AsWritten.END;
-
-  /** The ids of an OMOP row's concepts, as {@code OMOP:id}. Their codes differ between releases. */
-  public static final String STANDARD_ID = "standard_id";
-
-  public static final String SOURCE_ID = "source_id";
-
-  /** Has the value {@link #YES} where those ids were kept, which release 0.2 did not. */
-  public static final String HAS_IDS = "has_ids";
-
-  /** Each has the value {@link #YES} where that cell of an OMOP row is empty, though required. */
-  public static final String EMPTY_TYPE = "empty_type";
-
-  public static final String EMPTY_END = "empty_end";
-  public static final String YES = "yes";
+  public static final String STANDARD_ID = NewerTags.STANDARD_ID;
+  public static final String SOURCE_ID = NewerTags.SOURCE_ID;
+  public static final String HAS_IDS = NewerTags.HAS_IDS;
+  public static final String EMPTY_TYPE = NewerTags.EMPTY_TYPE;
+  public static final String EMPTY_END = NewerTags.EMPTY_END;
+  public static final String YES = NewerTags.YES;
 
   /** They are newer than the ids of rows, and would have changed every one. */
-  public static final Set<String> OUTSIDE_IDS =
-      Set.of(STANDARD_ID, SOURCE_ID, HAS_IDS, EMPTY_TYPE, EMPTY_END);
+  public static final Set<String> OUTSIDE_IDS = NewerTags.KEYS;
 
   /** The written date or end of a row that had none. */
   public static final String NONE = AsWritten.NONE;

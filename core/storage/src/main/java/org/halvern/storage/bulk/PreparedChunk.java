@@ -68,7 +68,10 @@ public final class PreparedChunk {
     long born = stored.born(storedRow);
     int order = Long.compare(segment.revision(row), stored.revision(storedRow));
     if (state.waiting().contains(born)
-        || (order == 0 && !segment.content(row).equals(stored.content(storedRow)))) {
+        || (order == 0
+            && !segment
+                .content(row)
+                .agreesWith(stored.content(storedRow), segment.revision(row)))) {
       suspects.add(row);
     } else if (order <= 0) {
       stale.add(row);

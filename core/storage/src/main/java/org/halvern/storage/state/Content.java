@@ -9,9 +9,8 @@ import org.halvern.model.Times;
 import org.halvern.storage.PatientTable;
 
 /**
- * A row's content. Two are equal if two copies of one revision may be so: they then differ at most
- * in their local dates, offsets and sources. The empty code marks a retraction, and all of those
- * are equal.
+ * A row's content. Two are equal if they differ at most in their local dates, offsets and sources.
+ * The empty code marks a retraction, and all of those are equal.
  */
 public record Content(
     int patient, String code, String unit, long time, double value, Details details) {
@@ -53,6 +52,12 @@ public record Content(
 
   public Event toEvent(String id, long revision, String patientName) {
     return new Event(id, revision, isRetraction(), patientName, code, time, value, unit, details);
+  }
+
+  /** Whether two copies of that revision may have this content and the other. */
+  public boolean agreesWith(Content other, long revision) {
+    return equals(other)
+        || (with(other.details).equals(other) && details.agreeWith(other.details, revision));
   }
 
   @Override

@@ -48,7 +48,8 @@ public final class RevisionRules implements AutoCloseable {
       return Verdict.STALE;
     }
     for (Found found : history) {
-      if (found.revision == revision && !found.source.content(found.row).equals(content)) {
+      if (found.revision == revision
+          && !found.source.content(found.row).agreesWith(content, revision)) {
         return Verdict.CONFLICT;
       }
     }

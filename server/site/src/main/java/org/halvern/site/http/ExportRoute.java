@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.StringJoiner;
+import org.halvern.formats.DerivedTags;
 import org.halvern.formats.EventFileWriter;
 import org.halvern.formats.EventSink;
 import org.halvern.formats.EventStream;
@@ -170,7 +171,7 @@ public final class ExportRoute {
       view.export(
           event -> {
             try {
-              sink.write(event);
+              sink.write(DerivedTags.marked(event));
             } catch (IOException e) {
               throw new UncheckedIOException(e);
             }

@@ -18,7 +18,6 @@ import org.halvern.node.http.RequestBody;
 import org.halvern.node.rpc.Failures;
 import org.halvern.node.work.MemoryBudget;
 import org.halvern.replication.Replica;
-import org.halvern.site.source.ConceptIds;
 import org.halvern.site.source.LocalIds;
 import org.halvern.site.write.BulkLoader;
 import org.halvern.site.write.CorrectionScope;
@@ -34,7 +33,6 @@ public final class WriteRoutes {
   private final NodeContext node;
   private final String site;
   private final EventWriter writer;
-  private final ConceptIds conceptIds;
   private final Replica replica;
   private final MemoryBudget memory;
   private final LoadRoutes loads;
@@ -46,14 +44,12 @@ public final class WriteRoutes {
       NodeContext node,
       EventWriter writer,
       BulkLoader loader,
-      ConceptIds conceptIds,
       Replica replica,
       long memoryBytes,
       int loadsAtOnce) {
     this.node = node;
     this.site = node.self().requireSite();
     this.writer = writer;
-    this.conceptIds = conceptIds;
     this.replica = replica;
     this.memory =
         new MemoryBudget(
@@ -102,7 +98,7 @@ public final class WriteRoutes {
           event -> {
             localIds.check(event);
             account.chargeUpToLargest(event.heapBytes());
-            return conceptIds.withoutStale(event);
+            return event;
           });
     } catch (Refusal | JsonProcessingException | CharConversionException refused) {
       account.close();

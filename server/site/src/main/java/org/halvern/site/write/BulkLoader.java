@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.halvern.formats.DerivedTags;
 import org.halvern.formats.EventSource;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadOrder.PatientIds;
@@ -28,7 +29,6 @@ import org.halvern.site.proto.Logged;
 import org.halvern.site.proto.Source;
 import org.halvern.site.proto.SourceChange;
 import org.halvern.site.proto.Verdict;
-import org.halvern.site.source.ConceptIds;
 import org.halvern.site.source.Difference;
 import org.halvern.site.source.HandOver;
 import org.halvern.site.source.LegacyEvents;
@@ -193,9 +193,8 @@ public final class BulkLoader {
         .report();
   }
 
-  private Difference.Events admitted(String site, EventSource sent) {
-    return new ConceptIds(() -> state.contents().store())
-        .withoutStale(new LocalIds(site).checking(sent));
+  private static Difference.Events admitted(String site, EventSource sent) {
+    return new LocalIds(site).checking(sent.map(DerivedTags::unmarked));
   }
 
   private boolean isStored(Event event) {

@@ -1,0 +1,77 @@
+package org.halvern.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.EnumMap;
+import java.util.Map;
+import org.halvern.model.Event;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DerivedTagsTest {
+  private static final String TAGS =
+      "empty_end=yes;has_ids=yes;source_id=OMOP:2;standard_id=OMOP:1;table=measurement;"
+          + "written_date=1900-01-01;written_end=none;written_value=none";
+  private static final Event STORED = parse(Map.of(Field.TAGS, TAGS));
+  private static final String EXPORTED = tagsOf(DerivedTags.marked(STORED));
+
+  @ParameterizedTest
+  @CsvSource({
+    "PATIENT, q, ''",
+    "CODE, B, standard_id source_id",
+    "TIME, 2024-01-03, written_date",
+    "END, 2024-02-01, written_end empty_end",
+    "VALUE, 7, written_value"
+  })
+  void aCorrectionLosesTheTagsOfTheFieldThatItChanges(Field field, String text, String lost) {
+    Map<String, String> tags = parse(Map.of(Field.TAGS, EXPORTED, field, text)).details().tags();
+
+    assertThat(tags.keySet())
+        .containsExactlyElementsOf(
+            STORED.details().tags().keySet().stream().filter(key -> !lost.contains(key)).toList());
+    assertThat(tags).containsEntry("has_ids", field == Field.CODE ? "no" : "yes");
+  }
+
+  @Test
+  void tagsThatWereChangedWithTheirFieldStay() {
+    Event fix = parse(Map.of(Field.TAGS, EXPORTED.replace("OMOP:1", "OMOP:9"), Field.CODE, "B"));
+
+    assertThat(tagsOf(fix)).isEqualTo(TAGS.replace("OMOP:1", "OMOP:9"));
+  }
+
+  @Test
+  void theMarkIsNoContentAndEntersNoId() {
+    assertThat(EXPORTED).isNotEqualTo(TAGS);
+    assertThat(parse(Map.of(Field.TAGS, EXPORTED))).isEqualTo(STORED);
+  }
+
+  @Test
+  void anEarlierReleasesRowIsExportedAsItWas() {
+    Event old = parse(Map.of(Field.TAGS, "table=drug_exposure;written_end=none"));
+
+    assertThat(DerivedTags.marked(old)).isEqualTo(old);
+  }
+
+  private static String tagsOf(Event event) {
+    return DetailTexts.formatTags(event.details().tags());
+  }
+
+  private static Event parse(Map<Field, String> changes) {
+    Map<Field, String> texts =
+        new EnumMap<>(
+            Map.of(
+                Field.PATIENT,
+                "p",
+                Field.CODE,
+                "A",
+                Field.TIME,
+                "2024-01-01",
+                Field.END,
+                "open",
+                Field.VALUE,
+                "5"));
+    texts.putAll(changes);
+    return EventFields.parse(texts::get);
+  }
+}

@@ -1,0 +1,34 @@
+package org.halvern.model;
+
+import com.google.common.collect.Maps;
+import java.util.Map;
+import java.util.Set;
+
+/** The tags that an OMOP row has gained since release 0.2. They do not enter its events' ids. */
+public final class NewerTags {
+  /** The ids of a row's concepts, as {@code OMOP:id}. Their codes differ between releases. */
+  public static final String STANDARD_ID = "standard_id";
+
+  public static final String SOURCE_ID = "source_id";
+
+  /** Whether those ids are there: {@link #YES} or {@link #NO}. Release 0.2 wrote neither. */
+  public static final String HAS_IDS = "has_ids";
+
+  /** Each has the value {@link #YES} where that cell of the row is empty, though required. */
+  public static final String EMPTY_TYPE = "empty_type";
+
+  public static final String EMPTY_END = "empty_end";
+  public static final String YES = "yes";
+  public static final String NO = "no";
+
+  public static final Set<String> KEYS =
+      Set.of(STANDARD_ID, SOURCE_ID, HAS_IDS, EMPTY_TYPE, EMPTY_END);
+
+  private NewerTags() {}
+
+  /** Whether the older tags are those that release 0.2 gave the row that has the newer ones. */
+  static boolean areAllThatWasAdded(Map<String, String> older, Map<String, String> newer) {
+    return newer.containsKey(HAS_IDS)
+        && older.equals(Maps.filterKeys(newer, key -> !KEYS.contains(key)));
+  }
+}

@@ -59,6 +59,10 @@ public record Event(
     return with(other.details).equals(other) && details.agreeWith(other.details, revision);
   }
 
+  public Event withId(String newId) {
+    return new Event(newId, revision, deleted, patient, code, time, value, unit, details);
+  }
+
   public Event withCode(String newCode) {
     return new Event(id, revision, deleted, patient, newCode, time, value, unit, details);
   }

@@ -1,7 +1,9 @@
 package org.halvern.storage;
 
 import com.google.common.collect.Streams;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -13,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.halvern.model.Event;
 import org.halvern.storage.ids.CopiedIds;
@@ -163,6 +166,23 @@ public final class NewestRows implements AutoCloseable {
         tail.source().find(key, row -> note(tail.source(), row, id));
       }
       return found;
+    }
+
+    /** The id's stored row, and its rows in corrections that still wait. */
+    public List<Event> findWithWaiting(String id) {
+      List<Event> events = new ArrayList<>();
+      ObjIntConsumer<RowSource> note =
+          (source, row) -> {
+            if (row < sizeOf(source) && standing.stands(source, row)) {
+              events.add(source.event(row, id, patients));
+            }
+          };
+      var key = new EventId(id);
+      lookup.forEachWith(key.key, segment -> segment.find(key, row -> note.accept(segment, row)));
+      for (Layer tail : pin.state.tails()) {
+        tail.source().find(key, row -> note.accept(tail.source(), row));
+      }
+      return events;
     }
 
     private void search(Segment segment, EventId id) {

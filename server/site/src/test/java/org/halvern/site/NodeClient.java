@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.halvern.formats.EventStream;
+import org.halvern.formats.source.LoadOrder;
 import org.halvern.model.Event;
 import org.halvern.node.http.Json;
 
@@ -80,6 +82,27 @@ record NodeClient(HttpClient http, URI url, String token) {
 
   Reply load(List<Event> events) {
     return load(EventStream.encode(events));
+  }
+
+  Reply loadLiterally(List<Event> events) {
+    return send(
+        "POST",
+        "/v1/loads?source=file",
+        EventStream.encode(events),
+        "Content-Type",
+        EventStream.MEDIA_TYPE);
+  }
+
+  Reply loadInto(String source, Event... events) throws IOException {
+    var body = new ByteArrayOutputStream();
+    LoadOrder.PLAIN.writeTo(body);
+    body.write(EventStream.encode(List.of(events)));
+    return send(
+        "POST",
+        "/v1/sources/" + source + "/loads",
+        body.toByteArray(),
+        "Content-Type",
+        LoadOrder.MEDIA_TYPE);
   }
 
   Reply load(byte[] stream) {

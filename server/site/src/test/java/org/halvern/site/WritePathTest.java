@@ -22,6 +22,7 @@ import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipInputStream;
+import org.halvern.formats.EventFields;
 import org.halvern.formats.EventStream;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
@@ -97,6 +98,52 @@ class WritePathTest {
         .allMatch(e -> e.details().tags().containsKey("has_ids"));
     a.write(old.getFirst().with(omop("", 1, "2").details())).expect(409);
     a.write(old.getFirst().withCode("X:other")).expect(409);
+  }
+
+  @Test
+  void textThatAnEarlierReleaseStoredUnnormalizedStillNamesItsEvent() {
+    String padded = "\u00a0";
+    Event derived = EventFields.of("", 1, "old", "OLD:unit", 0, 1, "mg" + padded);
+    Event ofPart = event("old-part" + padded, 1, "old" + padded);
+    List<Event> old =
+        List.of(
+            derived,
+            event("old-id" + padded, 1, "old"),
+            event("old-e\u0301", 1, "old"),
+            event("old-patient", 1, "old" + padded));
+    // A load by the command keeps text literal, as earlier releases' writes did.
+    a.loadLiterally(Stream.concat(old.stream(), Stream.of(ofPart)).toList()).expect(200);
+    List<Event> before = a.export().events();
+
+    a.write(old).expect(200);
+    a.write(derived.withId("")).expect(200);
+    a.load(old).expect(200);
+    a.part("old", List.of("a"), ofPart).expect(200);
+    assertThat(a.export().events()).containsExactlyInAnyOrderElementsOf(before);
+
+    a.write(event("old-patient", 2, "old" + padded), event(ofPart.id(), 2, "new" + padded))
+        .expect(200);
+    a.write(Event.retraction("old-id" + padded, 2), Event.retraction("old-e\u0301", 2)).expect(200);
+    a.write(event("old-new" + padded, 1, "new" + padded)).expect(200);
+    a.part("old", List.of("a"), ofPart).expect(200);
+    assertThat(live(a, "old-"))
+        .containsExactlyInAnyOrder(
+            event("old-patient", 2, "old"),
+            event(ofPart.id(), 2, "new"),
+            event("old-new", 1, "new"));
+  }
+
+  @Test
+  void aPaddedIdThatOnlyAWaitingPartHasIsKnownToo() throws IOException {
+    Event old = event("waits\u00a0", 1, "p");
+    a.loadInto("waits", old).expect(200);
+    a.part("waits", BOTH, event(old.id(), 2, "q")).expect(202);
+    a.send("DELETE", "/v1/sources/waits", "").expect(200);
+
+    a.write(Event.retraction(old.id(), 3)).expect(200);
+    b.part("waits", BOTH, event("waits", 1, "q")).expect(200);
+
+    assertThat(live(a, "waits")).isEmpty();
   }
 
   private static Event omop(String id, long revision, String concept) {

@@ -6,8 +6,10 @@ import com.google.common.primitives.Longs;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.EventSource;
 import org.halvern.formats.EventStream;
@@ -25,6 +27,7 @@ import org.halvern.site.source.LoadRequest;
 import org.halvern.site.write.BulkLoader;
 import org.halvern.site.write.BulkLoader.Extent;
 import org.halvern.site.write.ChangeRequest;
+import org.halvern.site.write.FormerSpellings;
 import org.halvern.site.write.LoadOutcome;
 import org.jspecify.annotations.Nullable;
 
@@ -40,12 +43,15 @@ final class LoadRoutes {
   private final NodeContext node;
   private final String site;
   private final BulkLoader loader;
+  private final Supplier<FormerSpellings> spellings;
   private final LongJobs loads;
 
-  LoadRoutes(NodeContext node, BulkLoader loader, int loadsAtOnce) {
+  LoadRoutes(
+      NodeContext node, BulkLoader loader, Supplier<FormerSpellings> spellings, int loadsAtOnce) {
     this.node = node;
     this.site = node.self().requireSite();
     this.loader = loader;
+    this.spellings = spellings;
     this.loads = new LongJobs("load", loadsAtOnce);
   }
 
@@ -86,14 +92,18 @@ final class LoadRoutes {
               EventSource sent = new EventStreamReader(body);
               // The command names a source, and has applied the rules of files, which can keep text
               // literal.
-              return loader.add(
-                  site, change, source == null ? sent.map(EventFields::normal) : sent);
+              return loader.add(site, change, source == null ? normal(sent) : sent);
             });
     Json.send(
         request,
         200,
         ImmutableMap.of(
             "version", report.version(), "events", report.events(), "stored", report.stored()));
+  }
+
+  private EventSource normal(EventSource sent) {
+    FormerSpellings former = spellings.get();
+    return sent.map(event -> former.choose(EventFields.normal(event), List.of(event)));
   }
 
   private void list(Context request) {

@@ -7,16 +7,15 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
-import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
 import org.halvern.formats.BadField;
-import org.halvern.formats.DetailTexts;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.Field;
 import org.halvern.ledger.SiteLedger;
@@ -25,13 +24,21 @@ import org.halvern.model.Refusal;
 import org.halvern.node.http.Json;
 import org.halvern.site.write.CorrectionScope;
 import org.halvern.site.write.EncodedEvents;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The body of {@code POST /v1/events}. An unknown key is an error, since a misspelt "revision" or
  * "correction" would otherwise change the meaning of the request without a word.
+ *
+ * @param respelled by their places, the events whose text was not normal, as release 0.2 read them
  */
-record WriteRequest(EncodedEvents events, Optional<CorrectionScope> correction) {
+record WriteRequest(
+    EncodedEvents events, Map<Integer, Event> respelled, Optional<CorrectionScope> correction) {
+  /** Gives what is kept of each event. It may refuse the request. */
+  @FunctionalInterface
+  interface Admission {
+    Event admit(Event event, List<Event> formerReadings);
+  }
+
   static final int MAX_EVENTS = 100_000;
   static final long MAX_BODY_BYTES = 64L << 20;
 
@@ -50,17 +57,15 @@ record WriteRequest(EncodedEvents events, Optional<CorrectionScope> correction) 
   private static final Map<String, Field> FIELDS =
       Maps.uniqueIndex(List.of(Field.values()), Field::label);
 
-  /**
-   * @param admit gives what is kept of each event; it may refuse the request
-   */
-  static WriteRequest parse(InputStream body, UnaryOperator<Event> admit) throws IOException {
+  static WriteRequest parse(InputStream body, Admission admission) throws IOException {
     try (JsonParser json = PARSERS.createParser(body)) {
       require(json.nextToken() == JsonToken.START_OBJECT, "the body must be a JSON object");
       EncodedEvents events = null;
+      Map<Integer, Event> respelled = new HashMap<>();
       Optional<CorrectionScope> correction = Optional.empty();
       for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
         switch (key) {
-          case "events" -> events = readEvents(json, admit);
+          case "events" -> events = readEvents(json, admission, respelled);
           case "correction" -> correction = readCorrection(json);
           default -> throw unknownKey("the body", key, "events and correction");
         }
@@ -69,7 +74,7 @@ record WriteRequest(EncodedEvents events, Optional<CorrectionScope> correction) 
       if (events == null) {
         throw bad("the body needs \"events\", an array of events");
       }
-      return new WriteRequest(events, correction);
+      return new WriteRequest(events, respelled, correction);
     }
   }
 
@@ -84,8 +89,20 @@ record WriteRequest(EncodedEvents events, Optional<CorrectionScope> correction) 
     return id;
   }
 
-  private static EncodedEvents readEvents(JsonParser json, UnaryOperator<Event> admit)
-      throws IOException {
+  /**
+   * The events as release 0.2 read them. That depends on nothing stored, so a part that is sent
+   * again equals the first, also across the upgrade.
+   */
+  Iterable<Event> asSent() {
+    return () ->
+        Streams.mapWithIndex(
+                Streams.stream(events),
+                (event, index) -> respelled.getOrDefault((int) index, event))
+            .iterator();
+  }
+
+  private static EncodedEvents readEvents(
+      JsonParser json, Admission admission, Map<Integer, Event> respelled) throws IOException {
     require(json.nextToken() == JsonToken.START_ARRAY, "\"events\" must be an array");
     var events = new EncodedEvents.Builder();
     for (int index = 0; json.nextToken() != JsonToken.END_ARRAY; index++) {
@@ -94,38 +111,43 @@ record WriteRequest(EncodedEvents events, Optional<CorrectionScope> correction) 
             Refusal.Kind.TOO_LARGE,
             "a request may have " + MAX_EVENTS + " events; split it, or use the load command");
       }
-      Event event = readEvent(json, index);
-      events.add(admit.apply(event));
+      try {
+        SentEvent sent = readEvent(json, index);
+        Event event = sent.read();
+        EventFields.checkNamesSomeone(event.patient());
+        List<Event> former = sent.formerReadings();
+        events.add(admission.admit(event, former));
+        if (!former.isEmpty()) {
+          respelled.put(index, former.getFirst());
+        }
+      } catch (BadField e) {
+        throw bad("events[" + index + "]: " + e.getMessage());
+      }
     }
     return events.build();
   }
 
-  private static Event readEvent(JsonParser json, int index) throws IOException {
+  private static SentEvent readEvent(JsonParser json, int index) throws IOException {
     if (json.currentToken() != JsonToken.START_OBJECT) {
       throw bad("events[" + index + "] must be an object");
     }
-    try {
-      Map<Field, @Nullable String> texts = new EnumMap<>(Field.class);
-      for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
-        Field field = FIELDS.get(key);
-        if (field == null) {
-          throw unknownKey("events[" + index + "]", key, String.join(", ", FIELDS.keySet()));
-        }
-        texts.put(field, readField(json, field));
+    var sent = new SentEvent();
+    for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
+      Field field = FIELDS.get(key);
+      if (field == null) {
+        throw unknownKey("events[" + index + "]", key, String.join(", ", FIELDS.keySet()));
       }
-      Event event = EventFields.parse(texts::get);
-      EventFields.checkNamesSomeone(event.patient());
-      return event;
-    } catch (BadField e) {
-      throw bad("events[" + index + "]: " + e.getMessage());
+      readField(json, field, sent);
     }
+    return sent;
   }
 
   /** Any field may be a string, as in a file, or else the JSON type that suits it. */
-  private static @Nullable String readField(JsonParser json, Field field) throws IOException {
+  private static void readField(JsonParser json, Field field, SentEvent sent) throws IOException {
     JsonToken token = json.nextToken();
     if (field == Field.TAGS && token == JsonToken.START_OBJECT) {
-      return readTags(json);
+      readTags(json, sent);
+      return;
     }
     boolean suits =
         switch (token) {
@@ -147,22 +169,16 @@ record WriteRequest(EncodedEvents events, Optional<CorrectionScope> correction) 
             case ID, PATIENT, CODE, UNIT, VISIT_KEY, ROW_CODES -> "must be a string";
           });
     }
-    String text = json.getValueAsString();
-    return text == null ? null : EventFields.normal(text);
+    sent.put(field, json.getValueAsString(""));
   }
 
-  /** As a file's cell would have them. */
-  private static String readTags(JsonParser json) throws IOException {
-    List<String> pairs = new ArrayList<>();
+  private static void readTags(JsonParser json, SentEvent sent) throws IOException {
     for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
       if (!json.nextToken().isScalarValue() || key.contains("=")) {
         throw new BadField(Field.TAGS, key, "must have no = in its key, and a string as its value");
-      } else if (pairs.size() == EventFields.MAX_TAGS) {
-        throw new BadField(Field.TAGS, "are more than " + EventFields.MAX_TAGS);
       }
-      pairs.add(EventFields.normal(key) + "=" + EventFields.normal(json.getValueAsString("")));
+      sent.putTag(key, json.getValueAsString(""));
     }
-    return DetailTexts.formatList(pairs);
   }
 
   private static Optional<CorrectionScope> readCorrection(JsonParser json) throws IOException {

@@ -22,6 +22,7 @@ import org.halvern.site.source.LocalIds;
 import org.halvern.site.write.BulkLoader;
 import org.halvern.site.write.CorrectionScope;
 import org.halvern.site.write.EventWriter;
+import org.halvern.site.write.FormerSpellings;
 import org.halvern.site.write.Receipt;
 import org.halvern.storage.CorruptStoreException;
 
@@ -56,7 +57,7 @@ public final class WriteRoutes {
             memoryBytes,
             "this replica is overloaded with writes; send the same request again shortly",
             Optional.empty());
-    this.loads = new LoadRoutes(node, loader, loadsAtOnce);
+    this.loads = new LoadRoutes(node, loader, writer::formerSpellings, loadsAtOnce);
   }
 
   public void serve() {
@@ -74,7 +75,7 @@ public final class WriteRoutes {
       Deadline deadline = EventWriter.deadlineFrom(ClientWatch.arrivalNanos(request));
       Receipt receipt =
           body.correction().isPresent()
-              ? writer.writePart(body.correction().get(), body.events(), deadline)
+              ? writer.writePart(body.correction().get(), body.events(), body.asSent(), deadline)
               : writer.write(body.events(), deadline);
       if (replica.isLeader()) {
         request.header(Addressee.LEADER_HEADER, "true");
@@ -93,12 +94,14 @@ public final class WriteRoutes {
     try {
       account.charge(HEAP_BYTES_PER_REQUEST);
       var localIds = new LocalIds(site);
+      FormerSpellings spellings = writer.formerSpellings();
       return WriteRequest.parse(
           RequestBody.open(request, WriteRequest.MAX_BODY_BYTES),
-          event -> {
+          (event, former) -> {
             localIds.check(event);
             account.chargeUpToLargest(event.heapBytes());
-            return event;
+            former.stream().limit(1).forEach(kept -> account.chargeUpToLargest(kept.heapBytes()));
+            return spellings.choose(event, former);
           });
     } catch (Refusal | JsonProcessingException | CharConversionException refused) {
       account.close();

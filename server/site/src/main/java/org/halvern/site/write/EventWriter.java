@@ -96,6 +96,10 @@ public final class EventWriter {
     return Deadline.after(Comparators.max(left, TIMEOUT.dividedBy(2)));
   }
 
+  public FormerSpellings formerSpellings() {
+    return new FormerSpellings(log, state);
+  }
+
   /** Saves all of the events or none. After {@code UNAVAILABLE} it is unknown which. */
   public Receipt.Saved write(EncodedEvents events, Deadline usual) {
     Deadline deadline = admit(events, usual);
@@ -130,13 +134,16 @@ public final class EventWriter {
   /**
    * Saves this site's part of a correction. It is acknowledged once all parts are durable. A final
    * outcome is logged here before it is told, so that no loss of the ledger can undo it.
+   *
+   * @param asSent the events by which a repeat of the part is known
    */
-  public Receipt writePart(CorrectionScope correction, EncodedEvents events, Deadline usual) {
+  public Receipt writePart(
+      CorrectionScope correction, EncodedEvents events, Iterable<Event> asSent, Deadline usual) {
     Deadline deadline = admit(events, usual);
     Write.Builder write = writeOf(events);
     PartWrite.Builder part =
         PartWrite.newBuilder()
-            .setPart(correction.partWith(events))
+            .setPart(correction.partWith(asSent))
             .setTimeMillis(System.currentTimeMillis());
     memory.requireRoomFor(part.getPart());
     Logged logged =

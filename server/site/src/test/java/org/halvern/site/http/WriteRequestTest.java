@@ -121,6 +121,6 @@ class WriteRequestTest {
   }
 
   private static WriteRequest parse(String body) throws IOException {
-    return WriteRequest.parse(new ByteArrayInputStream(body.getBytes(UTF_8)), event -> event);
+    return WriteRequest.parse(new ByteArrayInputStream(body.getBytes(UTF_8)), (event, _) -> event);
   }
 }

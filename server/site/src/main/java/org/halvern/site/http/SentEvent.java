@@ -1,0 +1,73 @@
+package org.halvern.site.http;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.halvern.formats.BadField;
+import org.halvern.formats.DetailTexts;
+import org.halvern.formats.EventFields;
+import org.halvern.formats.Field;
+import org.halvern.model.Event;
+
+/** One event of a write, with its text as it was sent. */
+final class SentEvent {
+  /** What releases 0.2 and 0.1 did to such text, besides {@link String#strip}. */
+  private static final List<UnaryOperator<String>> FORMER_RULES =
+      List.of(EventFields::composed, UnaryOperator.identity());
+
+  private final Map<Field, String> texts = new EnumMap<>(Field.class);
+  private final List<Map.Entry<String, String>> tags = new ArrayList<>();
+  private boolean isNormal = true;
+
+  void put(Field field, String text) {
+    texts.put(field, noted(text));
+  }
+
+  void putTag(String key, String value) {
+    if (tags.size() == EventFields.MAX_TAGS) {
+      throw new BadField(Field.TAGS, "are more than " + EventFields.MAX_TAGS);
+    }
+    tags.add(Map.entry(noted(key), noted(value)));
+  }
+
+  Event read() {
+    return read(EventFields::normal);
+  }
+
+  /** As earlier releases read it, the later first. Empty if the text is normal as it stands. */
+  List<Event> formerReadings() {
+    if (isNormal) {
+      return List.of();
+    }
+    List<Event> readings = new ArrayList<>();
+    for (UnaryOperator<String> rule : FORMER_RULES) {
+      try {
+        readings.add(read(rule));
+      } catch (BadField _) {
+        // That release refused it, and so stored nothing.
+      }
+    }
+    return readings;
+  }
+
+  private String noted(String text) {
+    isNormal &= EventFields.normal(text).equals(text.strip());
+    return text;
+  }
+
+  private Event read(UnaryOperator<String> rule) {
+    return EventFields.parse(
+        field -> {
+          if (field == Field.TAGS && !tags.isEmpty()) {
+            return DetailTexts.formatList(
+                tags.stream()
+                    .map(tag -> rule.apply(tag.getKey()) + "=" + rule.apply(tag.getValue()))
+                    .toList());
+          }
+          String text = texts.get(field);
+          return text == null ? null : rule.apply(text);
+        });
+  }
+}

@@ -10,6 +10,7 @@ import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.halvern.model.AsWritten;
 import org.halvern.model.End;
 import org.halvern.model.Event;
@@ -53,13 +54,16 @@ public final class DerivedTags {
       new Group(Event::code, List.of(NewerTags.STANDARD_ID, NewerTags.SOURCE_ID));
 
   private static final List<Group> GROUPS =
-      List.of(
-          IDS,
-          new Group(event -> Long.toString(event.time()), List.of(AsWritten.DATE)),
-          new Group(DerivedTags::endOf, List.of(AsWritten.END, NewerTags.EMPTY_END)),
-          new Group(
-              event -> Long.toString(Double.doubleToLongBits(event.value())),
-              List.of(AsWritten.VALUE)));
+      Stream.concat(
+              Stream.of(
+                  IDS,
+                  new Group(event -> Long.toString(event.time()), List.of(AsWritten.DATE)),
+                  new Group(DerivedTags::endOf, List.of(AsWritten.END, NewerTags.EMPTY_END)),
+                  new Group(
+                      event -> Long.toString(Double.doubleToLongBits(event.value())),
+                      List.of(AsWritten.VALUE))),
+              AsWritten.CONCEPT_TAGS.stream().sorted().map(DerivedTags::idOf))
+          .toList();
 
   private DerivedTags() {}
 
@@ -110,6 +114,11 @@ public final class DerivedTags {
 
   private static Event with(Event event, TreeMap<String, String> tags) {
     return event.with(event.details().withTags(ImmutableSortedMap.copyOf(tags)));
+  }
+
+  private static Group idOf(String tag) {
+    return new Group(
+        event -> event.details().tags().getOrDefault(tag, ""), List.of(AsWritten.idOf(tag)));
   }
 
   private static String endOf(Event event) {

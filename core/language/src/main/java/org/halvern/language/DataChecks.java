@@ -48,6 +48,11 @@ public final class DataChecks {
   private final Map<Integer, String> notesByProbe = new LinkedHashMap<>();
   private final boolean readsAbsence;
 
+  private final List<ConceptCount> conceptCounts = new ArrayList<>();
+
+  /** The probes for counted rows that have their concepts' ids, and that have only codes. */
+  private record ConceptCount(int byId, int byCode) {}
+
   private record Compared(Selector.Valued comparison, int probe) {}
 
   /**
@@ -64,6 +69,7 @@ public final class DataChecks {
     addComparisons(query);
     Sensitivity sensitivity = new Sensitivity(query.cohort());
     readsAbsence = sensitivity.toAbsence();
+    sensitivity.countedByConcept().forEach(this::addConceptCount);
     if (!sensitivity.readAsSpans().isEmpty()) {
       notesByProbe.put(
           probe(new Selector.Having(new Selector.AnyOf(sensitivity.readAsSpans()), Trait.NO_END)),
@@ -96,6 +102,14 @@ public final class DataChecks {
         probesByTrait.put(trait, probe(new Selector.Having(all, trait)));
       }
     }
+  }
+
+  private void addConceptCount(Selector counted) {
+    Selector byId = new Selector.Measured(counted, new Measure.StandardConcept(true));
+    Selector byCode = new Selector.Measured(counted, new Measure.StandardConcept(false));
+    conceptCounts.add(
+        new ConceptCount(
+            probe(byId), probe(new Selector.Except(byCode, new Selector.Prefix("OMOP:")))));
   }
 
   private void addComparisons(Query query) {
@@ -180,6 +194,16 @@ public final class DataChecks {
         .filter(code -> !census.hasEvents(code.getValue()))
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  /** Refuses a count of distinct concepts that could take one concept for two. */
+  public void checkConcepts(Census census) {
+    if (conceptCounts.stream()
+        .anyMatch(count -> census.hasEvents(count.byId()) && census.hasEvents(count.byCode()))) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT,
+          "A count of distinct concepts (IsDistinct, or CODES OF as written) cannot be run exactly, since some of its rows have their concept's id and others only its code. Load again with --replace the OMOP data that release 0.2.0 loaded, and give a corrected row its code as OMOP:concept_id.");
+    }
   }
 
   /** Refuses, at its place, a comparison that breaks the {@link UnitRules}. */

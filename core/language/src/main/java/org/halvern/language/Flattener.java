@@ -96,6 +96,11 @@ final class Flattener {
       }
       case Selector.TagIn(Selector of, String key, Selector set, boolean negated) -> {
         Set<String> values = Set.copyOf(textsOf(set));
+        Optional<String> ofCode = asWritten ? AsWritten.codeTagOf(key) : Optional.empty();
+        if (ofCode.isPresent()) {
+          yield new Selector.Measured(
+              flatten(of, qualifiers), new Measure.TagOrElse(key, ofCode.get(), values, negated));
+        }
         yield negated
             ? new Selector.Measured(flatten(of, qualifiers), new Measure.TagNotIn(key, values))
             : new Selector.Tagged(flatten(of, qualifiers), key, values);

@@ -217,9 +217,10 @@ record GuardWords(Sentence sentence, Function<Outliner, Condition> band) {
           case INSTANTS -> forbids ? "no event " : amount(count) + " event" + plural;
           case EVENTS -> amount(count) + " stored event" + plural;
           case CODES -> amount(count) + " code" + plural + "of events ";
+          case CONCEPTS -> amount(count) + " standard concept" + plural + "of events ";
           case DATES -> amount(count) + " local date" + plural + "of events ";
         };
-    if (tally == Tally.EVENTS || tally == Tally.CODES) {
+    if (tally == Tally.EVENTS || tally == Tally.CODES || tally == Tally.CONCEPTS) {
       reading.note(Note.EVENTS);
     } else if (tally == Tally.INSTANTS && count.limit() > (count.atLeast() ? 1 : 0)) {
       reading.note(Note.COUNT);

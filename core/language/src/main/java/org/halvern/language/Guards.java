@@ -170,7 +170,7 @@ record Guards(Analyzer analyzer, Filters filters) {
             ? each.selector()
             : null;
     if (only != null && only.last == null) {
-      if (tally == Guard.Tally.CODES || tally == Guard.Tally.DATES) {
+      if (tally != Guard.Tally.INSTANTS && tally != Guard.Tally.EVENTS) {
         throw needsBothSteps(only.getStart());
       }
       Guard between =
@@ -214,7 +214,7 @@ record Guards(Analyzer analyzer, Filters filters) {
         size);
   }
 
-  private static Guard.Tally tally(TestContext test, Pattern term, Guard.Count count) {
+  private Guard.Tally tally(TestContext test, Pattern term, Guard.Count count) {
     // Whether there is one at all does not depend on what is counted.
     if (test.tally() == null || count.limit() <= (count.atLeast() ? 1 : 0)) {
       return Guard.Tally.INSTANTS;
@@ -226,7 +226,9 @@ record Guards(Analyzer analyzer, Filters filters) {
           "Periods are no events. Leave out %s, to count their starts.".formatted(words.getText()));
     }
     if (words.getType() != QueryParser.EVENTS_OF) {
-      return words.getType() == QueryParser.CODES_OF ? Guard.Tally.CODES : Guard.Tally.DATES;
+      boolean byConcept = filters.asWritten() && filters.rules().countsWrittenConceptsById();
+      Guard.Tally codes = byConcept ? Guard.Tally.CONCEPTS : Guard.Tally.CODES;
+      return words.getType() == QueryParser.CODES_OF ? codes : Guard.Tally.DATES;
     }
     if (Patterns.startsWith(term, Pattern.Alternatives.class::isInstance)) {
       throw QueryTokens.error(

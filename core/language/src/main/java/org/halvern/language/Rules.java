@@ -53,6 +53,11 @@ record Rules(int version) {
     return version >= 2;
   }
 
+  /** Whether CODES OF, as written, counts rows' standard concepts. */
+  boolean countsWrittenConceptsById() {
+    return version >= 2;
+  }
+
   /** Whether a prefix or an OR drops a vague birth too, and not only the code by itself. */
   boolean findsBirthsInAnySpelling() {
     return version >= 2;

@@ -7,6 +7,7 @@ import org.halvern.model.query.Cohort;
 import org.halvern.model.query.Exit;
 import org.halvern.model.query.Guard;
 import org.halvern.model.query.Pattern;
+import org.halvern.model.query.Patterns;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Selectors;
 
@@ -21,6 +22,8 @@ final class Sensitivity {
   private boolean toAbsence;
   private final List<Selector> spans = new ArrayList<>();
 
+  private final List<Selector> byConcept = new ArrayList<>();
+
   Sensitivity(Cohort cohort) {
     visit(cohort);
     for (Selector root : Selectors.of(cohort)) {
@@ -33,6 +36,11 @@ final class Sensitivity {
         }
       }
     }
+  }
+
+  /** For each count of distinct concepts, the events that it may count. */
+  List<Selector> countedByConcept() {
+    return byConcept;
   }
 
   boolean toOmopBirths() {
@@ -119,6 +127,9 @@ final class Sensitivity {
       case Guard.Counted counted -> {
         counts(counted.count());
         visit(counted.term());
+        if (counted.tally() == Guard.Tally.CONCEPTS) {
+          byConcept.add(new Selector.AnyOf(Patterns.heads(counted.term()).toList()));
+        }
         toEnds |= counted.windows().stream().anyMatch(window -> window.edge() == Anchor.END);
         counted.clips().forEach(clip -> visitSpans(clip.spans()));
       }

@@ -6,6 +6,7 @@ import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.halvern.model.query.Measure;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,22 @@ public final class AsWritten {
   public static final String END = "written_end";
   public static final String VALUE = "written_value";
   public static final String DAYS_SUPPLY = "days_supply";
+
+  /** The tags that hold a concept's code. Each has another for its id: see {@link #idOf}. */
+  public static final Set<String> CONCEPT_TAGS =
+      Set.of(
+          "type",
+          "unit",
+          "result",
+          "status",
+          "specialty",
+          "modifier",
+          "qualifier",
+          "gender",
+          "race",
+          "ethnicity");
+
+  private static final String ID = "_id";
 
   /** The code of an observation period, which has no default end. */
   public static final String PERIOD = "OBSERVATION:period";
@@ -51,6 +68,23 @@ public final class AsWritten {
       Set.of("condition_occurrence", "drug_exposure", "device_exposure");
 
   private AsWritten() {}
+
+  /** The tag that keeps the concept as {@code OMOP:id}, unless that is its code too. */
+  public static String idOf(String conceptTag) {
+    return conceptTag + ID;
+  }
+
+  /** The tag of a concept's code, if this is the tag of its id. */
+  public static Optional<String> codeTagOf(String key) {
+    return CONCEPT_TAGS.stream().filter(tag -> key.equals(idOf(tag))).findAny();
+  }
+
+  /** Of an event {@link #of as written}: its row's standard concept, by id if that was kept. */
+  public static String conceptOf(Event event) {
+    Map<String, String> tags = event.details().tags();
+    boolean lacksCause = event.code().equals("PERSON:death") && tags.containsKey(TABLE);
+    return tags.getOrDefault(NewerTags.STANDARD_ID, lacksCause ? "OMOP:0" : event.code());
+  }
 
   /** The qualifiers under which the table's rows are stored; the empty one is none. */
   public static List<String> qualifiersOf(String table) {
@@ -95,6 +129,9 @@ public final class AsWritten {
       return new End(written, 0, true);
     }
     End stored = event.details().end();
+    if (stored == null && tags.containsKey(NewerTags.EMPTY_END) && tags.containsKey(COLUMN)) {
+      return End.OPEN;
+    }
     if (!WITH_DEFAULT_END.contains(table) || (stored != null && !tags.containsKey(END))) {
       return stored;
     }

@@ -3,6 +3,8 @@ package org.halvern.model;
 import com.google.common.collect.Maps;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The tags that an OMOP row has gained since release 0.2. They do not enter its events' ids. */
 public final class NewerTags {
@@ -22,7 +24,10 @@ public final class NewerTags {
   public static final String NO = "no";
 
   public static final Set<String> KEYS =
-      Set.of(STANDARD_ID, SOURCE_ID, HAS_IDS, EMPTY_TYPE, EMPTY_END);
+      Stream.concat(
+              Stream.of(STANDARD_ID, SOURCE_ID, HAS_IDS, EMPTY_TYPE, EMPTY_END),
+              AsWritten.CONCEPT_TAGS.stream().map(AsWritten::idOf))
+          .collect(Collectors.toUnmodifiableSet());
 
   private NewerTags() {}
 

@@ -170,9 +170,10 @@ final class Asker {
     return totals;
   }
 
-  /** Refuses a comparison that the stored units make unsound. */
+  /** Refuses a comparison or a count that the stored data make unsound. */
   QueryResult checked(QueryResult answer) {
     answer.query().dataChecks().checkUnits(answer.census(), answer.isComplete());
+    answer.query().dataChecks().checkConcepts(answer.census());
     return answer;
   }
 }

@@ -214,7 +214,7 @@ record Coordinator(
           "An ATLAS definition names concepts by id, and this snapshot has no vocabulary; an admin loads OMOP's with: halvern vocabulary --dir D FOLDER");
     }
     return parse(
-        atlas.query(vocabularies.hierarchy(snapshot.vocabularyVersion(), deadline)), memory);
+        atlas.query(vocabularies.concepts(snapshot.vocabularyVersion(), deadline)), memory);
   }
 
   private ParsedQuery expand(

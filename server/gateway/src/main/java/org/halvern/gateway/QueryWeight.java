@@ -37,6 +37,7 @@ final class QueryWeight {
     return switch (part) {
       case Selector.Tagged tagged -> tagged.values();
       case Selector.Measured(Selector _, Measure.TagNotIn tags) -> tags.values();
+      case Selector.Measured(Selector _, Measure.TagOrElse tags) -> tags.values();
       default -> Set.of();
     };
   }

@@ -1,5 +1,6 @@
 package org.halvern.reference;
 
+import org.halvern.model.AsWritten;
 import org.halvern.model.End;
 import org.halvern.model.Event;
 import org.halvern.model.query.Anchor;
@@ -12,7 +13,8 @@ import org.halvern.reference.Moment.Kind;
  * @param to the same as {@code from} if it has no end
  * @param visit empty for none
  */
-record StepMatch(Moment from, Moment to, boolean isSpan, String code, long date, String visit) {
+record StepMatch(
+    Moment from, Moment to, boolean isSpan, String code, String concept, long date, String visit) {
   static StepMatch of(Event event, TimeScale scale) {
     Moment from =
         Moment.of(
@@ -37,11 +39,17 @@ record StepMatch(Moment from, Moment to, boolean isSpan, String code, long date,
       to = end.time() < event.time() || from.isAtOrBefore(own) ? own : from;
     }
     return new StepMatch(
-        from, to, end != null, event.code(), event.localDate(), event.details().visit());
+        from,
+        to,
+        end != null,
+        event.code(),
+        AsWritten.conceptOf(event),
+        event.localDate(),
+        event.details().visit());
   }
 
   static StepMatch period(Moment from, Moment to) {
-    return new StepMatch(from, to, true, "", from.date(), "");
+    return new StepMatch(from, to, true, "", "", from.date(), "");
   }
 
   long start() {

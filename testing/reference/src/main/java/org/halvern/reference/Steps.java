@@ -174,6 +174,7 @@ final class Steps {
       case EVENTS -> found.count();
       case INSTANTS -> found.map(StepMatch::start).distinct().count();
       case CODES -> found.map(StepMatch::code).distinct().count();
+      case CONCEPTS -> found.map(StepMatch::concept).distinct().count();
       case DATES -> found.map(StepMatch::date).distinct().count();
     };
   }

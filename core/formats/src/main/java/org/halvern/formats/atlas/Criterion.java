@@ -45,8 +45,9 @@ final class Criterion {
   /**
    * @param isOnce whether no two of its matches can be told apart, so that instants are counted
    * @param isCut whether it is a period that is cut to given dates
+   * @param mayLackEnd whether it takes visits with no end
    */
-  record Step(String text, boolean isOnce, boolean isCut) {}
+  record Step(String text, boolean isOnce, boolean isCut, boolean mayLackEnd) {}
 
   /** What a criterion is for. */
   enum Role {
@@ -85,9 +86,11 @@ final class Criterion {
     boolean isFirst = fields.flag("First");
     String rows = kind.equals(PERIOD) ? periods(role, isFirst) : rows();
     ways = List.of(isFirst ? "(FIRST " + QueryPhrases.enclosed(rows) + ")" : rows);
-    if (kind.startsWith("Visit")
+    boolean mayLackEnd = kind.startsWith("Visit");
+    if (mayLackEnd
         && (byItsEnd
             || fields.names().stream().anyMatch(name -> name.matches(".*(EndDate|Length)")))) {
+      mayLackEnd = false;
       filter(List.of(TableRows.lacking(Tags.EMPTY_END)));
     }
     guards.addAll(groups.ofPerson(fields));
@@ -104,12 +107,13 @@ final class Criterion {
         ways.size() == 1 ? ways.getFirst() : QueryPhrases.enclosed(QueryPhrases.either(ways));
     boolean isCut = fields.has("UserDefinedPeriod") && kind.equals(PERIOD);
     text = isCut ? fixed(text) : text;
-    List<String> nested = fields.part("CorrelatedCriteria", groups::guards);
+    List<String> nested = fields.part("CorrelatedCriteria", groups.around(mayLackEnd)::guards);
     if (!nested.isEmpty() && role != Role.ENTRY) {
       guards.add(QueryPhrases.DURING_OBSERVATION);
     }
     guards.addAll(nested);
-    return new Step(QueryPhrases.guarded(text, guards), isFirst || kind.equals(PERIOD), isCut);
+    return new Step(
+        QueryPhrases.guarded(text, guards), isFirst || kind.equals(PERIOD), isCut, mayLackEnd);
   }
 
   /** The table's rows that have the concepts, each once. */
@@ -132,7 +136,9 @@ final class Criterion {
       throw fields.unsupported(isFirst ? "PeriodType beside First" : "a count of distinct types");
     }
     String typed =
-        fields.has("PeriodType") ? " WHERE \"type\" IN " + sets.among(fields, "PeriodType") : "";
+        fields.has("PeriodType")
+            ? TableRows.having(Tags.TYPE, sets.among(fields, "PeriodType"))
+            : "";
     return "(" + QueryPhrases.OBSERVED + typed + " JOINED WITHIN 0 DAYS)";
   }
 
@@ -180,16 +186,16 @@ final class Criterion {
     fields.ignore(typeField + "Exclude");
     if (plain.equals(typeField)) {
       boolean isExcluded = name.equals(typeField) && fields.flag(typeField + "Exclude");
+      String types = sets.among(fields, name);
       // In SQL an empty cell is not outside a list either.
-      String test =
-          isExcluded
-              ? TableRows.lacking(Tags.EMPTY_TYPE) + " WHERE \"type\" NOT IN "
-              : " WHERE \"type\" IN ";
-      filter(List.of(test + sets.among(fields, name)));
-    } else if (CONCEPT_TAGS.containsKey(plain)) {
       filter(
           List.of(
-              " WHERE \"%s\" IN %s".formatted(CONCEPT_TAGS.get(plain), sets.among(fields, name))));
+              isExcluded
+                  ? TableRows.lacking(Tags.EMPTY_TYPE)
+                      + " WHERE \"%s\" NOT IN %s".formatted(AsWritten.idOf(Tags.TYPE), types)
+                  : TableRows.having(Tags.TYPE, types)));
+    } else if (CONCEPT_TAGS.containsKey(plain)) {
+      filter(List.of(TableRows.having(CONCEPT_TAGS.get(plain), sets.among(fields, name))));
     }
     switch (name) {
       case "ValueAsNumber", "DoseValue" ->
@@ -208,7 +214,7 @@ final class Criterion {
             List.of(
                 " < 1 TIMES \"range_low\"",
                 " > 1 TIMES \"range_high\"",
-                " WHERE \"result\" IN " + sets.listed(ABNORMAL_RESULTS, fields)));
+                TableRows.having(Tags.RESULT, sets.listed(ABNORMAL_RESULTS, fields))));
       }
       default -> {}
     }

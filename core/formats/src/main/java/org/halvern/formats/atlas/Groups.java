@@ -8,11 +8,20 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Groups of criteria, and the windows and counts in them, as guards. */
-record Groups(ConceptSets sets) {
+/**
+ * Groups of criteria, and the windows and counts in them, as guards.
+ *
+ * @param mayLackEnd whether their index may be a visit with no end. In SQL, no date compares with
+ *     that
+ */
+record Groups(ConceptSets sets, boolean mayLackEnd) {
   /** By field, the tag of the person's row that holds it. */
   private static final Map<String, String> OF_PERSON =
       Map.of("Gender", "gender", "GenderCS", "gender", "Race", "race", "Ethnicity", "ethnicity");
+
+  Groups around(boolean indexMayLackEnd) {
+    return new Groups(sets, indexMayLackEnd);
+  }
 
   /** Guards that must all hold; none for an empty group, which always does. */
   List<String> guards(Fields group) {
@@ -46,6 +55,9 @@ record Groups(ConceptSets sets) {
     Stream.of("OccurrenceStartDate", "OccurrenceEndDate")
         .filter(fields::has)
         .forEach(name -> guards.add(dated(fields, name)));
+    if (mayLackEnd && fields.has("OccurrenceEndDate")) {
+      guards.add(QueryPhrases.HAS_END);
+    }
     return all(guards);
   }
 
@@ -60,8 +72,8 @@ record Groups(ConceptSets sets) {
                 limit -> "AGE BY YEAR " + limit.compared()));
       } else if (OF_PERSON.containsKey(name)) {
         guards.add(
-            "\"PERSON:sex:*\" WHERE \"%s\" IN %s AT ANY TIME"
-                .formatted(OF_PERSON.get(name), sets.among(fields, name)));
+            "\"PERSON:sex:*\"%s AT ANY TIME"
+                .formatted(TableRows.having(OF_PERSON.get(name), sets.among(fields, name))));
       }
     }
     return guards;
@@ -91,12 +103,19 @@ record Groups(ConceptSets sets) {
     String counted = occurrence.count + " " + (step.isOnce() ? "" : occurrence.tally) + what;
     String atLeast = occurrence.count == 1 ? what : "AT LEAST " + counted;
     String atMost = occurrence.count == 0 ? "NOT " + what : "AT MOST " + counted;
-    return switch (occurrence.type) {
-      case AT_LEAST -> atLeast;
-      case AT_MOST -> atMost;
-      case EXACTLY ->
-          occurrence.count == 0 ? atMost : QueryPhrases.group("ALL", List.of(atLeast, atMost));
-    };
+    String guard =
+        switch (occurrence.type) {
+          case AT_LEAST -> atLeast;
+          case AT_MOST -> atMost;
+          case EXACTLY ->
+              occurrence.count == 0 ? atMost : QueryPhrases.group("ALL", List.of(atLeast, atMost));
+        };
+    if (!mayLackEnd || windows.stream().noneMatch(Window::readsIndexEnd)) {
+      return guard;
+    }
+    return occurrence.admitsNone()
+        ? QueryPhrases.group("ANY", List.of(QueryPhrases.LACKS_END, guard))
+        : QueryPhrases.group("ALL", List.of(QueryPhrases.HAS_END, guard));
   }
 
   private record Occurrence(Type type, long count, String tally) {
@@ -121,6 +140,10 @@ record Groups(ConceptSets sets) {
             default -> throw fields.unsupported("CountColumn " + column);
           };
       return new Occurrence(Type.values()[(int) type], fields.natural("Count"), tally);
+    }
+
+    boolean admitsNone() {
+      return type == Type.AT_MOST || count == 0;
     }
 
     /** Whether it asks more than if there is one. */
@@ -160,12 +183,12 @@ record Groups(ConceptSets sets) {
   }
 
   /** Its bounds are days, or null if open. */
-  private record Window(boolean ofEnd, String anchor, @Nullable Long low, @Nullable Long high) {
+  private record Window(boolean ofEnd, boolean fromEnd, @Nullable Long low, @Nullable Long high) {
     static Window read(Fields fields, boolean isEndWindow, boolean isClipped) {
       boolean ofEnd = fields.mentions("UseEventEnd") ? fields.flag("UseEventEnd") : isEndWindow;
       return new Window(
           ofEnd,
-          fields.flag("UseIndexEnd") ? " ITS END" : " IT",
+          fields.flag("UseIndexEnd"),
           fields.part("Start", bound -> days(bound, -1, isClipped)).orElse(null),
           fields.part("End", bound -> days(bound, 1, isClipped)).orElse(null));
     }
@@ -178,7 +201,12 @@ record Groups(ConceptSets sets) {
       return bound.has("Days") ? Optional.of(sign * bound.whole("Days")) : Optional.empty();
     }
 
+    boolean readsIndexEnd() {
+      return fromEnd && (low != null || high != null);
+    }
+
     List<String> places() {
+      String anchor = fromEnd ? " ITS END" : " IT";
       List<String> sides = new ArrayList<>();
       if (low != null && high != null && low <= high) {
         sides.add("FROM " + QueryPhrases.offset(low) + " TO " + QueryPhrases.offset(high));

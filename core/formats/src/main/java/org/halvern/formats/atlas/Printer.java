@@ -11,15 +11,16 @@ import org.halvern.model.AsWritten;
 final class Printer {
   private final StringBuilder text = new StringBuilder("AS WRITTEN; BY DAY;\n");
   private final ConceptSets sets;
-  private final Groups groups;
+  private final List<String> censoring = new ArrayList<>();
+  private Groups groups;
   private int rules;
 
-  /** Whether an entry has no other exit than one that follows from its own end. */
+  /** Whether an exit follows from the entry's own end. */
   private boolean needsOwnEnd;
 
   Printer(LongFunction<Optional<String>> codes) {
     sets = new ConceptSets(codes, this::define);
-    groups = new Groups(sets);
+    groups = new Groups(sets, false);
   }
 
   private void define(String name, String meaning) {
@@ -43,6 +44,7 @@ final class Printer {
     // Under a limit, an entry with no end still keeps the others out.
     boolean dropsEndless =
         needsOwnEnd
+            && censoring.isEmpty()
             && keepsAll(fields, "ExpressionLimit")
             && (!fields.mentions("AdditionalCriteria") || keepsAll(fields, "QualifiedLimit"));
     String entry = fields.part("PrimaryCriteria", primary -> entry(primary, dropsEndless));
@@ -59,8 +61,19 @@ final class Printer {
             fields,
             "ExpressionLimit",
             QueryPhrases.guarded("entry", fields.list("InclusionRules", this::rule)));
+    if (needsOwnEnd && groups.mayLackEnd()) {
+      included = QueryPhrases.guarded(included, List.of(hasExit()));
+    }
     String joined = fields.part("CollapseSettings", Printer::collapse);
     return text + included + exits + joined + fields.part("CensorWindow", Printer::clip) + "\n";
+  }
+
+  /** An exit at the end of a visit that has none never comes, and Circe then needs another. */
+  private String hasExit() {
+    List<String> ways = new ArrayList<>(List.of(QueryPhrases.HAS_END));
+    censoring.forEach(
+        step -> ways.add(step + " ON OR AFTER IT IN THE SAME SPAN OF " + QueryPhrases.OBSERVED));
+    return QueryPhrases.group("ANY", ways) + " CALLED \"Has an exit date\"";
   }
 
   private String entry(Fields primary, boolean dropsEndless) {
@@ -70,6 +83,7 @@ final class Printer {
             "CriteriaList",
             holder ->
                 Criterion.read(holder, Criterion.Role.ENTRY, dropsEndless && keepsAll, groups));
+    groups = groups.around(entries.stream().anyMatch(Criterion.Step::mayLackEnd));
     List<String> criteria = entries.stream().map(Criterion.Step::text).toList();
     if (criteria.isEmpty()) {
       throw primary.malformed("needs a criterion in CriteriaList");
@@ -123,17 +137,16 @@ final class Printer {
 
   private String exits(Fields fields) {
     List<String> exits = new ArrayList<>(List.of("THE END OF " + QueryPhrases.OBSERVED));
-    List<String> censoring =
+    censoring.addAll(
         fields.list(
             "CensoringCriteria",
             holder ->
-                "THE NEXT "
-                    + QueryPhrases.enclosed(
-                        Criterion.read(holder, Criterion.Role.OTHER, false, groups).text()));
+                QueryPhrases.enclosed(
+                    Criterion.read(holder, Criterion.Role.OTHER, false, groups).text())));
     fields
         .part("EndStrategy", strategy -> strategy(strategy, !censoring.isEmpty()))
         .ifPresent(exits::add);
-    exits.addAll(censoring);
+    censoring.forEach(step -> exits.add("THE NEXT " + step));
     return "\nLASTING UNTIL "
         + (exits.size() == 1 ? exits.getFirst() : QueryPhrases.group("THE EARLIEST", exits));
   }
@@ -154,7 +167,7 @@ final class Printer {
       throw exit.unsupported("Offset below 0 beside CensoringCriteria");
     }
     String field = exit.text("DateField", "StartDate");
-    needsOwnEnd = field.equals("EndDate") && !isCensored;
+    needsOwnEnd = field.equals("EndDate");
     return switch (field) {
       case "StartDate" -> after(days, "IT");
       case "EndDate" -> after(days, "ITS END");

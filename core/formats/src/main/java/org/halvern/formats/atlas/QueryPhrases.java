@@ -13,6 +13,11 @@ final class QueryPhrases {
   /** It always holds of an entry, and of whatever else has a group. */
   static final String DURING_OBSERVATION = "DURING " + OBSERVED;
 
+  /** As written, a visit with no end is open, and nothing else lasts so long. */
+  static final String HAS_END = "ITS END NO LATER THAN 3652060 DAYS AFTER IT";
+
+  static final String LACKS_END = "ITS END BEYOND 3652060 DAYS AFTER IT";
+
   private static final CharMatcher BREAKS =
       CharMatcher.javaIsoControl().or(CharMatcher.whitespace());
 

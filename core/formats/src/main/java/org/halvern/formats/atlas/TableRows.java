@@ -2,6 +2,7 @@ package org.halvern.formats.atlas;
 
 import java.util.List;
 import org.halvern.formats.dataset.Tags;
+import org.halvern.model.AsWritten;
 
 /**
  * Selectors of one OMOP table's rows by their concepts. Circe compares ids, and a site's concept
@@ -15,6 +16,11 @@ record TableRows(String table) {
   /** The filter that passes rows without such a mark. */
   static String lacking(String tag) {
     return " WHERE \"%s\" NOT IN \"%s\"".formatted(tag, Tags.YES);
+  }
+
+  /** The filter that passes rows whose type, unit or the like is in the set. */
+  static String having(String conceptTag, String set) {
+    return in(AsWritten.idOf(conceptTag), set);
   }
 
   /**

@@ -94,8 +94,8 @@ record ClinicalTables(
   void fill(Row row, Entry entry, Concepts concepts) {
     When first = start.of(row);
     Fact fact = entry.add(OmopTimes.withClock(first, row, "measurement_time"));
-    conceptTags.forEach((tag, column) -> fact.tag(tag, concepts.code(row.whole(column))));
-    fact.tag(Tags.UNIT, concepts.code(row.whole("unit_concept_id")));
+    conceptTags.forEach((tag, column) -> concepts.tag(fact::tag, tag, row.whole(column)));
+    concepts.tag(fact::tag, Tags.UNIT, row.whole("unit_concept_id"));
     When written = end.of(row);
     fact.until(table.equals("drug_exposure") ? drugEnd(first, written, row, fact) : written);
     boolean withSource = true;

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
 import org.halvern.formats.Notation;
 import org.halvern.formats.dataset.CodeSystems;
@@ -19,6 +20,7 @@ import org.halvern.formats.dataset.Entry;
 import org.halvern.formats.dataset.ScratchIndex;
 import org.halvern.formats.table.Row;
 import org.halvern.formats.table.Table;
+import org.halvern.model.AsWritten;
 import org.jspecify.annotations.Nullable;
 
 /** The codes of a data set's concepts. This is all of an OMOP folder that is held on the heap. */
@@ -102,6 +104,15 @@ final class Concepts {
   String code(long id) {
     String code = listed(id);
     return code != null ? code : id == 0 ? "" : OmopCodes.unlisted(id);
+  }
+
+  /** Gives one of {@link AsWritten#CONCEPT_TAGS} and its id to what takes a key and a value. */
+  void tag(BiConsumer<String, String> tags, String key, long id) {
+    String code = code(id);
+    tags.accept(key, code);
+    if (id != 0 && !code.equals(OmopCodes.unlisted(id))) {
+      tags.accept(AsWritten.idOf(key), OmopCodes.unlisted(id));
+    }
   }
 
   /** Like {@link #code(long)}, and tells the user if the concept is not listed. */

@@ -42,7 +42,7 @@ public final class OmopImport {
   private final Concepts concepts;
   private final ScratchIndex persons;
   private final ScratchIndex providers;
-  private final List<String> specialties = new ArrayList<>();
+  private final List<Long> specialties = new ArrayList<>();
   private final Set<String> lackingProviders = ConcurrentHashMap.newKeySet();
   private boolean personsAreKnown;
 
@@ -161,13 +161,13 @@ public final class OmopImport {
     table.read(
         List.of("provider_id"),
         row -> {
-          String specialty = concepts.code(row.whole("specialty_concept_id"));
+          long specialty = row.whole("specialty_concept_id");
           if (!specialties.contains(specialty)) {
             specialties.add(specialty);
           }
           String id = row.reference("provider_id");
           if (!id.isEmpty()) {
-            if (!specialty.isEmpty() && providers.get(id) == ScratchIndex.ABSENT) {
+            if (specialty != 0 && providers.get(id) == ScratchIndex.ABSENT) {
               intake.toEverySite(Memos.of("provider", id, ResourceVersion.UNKNOWN, Memos.PRESENT));
             }
             providers.put(id, specialties.indexOf(specialty));
@@ -191,11 +191,11 @@ public final class OmopImport {
           if (specialty == ScratchIndex.ABSENT && !provider.isEmpty()) {
             lackingProviders.add(provider);
           }
-          entry
-              .tag(
-                  Tags.SPECIALTY,
-                  specialty == ScratchIndex.ABSENT ? "" : specialties.get(specialty))
-              .tag(Tags.CARE_SITE, careSite(row.reference("care_site_id")));
+          concepts.tag(
+              entry::tag,
+              Tags.SPECIALTY,
+              specialty == ScratchIndex.ABSENT ? 0 : specialties.get(specialty));
+          entry.tag(Tags.CARE_SITE, careSite(row.reference("care_site_id")));
           filler.fill(row, entry);
         });
   }
@@ -219,7 +219,7 @@ public final class OmopImport {
           }
           entry.placeAt(intake.siteChooser().siteOf(careSite(row.place("care_site_id"))));
           long type = row.whole(typeColumn);
-          entry.tag(Tags.TYPE, concepts.code(type));
+          concepts.tag(entry::tag, Tags.TYPE, type);
           if (type == 0
               && row.position(typeColumn) >= 0
               && CellText.meansNothing(row.literal(typeColumn))) {

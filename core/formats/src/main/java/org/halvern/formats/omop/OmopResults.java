@@ -41,7 +41,7 @@ final class OmopResults {
       // A plain number that is only in the source's text was rejected when the table was made.
       TextResults.add(text, "", fact);
     }
-    fact.tag(Tags.RESULT, concepts.code(concept));
+    concepts.tag(fact::tag, Tags.RESULT, concept);
   }
 
   private static Bound previousBoundOf(double number, String text) {

@@ -3,6 +3,7 @@ package org.halvern.formats.omop;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.MonthDay;
+import java.util.List;
 import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.dataset.Entry;
 import org.halvern.formats.dataset.Fact;
@@ -26,10 +27,9 @@ record People(Concepts concepts) {
 
   void person(Row row, Entry entry) {
     long gender = row.whole("gender_concept_id");
-    entry
-        .tag("gender", concepts.code(gender))
-        .tag("race", concepts.code(row.whole("race_concept_id")))
-        .tag("ethnicity", concepts.code(row.whole("ethnicity_concept_id")));
+    for (String tag : List.of("gender", "race", "ethnicity")) {
+      concepts.tag(entry::tag, tag, row.whole(tag + "_concept_id"));
+    }
     Long former = formerBirth(row);
     When birth = birth(row);
     if (birth != null && birth.isPartial()) {

@@ -89,6 +89,7 @@ class OmopFieldsTest {
             entry("days_supply", "30"),
             entry("written_end", "none"),
             entry("specialty", "MEDICARE SPECIALTY:11"),
+            entry("specialty_id", "OMOP:8"),
             entry("type", "OMOP:32838"));
   }
 

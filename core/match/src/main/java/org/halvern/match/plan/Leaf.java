@@ -46,7 +46,13 @@ public record Leaf(
     NONE,
     EVENT,
     CODE,
-    DATE
+    DATE,
+    CONCEPT;
+
+    /** Whether a row carries a number for it. */
+    public boolean isCarried() {
+      return this != NONE && this != EVENT;
+    }
   }
 
   /** What a row's {@link org.halvern.match.eval.Datings dating} says. */

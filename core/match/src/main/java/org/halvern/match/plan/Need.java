@@ -59,6 +59,7 @@ record Need(Leaf.Ends ends, Leaf.Key key, boolean visits, boolean dated) {
       case INSTANTS -> Leaf.Key.NONE;
       case EVENTS -> Leaf.Key.EVENT;
       case CODES -> Leaf.Key.CODE;
+      case CONCEPTS -> Leaf.Key.CONCEPT;
       case DATES -> Leaf.Key.DATE;
     };
   }

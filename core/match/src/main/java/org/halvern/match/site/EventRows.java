@@ -16,6 +16,7 @@ import org.halvern.match.eval.RowsBuilder;
 import org.halvern.match.eval.Scratch;
 import org.halvern.match.eval.Sweeps;
 import org.halvern.match.plan.Leaf;
+import org.halvern.model.AsWritten;
 import org.halvern.model.End;
 import org.halvern.model.Event;
 import org.halvern.model.Keys;
@@ -157,6 +158,7 @@ final class EventRows implements Timelines.EventSink {
         switch (leaf.key()) {
           case NONE, EVENT -> 0;
           case CODE -> keyOf(event.code());
+          case CONCEPT -> keyOf(AsWritten.conceptOf(event.event()));
           case DATE -> date / Times.SECONDS_PER_DAY;
         };
     rows.add(

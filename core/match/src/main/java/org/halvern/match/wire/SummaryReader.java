@@ -75,7 +75,7 @@ public final class SummaryReader {
     for (int left = count; left > 0; left--) {
       start += in.readSigned();
       long end = leaf.ends() == Leaf.Ends.NONE ? start : start + in.readSigned();
-      long key = leaf.key() == Leaf.Key.CODE || leaf.key() == Leaf.Key.DATE ? in.readSigned() : 0;
+      long key = leaf.key().isCarried() ? in.readSigned() : 0;
       long visit = leaf.visits() ? in.readInt() : 0;
       boolean isDated = leaf.dates() != Leaf.Dates.NONE;
       long ofStart = isDated ? in.readSigned() : 0;

@@ -149,7 +149,7 @@ public final class SummaryWriter {
       if (leaf.ends() != Leaf.Ends.NONE) {
         out.writeSigned(rows.endsOrStarts()[row] - rows.starts[row]);
       }
-      if (leaf.key() == Leaf.Key.CODE || leaf.key() == Leaf.Key.DATE) {
+      if (leaf.key().isCarried()) {
         out.writeSigned(requireNonNull(rows.keys)[row]);
       }
       if (leaf.visits()) {

@@ -2,6 +2,7 @@ package org.halvern.model.query;
 
 import java.util.List;
 import java.util.Set;
+import org.halvern.model.AsWritten;
 
 /** A condition on the instant t of a step. */
 public sealed interface Guard {
@@ -111,7 +112,9 @@ public sealed interface Guard {
     INSTANTS,
     EVENTS,
     CODES,
-    DATES
+    DATES,
+    /** See {@link AsWritten#conceptOf}. */
+    CONCEPTS
   }
 
   /**

@@ -7,6 +7,7 @@ import java.util.Set;
 import org.halvern.model.AsWritten;
 import org.halvern.model.Bound;
 import org.halvern.model.Event;
+import org.halvern.model.NewerTags;
 
 /** A test that reads an event's tags, and perhaps its value. */
 public sealed interface Measure {
@@ -36,6 +37,25 @@ public sealed interface Measure {
     public boolean holds(Map<String, String> tags) {
       String value = tags.get(key);
       return value == null || !values.contains(value);
+    }
+  }
+
+  /** The tag, or if it is absent the other one, has one of the values; or if negated, has not. */
+  record TagOrElse(String key, String other, Set<String> values, boolean negated)
+      implements OfTags {
+    @Override
+    public boolean holds(Map<String, String> tags) {
+      String value = tags.getOrDefault(key, tags.get(other));
+      return negated != (value != null && values.contains(value));
+    }
+  }
+
+  /** The event is an OMOP row's standard concept, whose id was kept, or else was not. */
+  record StandardConcept(boolean hasId) implements OfTags {
+    @Override
+    public boolean holds(Map<String, String> tags) {
+      return "standard".equals(tags.get(AsWritten.COLUMN))
+          && NewerTags.YES.equals(tags.get(NewerTags.HAS_IDS)) == hasId;
     }
   }
 

@@ -77,7 +77,9 @@ public final class CommonCodes {
           when measured.measure() instanceof Measure.TagNotIn tables
               && tables.key().equals(AsWritten.TABLE) ->
           Optional.of(measured);
-      case Selector.Except(Selector.Having having, Selector _) -> Optional.of(having);
+      case Selector.Measured measured when measured.measure() instanceof Measure.StandardConcept ->
+          Optional.of(measured);
+      case Selector.Except(Selector.Filtered accepted, Selector _) -> filterOf(accepted);
       default -> Optional.empty();
     };
   }

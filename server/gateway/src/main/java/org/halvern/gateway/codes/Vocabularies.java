@@ -17,6 +17,11 @@ public interface Vocabularies {
    */
   Vocabulary hierarchy(long version, Deadline deadline);
 
+  /** The same version for its concepts' codes, which need no hierarchy. */
+  default Vocabulary concepts(long version, Deadline deadline) {
+    return hierarchy(version, deadline);
+  }
+
   /** The vocabulary by which the query must be expanded, if any. */
   default Optional<Vocabulary> readBy(ParsedQuery query, Snapshot snapshot, Deadline deadline) {
     return query.usesVocabulary()

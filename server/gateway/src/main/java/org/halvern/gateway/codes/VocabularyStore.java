@@ -80,6 +80,11 @@ public final class VocabularyStore implements Vocabularies {
     return vocabulary;
   }
 
+  @Override
+  public Vocabulary concepts(long version, Deadline deadline) {
+    return at(version, deadline);
+  }
+
   /** Any code may have synonyms, except in a snapshot of release 0.1.0. */
   @Override
   public Optional<Vocabulary> readBy(ParsedQuery query, Snapshot snapshot, Deadline deadline) {

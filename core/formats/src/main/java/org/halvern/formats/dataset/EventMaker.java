@@ -176,7 +176,9 @@ final class EventMaker {
       }
     }
     boolean isOfOmop =
-        AsWritten.TABLES.contains(sources.table) || sources.table.equals("observation_period");
+        AsWritten.TABLES.contains(sources.table)
+            || sources.table.equals("observation_period")
+            || sources.table.equals("person");
     if (isOfOmop
         && (DerivedTags.areAmong(tags) || !Collections.disjoint(tags.keySet(), Tags.OUTSIDE_IDS))) {
       tags.putIfAbsent(Tags.HAS_IDS, NewerTags.NO);

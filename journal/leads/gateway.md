@@ -6,7 +6,6 @@ All are from reading, and none was run.
 
 - **A node serves while it is cold.** Queries that meet it may run out of time. The remedy is that it says it is not ready until it has run some queries of its own.
 - **Queries that wait for one site share one limit.** If 32 parts wait for a version that the site lacks, a query on an older snapshot that has also met a stall there does not go on.
-- **A gateway that merges a part for another does not charge the plan.** Only its size is limited.
 - **Long codes under UNDER** are charged at 200 bytes each, whatever their length, and do not count towards the 32 MiB of code text.
 - **A reading, or a parse, with many names** builds its lists uncharged. They are bounded by the million codes of a query.
 

@@ -2,10 +2,7 @@
 
 ## Open
 
-- **The shares of the heap add up to more than one.** Patients have a third, notes and the read cache a sixth each, and queries and writes a quarter each. The heaviest write passed beside patients at 95% of their share, but not under query load or with full notes.
-- **Loads at once with very many distinct codes or patients** take no turns. Each chunk may hold about 50 MB of codes and a sixteenth of the heap in names.
 - **An erasure copies the table of patients**, and was not tried with that share full.
-- **The ledger and the gateways** hold every site's patients and notes. A site's shares do not protect them.
 - **A replica with a smaller heap than its siblings** must apply whatever they admit.
 - **Segments of 0.2.0** may have larger dictionaries than are now written, and a merge or an export holds one code's variants whole.
 - **A stalled upload** keeps the three quarters of the write budget that large writes share, or a load's turn, until its connection times out. Small writes go on.

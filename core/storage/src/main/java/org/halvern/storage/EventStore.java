@@ -116,11 +116,14 @@ public final class EventStore implements AutoCloseable {
   }
 
   private void flushIfBehind() {
-    List<Layer> full = head.state().fullTails();
-    long bytes = full.stream().mapToLong(layer -> layer.tail().heapBytes()).sum();
-    if (full.size() > MAX_FULL_TAILS || bytes > MAX_FULL_TAIL_BYTES) {
+    if (head.state().fullTails().size() > MAX_FULL_TAILS || fullTailBytes() > MAX_FULL_TAIL_BYTES) {
       maintenance.flush();
     }
+  }
+
+  /** The heap of the tails that await a flush. */
+  public long fullTailBytes() {
+    return head.state().fullTails().stream().mapToLong(layer -> layer.tail().heapBytes()).sum();
   }
 
   /** Stores a batch, whose patients are registered, whole or not at all. Stamps may be shared. */

@@ -95,7 +95,11 @@ public final class GatewayNode implements AutoCloseable {
     Health health = flow.health();
     node.config().onChange(cluster -> health.reconfigure(cluster.nodes()));
 
-    memory = memoryBudget(settings.memoryBytes());
+    // The directory has a quarter of the heap to itself, and takes any more from the queries.
+    long ownBytes = Runtime.getRuntime().maxMemory() / 4;
+    memory =
+        memoryBudget(settings.memoryBytes())
+            .less(() -> Math.max(0, directories.heapBytes() - ownBytes));
     metrics.gauge("halvern.gateway.query.memory.bytes", memory, MemoryBudget::usedBytes);
     Merger merger = new Merger(flow, node.rpcClient(), scheduler, memory);
     new PartService(merger, directories, memory, settings.pieceBytes()).serve(node.rpcServer());

@@ -12,4 +12,9 @@ public interface Directories {
    * after a start, refuses at once.
    */
   CompletableFuture<Directory> covering(Snapshot snapshot, Duration timeout);
+
+  /** About what its copies take. */
+  default long heapBytes() {
+    return 0;
+  }
 }

@@ -25,6 +25,12 @@ import org.halvern.model.Snapshot;
 
 /** The first pages of the ledger's directory. */
 final class DirectoryCopy {
+  /** Besides the name: its start, its slot in a table, and its place among everyone. */
+  private static final int HEAP_BYTES_PER_PATIENT = 28;
+
+  /** For each site that knows a patient. */
+  private static final int HEAP_BYTES_PER_ENTRY = 7;
+
   private record History(String site, int number) {}
 
   private long erasures;
@@ -42,6 +48,10 @@ final class DirectoryCopy {
   private final LongArrayList hashes = LongArrayList.from(0);
 
   private final IntArrayList patientCounts = IntArrayList.from(0);
+
+  private long entries;
+  private long nameBytes;
+  private volatile long heapBytes;
 
   DirectoryCopy(long erasures) {
     this.erasures = erasures;
@@ -67,6 +77,16 @@ final class DirectoryCopy {
     pages.forEach(page -> names.addAll(PackedNames.unpack(page.getNames())));
     PrimitiveIterator.OfLong identified = Arrays.stream(patients.identify(names)).iterator();
     pages.forEach(page -> add(page, identified));
+    entries += names.size();
+    nameBytes += names.stream().mapToLong(name -> name.length).sum();
+    heapBytes =
+        HEAP_BYTES_PER_ENTRY * entries
+            + patients.patientCount() * (HEAP_BYTES_PER_PATIENT + nameBytes / Math.max(1, entries));
+  }
+
+  /** Roughly. */
+  long heapBytes() {
+    return heapBytes;
   }
 
   private synchronized void add(DirectoryPage page, PrimitiveIterator.OfLong identified) {

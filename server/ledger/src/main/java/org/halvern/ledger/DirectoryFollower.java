@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.DirectoryPages;
 import org.halvern.ledger.wire.DirectoryPlace;
@@ -38,9 +39,13 @@ final class DirectoryFollower implements Directories, AutoCloseable {
    */
   private static final long NAMES_AWAITED_PER_MILLI = 100;
 
+  /** The part of the heap that all copies may take together. */
+  private static final double HEAP_SHARE = 0.6;
+
   private record Waiter(Snapshot snapshot, CompletableFuture<Directory> caller) {}
 
   private final Ledger ledger;
+  private final long mostBytes;
   private final Set<Waiter> waiting = ConcurrentHashMap.newKeySet();
   private final Semaphore demand = new Semaphore(0);
   private final Thread follower;
@@ -51,10 +56,15 @@ final class DirectoryFollower implements Directories, AutoCloseable {
 
   private Deadline previousEnds = Deadline.now();
 
-  /** The copy that is being made after an erasure. Only the follower's thread uses it. */
-  private @Nullable DirectoryCopy successor;
+  /** The copy that is being made after an erasure. Only the follower's thread changes it. */
+  private volatile @Nullable DirectoryCopy successor;
 
   DirectoryFollower(Ledger ledger) {
+    this(ledger, (long) (HEAP_SHARE * Runtime.getRuntime().maxMemory()));
+  }
+
+  DirectoryFollower(Ledger ledger, long mostBytes) {
+    this.mostBytes = mostBytes;
     this.ledger = ledger;
     follower =
         Thread.ofPlatform()
@@ -69,6 +79,13 @@ final class DirectoryFollower implements Directories, AutoCloseable {
     if (ready.isPresent()) {
       return CompletableFuture.completedFuture(ready.get());
     }
+    if (copy.heapBytes() > mostBytes) {
+      return CompletableFuture.failedFuture(
+          new Refusal(
+              Refusal.Kind.UNAVAILABLE,
+              "the network's patients take more than %d MiB of this gateway's heap; give it a larger heap in cluster.yaml"
+                  .formatted(mostBytes >> 20)));
+    }
     demand.release();
     if (copy.namesLacking(snapshot) > timeout.toMillis() * NAMES_AWAITED_PER_MILLI) {
       return CompletableFuture.failedFuture(stillCopying());
@@ -80,6 +97,15 @@ final class DirectoryFollower implements Directories, AutoCloseable {
     var _ = caller.whenComplete((_, _) -> waiting.remove(waiter));
     serveWaiting();
     return caller;
+  }
+
+  @Override
+  public long heapBytes() {
+    return Stream.of(copy, previous, successor)
+        .filter(Objects::nonNull)
+        .distinct()
+        .mapToLong(DirectoryCopy::heapBytes)
+        .sum();
   }
 
   @Override
@@ -120,6 +146,14 @@ final class DirectoryFollower implements Directories, AutoCloseable {
         throw new InterruptedException();
       }
       DirectoryPages reply = fetched.get();
+      if (heapBytes() > mostBytes) {
+        // The newest patients come before any second copy.
+        previous = copy;
+        successor = null;
+        if (heapBytes() > mostBytes && !reply.getStartOver()) {
+          return false;
+        }
+      }
       if (!reply.getMore()) {
         add(reply);
         return true;
@@ -143,10 +177,13 @@ final class DirectoryFollower implements Directories, AutoCloseable {
 
   /**
    * Copies one reply's worth, so that queries never wait for more, and returns whether to go on. It
-   * does not begin while there are two copies already.
+   * does not begin while there are two copies already, or without room for two.
    */
   private boolean extendSuccessor() {
-    if (successor == null && (!copy.remembersErasedNames() || !previous.equals(copy))) {
+    if (successor == null
+        && (!copy.remembersErasedNames()
+            || !previous.equals(copy)
+            || 2 * copy.heapBytes() > mostBytes)) {
       return false;
     }
     DirectoryCopy begun = Objects.requireNonNullElseGet(successor, () -> new DirectoryCopy(0));

@@ -2,6 +2,7 @@ package org.halvern.ledger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.halvern.ledger.Refusals.assertRefused;
 import static org.halvern.model.Refusal.Kind.BAD_INPUT;
 import static org.halvern.model.Refusal.Kind.UNAVAILABLE;
@@ -73,6 +74,25 @@ class DirectoryTest extends ThreeSites {
     try (DirectoryFollower cutOff = new DirectoryFollower(away)) {
       Snapshot snapshot = ledger.newest();
       assertRefused(UNAVAILABLE, () -> cutOff.covering(snapshot, Duration.ofMillis(50)).join());
+    }
+  }
+
+  @Test
+  void aDirectoryThatWouldFillTheHeapIsNotCopiedAndSaysSo() {
+    for (int page = 0; page < 20; page++) {
+      String stem = "patient-" + page + "-";
+      a.appendPatients(IntStream.range(0, 20_000).mapToObj(n -> stem + n).toList());
+      a.report();
+    }
+    Snapshot snapshot = ledger.newest();
+    try (DirectoryFollower small = new DirectoryFollower(ledger, 1 << 20)) {
+      while (small.heapBytes() <= 1 << 20) {
+        Thread.yield();
+      }
+      assertThatThrownBy(() -> small.covering(snapshot, Duration.ofMinutes(1)).join())
+          .hasMessageContaining("larger heap");
+      directoryOf(snapshot);
+      assertThat(small.heapBytes()).isLessThan(follower.heapBytes());
     }
   }
 

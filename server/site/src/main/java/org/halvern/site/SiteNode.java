@@ -14,6 +14,7 @@ import org.halvern.ledger.wire.Testimony;
 import org.halvern.model.Refusal;
 import org.halvern.node.AddressCheck;
 import org.halvern.node.NodeContext;
+import org.halvern.node.work.MemoryBudget;
 import org.halvern.replication.DiskSpace;
 import org.halvern.replication.Mark;
 import org.halvern.replication.Replica;
@@ -75,6 +76,7 @@ public final class SiteNode implements AutoCloseable {
     StoreMemory memory = new StoreMemory(settings.memory(), state);
     EventWriter writer = new EventWriter(log, state, memory);
     Eraser eraser = new Eraser(log, state, reporter);
+    MemoryBudget largeWork = StoreMemory.forLargeWork(state);
     BulkLoader loader =
         new BulkLoader(
             log,
@@ -85,15 +87,22 @@ public final class SiteNode implements AutoCloseable {
             witness,
             scratch,
             settings.store(),
-            settings.memory());
+            settings.memory(),
+            largeWork);
     views = new ReplicaViews(replica, state);
 
     siblings.serve();
     writer.serve();
-    queries = SiteQueries.serve(node, views);
+    queries = SiteQueries.serve(node, views, largeWork);
     totals = new TotalsService(node, views);
     new WriteRoutes(
-            node, writer, loader, replica, settings.writeMemoryBytes(), settings.loadsAtOnce())
+            node,
+            writer,
+            loader,
+            replica,
+            settings.writeMemoryBytes(),
+            largeWork,
+            settings.loadsAtOnce())
         .serve();
     new ExportRoute(node, ledgerClient, replica, state, views).serve();
     new BackupRoute(node, replica, ledgerClient, witness, eraser, scratch).serve();

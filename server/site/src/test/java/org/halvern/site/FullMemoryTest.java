@@ -8,10 +8,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.halvern.model.Event;
 import org.halvern.storage.MemoryLimit;
 import org.halvern.storage.PatientTable;
 import org.halvern.storage.StoreOptions;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -58,6 +60,21 @@ class FullMemoryTest {
       assertThat(a.write(event("h", 1, "stranger")).expect(503).error()).contains("heap");
       a.write(event("h", 1, "p0001"), Event.retraction("e1", 2)).expect(200);
       a.load(ofPatients("i", 3100)).expect(200);
+    }
+  }
+
+  @Test
+  @KnownBug("larger heap")
+  void aRefusedLoadLeavesItsRoomToTheMendedOne(@TempDir Path root) throws Exception {
+    var roomFor3000 =
+        new MemoryLimit(
+            1L << 40, 3 * 3000 * PatientTable.heapBytesOf("p0000"), () -> Long.MAX_VALUE);
+    try (var cluster = new TestCluster(root, List.of("a"), 1, smallWith(roomFor3000))) {
+      NodeClient a = cluster.at("a-1");
+      List<Event> mended = ofPatients("e", 2000);
+      a.load(Stream.concat(mended.stream(), Stream.of(event("e0", 1, "p0001"))).toList())
+          .expect(409);
+      a.load(mended).expect(200);
     }
   }
 

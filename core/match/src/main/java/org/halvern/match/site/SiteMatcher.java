@@ -25,6 +25,9 @@ public final class SiteMatcher {
   /** The calls of one round come within this. */
   private static final Duration SHARED_FOR = Duration.ofSeconds(1);
 
+  /** Once a store has resolved its codes. */
+  private static final long HEAP_PER_PLAN_BYTE = 20;
+
   private static final int MOST_SHARED = 16;
 
   private record Version(String planDigest, SiteVersion version) {}
@@ -34,6 +37,7 @@ public final class SiteMatcher {
           .concurrencyLevel(1)
           .maximumWeight(PreparedPlan.MOST_RECORD_BYTES + PLAN_OVERHEAD_BYTES)
           .expireAfterAccess(PLAN_KEPT_FOR)
+          .softValues()
           .<String, PreparedPlan>weigher((_, plan) -> PLAN_OVERHEAD_BYTES + plan.recordBytes)
           .build();
 
@@ -95,6 +99,13 @@ public final class SiteMatcher {
         List.of(answers),
         Stream.of(summarizers).mapToLong(Summarizer::instants).sum(),
         Stream.of(summarizers).mapToLong(Summarizer::cells).sum());
+  }
+
+  /** About what answering a request takes for its plan, which all calls of a query share. */
+  public long heapBytesOfPlan(Request request) {
+    PreparedPlan known = plans.getIfPresent(request.planDigest());
+    return HEAP_PER_PLAN_BYTE
+        * (known != null ? known.recordBytes : PreparedPlan.recordBytesIn(request.plan()));
   }
 
   private PreparedPlan read(Request request) {

@@ -1,9 +1,11 @@
 package org.halvern.match.wire;
 
 import com.google.common.hash.Hashing;
+import com.google.common.io.ByteStreams;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
@@ -63,8 +65,7 @@ public final class PreparedPlan {
   }
 
   public static PreparedPlan read(Slice bytes) {
-    var rest = new ByteArrayInputStream(bytes.array(), bytes.from(), bytes.size());
-    try (var in = rest.read() == 1 ? new InflaterInputStream(rest) : rest) {
+    try (InputStream in = recordsIn(bytes)) {
       byte[] records = in.readNBytes(MOST_RECORD_BYTES + 1);
       if (records.length > MOST_RECORD_BYTES) {
         throw new Refusal(
@@ -79,6 +80,20 @@ public final class PreparedPlan {
     } catch (IOException e) {
       throw new IllegalArgumentException("a damaged plan", e);
     }
+  }
+
+  /** The {@link #recordBytes} that reading it would give, as far as that is allowed. */
+  public static long recordBytesIn(Slice bytes) {
+    try (InputStream in = recordsIn(bytes)) {
+      return ByteStreams.exhaust(ByteStreams.limit(in, MOST_RECORD_BYTES));
+    } catch (IOException e) {
+      throw new IllegalArgumentException("a damaged plan", e);
+    }
+  }
+
+  private static InputStream recordsIn(Slice bytes) {
+    var rest = new ByteArrayInputStream(bytes.array(), bytes.from(), bytes.size());
+    return rest.read() == 1 ? new InflaterInputStream(rest) : rest;
   }
 
   public Program program() {

@@ -45,10 +45,11 @@ public final class ReadCache {
     // A filter that is not kept is made again for every slice of its query, and by many threads at
     // once, which takes more memory than keeping it. So these may fill the heap while it has room.
     selectors = bounded(bytes * 4).softValues().weigher(weigher).build();
-    instances = bounded(bytes / 4).weakKeys().weigher(weigher).build();
+    instances = bounded(bytes / 4).weakKeys().softValues().weigher(weigher).build();
     probes = bounded(bytes / 64).<Key, Boolean>weigher((_, _) -> BYTES_PER_ENTRY).build();
     selections =
         bounded(bytes - bytes / 4)
+            .softValues()
             .<Key, Weighed>weigher((_, entry) -> Ints.saturatedCast(entry.bytes))
             .build();
   }

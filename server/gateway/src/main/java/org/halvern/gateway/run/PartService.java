@@ -53,6 +53,9 @@ public record PartService(
   /** Members are held as found, and in a buffer that doubles as they are encoded. */
   private static final int HEAP_PER_MEMBER_BYTE = 3;
 
+  /** Each part reads the plan for itself. */
+  private static final long HEAP_PER_PLAN_BYTE = 8;
+
   public void serve(RpcServer server) {
     server.handle(SiteCalls.PING, (_, _) -> CompletableFuture.completedFuture(true));
     server.handleBlocking(MERGE, this::merge);
@@ -101,8 +104,19 @@ public record PartService(
 
   private byte[] merge(PartCall asked, RpcCall call) throws InvalidProtocolBufferException {
     try (MemoryBudget.Account memory = budget.open()) {
+      memory.charge(HEAP_PER_PLAN_BYTE * PreparedPlan.recordBytesIn(Slices.of(asked.getPlan())));
       return merge(asked, call, bytes -> memory.charge(HEAP_PER_MEMBER_BYTE * bytes));
+    } catch (Refusal refusal) {
+      throw declined(refusal);
     }
+  }
+
+  /**
+   * Another gateway may have a larger heap, or a newer directory. The gateway that took the query
+   * decides.
+   */
+  private static Refusal declined(Refusal refusal) {
+    return new Refusal(ErrorCode.UNAVAILABLE, String.valueOf(refusal.getMessage()));
   }
 
   private byte[] merge(PartCall asked, RpcCall call, LongConsumer keep)
@@ -121,11 +135,7 @@ public record PartService(
       call.attach(merging);
       findings = RecordCodec.encode(merging.join());
     } catch (CompletionException e) {
-      // Another gateway may have a larger heap, or a newer directory. The gateway that took the
-      // query decides.
-      throw e.getCause() instanceof Refusal refusal
-          ? new Refusal(ErrorCode.UNAVAILABLE, String.valueOf(refusal.getMessage()))
-          : e;
+      throw e.getCause() instanceof Refusal refusal ? refusal : e;
     }
     ByteString rest = Slices.wrap(findings);
     for (; rest.size() > pieceBytes; rest = rest.substring(pieceBytes)) {

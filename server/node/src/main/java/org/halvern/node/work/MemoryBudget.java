@@ -4,8 +4,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A number of heap bytes that requests draw on. One that would overdraw it is refused, and large
@@ -18,6 +20,8 @@ public final class MemoryBudget {
   private final long limitBytes;
   private final String shortage;
   private final Optional<String> tooLarge;
+  private final LongSupplier lentBytes;
+  private final @Nullable MemoryBudget shared;
   private final AtomicLong largeBytes = new AtomicLong();
   private final AtomicLong usedBytes = new AtomicLong();
   private final Map<String, AtomicLong> usedBytesByToken = new ConcurrentHashMap<>();
@@ -28,9 +32,30 @@ public final class MemoryBudget {
    *     alone may overdraw, so its size must have some other limit that the heap allows for.
    */
   public MemoryBudget(long limitBytes, String shortage, Optional<String> tooLarge) {
+    this(limitBytes, shortage, tooLarge, () -> 0, null);
+  }
+
+  private MemoryBudget(
+      long limitBytes,
+      String shortage,
+      Optional<String> tooLarge,
+      LongSupplier lentBytes,
+      @Nullable MemoryBudget shared) {
+    this.lentBytes = lentBytes;
+    this.shared = shared;
     this.shortage = shortage;
     this.tooLarge = tooLarge;
     this.limitBytes = limitBytes;
+  }
+
+  /** A new budget like this one, less what data that stays on the heap takes of it at the time. */
+  public MemoryBudget less(LongSupplier lentBytes) {
+    return new MemoryBudget(limitBytes, shortage, tooLarge, lentBytes, shared);
+  }
+
+  /** A new budget like this one, whose large accounts must also fit one that others draw on. */
+  public MemoryBudget within(MemoryBudget shared) {
+    return new MemoryBudget(limitBytes, shortage, tooLarge, lentBytes, shared);
   }
 
   public Account open() {
@@ -49,8 +74,12 @@ public final class MemoryBudget {
     return usedBytes.get();
   }
 
+  private long room() {
+    return Math.max(0, limitBytes - lentBytes.getAsLong());
+  }
+
   private long largeLimit() {
-    return limitBytes / 4 * 3;
+    return room() / 4 * 3;
   }
 
   private long largePart(long heldBytes) {
@@ -60,6 +89,7 @@ public final class MemoryBudget {
   /** What one request holds, all of which closing gives back. */
   public final class Account implements AutoCloseable {
     private final AtomicLong tokenBytes;
+    private final @Nullable Account inShared = shared == null ? null : shared.open();
     private long heldBytes;
     private boolean closed;
 
@@ -87,11 +117,19 @@ public final class MemoryBudget {
       boolean leavesTooLittle = large > 0 && otherLarge > 0 && otherLarge + large > largeLimit();
       long used = usedBytes.addAndGet(bytes);
       boolean mayOverdraw = tooLarge.isEmpty() && used == heldBytes + bytes;
-      if ((used > limitBytes && !mayOverdraw) || leavesTooLittle) {
+      if ((used > room() && !mayOverdraw) || leavesTooLittle) {
         usedBytes.addAndGet(-bytes);
         throw heldBytes + bytes > limitBytes && tooLarge.isPresent()
             ? new Refusal(ErrorCode.TOO_COSTLY, tooLarge.get())
             : new Refusal(ErrorCode.SHORT_OF_MEMORY, shortage);
+      }
+      try {
+        if (inShared != null && large > 0) {
+          inShared.charge(large - largePart(heldBytes));
+        }
+      } catch (Refusal refusal) {
+        usedBytes.addAndGet(-bytes);
+        throw refusal;
       }
       largeBytes.addAndGet(large - largePart(heldBytes));
       tokenBytes.addAndGet(bytes);
@@ -108,6 +146,14 @@ public final class MemoryBudget {
       }
     }
 
+    /** Likewise, for one that must leave room for another such. */
+    public synchronized void growTowards(long allBytes) {
+      long wanted = Math.min(allBytes, largeLimit() / 2);
+      if (wanted > heldBytes) {
+        charge(wanted - heldBytes);
+      }
+    }
+
     public synchronized long heldBytes() {
       return heldBytes;
     }
@@ -119,6 +165,9 @@ public final class MemoryBudget {
       largeBytes.addAndGet(largePart(kept) - largePart(heldBytes));
       tokenBytes.addAndGet(kept - heldBytes);
       heldBytes = kept;
+      if (inShared != null) {
+        inShared.shrinkTo(largePart(kept));
+      }
     }
 
     @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class MemoryBudgetTest {
@@ -60,5 +61,24 @@ class MemoryBudgetTest {
     budget.openFor("other").charge(400);
     first.close();
     second.charge(350);
+  }
+
+  @Test
+  void largeAccountsOfSeveralBudgetsShareWhatResidentDataLeaves() {
+    var resident = new AtomicLong();
+    var shared = new MemoryBudget(2000, "heap is full", Optional.empty()).less(resident::get);
+    MemoryBudget.Account write = strict(1000).within(shared).open();
+    MemoryBudget queries = strict(1000).within(shared);
+    write.charge(700);
+    try (MemoryBudget.Account query = queries.open()) {
+      query.charge(700);
+    }
+
+    resident.set(1000);
+    assertThatThrownBy(() -> queries.open().charge(700)).hasMessage("heap is full");
+    assertThat(queries.usedBytes()).isZero();
+    queries.open().charge(10);
+    write.close();
+    queries.open().charge(700);
   }
 }

@@ -47,6 +47,7 @@ public final class WriteRoutes {
       BulkLoader loader,
       Replica replica,
       long memoryBytes,
+      MemoryBudget largeWork,
       int loadsAtOnce) {
     this.node = node;
     this.site = node.self().requireSite();

@@ -61,8 +61,9 @@ public final class SiteQueries implements AutoCloseable {
   private final AtomicInteger held = new AtomicInteger();
 
   /** A gateway takes a declined call to another replica, or brings it back after a pause. */
-  private final MemoryBudget budget =
-      new MemoryBudget(MEMORY_BYTES, "this replica is short of memory", Optional.empty());
+  private final MemoryBudget budget;
+
+  private final PlansInUse plans;
 
   /**
    * A light call is answered on its own thread. A virtual one would cost more to wake, and keep its
@@ -73,7 +74,11 @@ public final class SiteQueries implements AutoCloseable {
   private final Counter calls;
   private final Counter seconds;
 
-  private SiteQueries(NodeContext node, SiteViews views) {
+  private SiteQueries(NodeContext node, SiteViews views, MemoryBudget largeWork) {
+    this.budget =
+        new MemoryBudget(MEMORY_BYTES, "this replica is short of memory", Optional.empty())
+            .within(largeWork);
+    this.plans = new PlansInUse(largeWork);
     this.site = node.self().requireSite();
     this.views = views;
     this.calls = node.metrics().counter("halvern.site.query.calls");
@@ -86,8 +91,8 @@ public final class SiteQueries implements AutoCloseable {
                 NodeThreads.repeatable(working::report), interval, interval, MILLISECONDS);
   }
 
-  public static SiteQueries serve(NodeContext node, SiteViews views) {
-    SiteQueries queries = new SiteQueries(node, views);
+  public static SiteQueries serve(NodeContext node, SiteViews views, MemoryBudget largeWork) {
+    SiteQueries queries = new SiteQueries(node, views, largeWork);
     node.rpcServer()
         .handle(SiteCalls.PING, (_, _) -> CompletableFuture.completedFuture(views.isServing()));
     node.rpcServer().handleBlocking(SiteCalls.SUMMARIZE, queries.callThreads, queries::answer);
@@ -165,7 +170,11 @@ public final class SiteQueries implements AutoCloseable {
     Request request = RecordCodec.decode(Codec.view(bytes, Slice::new), Request.class);
     SitePatients patients = ranks.asMap().computeIfAbsent(view.patients(), _ -> new SitePatients());
     patients.catchUp(version.patientCount(), view.patients()::utf8Of);
-    Slice reply = RecordCodec.encode(matcher.answer(request, version, view, patients, job::run));
+    Slice reply =
+        plans.holding(
+            request.planDigest(),
+            matcher.heapBytesOfPlan(request),
+            () -> RecordCodec.encode(matcher.answer(request, version, view, patients, job::run)));
     return UnsafeByteOperations.unsafeWrap(reply.array(), reply.from(), reply.size());
   }
 }

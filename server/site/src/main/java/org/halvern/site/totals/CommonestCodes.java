@@ -1,5 +1,8 @@
 package org.halvern.site.totals;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -11,11 +14,13 @@ import org.halvern.storage.StoreView;
 
 /** Keeps as many codes as fit in some memory, giving up those with the fewest patients. */
 final class CommonestCodes {
-  private static final Comparator<StoredCodes.Code> RAREST_FIRST =
-      Comparator.comparingLong(StoredCodes.Code::getPatients)
-          .thenComparingLong(StoredCodes.Code::getEvents);
+  /** Encoded, since as a message it would take more than it is reckoned at. */
+  private record Kept(long patients, long events, long heapBytes, ByteString code) {}
 
-  private final Queue<StoredCodes.Code> kept = new PriorityQueue<>(RAREST_FIRST);
+  private static final Comparator<Kept> RAREST_FIRST =
+      Comparator.comparingLong(Kept::patients).thenComparingLong(Kept::events);
+
+  private final Queue<Kept> kept = new PriorityQueue<>(RAREST_FIRST);
   private long freeBytes;
   private long unlistedPatients;
   private long events;
@@ -40,28 +45,33 @@ final class CommonestCodes {
             .setEvents(usage.events())
             .setPatients(usage.patients())
             .build();
+    // Lists of one, which join into one list.
+    var next =
+        new Kept(
+            usage.patients(),
+            usage.events(),
+            TotalsCall.heapBytes(code),
+            StoredCodes.newBuilder().addCodes(code).build().toByteString());
     if (unlistedPatients > 0
         && !kept.isEmpty()
-        && RAREST_FIRST.compare(code, kept.element()) <= 0) {
-      unlistedPatients += code.getPatients();
+        && RAREST_FIRST.compare(next, kept.element()) <= 0) {
+      unlistedPatients += next.patients;
       return;
     }
-    kept.add(code);
-    freeBytes -= TotalsCall.heapBytes(code);
+    kept.add(next);
+    freeBytes -= next.heapBytes;
     while (freeBytes < 0) {
-      StoredCodes.Code rarest = kept.remove();
-      freeBytes += TotalsCall.heapBytes(rarest);
-      unlistedPatients += rarest.getPatients();
+      Kept rarest = kept.remove();
+      freeBytes += rarest.heapBytes;
+      unlistedPatients += rarest.patients;
     }
   }
 
   Totals.Builder totals() {
-    StoredCodes codes =
-        StoredCodes.newBuilder()
-            .addAllCodes(kept.stream().sorted(RAREST_FIRST.reversed()).toList())
-            .build();
+    ByteBuffer codes = ByteBuffer.allocate(kept.stream().mapToInt(one -> one.code.size()).sum());
+    kept.stream().sorted(RAREST_FIRST.reversed()).forEachOrdered(one -> one.code.copyTo(codes));
     return Totals.newBuilder()
-        .setCodes(codes.toByteString())
+        .setCodes(UnsafeByteOperations.unsafeWrap(codes.array()))
         .setEvents(events)
         .setCodeCount(kept.size())
         .setUnlistedPatients(unlistedPatients);

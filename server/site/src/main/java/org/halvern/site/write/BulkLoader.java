@@ -23,6 +23,7 @@ import org.halvern.formats.source.SourceNames;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
+import org.halvern.node.work.MemoryBudget;
 import org.halvern.replication.Witness;
 import org.halvern.site.proto.LoadCounts;
 import org.halvern.site.proto.Logged;
@@ -108,7 +109,8 @@ public final class BulkLoader {
       Witness ledger,
       Path scratch,
       StoreOptions options,
-      MemoryLimit limit) {
+      MemoryLimit limit,
+      MemoryBudget largeWork) {
     this.commits = new LoadCommits(log, state);
     this.log = log;
     this.state = state;
@@ -119,7 +121,7 @@ public final class BulkLoader {
     this.scratch = scratch;
     this.options = options;
     this.limit = limit;
-    this.varied = new VariedLoads(limit.heapBytes(), MAX_WAIT_FOR_TURN);
+    this.varied = new VariedLoads(limit.heapBytes(), largeWork, MAX_WAIT_FOR_TURN);
     this.memory = new LoadMemory(limit, () -> state.contents().store());
   }
 

@@ -11,6 +11,7 @@ import org.halvern.model.ErrorCode;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 import org.halvern.node.Problem;
+import org.halvern.node.work.MemoryBudget;
 import org.halvern.site.proto.CorrectionPart;
 import org.halvern.site.state.Contents;
 import org.halvern.site.state.SiteNotes;
@@ -24,6 +25,9 @@ public final class StoreMemory {
 
   /** Measuring visits every segment, which is too much for each write. */
   private static final Duration MEASURE_EVERY = Duration.ofSeconds(1);
+
+  /** A large write is charged event by event. */
+  private static final Duration WEIGH_EVERY = Duration.ofMillis(20);
 
   private static final String ADVICE = "give the site's replicas more memory, one at a time";
   private static final String HEAP_ADVICE = "give the site's replicas a larger heap, one at a time";
@@ -42,6 +46,30 @@ public final class StoreMemory {
     fullness =
         Suppliers.memoizeWithExpiration(
             () -> limit.fullness(state.contents().store().stats(), 0), MEASURE_EVERY);
+  }
+
+  /**
+   * What large writes, queries and loads share. Their own limits, with those of the patients and
+   * notes, come to more than the heap. The rest is for entries being applied, and for small work.
+   */
+  public static MemoryBudget forLargeWork(SiteState state) {
+    return new MemoryBudget(
+            Runtime.getRuntime().maxMemory() / 3 * 2,
+            "other large requests fill this replica's heap; try again shortly",
+            Optional.empty())
+        .less(Suppliers.memoizeWithExpiration(() -> residentBytes(state), WEIGH_EVERY)::get);
+  }
+
+  private static long residentBytes(SiteState state) {
+    try {
+      Contents contents = state.contents();
+      // A flush builds dictionaries that are as large as its tail.
+      return contents.store().patients().heapBytes()
+          + contents.notes().heapBytes()
+          + 2 * contents.store().fullTailBytes();
+    } catch (Refusal loading) {
+      return 0;
+    }
   }
 
   /** The part of the memory for events that they take. Writes are refused above 1. */

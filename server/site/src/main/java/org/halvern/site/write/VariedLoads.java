@@ -8,12 +8,17 @@ import org.halvern.model.ErrorCode;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 import org.halvern.model.VariantNumbers;
+import org.halvern.node.Deadline;
+import org.halvern.node.work.MemoryBudget;
 import org.halvern.site.source.Difference;
+import org.halvern.storage.PatientTable;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Makes loads with very many distinct tags take turns. Each fills the tables of its stream and the
- * dictionaries of its segments, of which a small heap holds one set.
+ * dictionaries of its segments, of which a small heap holds one set. Any load is also charged for
+ * its distinct tags, codes and patients, and waits while other large work has that memory.
  */
 final class VariedLoads {
   private static final long HEAP_BYTES_PER_TURN = 384 << 20;
@@ -21,13 +26,29 @@ final class VariedLoads {
   /** A load needs a turn once its variants take this part of the heap. */
   private static final int VARIED_PART = 32;
 
+  /** The names of two chunks take at most this part of the heap. */
+  private static final int NAMES_PART = 8;
+
+  /** A chunk's series, its draft when it is written, and its place in the segment's tables. */
+  private static final int HEAP_BYTES_PER_CODE = 400;
+
+  /** A load holds only a few chunks, however large it is. */
+  private static final long MOST_HELD_BYTES = 400 << 20;
+
+  private static final long CHARGE_STEP_BYTES = 1 << 20;
+  private static final Duration PAUSE = Duration.ofMillis(100);
+
+  private final MemoryBudget budget;
   private final Semaphore turns;
   private final long variedBytes;
+  private final long mostNameBytes;
   private final Duration patience;
 
-  VariedLoads(long heapBytes, Duration patience) {
+  VariedLoads(long heapBytes, MemoryBudget budget, Duration patience) {
+    this.budget = budget;
     turns = new Semaphore(Math.clamp(heapBytes / HEAP_BYTES_PER_TURN, 1, Integer.MAX_VALUE), true);
     variedBytes = heapBytes / VARIED_PART;
+    mostNameBytes = heapBytes / NAMES_PART;
     this.patience = patience;
   }
 
@@ -39,6 +60,12 @@ final class VariedLoads {
     private @Nullable VariantNumbers seen = new VariantNumbers();
 
     private long seenBytes;
+    private final MemoryBudget.Account memory = budget.open();
+    private final RoaringBitmap seriesHashes = new RoaringBitmap();
+    private final RoaringBitmap patientHashes = new RoaringBitmap();
+    private long codeBytes;
+    private long nameBytes;
+    private long chargedFor;
 
     Turn(Difference.Events events) {
       this.events = events;
@@ -47,6 +74,9 @@ final class VariedLoads {
     @Override
     public @Nullable Event next() throws IOException {
       Event event = events.next();
+      if (event != null && chargedFor < MOST_HELD_BYTES) {
+        charge(event);
+      }
       if (event != null
           && seen != null
           && !event.details().isNone()
@@ -60,6 +90,35 @@ final class VariedLoads {
       return event;
     }
 
+    private void charge(Event event) {
+      if (seriesHashes.checkedAdd(31 * event.code().hashCode() + event.unit().hashCode())) {
+        codeBytes += HEAP_BYTES_PER_CODE;
+      }
+      if (nameBytes < mostNameBytes && patientHashes.checkedAdd(event.patient().hashCode())) {
+        nameBytes += PatientTable.heapBytesOf(event.patient());
+      }
+      long bytes = seen == null ? MOST_HELD_BYTES : seenBytes + codeBytes + nameBytes;
+      if (bytes >= chargedFor + CHARGE_STEP_BYTES) {
+        awaitMemory(bytes);
+        chargedFor = bytes;
+      }
+    }
+
+    private void awaitMemory(long bytes) {
+      Deadline deadline = Deadline.after(patience);
+      while (true) {
+        try {
+          memory.growTowards(bytes);
+          return;
+        } catch (Refusal shortage) {
+          if (deadline.passed()) {
+            throw shortage;
+          }
+          Uninterruptibles.sleepUninterruptibly(PAUSE);
+        }
+      }
+    }
+
     private void take() {
       if (!Uninterruptibles.tryAcquireUninterruptibly(turns, patience)) {
         throw new Refusal(
@@ -71,6 +130,7 @@ final class VariedLoads {
 
     @Override
     public void close() {
+      memory.close();
       if (seen == null) {
         seen = new VariantNumbers();
         turns.release();

@@ -7,18 +7,21 @@ import com.google.common.collect.ImmutableSortedMap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Iterator;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.halvern.model.Details;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
+import org.halvern.node.work.MemoryBudget;
 import org.halvern.site.Events;
 import org.junit.jupiter.api.Test;
 
 class VariedLoadsTest {
   private static final int EVENTS = 1000;
 
-  private final VariedLoads loads = new VariedLoads(1 << 20, Duration.ZERO);
+  private final VariedLoads loads =
+      new VariedLoads(1 << 20, new MemoryBudget(1L << 40, "", Optional.empty()), Duration.ZERO);
 
   @Test
   void onlyLoadsWithManyDistinctTagsTakeTurns() throws IOException {

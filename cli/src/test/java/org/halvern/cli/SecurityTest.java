@@ -1,6 +1,7 @@
 package org.halvern.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -9,12 +10,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.halvern.cli.common.ExitCode;
 import org.halvern.client.HalvernClient;
 import org.halvern.client.HttpReply;
+import org.halvern.client.QueryRequest;
 import org.halvern.node.auth.Authenticator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -118,6 +121,16 @@ class SecurityTest {
     assertThat(exact.path("attrition").findValuesAsText("count"))
         .containsExactly("40", "35", "21", "10");
     assertThat(exact.has("blurred")).isFalse();
+  }
+
+  @Test
+  void anAdminsMisspeltFieldIsRefused() {
+    String id = CLUSTER.client().query(QueryRequest.of("\"W\"")).snapshotId();
+    Map<String, Integer> misspelt = Map.of("olderThan", 1);
+    assertThatThrownBy(() -> CLUSTER.client().callLedger("POST", "/v1/admin/expire", misspelt))
+        .hasMessageContaining("olderThanSeconds, force");
+    assertThatThrownBy(() -> CLUSTER.client().callLedger("PUT", "/v1/admin/pins/" + id, misspelt))
+        .hasMessageContaining("are note");
   }
 
   @Test

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import org.halvern.model.Refusal;
 import org.halvern.node.auth.LiveTls;
 import org.halvern.node.auth.Permission;
 import org.halvern.node.auth.Principal;
@@ -67,8 +68,10 @@ final class StatusRoutes {
   }
 
   private void ready(Context request) {
-    boolean serving = status.get().isReady();
-    request.status(serving ? 200 : 503).result(serving ? "ready\n" : "not ready\n");
+    if (!status.get().isReady()) {
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "not ready");
+    }
+    request.result("ready\n");
   }
 
   private Map<String, Object> describe() {

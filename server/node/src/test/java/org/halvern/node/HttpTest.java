@@ -170,7 +170,9 @@ class HttpTest {
   @Test
   void onlyHealthAndReadinessAreOpen() throws Exception {
     assertThat(get("/health", "x")).isEqualTo("200 ok");
-    assertThat(get("/ready", "x")).isEqualTo("503 not ready");
+    assertThat(get("/ready", "x"))
+        .startsWith("503 ")
+        .contains("not ready", "\"code\":\"unavailable\"");
     assertThat(get("/v1/status", "x"))
         .isEqualTo(
             "401 {\"error\":\"this token is not valid\",\"code\":\"unauthenticated\",\"retry\":\"never\"}");

@@ -149,6 +149,7 @@ paths:
             schema:
               type: object
               required: [codes]
+              additionalProperties: false
               properties: {codes: {type: array, maxItems: 1000, items: {type: string}}}
       responses:
         "200":
@@ -268,6 +269,7 @@ paths:
                   description: Makes these events one site's part of a correction that spans sites.
                   type: object
                   required: [id, sites]
+                  additionalProperties: false
                   properties:
                     id: {type: string, maxLength: 200}
                     sites: {$ref: "#/components/schemas/Texts"}
@@ -662,7 +664,7 @@ paths:
       tags: [ledger]
       requestBody:
         required: true
-        content: {application/json: {schema: {type: object, properties: {note: {type: string}}}}}
+        content: {application/json: {schema: {type: object, additionalProperties: false, properties: {note: {type: string}}}}}
       responses:
         "200":
           description: Pinned.
@@ -694,6 +696,7 @@ paths:
           application/json:
             schema:
               type: object
+              additionalProperties: false
               properties:
                 olderThanSeconds: {type: integer, minimum: 0}
                 force: {type: boolean, description: Needed for fewer than 7 days.}
@@ -824,7 +827,7 @@ paths:
       security: []
       responses:
         "200": {$ref: "#/components/responses/Text"}
-        "503": {$ref: "#/components/responses/Text"}
+        "503": {$ref: "#/components/responses/Error"}
   /metrics:
     get:
       operationId: getMetrics

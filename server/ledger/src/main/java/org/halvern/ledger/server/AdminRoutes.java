@@ -7,6 +7,7 @@ import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -142,7 +143,7 @@ final class AdminRoutes {
   }
 
   private void pin(Context request, Principal who) throws IOException {
-    JsonNode note = Json.readObject(request, MAX_BODY_BYTES).path("note");
+    JsonNode note = Json.readObject(request, MAX_BODY_BYTES, List.of("note")).path("note");
     if (!note.isMissingNode() && !note.isTextual()) {
       throw new Refusal(Refusal.Kind.BAD_INPUT, "\"note\" must be text");
     }
@@ -158,7 +159,7 @@ final class AdminRoutes {
   }
 
   private void expire(Context request, Principal who) throws IOException {
-    JsonNode body = Json.readObject(request, MAX_BODY_BYTES);
+    JsonNode body = Json.readObject(request, MAX_BODY_BYTES, List.of("olderThanSeconds", "force"));
     JsonNode seconds = body.path("olderThanSeconds");
     Duration olderThan = retention;
     if (!seconds.isMissingNode()) {

@@ -50,10 +50,7 @@ record TokenRoutes(NodeContext node, LedgerAdmin admin, WitnessQuorum witnesses)
   }
 
   private void create(Context request, Principal who) throws IOException {
-    JsonNode body = Json.readObject(request, MAX_BODY_BYTES);
-    if (!body.propertyStream().allMatch(field -> FIELDS.contains(field.getKey()))) {
-      throw bad("the fields of a token are " + String.join(", ", FIELDS));
-    }
+    JsonNode body = Json.readObject(request, MAX_BODY_BYTES, FIELDS);
     if (!body.path("hash").isTextual() || !body.path("hash").asText().matches("[0-9a-f]{64}")) {
       throw bad("\"hash\" must be the token's SHA-256, in lower-case hexadecimal");
     }

@@ -14,6 +14,7 @@ import io.javalin.http.Context;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.function.LongConsumer;
 import org.halvern.model.Refusal;
 import org.jspecify.annotations.Nullable;
@@ -97,5 +98,16 @@ public final class Json {
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Reads a body that is an object with no other fields than these. */
+  public static JsonNode readObject(Context request, int limitBytes, List<String> fields)
+      throws IOException {
+    JsonNode body = readObject(request, limitBytes);
+    if (!body.propertyStream().allMatch(field -> fields.contains(field.getKey()))) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT, "the fields of the body are " + String.join(", ", fields));
+    }
+    return body;
   }
 }

@@ -24,7 +24,7 @@ A model listed 30 places where the manual differed from the brief, the contract 
 | 18 | What a summary holds | A limit. |
 | 19 | Ten seconds | The client's share is [mended](bugs/client-builds-a-tree.md). Full size was not run again. The 7 s for a large body's token check, while the ledger is away, stands. |
 | 20 | Further limits | They stand. |
-| 21 | Errors with no code, and unknown keys | [Mended](bugs/unknown-admin-fields.md). A 431 has the usual body. `wrong_site` stays 503, since another address may be right. |
+| 21 | Errors with no code, and unknown keys | [Mended](bugs/unknown-admin-fields.md). The table of errors has the 431. `wrong_site` stays 503, since another address may be right. |
 | 22 | An export without the ledger | [Mended](bugs/stale-backup-and-export.md): it has every acknowledged write, and names the corrections that it leaves out. |
 | 23 | The index of an OR | Stands. The two agree unless a branch excludes the patient, and then that branch has no match to give. |
 | 24 | Promises that no page restated | Restated in the pages on promises, HTTP and loading again. |

@@ -56,6 +56,17 @@ public final class Json {
     return readObject(RequestBody.open(request, limitBytes));
   }
 
+  /** Reads a body that is an object with no other fields than these. */
+  public static JsonNode readObject(Context request, long limitBytes, List<String> fields)
+      throws IOException {
+    JsonNode body = readObject(request, limitBytes);
+    if (!body.propertyStream().allMatch(field -> fields.contains(field.getKey()))) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT, "the fields of the body are " + String.join(", ", fields));
+    }
+    return body;
+  }
+
   public static JsonNode readObject(InputStream body) throws IOException {
     return readObject(REQUEST_MAPPER, REQUEST_MAPPER.createParser(body));
   }
@@ -98,16 +109,5 @@ public final class Json {
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  /** Reads a body that is an object with no other fields than these. */
-  public static JsonNode readObject(Context request, int limitBytes, List<String> fields)
-      throws IOException {
-    JsonNode body = readObject(request, limitBytes);
-    if (!body.propertyStream().allMatch(field -> fields.contains(field.getKey()))) {
-      throw new Refusal(
-          Refusal.Kind.BAD_INPUT, "the fields of the body are " + String.join(", ", fields));
-    }
-    return body;
   }
 }

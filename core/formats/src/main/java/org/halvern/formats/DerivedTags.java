@@ -112,7 +112,7 @@ public final class DerivedTags {
     return with(event, tags);
   }
 
-  private static Event with(Event event, TreeMap<String, String> tags) {
+  private static Event with(Event event, Map<String, String> tags) {
     return event.with(event.details().withTags(ImmutableSortedMap.copyOf(tags)));
   }
 

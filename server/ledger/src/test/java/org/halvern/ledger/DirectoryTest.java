@@ -78,7 +78,7 @@ class DirectoryTest extends ThreeSites {
   }
 
   @Test
-  void aDirectoryThatWouldFillTheHeapIsNotCopiedAndSaysSo() {
+  void aDirectoryThatWouldFillTheHeapIsNotCopiedAndSaysSo() throws InterruptedException {
     for (int page = 0; page < 20; page++) {
       String stem = "patient-" + page + "-";
       a.appendPatients(IntStream.range(0, 20_000).mapToObj(n -> stem + n).toList());
@@ -87,7 +87,7 @@ class DirectoryTest extends ThreeSites {
     Snapshot snapshot = ledger.newest();
     try (DirectoryFollower small = new DirectoryFollower(ledger, 1 << 20)) {
       while (small.heapBytes() <= 1 << 20) {
-        Thread.yield();
+        Thread.sleep(10);
       }
       assertThatThrownBy(() -> small.covering(snapshot, Duration.ofMinutes(1)).join())
           .hasMessageContaining("larger heap");

@@ -55,9 +55,10 @@ public final class WriteRoutes {
     this.replica = replica;
     this.memory =
         new MemoryBudget(
-            memoryBytes,
-            "this replica is overloaded with writes; send the same request again shortly",
-            Optional.empty());
+                memoryBytes,
+                "this replica is overloaded with writes; send the same request again shortly",
+                Optional.empty())
+            .within(largeWork);
     this.loads = new LoadRoutes(node, loader, writer::formerSpellings, loadsAtOnce);
   }
 

@@ -8,6 +8,6 @@
 
 **Fix.** A failure before the query arrived no longer counts, and the manual's exception is gone. A reply that was offered counts as work while its replica answers pings. Three more cases are in [a file of their own](working-site-named-missing.md).
 
-**Cost.** A query that a cold site cannot finish in time is refused, where it used to get bounds. Seeds 506, 930 and 1036 of the fault checker failed on such refusals before the rule was added, and may again: nothing yet keeps a node from serving while it is cold. Seeds 181 and 506 were each run once after the change, and passed.
+**Cost.** A query that a cold site cannot finish in time is refused, where it used to get bounds. Seeds 506, 930 and 1036 of the fault checker failed on such refusals before the rule was added, and may again. A node now [warms up first](cold-node-serves.md). Seeds 181 and 506 were each run once after the change, and passed.
 
 **Test.** `FailingSitesTest.aSiteThatReturnedJustBeforeTheQueryIsNotNamedForBeingCold`, `aReturnedSiteIsNotNamedForBeingSlowWhileAReplicaIsStillAway` and `aSiteWhoseOfferedReplyIsStillOnItsWayIsNotNamed`. The first two asserted the old rule, and were turned round.

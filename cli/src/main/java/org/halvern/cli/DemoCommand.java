@@ -9,6 +9,7 @@ import java.util.stream.Gatherers;
 import org.halvern.cli.cluster.NodeProcesses;
 import org.halvern.cli.common.ExitCode;
 import org.halvern.cli.common.HalvernCommand;
+import org.halvern.cli.warmup.WarmUp;
 import org.halvern.client.HalvernClient;
 import org.halvern.formats.EventStreamWriter;
 import org.halvern.node.config.ClusterDirectory;
@@ -38,7 +39,7 @@ final class DemoCommand extends HalvernCommand {
   public Integer call() throws IOException {
     System.setProperty(NodeProcesses.END_WITH_PARENT, "true");
     // These nodes live for seconds, too short for the optimizing compiler to earn its cost.
-    System.setProperty(NodeProcesses.EXTRA_OPTIONS, "-XX:TieredStopAtLevel=1");
+    System.setProperty(NodeProcesses.EXTRA_OPTIONS, "-XX:TieredStopAtLevel=1 " + WarmUp.NONE);
     var directory = new ClusterDirectory(Files.createTempDirectory("halvern-demo"));
     // A hook, so that Ctrl-C leaves nothing behind either.
     Runtime.getRuntime().addShutdownHook(new Thread(() -> remove(directory)));

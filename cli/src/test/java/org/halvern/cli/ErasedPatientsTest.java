@@ -34,7 +34,8 @@ class ErasedPatientsTest {
     cluster.useFreshFolder(ErasedPatientsTest.class);
     System.setProperty(
         NodeProcesses.EXTRA_OPTIONS,
-        "-XX:TieredStopAtLevel=1 -Dhalvern.replication.checkpointBytes=4096");
+        System.getProperty(NodeProcesses.EXTRA_OPTIONS)
+            + " -Dhalvern.replication.checkpointBytes=4096");
     cluster
         .run("up", "--sites", "a,b", "--replicas", 3, "--ledgers", 3, "--gateways", 1)
         .succeeded();

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.halvern.cli.cluster.NodeProcesses;
+import org.halvern.cli.warmup.WarmUp;
 import org.halvern.client.HalvernClient;
 import org.halvern.node.config.ClusterConfig;
 import org.halvern.node.config.ClusterDirectory;
@@ -44,7 +45,7 @@ public final class TestCluster implements BeforeAllCallback, AfterAllCallback {
   /** An empty folder for a test's clusters, whose nodes will not outlive the test run. */
   public static Path freshFolder(Class<?> test) throws IOException {
     System.setProperty(NodeProcesses.END_WITH_PARENT, "true");
-    System.setProperty(NodeProcesses.EXTRA_OPTIONS, "-XX:TieredStopAtLevel=1");
+    System.setProperty(NodeProcesses.EXTRA_OPTIONS, "-XX:TieredStopAtLevel=1 " + WarmUp.NONE);
     Path folder = Path.of("target", "clusters", test.getSimpleName()).toAbsolutePath();
     delete(folder);
     return Files.createDirectories(folder);
@@ -135,12 +136,16 @@ public final class TestCluster implements BeforeAllCallback, AfterAllCallback {
 
   /** One plain request to a node, with the admin's token. */
   public HttpResponse<String> ask(String node, String method, String path) {
+    return ask(node, method, path, "");
+  }
+
+  public HttpResponse<String> ask(String node, String method, String path, String body) {
     URI target = config().url(node(node)).resolve(path);
     try (var http = HttpClient.newHttpClient()) {
       var request =
           HttpRequest.newBuilder(target)
               .header("Authorization", "Bearer " + directory.readAdminToken())
-              .method(method, HttpRequest.BodyPublishers.noBody());
+              .method(method, HttpRequest.BodyPublishers.ofString(body));
       return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

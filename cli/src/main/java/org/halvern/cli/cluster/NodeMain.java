@@ -5,16 +5,17 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.halvern.cli.warmup.WarmUp;
 import org.halvern.gateway.GatewayNode;
 import org.halvern.ledger.server.LedgerNode;
 import org.halvern.model.NativeCalls;
 import org.halvern.model.Refusal;
 import org.halvern.node.Node;
-import org.halvern.node.NodeRole;
+import org.halvern.node.NodeContext;
 import org.halvern.node.Problem;
 import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.config.ConfigException;
-import org.halvern.node.config.Role;
 import org.halvern.node.work.NodeThreads;
 import org.halvern.site.SiteNode;
 
@@ -41,8 +42,10 @@ public final class NodeMain {
       startOwnProcessGroup();
       NodeThreads.exitOnFatalFailures();
       StartRefusal.of(directory, args[1]).clear();
-      Node node = start(directory, args[1]);
+      WarmUp warmUp = new WarmUp();
+      Node node = start(directory, args[1], warmUp::isOver);
       Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
+      warmUp.start(node);
       if (args.length > 2) {
         ProcessHandle.of(Long.parseLong(args[2])).ifPresent(owner -> owner.onExit().join());
       } else {
@@ -63,7 +66,13 @@ public final class NodeMain {
 
   /** Starts a node inside this process. */
   public static Node start(ClusterDirectory directory, String name) throws IOException {
-    return Node.start(directory, name, context -> role(context.self().role()).start(context));
+    return start(directory, name, /* warm= */ () -> true);
+  }
+
+  /** Likewise, for one that serves no query until it is warm. */
+  public static Node start(ClusterDirectory directory, String name, BooleanSupplier warm)
+      throws IOException {
+    return Node.start(directory, name, NodeMain::startRole, warm);
   }
 
   /**
@@ -76,11 +85,11 @@ public final class NodeMain {
     var _ = NativeCalls.call("setpgid", 0, 0);
   }
 
-  private static NodeRole role(Role role) {
-    return switch (role) {
-      case SITE -> SiteNode::start;
-      case LEDGER -> LedgerNode::start;
-      case GATEWAY -> GatewayNode::start;
+  private static AutoCloseable startRole(NodeContext node) throws IOException {
+    return switch (node.self().role()) {
+      case SITE -> SiteNode.start(node);
+      case LEDGER -> LedgerNode.start(node);
+      case GATEWAY -> GatewayNode.start(node);
     };
   }
 }

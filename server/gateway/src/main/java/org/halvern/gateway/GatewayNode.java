@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.halvern.gateway.codes.CodeCensus;
 import org.halvern.gateway.codes.CodeRoutes;
 import org.halvern.gateway.codes.KnownTotals;
@@ -17,16 +18,15 @@ import org.halvern.gateway.flow.Health;
 import org.halvern.gateway.run.Merger;
 import org.halvern.gateway.run.PartSender;
 import org.halvern.gateway.run.PartService;
-import org.halvern.gateway.run.Question;
 import org.halvern.gateway.run.RpcPinger;
 import org.halvern.gateway.run.SystemClock;
 import org.halvern.language.Keywords;
-import org.halvern.language.ParsedQuery;
 import org.halvern.ledger.BlurKeys;
 import org.halvern.ledger.Directories;
 import org.halvern.ledger.LedgerClient;
 import org.halvern.ledger.Snapshots;
-import org.halvern.match.plan.Planner;
+import org.halvern.model.ErrorCode;
+import org.halvern.model.Refusal;
 import org.halvern.node.NodeContext;
 import org.halvern.node.auth.Permission;
 import org.halvern.node.http.Json;
@@ -44,7 +44,6 @@ public final class GatewayNode implements AutoCloseable {
 
   /** The gateway's {@link org.halvern.node.NodeRole}. */
   public static AutoCloseable start(NodeContext node) throws IOException {
-    Thread.ofPlatform().name("warm-up").daemon().start(GatewayNode::loadTheParser);
     LedgerClient ledger = new LedgerClient(node);
     VocabularyStore vocabularies = new VocabularyStore(ledger.blobs(), node.dataDir());
     Directories directories = ledger.followDirectory();
@@ -101,12 +100,12 @@ public final class GatewayNode implements AutoCloseable {
         memoryBudget(settings.memoryBytes())
             .less(() -> Math.max(0, directories.heapBytes() - ownBytes));
     metrics.gauge("halvern.gateway.query.memory.bytes", memory, MemoryBudget::usedBytes);
-    Merger merger = new Merger(flow, node.rpcClient(), scheduler, memory);
-    new PartService(merger, directories, memory, settings.pieceBytes()).serve(node.rpcServer());
+    Merger merger = new Merger(flow, Merger.Caller.over(node.rpcClient()), scheduler, memory);
+    new PartService(merger, directories, memory, settings.pieceBytes()).serve(node);
     Coordinator coordinator =
         new Coordinator(
             snapshots,
-            directories,
+            onceWarm(directories),
             vocabularies,
             scheduler,
             flow,
@@ -118,7 +117,7 @@ public final class GatewayNode implements AutoCloseable {
             "/v1/sites",
             Permission.STATUS,
             (request, _) -> Json.send(request, 200, Map.of("sites", health.report())));
-    new GatewayStatus(node, snapshots, directories, health).report();
+    new GatewayStatus(node, snapshots, directories, vocabularies, health).report();
   }
 
   private static MemoryBudget memoryBudget(long bytes) {
@@ -136,16 +135,14 @@ public final class GatewayNode implements AutoCloseable {
         .addTo(node.http());
   }
 
-  /** The first query in a process would otherwise wait a third of a second for its classes. */
-  private static void loadTheParser() {
-    ParsedQuery sample =
-        ParsedQuery.parse(
-            """
-            DEFINE start = FIRST ("a" OR "b*");
-            start THEN WITHIN 9 DAYS "c" > 1 AND NOT "d" BEFORE IT
-            """);
-    var _ = sample.reading();
-    var _ = Question.of(sample, /* members= */ false, /* attrition= */ false, Planner.Output.NONE);
+  /** A cold gateway refuses as one does that has yet to copy the directory: at once. */
+  private Directories onceWarm(Directories directories) {
+    return (snapshot, timeout) ->
+        node.isWarm()
+            ? directories.covering(snapshot, timeout)
+            : CompletableFuture.failedFuture(
+                new Refusal(
+                    ErrorCode.UNAVAILABLE, "this gateway has just started; try again shortly"));
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.halvern.gateway.codes.Vocabularies;
 import org.halvern.gateway.flow.Health;
 import org.halvern.ledger.Directories;
 import org.halvern.ledger.Snapshots;
@@ -22,11 +23,18 @@ final class GatewayStatus {
   private final NodeContext node;
   private final Snapshots snapshots;
   private final Directories directories;
+  private final Vocabularies vocabularies;
   private final Health health;
   private final Probe probe = new Probe(this::beginQuery);
   private volatile @Nullable Snapshot newest;
 
-  GatewayStatus(NodeContext node, Snapshots snapshots, Directories directories, Health health) {
+  GatewayStatus(
+      NodeContext node,
+      Snapshots snapshots,
+      Directories directories,
+      Vocabularies vocabularies,
+      Health health) {
+    this.vocabularies = vocabularies;
     this.node = node;
     this.snapshots = snapshots;
     this.directories = directories;
@@ -55,6 +63,7 @@ final class GatewayStatus {
     Snapshot snapshot = Probe.fromLedger(snapshots.newest(deadline.left()), deadline);
     newest = snapshot;
     directories.covering(snapshot, deadline.left()).join();
+    vocabularies.awaitFor(snapshot, deadline);
   }
 
   /** Queries go by the snapshot's sites, which need not be those of the configuration. */

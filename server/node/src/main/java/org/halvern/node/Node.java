@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.halvern.node.auth.LiveTls;
 import org.halvern.node.auth.TokenFiles;
@@ -34,6 +35,7 @@ public final class Node implements NodeContext, AutoCloseable {
   private final ClusterDirectory directory;
   private final LiveConfig config;
   private final NodeConfig self;
+  private final BooleanSupplier warm;
   private final Optional<LiveTls> tls;
   private final Transport transport;
   private final RpcServer rpcServer;
@@ -49,7 +51,8 @@ public final class Node implements NodeContext, AutoCloseable {
   private @Nullable AutoCloseable role;
   private @Nullable DataFolder folder;
 
-  private Node(ClusterDirectory directory, String name) throws IOException {
+  private Node(ClusterDirectory directory, String name, BooleanSupplier warm) throws IOException {
+    this.warm = warm;
     metrics.config().meterFilter(new LatencyBuckets());
     this.directory = directory;
     this.config = new LiveConfig(directory.configFile());
@@ -76,7 +79,14 @@ public final class Node implements NodeContext, AutoCloseable {
   /** Starts the named node of a cluster, and returns once its ports are open. */
   public static Node start(ClusterDirectory directory, String name, NodeRole role)
       throws IOException {
-    Node node = new Node(directory, name);
+    return start(directory, name, role, () -> true);
+  }
+
+  /** Likewise, for a node that says that it is starting until it is {@linkplain #isWarm warm}. */
+  public static Node start(
+      ClusterDirectory directory, String name, NodeRole role, BooleanSupplier warm)
+      throws IOException {
+    Node node = new Node(directory, name, warm);
     try {
       node.run(role);
       return node;
@@ -94,7 +104,7 @@ public final class Node implements NodeContext, AutoCloseable {
       case LEDGER -> AddressCheck.serve(this);
       case SITE -> {}
     }
-    new StatusRoutes(this, () -> status.get().with(transport.refusals()), metrics).addTo(http);
+    new StatusRoutes(this, this::status, metrics).addTo(http);
     role = starter.start(this);
     rpcServer.start();
     http.start();
@@ -102,6 +112,13 @@ public final class Node implements NodeContext, AutoCloseable {
         timer.scheduleWithFixedDelay(
             NodeThreads.repeatable(this::refreshConfig), 1, 1, TimeUnit.SECONDS);
     LOG.info("{} listens at {}", self.name(), cluster().url(self));
+  }
+
+  private NodeStatus status() {
+    NodeStatus said = status.get().with(transport.refusals());
+    return said.state() == NodeStatus.State.SERVING && !isWarm()
+        ? new NodeStatus(NodeStatus.State.STARTING, said.leader(), said.problems(), said.details())
+        : said;
   }
 
   private void refreshConfig() {
@@ -157,6 +174,11 @@ public final class Node implements NodeContext, AutoCloseable {
   @Override
   public Optional<LiveTls> tls() {
     return tls;
+  }
+
+  @Override
+  public boolean isWarm() {
+    return warm.getAsBoolean();
   }
 
   @Override

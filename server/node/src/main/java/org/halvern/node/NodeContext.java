@@ -46,6 +46,9 @@ public interface NodeContext {
   /** Present exactly when the cluster speaks TLS. */
   Optional<LiveTls> tls();
 
+  /** Whether this process has run the code of queries often enough to answer them in time. */
+  boolean isWarm();
+
   /** Sets where the status and readiness routes get their answer. It may wait for a probe. */
   void reportStatus(Supplier<NodeStatus> source);
 }

@@ -22,6 +22,9 @@ public interface Vocabularies {
     return hierarchy(version, deadline);
   }
 
+  /** Returns once no query on the snapshot would wait for its vocabulary, or refuses. */
+  default void awaitFor(Snapshot snapshot, Deadline deadline) {}
+
   /** The vocabulary by which the query must be expanded, if any. */
   default Optional<Vocabulary> readBy(ParsedQuery query, Snapshot snapshot, Deadline deadline) {
     return query.usesVocabulary()

@@ -93,6 +93,13 @@ public final class VocabularyStore implements Vocabularies {
         : Optional.of(at(snapshot.vocabularyVersion(), deadline));
   }
 
+  @Override
+  public void awaitFor(Snapshot snapshot, Deadline deadline) {
+    if (snapshot.vocabularyVersion() > 0) {
+      var _ = at(snapshot.vocabularyVersion(), deadline);
+    }
+  }
+
   /** Starts fetching a snapshot's vocabulary, so that no query has to wait for it. */
   public void prepareFor(Snapshot snapshot) {
     if (snapshot.vocabularyVersion() > 0) {

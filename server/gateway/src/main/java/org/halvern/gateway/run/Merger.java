@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.Maps;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -60,6 +61,22 @@ public final class Merger {
           ? (plan, unit, sizes) -> Strategy.any(plan, unit, sizes, ThreadLocalRandom.current())
           : Strategy::cheapest;
 
+  /** Carries a call to a replica. */
+  @FunctionalInterface
+  public interface Caller {
+    CompletableFuture<SummaryReply> call(
+        NodeConfig replica,
+        SummaryCall call,
+        Duration timeout,
+        boolean bulk,
+        RpcClient.Notes notes);
+
+    static Caller over(RpcClient rpc) {
+      return (replica, call, timeout, bulk, notes) ->
+          rpc.callWithNotes(replica, SiteCalls.SUMMARIZE, call, timeout, bulk, notes);
+    }
+  }
+
   private record Served(SummaryReply reply) implements Rounds.Effort {
     @Override
     public long coreNanos() {
@@ -73,13 +90,13 @@ public final class Merger {
   }
 
   private final FlowControl flow;
-  private final RpcClient rpc;
+  private final Caller caller;
   private final Scheduler scheduler;
   private final MemoryBudget budget;
 
-  public Merger(FlowControl flow, RpcClient rpc, Scheduler scheduler, MemoryBudget budget) {
+  public Merger(FlowControl flow, Caller caller, Scheduler scheduler, MemoryBudget budget) {
     this.flow = flow;
-    this.rpc = rpc;
+    this.caller = caller;
     this.scheduler = scheduler;
     this.budget = budget;
   }
@@ -185,9 +202,8 @@ public final class Merger {
               .setRequest(Slices.wrap(request))
               .build();
       CompletableFuture<SummaryReply> reply =
-          rpc.callWithNotes(
+          caller.call(
               replica,
-              SiteCalls.SUMMARIZE,
               envelope,
               setting.end().left(),
               /* bulk= */ call.priority().isHeavy(),

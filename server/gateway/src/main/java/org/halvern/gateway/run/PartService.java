@@ -23,11 +23,11 @@ import org.halvern.model.Refusal;
 import org.halvern.model.SiteVersion;
 import org.halvern.model.Snapshot;
 import org.halvern.node.Deadline;
+import org.halvern.node.NodeContext;
 import org.halvern.node.config.Role;
 import org.halvern.node.rpc.Codec;
 import org.halvern.node.rpc.RpcCall;
 import org.halvern.node.rpc.RpcMethod;
-import org.halvern.node.rpc.RpcServer;
 import org.halvern.node.summaries.SiteCalls;
 import org.halvern.node.summaries.VersionWanted;
 import org.halvern.node.work.MemoryBudget;
@@ -56,9 +56,10 @@ public record PartService(
   /** Each part reads the plan for itself. */
   private static final long HEAP_PER_PLAN_BYTE = 8;
 
-  public void serve(RpcServer server) {
-    server.handle(SiteCalls.PING, (_, _) -> CompletableFuture.completedFuture(true));
-    server.handleBlocking(MERGE, this::merge);
+  public void serve(NodeContext node) {
+    node.rpcServer()
+        .handle(SiteCalls.PING, (_, _) -> CompletableFuture.completedFuture(node.isWarm()));
+    node.rpcServer().handleBlocking(MERGE, this::merge);
   }
 
   static PartCall encode(Setting setting, Assignment assignment) {

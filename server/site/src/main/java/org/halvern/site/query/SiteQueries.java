@@ -94,7 +94,9 @@ public final class SiteQueries implements AutoCloseable {
   public static SiteQueries serve(NodeContext node, SiteViews views, MemoryBudget largeWork) {
     SiteQueries queries = new SiteQueries(node, views, largeWork);
     node.rpcServer()
-        .handle(SiteCalls.PING, (_, _) -> CompletableFuture.completedFuture(views.isServing()));
+        .handle(
+            SiteCalls.PING,
+            (_, _) -> CompletableFuture.completedFuture(views.isServing() && node.isWarm()));
     node.rpcServer().handleBlocking(SiteCalls.SUMMARIZE, queries.callThreads, queries::answer);
     return queries;
   }

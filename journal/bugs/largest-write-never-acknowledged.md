@@ -12,6 +12,6 @@
 
 **Fix.** A write gets a second more for each 2 MiB. Such a write first commits an empty entry in the usual time, so it is still refused promptly without a majority, and is not logged behind an earlier try. One row is read without the array. A write is charged at most the three quarters of the budget that large ones may have.
 
-**Cost.** One more entry for each write of 2 MiB or more. If the majority is lost just after that entry, the 503 comes after up to 41 s and not 10.
+**Cost.** One more entry for each write of 2 MiB or more. The longer limit also [delayed refusals](large-write-refused-late.md).
 
 **Tests.** `SmallHeapTest.aWriteOfTheMostEventsWithTheMostTagsIsSaved`, which failed so with the memory fix alone, and `MemoryBudgetTest.theLargestRequestAndSmallOnesDoNotRefuseEachOther`. The same 58 MiB sent three times took 9, 13 and 9 s on a busy machine; before, the second and third got 503.

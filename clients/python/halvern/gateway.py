@@ -105,7 +105,7 @@ class Gateway:
                 request = request | {"snapshot": incomplete.snapshot, "waitMs": round(left * 1000)}
 
     def _post_to_any(self, path: str, request: dict[str, Any]) -> bytes:
-        """Moves on from a gateway that is away or declines, unless that took long or the network is overloaded."""
+        """Moves on from a gateway that is away or declines, unless that took long."""
         too_late = time.monotonic() + self._timeout / 2
         for url in self._urls[:-1]:
             try:
@@ -114,7 +114,7 @@ class Gateway:
                 raise
             except HalvernError as error:
                 retry = error.body.get("retry")
-                if retry and (retry != "elsewhere" or error.code == "overloaded" or time.monotonic() > too_late):
+                if retry and (retry != "elsewhere" or time.monotonic() > too_late):
                     raise
         return self._post(self._urls[-1], path, request)
 

@@ -52,13 +52,13 @@ ask <- function(gateway, path, request, wait) {
   }
 }
 
-# Moves on from a gateway that is away or declines, unless that took long or the network is overloaded.
+# Moves on from a gateway that is away or declines, unless that took long.
 post_to_any <- function(gateway, path, request) {
   too_late <- proc.time()[["elapsed"]] + gateway$timeout / 2
   for (url in gateway$url) {
     reply <- tryCatch(post(gateway, url, path, request), halvern_error = identity)
     if (is.raw(reply)) return(reply)
-    if (inherits(reply, "halvern_incomplete") || identical(reply$body$code, "overloaded")) break
+    if (inherits(reply, "halvern_incomplete")) break
     retry <- reply$body$retry
     if (!is.null(retry) && (retry != "elsewhere" || proc.time()[["elapsed"]] > too_late)) break
   }

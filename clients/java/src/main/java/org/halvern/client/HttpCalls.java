@@ -206,7 +206,7 @@ final class HttpCalls implements AutoCloseable {
           try {
             return receiver.receive(response.statusCode(), response.body());
           } catch (Refusal refusal) {
-            attempts.refusedWith(refusal);
+            attempts.refused();
             throw refusal;
           }
         });

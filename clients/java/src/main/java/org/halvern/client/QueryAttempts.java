@@ -2,8 +2,6 @@ package org.halvern.client;
 
 import com.google.common.collect.Comparators;
 import java.time.Duration;
-import org.halvern.model.ErrorCode;
-import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
 
 /**
@@ -14,25 +12,19 @@ final class QueryAttempts {
   private final QueryRequest query;
   private final Deadline deadline;
   private boolean refused;
-  private boolean overloaded;
 
   QueryAttempts(QueryRequest query) {
     this.query = query;
     this.deadline = Deadline.after(query.timeout());
   }
 
-  void refusedWith(Refusal refusal) {
+  void refused() {
     refused = true;
-    overloaded = refusal.code() == ErrorCode.OVERLOADED;
   }
 
-  /**
-   * Whether enough time is left to ask again. All gateways share the sites, so an overload is worth
-   * a try elsewhere only if it was told at once, which means that one gateway's queue is full.
-   */
+  /** Whether enough time is left to ask again. */
   boolean retriesRefusal() {
-    Duration needed = query.timeout().multipliedBy(overloaded ? 19 : 5).dividedBy(20);
-    return deadline.left().compareTo(needed) > 0;
+    return deadline.left().compareTo(query.timeout().dividedBy(4)) > 0;
   }
 
   QueryRequest next() {

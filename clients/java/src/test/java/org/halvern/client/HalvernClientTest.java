@@ -372,7 +372,7 @@ class HalvernClientTest {
   }
 
   @Test
-  void anOverloadThatTookAWhileToShowIsFinal() throws IOException {
+  void anOverloadIsTakenToAnotherGatewayWhileThereIsTime() throws IOException {
     var queries = new AtomicInteger();
     HttpHandler overloaded =
         exchange -> {
@@ -381,10 +381,10 @@ class HalvernClientTest {
           reply(exchange, 503, "{\"error\":\"busy\",\"code\":\"overloaded\"}");
         };
     try (var client = client(node(overloaded), node(overloaded))) {
-      var query = QueryRequest.of("x").withTimeout(Duration.ofSeconds(3));
+      var query = QueryRequest.of("x").withTimeout(Duration.ofSeconds(4));
       assertThatThrownBy(() -> client.query(query)).hasMessage("busy");
     }
-    assertThat(queries).hasValue(1);
+    assertThat(queries).hasValueGreaterThan(1);
   }
 
   @Test

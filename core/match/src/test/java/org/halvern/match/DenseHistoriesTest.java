@@ -157,6 +157,27 @@ class DenseHistoriesTest {
         .isEqualTo(IntStream.range(0, 128).mapToObj(stage -> 4L - stage / 32).toList());
   }
 
+  /** A patient with an event a minute, nearly all of them at site a. */
+  private void addOneAMinute() {
+    IntStream.range(0, 20_000).forEach(i -> add(i == 7 ? "b" : "a", "p", "A", 60L * i));
+  }
+
+  @Test
+  void withASiteMissingTheLastRoundIsStillTheLast() {
+    addOneAMinute();
+    add("a", "p", "X", 60L * 15_000);
+    add("c", "p", "A", 30);
+    String query = "\"A\"" + " AND NOT \"X\" EVER BEFORE IT".repeat(100);
+    var plan = MemoryNetwork.plan(ParsedQuery.parse(query), false, Planner.Output.NONE);
+    MemoryNetwork network = new MemoryNetwork(events);
+    for (int seed = 0; seed < 8; seed++) {
+      network.chooser = MemoryNetwork.anyStrategy(seed);
+      Findings findings = network.run(plan, Set.of("b"));
+      assertThat(findings.undetermined()).isOne();
+      assertThat(findings.rounds()).hasSizeLessThanOrEqualTo(4);
+    }
+  }
+
   /** A replica's default heap, and as many threads as its scheduler has on four cores. */
   @Test
   void concurrentQueriesOfTwoMillionEventsFitTheDefaultHeap(@TempDir Path folder) throws Exception {
@@ -171,8 +192,9 @@ class DenseHistoriesTest {
             System.getProperty("java.class.path"),
             DensePatient.class.getName(),
             "\"A\" THEN \"A\" THEN WITHIN 10 SECONDS \"A\" ALL WITHIN 10 SECONDS",
-            "\"A\"" + NEAR + (" THEN BEYOND 2 DAYS \"A\"" + NEAR).repeat(7),
-            "\"A\" AND AT LEAST 2 EVENTS OF \"B\" EVER AFTER IT");
+            // It is refused, and the next needs its memory back.
+            "\"A\" AND AT LEAST 2 EVENTS OF \"B\" EVER AFTER IT",
+            "\"A\"" + NEAR + (" THEN BEYOND 2 DAYS \"A\"" + NEAR).repeat(7));
     Path output = folder.resolve("counts");
     Process process =
         new ProcessBuilder(command)
@@ -185,7 +207,7 @@ class DenseHistoriesTest {
       process.destroyForcibly();
     }
     List<String> expected = new ArrayList<>(Collections.nCopies(16, "1"));
-    expected.addAll(Collections.nCopies(8, "refused"));
+    expected.addAll(8, Collections.nCopies(8, "refused"));
     assertThat(Files.readAllLines(output, UTF_8)).isEqualTo(expected);
   }
 }

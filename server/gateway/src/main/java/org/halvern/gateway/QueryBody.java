@@ -1,8 +1,11 @@
 package org.halvern.gateway;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.ByteArrayInputStream;
+import com.google.common.io.ByteStreams;
 import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,11 +96,22 @@ record QueryBody(
         siteWait);
   }
 
-  /** Empty unless these bytes are the whole of a sound body. */
-  static Optional<Duration> timeoutIn(byte[] startOfBody) {
-    try {
-      return Optional.of(timeout(Json.readObject(new ByteArrayInputStream(startOfBody))));
-    } catch (IOException | Refusal _) {
+  /** Without building the body, which may be anyone's. Empty if it is unsound. */
+  static Optional<Duration> timeoutIn(InputStream body) {
+    try (JsonParser json =
+        Json.MAPPER.createParser(ByteStreams.limit(body, QueryRoute.MAX_BODY_BYTES))) {
+      json.disable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION);
+      if (json.nextToken() != JsonToken.START_OBJECT) {
+        return Optional.empty();
+      }
+      for (String field; (field = json.nextFieldName()) != null; json.skipChildren()) {
+        if (json.nextToken().isNumeric() && field.equals("timeoutMs")) {
+          double millis = Math.clamp(json.getDoubleValue(), 1, LONGEST_TIMEOUT.toMillis());
+          return Optional.of(Duration.ofMillis((long) millis));
+        }
+      }
+      return Optional.of(DEFAULT_TIMEOUT);
+    } catch (IOException _) {
       return Optional.empty();
     }
   }

@@ -24,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.halvern.gateway.codes.KnownTotals;
+import org.halvern.gateway.codes.Vocabularies;
 import org.halvern.gateway.flow.FlowSettings;
 import org.halvern.gateway.run.SystemClock;
 import org.halvern.ledger.Act;
@@ -40,6 +41,8 @@ import org.halvern.model.Directory;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
 import org.halvern.model.Snapshot;
+import org.halvern.model.Vocabulary;
+import org.halvern.node.Deadline;
 import org.halvern.node.LoopbackLayout;
 import org.halvern.node.Node;
 import org.halvern.node.config.ClusterConfig;
@@ -58,7 +61,7 @@ import org.halvern.testkit.MemorySites;
 import org.halvern.testkit.TinyDomain;
 
 /** Two real gateways on real sockets, before sites and a ledger that live in memory. */
-final class FakeCluster implements Snapshots, AutoCloseable {
+final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
   static final List<String> SITES = List.of("a", "b", "c");
 
   record Reply(int status, JsonNode body) {
@@ -107,6 +110,7 @@ final class FakeCluster implements Snapshots, AutoCloseable {
   final AtomicInteger heldCalls = new AtomicInteger();
   final AtomicInteger finds = new AtomicInteger();
   volatile boolean findsNoLedger;
+  volatile boolean fetchesVocabulary;
   volatile String token;
   volatile ImmutableSet<String> goneSites = ImmutableSet.of();
 
@@ -151,7 +155,7 @@ final class FakeCluster implements Snapshots, AutoCloseable {
                       clock,
                       this,
                       directories,
-                      (_, _) -> TinyDomain.VOCABULARY,
+                      this,
                       KnownTotals.NONE,
                       new FreeKeys(),
                       settings)));
@@ -255,6 +259,27 @@ final class FakeCluster implements Snapshots, AutoCloseable {
         ? find(id.get(), timeout)
         : CompletableFuture.completedFuture(
             new Found(data.snapshot(), ImmutableSet.of(), ImmutableSet.of()));
+  }
+
+  @Override
+  public Vocabulary hierarchy(long version, Deadline deadline) {
+    return TinyDomain.VOCABULARY;
+  }
+
+  @Override
+  public void awaitFor(Snapshot snapshot, Deadline deadline) {
+    if (fetchesVocabulary) {
+      throw new Refusal(ErrorCode.UNAVAILABLE, "still fetching the vocabulary");
+    }
+  }
+
+  boolean isReady() {
+    URI url = config.url(gateway("gateway-1").self()).resolve("/ready");
+    return http.sendAsync(
+                HttpRequest.newBuilder(url).build(), HttpResponse.BodyHandlers.discarding())
+            .join()
+            .statusCode()
+        == 200;
   }
 
   /** Sends a query to the first gateway. Cancelling the future hangs up. */

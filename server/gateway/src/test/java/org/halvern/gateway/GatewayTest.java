@@ -7,10 +7,13 @@ import com.google.common.collect.ImmutableSet;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +22,8 @@ import java.util.function.BooleanSupplier;
 import org.halvern.gateway.FakeCluster.Reply;
 import org.halvern.gateway.flow.FlowSettings;
 import org.halvern.model.Refusal;
+import org.halvern.node.auth.Principal;
+import org.halvern.node.auth.TokenRole;
 import org.halvern.reference.Reference;
 import org.halvern.testkit.MemorySites;
 import org.halvern.testkit.QueryGenerator;
@@ -180,6 +185,34 @@ class GatewayTest {
       assertThat(reply.status()).isEqualTo(400);
       assertThat(reply.body().get("error").asText()).startsWith('"' + field.getKey() + '"');
     }
+  }
+
+  @Test
+  void aGatewayIsNotReadyWhileItsQueriesWouldWaitForTheVocabulary() throws InterruptedException {
+    cluster.fetchesVocabulary = true;
+    assertThat(cluster.isReady()).isFalse();
+    cluster.fetchesVocabulary = false;
+    await(cluster::isReady);
+  }
+
+  @Test
+  void theCheckOfATokenEndsByTheLimitOfALargeBodyWhichIsThenStillWhole() throws IOException {
+    CompletableFuture<Optional<Principal>> ledger = new CompletableFuture<>();
+    cluster.gateway("gateway-1").http().alsoAccept((_, _) -> ledger.join());
+    cluster.token = "issued";
+    Map<String, Object> body = new LinkedHashMap<>();
+    body.put("query", " ".repeat(500_000) + QUERY);
+    body.put("timeoutMs", 300);
+    assertThat(cluster.submit(body))
+        .succeedsWithin(Duration.ofSeconds(5))
+        .satisfies(
+            reply -> assertThat(reply.body().toString()).contains("check the token in time"));
+
+    body.put("timeoutMs", 60_000);
+    body.put("members", true);
+    var admin = Optional.of(Principal.permanent("issued", TokenRole.ADMIN));
+    var _ = ledger.completeOnTimeout(admin, 500, TimeUnit.MILLISECONDS);
+    assertExact(cluster.query(body));
   }
 
   @Test

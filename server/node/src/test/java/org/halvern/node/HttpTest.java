@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.http.HttpClient;
@@ -111,10 +113,18 @@ class HttpTest {
     http.post(
         "/timed",
         Permission.COUNT,
-        body -> Optional.of(Duration.ofSeconds(body.length)),
+        HttpTest::aSecondForEachByte,
         (r, _) -> Json.send(r, 200, Json.readObject(r, 100)));
     context.reportStatus(() -> NodeStatus.of(NodeStatus.State.CATCHING_UP, true));
     return () -> {};
+  }
+
+  private static Optional<Duration> aSecondForEachByte(InputStream body) {
+    try {
+      return Optional.of(Duration.ofSeconds(body.readAllBytes().length));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static void writeThenFail(OutputStream out, String failure) throws IOException {

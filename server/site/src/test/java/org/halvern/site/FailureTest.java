@@ -2,6 +2,7 @@ package org.halvern.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.halvern.site.Events.event;
 import static org.halvern.site.TestCluster.LEDGER;
 import static org.halvern.site.TestCluster.eventually;
@@ -29,6 +30,7 @@ import org.halvern.node.Deadline;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
 import org.halvern.replication.Mark;
+import org.halvern.replication.Replica;
 import org.halvern.site.NodeClient.Reply;
 import org.halvern.site.proto.Command;
 import org.halvern.site.proto.CorrectionPart;
@@ -87,6 +89,36 @@ class FailureTest {
 
     assertThat(promised.passed()).isFalse();
     assertThat(leaders()).hasSize(2).doesNotContainAnyElementsOf(leaders);
+  }
+
+  @Test
+  void aLargeWriteIsRefusedInTimeWithoutTheLedger() throws Exception {
+    cluster = new TestCluster(root, List.of("a"), 1, TestCluster.SMALL);
+    List<Event> large = Events.many("long".repeat(24), 100_000);
+    cluster.stop(TestCluster.LEDGER);
+
+    cluster.at("a-1").write(large).expect(503);
+
+    // It would have had seconds more for its size, and was not even logged.
+    assertThat(cluster.site("a-1").contents().store().stats().rows()).isZero();
+  }
+
+  @Test
+  void aCommandWithAFarDeadlineIsRefusedSoonAfterTheMajorityIsLost() throws Exception {
+    cluster = new TestCluster(root, List.of("a"), 3, TestCluster.SMALL);
+    Replica leader = cluster.site(cluster.leaderOf("a")).replica();
+    cluster.stop(cluster.followersOf("a").toArray(String[]::new));
+
+    for (int bytes : List.of(100, 4 << 20)) {
+      // Longer than a majority takes to be missed, and shorter than any other limit.
+      Deadline soon = Deadline.after(Duration.ofSeconds(12));
+      assertThatThrownBy(
+              () ->
+                  leader.proposeWhileLed(
+                      new byte[bytes], Duration.ofSeconds(40), Duration.ofSeconds(1)))
+          .isInstanceOf(Refusal.class);
+      assertThat(soon.passed()).isFalse();
+    }
   }
 
   @Test

@@ -22,7 +22,8 @@ import org.halvern.node.work.Priority;
  * running stay under a {@link Limit}.
  *
  * <p>A burst is worth waiting out, and an overload is not. As in CoDel, a queue that stays long and
- * still grows tells them apart: from then on, a query that cannot start soon is refused.
+ * still grows tells them apart: from then on, a query that cannot start soon is refused, until a
+ * place is free that nobody waits for.
  */
 final class Admission {
   private final class Entry {
@@ -144,6 +145,9 @@ final class Admission {
         runningByToken.add(entry.demand.token());
         loop.run(() -> entry.start.accept(() -> leave(entry)));
       }
+    }
+    if (waiting.isEmpty() && running.stream().mapToDouble(e -> e.places).sum() < limit.places()) {
+      overloadEnd = loop.now();
     }
   }
 

@@ -181,6 +181,22 @@ class AdmissionTest {
   }
 
   @Test
+  void aBurstJustAfterAnOverloadIsWaitedOut() {
+    List<Query> overload = enter(PLACES + 2, "t", LIGHT);
+    time.pass(5 * SECOND);
+    overload.forEach(Query::end);
+    Query last = enter(PLACES + 1, "t", LIGHT).getLast();
+    time.pass(3 * SECOND);
+    assertThat(last.isRefused()).isFalse();
+  }
+
+  @Test
+  void aCostlyQueryGivesWayForAtMostEightSeconds() {
+    long costly = new Priority(0, 1000 * SECOND).rank();
+    assertThat(costly).isLessThanOrEqualTo(new Priority(8 * SECOND, 0).rank());
+  }
+
+  @Test
   void onceTheQueueHasStayedLongAndGrownNewcomersAreRefusedSoon() {
     enter(PLACES + 2, "t", LIGHT);
     time.pass(5 * SECOND);

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.halvern.model.ErrorCode;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The settings that the flow control is for, at full size and in simulated time. {@code -Dseed=N}
@@ -61,6 +63,22 @@ class FlowSimulationTest {
     results.assertAllMiss();
     assertThat(results.everyday().millis(0.99)).isLessThan(300);
     assertThat(results.wide().millis(0.99)).isLessThan(1500);
+  }
+
+  /** The brief's promise, with the costs that were measured at full size, on any seed. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void atTheBriefsRateAllAreAnsweredInTimeWithASiteFarOrDown(long seed) {
+    traffic = new Traffic(SEED + seed, Traffic.Mix.COSTLY);
+    network = traffic.network;
+    traffic.run(2000, 2 * SECONDS);
+    traffic.finish("2,000 an hour").assertAllMiss();
+    network.replicas(SITE).forEach(node -> node.machine.delay = SECOND / 2);
+    traffic.run(2000, 2 * SECONDS);
+    traffic.finish("and a site far").assertAllMiss();
+    network.replicas("s9").forEach(SimulatedNode::kill);
+    traffic.run(2000, 2 * SECONDS);
+    traffic.finish("and another down").assertAllMiss("s9");
   }
 
   @Test

@@ -16,6 +16,7 @@ import org.halvern.node.Deadline;
 import org.halvern.node.auth.Authenticator;
 import org.halvern.node.auth.Permission;
 import org.halvern.node.auth.Principal;
+import org.halvern.node.work.MemoryBudget;
 
 /** What every request passes before its route: a valid token, its rate, and the permission. */
 final class Gate {
@@ -24,12 +25,16 @@ final class Gate {
 
   private static final String BEARER = "Bearer ";
   private static final long QUICK_CHECK_MILLIS = 20;
-  private static final int PEEK_BYTES = 16 << 10;
   private static final Duration NO_LIMIT = Duration.ofDays(1);
 
   private final Authenticator files;
   private final MeterRegistry metrics;
   private final RateLimits rates = new RateLimits(System::nanoTime);
+
+  /** For the bodies of requests whose tokens have yet to be checked. */
+  private final MemoryBudget unchecked =
+      new MemoryBudget(Runtime.getRuntime().maxMemory() / 16, CHECK_IS_LATE, Optional.empty());
+
   private volatile Authenticator issued = (_, _) -> Optional.empty();
 
   Gate(Authenticator files, MeterRegistry metrics) {
@@ -89,7 +94,7 @@ final class Gate {
   }
 
   /** An unauthenticated request's body is read only if its check has to wait for the ledger. */
-  private static Optional<Principal> within(
+  private Optional<Principal> within(
       HttpServer.TimeLimit limit, Context request, Supplier<Optional<Principal>> check)
       throws IOException {
     if (limit.equals(HttpServer.TimeLimit.NONE)) {
@@ -100,11 +105,15 @@ final class Gate {
         .handle((_, _) -> true)
         .completeOnTimeout(false, QUICK_CHECK_MILLIS, TimeUnit.MILLISECONDS)
         .join();
-    Optional<Duration> stated =
-        checked.isDone() ? Optional.empty() : limit.statedIn(RequestBody.peek(request, PEEK_BYTES));
-    Deadline deadline =
-        new Deadline(ClientWatch.arrivalNanos(request) + stated.orElse(NO_LIMIT).toNanos());
-    return deadline.await(checked, CHECK_IS_LATE);
+    try (MemoryBudget.Account memory = unchecked.open()) {
+      Optional<Duration> stated =
+          checked.isDone()
+              ? Optional.empty()
+              : limit.statedIn(RequestBody.peek(request, memory::charge));
+      Deadline deadline =
+          new Deadline(ClientWatch.arrivalNanos(request) + stated.orElse(NO_LIMIT).toNanos());
+      return deadline.await(checked, CHECK_IS_LATE);
+    }
   }
 
   /** 503 rather than 429, since clients are told that a write refused with a 4xx is final. */

@@ -12,6 +12,7 @@ import io.javalin.http.HandlerType;
 import io.javalin.http.HttpResponseException;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,7 +75,8 @@ public final class HttpServer implements AutoCloseable {
   public interface TimeLimit {
     TimeLimit NONE = _ -> Optional.empty();
 
-    Optional<Duration> statedIn(byte[] startOfBody);
+    /** It reads no more than it must. Empty if the body is cut short or unsound. */
+    Optional<Duration> statedIn(InputStream body);
   }
 
   /** A route as it was added. */

@@ -1,8 +1,8 @@
 package org.halvern.node.http;
 
 import com.google.common.io.ByteStreams;
+import com.google.protobuf.ByteString;
 import io.javalin.http.Context;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
@@ -35,17 +35,35 @@ public final class RequestBody extends InputStream {
       throw tooLarge(limitBytes);
     }
     InputStream rest = request.req().getInputStream();
-    byte[] start = request.attribute(START);
+    ByteString.Output start = request.attribute(START);
     InputStream whole =
-        start == null ? rest : new SequenceInputStream(new ByteArrayInputStream(start), rest);
+        start == null ? rest : new SequenceInputStream(start.toByteString().newInput(), rest);
     return new RequestBody(whole, limitBytes, onRead);
   }
 
-  /** The first bytes, which {@link #open} gives again. Call it at most once. */
-  static byte[] peek(Context request, int bytes) throws IOException {
-    byte[] start = request.req().getInputStream().readNBytes(bytes);
+  /**
+   * The body, of which {@link #open} gives again whatever is read here. Call it at most once.
+   *
+   * @param onRead told of the bytes that are kept, and may refuse
+   */
+  static InputStream peek(Context request, IntConsumer onRead) throws IOException {
+    ByteString.Output start = ByteString.newOutput();
     request.attribute(START, start);
-    return start;
+    InputStream counted = new RequestBody(request.req().getInputStream(), Long.MAX_VALUE, onRead);
+    return new InputStream() {
+      @Override
+      public int read() throws IOException {
+        byte[] one = new byte[1];
+        return read(one, 0, 1) < 0 ? -1 : one[0] & 0xff;
+      }
+
+      @Override
+      public int read(byte[] target, int offset, int length) throws IOException {
+        int read = counted.read(target, offset, length);
+        start.write(target, offset, Math.max(read, 0));
+        return read;
+      }
+    };
   }
 
   /**

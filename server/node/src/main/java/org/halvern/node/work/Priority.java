@@ -11,10 +11,13 @@ public record Priority(long startNanos, long costNanos) {
   public static final long HEAVY_COST_NANOS = 4_000_000_000L;
 
   /**
-   * So that even the costliest query goes before new ones in the end, but not within the usual time
-   * limit: in an overload all wide queries grow old, and would then hold up the rest.
+   * So that even the costliest query goes before new ones in the end, but only as the usual time
+   * limit runs out: in an overload all wide queries grow old, and would then hold up the rest.
    */
-  private static final double LONGEST_DELAY_NANOS = 60e9;
+  private static final long LONGEST_DELAY_NANOS = 8_000_000_000L;
+
+  /** A cost well below this delays a query by as much again. */
+  private static final double DELAY_SCALE_NANOS = 60e9;
 
   /** More than the jitter of links, for a heavy query, and little beside its handicap. */
   private static final int COST_PER_NANO_BETWEEN_PARTS = 1000;
@@ -47,7 +50,7 @@ public record Priority(long startNanos, long costNanos) {
 
   /** Earlier goes first. A query gives way to cheaper ones that start within about its cost. */
   public long rank() {
-    return startNanos
-        + (long) (LONGEST_DELAY_NANOS * costNanos / (LONGEST_DELAY_NANOS + costNanos));
+    long delay = (long) (DELAY_SCALE_NANOS * costNanos / (DELAY_SCALE_NANOS + costNanos));
+    return startNanos + Math.min(delay, LONGEST_DELAY_NANOS);
   }
 }

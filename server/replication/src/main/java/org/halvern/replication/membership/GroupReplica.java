@@ -60,12 +60,17 @@ public final class GroupReplica implements Replica {
 
   @Override
   public Applied propose(byte[] command, List<Path> attachments, Duration timeout) {
-    return proposer.propose(command, attachments, timeout);
+    return proposer.propose(command, attachments, timeout, timeout);
+  }
+
+  @Override
+  public Applied proposeWhileLed(byte[] command, Duration timeout, Duration mostWithoutLeader) {
+    return proposer.propose(command, List.of(), timeout, mostWithoutLeader);
   }
 
   @Override
   public <R> R callLeader(LeaderCall<R> call, Duration timeout) {
-    return proposer.callLeader(call, Deadline.after(timeout));
+    return proposer.callLeader(call, Deadline.after(timeout), () -> false);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.halvern.replication.membership;
 
+import com.google.common.base.Stopwatch;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
 import org.halvern.node.rpc.Failures;
@@ -45,7 +47,7 @@ final class Proposer {
     this.supervisor = supervisor;
   }
 
-  Applied propose(byte[] bytes, List<Path> files, Duration timeout) {
+  Applied propose(byte[] bytes, List<Path> files, Duration timeout, Duration mostWithoutLeader) {
     if (bytes.length > Replica.MAX_COMMAND_BYTES || files.size() > MAX_ATTACHMENTS) {
       throw new Refusal(
           Refusal.Kind.TOO_LARGE,
@@ -53,6 +55,7 @@ final class Proposer {
               .formatted(Replica.MAX_COMMAND_BYTES, MAX_ATTACHMENTS));
     }
     Deadline deadline = Deadline.after(timeout);
+    BooleanSupplier leaderless = leaderlessFor(mostWithoutLeader);
     Command.Builder command = Command.newBuilder();
     try {
       for (Path file : files) {
@@ -67,9 +70,9 @@ final class Proposer {
       }
       if (command.getAttachmentsCount() > 0) {
         new AttachmentPush(context.peers(), command.getAttachmentsList(), deadline)
-            .awaitMajority(supervisor::isStopping);
+            .awaitMajority(() -> supervisor.isStopping() || leaderless.getAsBoolean());
       }
-      return commit(command.build(), deadline);
+      return commit(command.build(), deadline, leaderless);
     } catch (IOException e) {
       throw Waits.unavailable(
           context.peers().self() + " cannot store the files: " + e.getMessage());
@@ -78,19 +81,34 @@ final class Proposer {
     }
   }
 
-  private Applied commit(Command command, Deadline deadline) {
-    Proposed reply = callLeader(new Proposal(command), deadline);
+  /** It counts from the first of an unbroken series of looks that found no leader. */
+  private BooleanSupplier leaderlessFor(Duration limit) {
+    Stopwatch unled = Stopwatch.createUnstarted();
+    return () -> {
+      if (leader().isPresent()) {
+        unled.reset();
+      } else if (!unled.isRunning()) {
+        unled.start();
+      }
+      return unled.elapsed().compareTo(limit) > 0;
+    };
+  }
+
+  private Applied commit(Command command, Deadline deadline, BooleanSupplier giveUp) {
+    Proposed reply = callLeader(new Proposal(command), deadline, giveUp);
     return new Applied(
         new Mark(reply.getPosition(), reply.getHash()), reply.getResult().asReadOnlyByteBuffer());
   }
 
   /** Gives up on a leader as soon as it is replaced, since a paused one never answers. */
-  <R> R callLeader(LeaderCall<R> call, Deadline deadline) {
+  <R> R callLeader(LeaderCall<R> call, Deadline deadline, BooleanSupplier giveUp) {
     String obstacle;
     do {
       Optional<String> leader = leader();
       obstacle = "no replica leads; a majority of " + context.peers().group() + " must be up";
-      if (leader.isPresent()) {
+      if (giveUp.getAsBoolean()) {
+        break;
+      } else if (leader.isPresent()) {
         CompletableFuture<R> attempt = call.send(leader.get(), deadline.left());
         while (!Waits.done(attempt, call.pause())) {
           if (deadline.passed() || !leader().equals(leader)) {

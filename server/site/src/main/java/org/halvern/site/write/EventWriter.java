@@ -103,7 +103,8 @@ public final class EventWriter {
   /** Saves all of the events or none. After {@code UNAVAILABLE} it is unknown which. */
   public Receipt.Saved write(EncodedEvents events, Deadline usual) {
     Deadline deadline = admit(events, usual);
-    return log.acknowledge(commit(writeOf(events), deadline), deadline);
+    Logged logged = commit(writeOf(events), deadline);
+    return log.acknowledge(logged, onceLogged(deadline));
   }
 
   /** Logs the events of a small file. The caller reads the verdict, and has it acknowledged. */
@@ -114,8 +115,9 @@ public final class EventWriter {
 
   /**
    * Refuses what has no room, and gives the deadline. A large write may take longer than usual, or
-   * no try of it would ever end in time. It first commits an empty entry in the usual time, so that
-   * it is refused promptly without a majority, and is not logged behind an earlier try.
+   * no try of it would ever end in time. It first commits an empty entry and hears the ledger in
+   * the usual time, so that it is refused promptly without either majority, and is not logged
+   * behind an earlier try.
    */
   private Deadline admit(EncodedEvents events, Deadline usual) {
     memory.requireRoomFor(events);
@@ -124,7 +126,13 @@ public final class EventWriter {
       return usual;
     }
     var _ = log.record(SiteLog.nothing(), usual);
+    var _ = usual.await(log.ledger().standing(), SiteLog.LEDGER_LATE);
     return Deadline.after(TIMEOUT.plusSeconds(moreSeconds));
+  }
+
+  /** The ledger takes no longer over a large write than over any other. */
+  private static Deadline onceLogged(Deadline deadline) {
+    return Deadline.after(deadline.leftAtMost(TIMEOUT));
   }
 
   private Logged commit(Write.Builder write, Deadline deadline) {
@@ -139,7 +147,7 @@ public final class EventWriter {
    */
   public Receipt writePart(
       CorrectionScope correction, EncodedEvents events, Iterable<Event> asSent, Deadline usual) {
-    Deadline deadline = admit(events, usual);
+    Deadline toLog = admit(events, usual);
     Write.Builder write = writeOf(events);
     PartWrite.Builder part =
         PartWrite.newBuilder()
@@ -148,10 +156,15 @@ public final class EventWriter {
     memory.requireRoomFor(part.getPart());
     Logged logged =
         log.accepted(
-            () ->
-                log.commit(
-                    Command.newBuilder().setPart(part.setWrite(withNewNonce(write))), deadline),
-            () -> deadline);
+            () -> {
+              Command.Builder command =
+                  Command.newBuilder().setPart(part.setWrite(withNewNonce(write)));
+              return events.bytes().size() < LARGE_BYTES
+                  ? log.commit(command, toLog)
+                  : log.commitLarge(command, toLog);
+            },
+            () -> toLog);
+    Deadline deadline = onceLogged(toLog);
     long stamp = logged.getVerdict().getPartStamp();
     log.cover(logged, deadline);
     Standing standing = deadline.await(log.ledger().findPart(stamp), SiteLog.LEDGER_LATE);
@@ -217,7 +230,7 @@ public final class EventWriter {
   private Logged logWrite(Write write, Deadline deadline) {
     if (write.getEvents().size() >= LARGE_BYTES) {
       // On this thread, so that its bytes are held no longer than they are charged.
-      return log.commit(
+      return log.commitLarge(
           Command.newBuilder().setWrites(Writes.newBuilder().addWrites(write)), deadline);
     }
     return write.getSerializedSize() <= MAX_FORWARDED_BYTES

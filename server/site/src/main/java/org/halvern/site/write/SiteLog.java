@@ -1,5 +1,6 @@
 package org.halvern.site.write;
 
+import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.halvern.ledger.SiteLedger;
@@ -21,9 +22,21 @@ public record SiteLog(Replica replica, Siblings siblings, SiteLedger ledger) {
   static final String LEDGER_LATE =
       "the ledger did not answer in time; send the same request again";
 
+  /** With the time that it takes to miss a leader, it is within the promised 10 s. */
+  private static final Duration MOST_WITHOUT_LEADER = Duration.ofSeconds(7);
+
   /** Commits a command that has one verdict. */
   Logged commit(Command.Builder command, Deadline deadline) {
-    Applied applied = replica.propose(Commands.encode(command), deadline.left());
+    return logged(replica.propose(Commands.encode(command), deadline.left()));
+  }
+
+  /** Likewise, for one with a far deadline, which only a site that has its majority may use up. */
+  Logged commitLarge(Command.Builder command, Deadline deadline) {
+    return logged(
+        replica.proposeWhileLed(Commands.encode(command), deadline.left(), MOST_WITHOUT_LEADER));
+  }
+
+  private static Logged logged(Applied applied) {
     return logged(applied.mark(), Commands.verdicts(applied).getFirst()).build();
   }
 

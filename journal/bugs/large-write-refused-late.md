@@ -1,0 +1,13 @@
+# A large write could wait 41 s for its refusal
+
+**Found by** the model that gave [large writes more time](largest-write-never-acknowledged.md), which recorded it as a cost.
+
+**How it showed.** Without a majority of the ledger, or if the site lost its own during the write, the 503 came only at the end of the longer limit.
+
+**Cause.** One deadline covered both the work and the wait for a majority.
+
+**Fix.** A large write is refused once its site has had no leader for 7 s. It hears the ledger before it is logged, and gives the ledger the usual 9 s afterwards.
+
+**Cost.** One call to the ledger for each write of 2 MiB or more. If the ledger is lost while the write is being logged, those 9 s start only when that ends.
+
+**Tests.** `FailureTest.aLargeWriteIsRefusedInTimeWithoutTheLedger` and `aCommandWithAFarDeadlineIsRefusedSoonAfterTheMajorityIsLost`.

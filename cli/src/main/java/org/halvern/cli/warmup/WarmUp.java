@@ -1,9 +1,9 @@
 package org.halvern.cli.warmup;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toMap;
 
 import com.google.common.base.Stopwatch;
-import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
@@ -110,7 +110,9 @@ public final class WarmUp {
     Sites recorder =
         requests -> {
           calls.addAll(requests.entrySet());
-          return Map.copyOf(Maps.transformEntries(requests, sites::answer));
+          return requests.entrySet().stream()
+              .collect(
+                  toMap(Map.Entry::getKey, call -> sites.answer(call.getKey(), call.getValue())));
         };
     Random random = new Random(1);
     Strategy.Chooser anyStrategy = (plan, unit, sizes) -> Strategy.any(plan, unit, sizes, random);

@@ -106,8 +106,8 @@ record QueryBody(
       }
       for (String field; (field = json.nextFieldName()) != null; json.skipChildren()) {
         if (json.nextToken().isNumeric() && field.equals("timeoutMs")) {
-          double millis = Math.clamp(json.getDoubleValue(), 1, LONGEST_TIMEOUT.toMillis());
-          return Optional.of(Duration.ofMillis((long) millis));
+          long millis = Math.clamp((long) json.getDoubleValue(), 1, LONGEST_TIMEOUT.toMillis());
+          return Optional.of(Duration.ofMillis(millis));
         }
       }
       return Optional.of(DEFAULT_TIMEOUT);

@@ -162,13 +162,17 @@ final class Supervisor<R> {
 
   private void stop() {
     ended = true;
+    endTurn();
+    flow.health.watchers.remove(step);
+    runs.forEach(run -> run.parts.cancel());
+    runs.clear();
+  }
+
+  private void endTurn() {
     if (triesFor != null) {
       flow.partsTryingForMore.remove(triesFor, partCount);
       triesFor = null;
     }
-    flow.health.watchers.remove(step);
-    runs.forEach(run -> run.parts.cancel());
-    runs.clear();
   }
 
   /** Timers are needed only for the deadline, and for the end of the wait for a down site. */
@@ -216,6 +220,7 @@ final class Supervisor<R> {
               "the query did not finish within its time limit; narrow it, or raise \"timeoutMs\""));
     } else if (mayGoOn(down)) {
       startUnlessCovered(down, priority);
+      startWithoutThoseStillFailing(down);
       startFallback(down);
       trim(down);
     } else {
@@ -227,7 +232,7 @@ final class Supervisor<R> {
   /**
    * A query with an answer in hand leaves its place to those that have none. Only some at a time go
    * on for a fuller one, or all that waited for a site would fall upon it as it returns. Those that
-   * wait for other sites do not count.
+   * wait for other sites do not count, so a turn ends with a fuller answer.
    */
   private boolean mayGoOn(Set<String> down) {
     Optional<Set<String>> lacking =
@@ -235,6 +240,9 @@ final class Supervisor<R> {
             .filter(run -> run.answered && failed.containsAll(run.missing))
             .map(run -> run.missing)
             .min(Comparator.comparingInt(Set::size));
+    if (!lacking.equals(Optional.ofNullable(triesFor))) {
+      endTurn();
+    }
     if (triesFor != null || lacking.isEmpty()) {
       return true;
     }
@@ -270,6 +278,16 @@ final class Supervisor<R> {
   private boolean isBestPossible(Run run, Set<String> down) {
     return down.containsAll(run.missing)
         && flow.health.areStillDown(Sets.difference(run.missing, gone), demand.arrivalNanos());
+  }
+
+  /** If each query had to see a stall for itself, the turns would be too slow for all. */
+  private void startWithoutThoseStillFailing(Set<String> down) {
+    if (triesFor != null) {
+      Set<String> missing = new TreeSet<>(triesFor);
+      missing.removeIf(site -> !flow.health.hasFailedSince(site, loop.now() - TICK));
+      missing.addAll(down);
+      startUnlessCovered(missing, priority);
+    }
   }
 
   /** Not while a run is making headway without some of them: each run adds to the load. */

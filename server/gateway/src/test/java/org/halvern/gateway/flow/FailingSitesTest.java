@@ -264,6 +264,22 @@ class FailingSitesTest extends SmallNetwork {
     waiting.forEach(each -> each.cancel(false));
   }
 
+  /**
+   * As in the fault checker's seed 1152, where those that had a turn kept it for the other site.
+   */
+  @Test
+  void whenOneOfTwoSitesReturnsEveryWaitingQueryGetsItsAnswerWithoutTheOther() {
+    takeDown(B, C);
+    each(C, SmallNetwork::hang);
+    each(C, SimulatedNode::revive);
+    for (int i = 0; i < 16; i++) {
+      submit();
+    }
+    after(4 * SECOND, B, SimulatedNode::revive);
+    network.time.pass(LIMIT + MS);
+    assertThat(network.results).hasSize(16).allMatch(result -> Set.of(C).equals(result.missing()));
+  }
+
   @Test
   void aGatewayThatWasPausedBlamesNoSite() {
     List.of(A, B, C).forEach(site -> each(site, SmallNetwork::slowDown));

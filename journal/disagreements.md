@@ -22,7 +22,7 @@ A model listed 30 places where the manual differed from the brief, the contract 
 | 16 | Units and typos for `counts` tokens | A limit, which [guards against a leak](bugs/note-reveals-one-value.md). |
 | 17 | `"withheld"`, and rough search counts | The manual explains the word. A search's counts are not a cohort's. |
 | 18 | What a summary holds | A limit. |
-| 19 | Ten seconds | The client's share is [mended](bugs/client-builds-a-tree.md). Full size was not run again. The 7 s for a large body's token check, while the ledger is away, stands. |
+| 19 | Ten seconds | The client's share is [mended](bugs/client-builds-a-tree.md). Full size was not run again. The 7 s for a large body's token check is [mended](bugs/large-body-outlasts-limit.md). |
 | 20 | Further limits | They stand. |
 | 21 | Errors with no code, and unknown keys | [Mended](bugs/unknown-admin-fields.md). The table of errors has the 431. `wrong_site` stays 503, since another address may be right. |
 | 22 | An export without the ledger | [Mended](bugs/stale-backup-and-export.md): it has every acknowledged write, and names the corrections that it leaves out. |
@@ -32,5 +32,5 @@ A model listed 30 places where the manual differed from the brief, the contract 
 | 26 | Unaudited refusals | A request that is refused before its snapshot reads nothing, and the promise now says so. A rebuild's gap is lost data, and shows. |
 | 27 | Minority failures | Groups of five are [mended](bugs/five-replicas-elect-nobody.md). The ledger's wait is 3, and the runbook lists it. |
 | 28 | Service resumes | See [the fault runs](../docs/promises.md). |
-| 29 | Retry advice | The manual now says when `overloaded` is worth another gateway, and that `daily_limit` lasts until the next day. |
+| 29 | Retry advice | The clients [take `overloaded` elsewhere](bugs/overload-refusals-final.md) again. The manual says that `daily_limit` lasts until the next day. |
 | 30 | Formats, bytes an event, times in requests | The manual agrees with itself: "only" is excepted, an event takes 14 bytes, and a request may name the site's own stretches. |

@@ -285,6 +285,7 @@ final class Supervisor<R> {
     if (triesFor != null) {
       Set<String> missing = new TreeSet<>(triesFor);
       missing.removeIf(site -> !flow.health.hasFailedSince(site, loop.now() - TICK));
+      missing.addAll(Sets.intersection(triesFor, stalled()));
       missing.addAll(down);
       startUnlessCovered(missing, priority);
     }

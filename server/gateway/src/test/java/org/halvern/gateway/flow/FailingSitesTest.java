@@ -280,6 +280,20 @@ class FailingSitesTest extends SmallNetwork {
     assertThat(network.results).hasSize(16).allMatch(result -> Set.of(C).equals(result.missing()));
   }
 
+  /**
+   * As in seed 1101, where the stalled run without the first site kept it out of all later ones.
+   */
+  @Test
+  void aSiteThatReturnsIsUsedWhileAnotherStallsOnABusyNetwork() {
+    takeDown(B);
+    each(C, SmallNetwork::hang);
+    after(4 * SECOND, B, SimulatedNode::revive);
+    for (int second = 3; second < 9; second++) {
+      network.time.after(second * SECOND, this::reportALongWait);
+    }
+    assertThat(ask().missing()).containsExactly(C);
+  }
+
   @Test
   void aGatewayThatWasPausedBlamesNoSite() {
     List.of(A, B, C).forEach(site -> each(site, SmallNetwork::slowDown));

@@ -8,6 +8,8 @@
 
 **Fix.** It is tried, from the reserve. It links the segments and writes only the rest, and fails cleanly if even that does not fit.
 
-**Cost.** Such a backup uses some of the reserve.
+**That was not enough.** A model testing the fix filled the disk to its last byte. Now a replica that cannot make the checkpoint sends the last one, the applied entries after it and their attachments, and writes nothing. A restore puts them back as a checkpoint and a log.
 
-**Test.** `LargeFileTest.aBackupTakesNoRoomAndAFullDiskIsNamed`, which had demanded the refusal.
+**Cost.** The first try uses some of the reserve. A backup of the second kind has format 2 and holds the log's tail in memory. It is cut off if room returns and a new checkpoint replaces its files, and it holds a source whose erasure the full disk kept from being logged.
+
+**Test.** `LargeFileTest.aBackupTakesNoRoom`, `aDiskThatTakesNoByteIsBackedUpAndRestored` and `aBackupThatAFullDiskPreventsNamesTheDisk`.

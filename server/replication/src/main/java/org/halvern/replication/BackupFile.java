@@ -12,7 +12,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -33,10 +33,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A backup is a zip file: first {@code halvern-backup.json}, the {@link Label}, and then the files
- * of one replica's checkpoint. It is not compressed again, since segments already are.
+ * of one replica's {@link Backup}. It is not compressed again, since segments already are.
  */
 public final class BackupFile {
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
+
+  /** It has no log after its checkpoint, which a reader of this format would pass over. */
+  private static final int FIRST_FORMAT = 1;
+
   private static final String LABEL_ENTRY = "halvern-backup.json";
   private static final int MAX_LABEL_BYTES = 4096;
   private static final int BUFFER_BYTES = 1 << 16;
@@ -72,11 +76,11 @@ public final class BackupFile {
       throws IOException {
     Path checkpoint = scratch.resolve("backup-" + UUID.randomUUID());
     try {
-      Mark mark = replica.backUp(checkpoint);
+      Backup backup = replica.backUp(checkpoint);
       StreamedReply.send(
           request,
           "application/zip",
-          out -> write(node.cluster().id(), node.self().site(), mark, checkpoint, copier, out));
+          out -> write(node.cluster().id(), node.self().site(), backup, copier, out));
     } finally {
       Disk.delete(checkpoint);
     }
@@ -84,16 +88,11 @@ public final class BackupFile {
 
   /** Ends the archive, and closes the output, only if all went well. */
   public static void write(
-      String cluster,
-      @Nullable String site,
-      Mark mark,
-      Path checkpoint,
-      Copier copier,
-      OutputStream output)
+      String cluster, @Nullable String site, Backup backup, Copier copier, OutputStream output)
       throws IOException {
-    List<Path> files = Disk.filesUnder(checkpoint);
-    long bytes = 0;
-    for (Path file : files) {
+    boolean hasLog = !backup.log().isEmpty();
+    long bytes = backup.log().size();
+    for (Path file : backup.files().values()) {
       bytes += Files.size(file);
     }
     ZipOutputStream zip = new ZipOutputStream(new BufferedOutputStream(output, BUFFER_BYTES));
@@ -103,15 +102,19 @@ public final class BackupFile {
         Json.MAPPER.writeValueAsBytes(
             Json.MAPPER
                 .createObjectNode()
-                .put("format", FORMAT)
+                .put("format", hasLog ? FORMAT : FIRST_FORMAT)
                 .put("cluster", cluster)
                 .put("site", site)
-                .put("position", mark.position())
-                .put("files", files.size())
+                .put("position", backup.mark().position())
+                .put("files", backup.files().size() + (hasLog ? 1 : 0))
                 .put("bytes", bytes)));
-    for (Path file : files) {
-      zip.putNextEntry(new ZipEntry(checkpoint.relativize(file).toString()));
-      copier.copy(file, zip);
+    for (Map.Entry<String, Path> file : backup.files().entrySet()) {
+      zip.putNextEntry(new ZipEntry(file.getKey()));
+      copier.copy(file.getValue(), zip);
+    }
+    if (hasLog) {
+      zip.putNextEntry(new ZipEntry(Backup.LOG));
+      backup.log().writeTo(zip);
     }
     zip.close();
   }
@@ -199,8 +202,8 @@ public final class BackupFile {
     }
     JsonNode json = Json.MAPPER.readTree(zip.readNBytes(MAX_LABEL_BYTES));
     int format = json.required("format").asInt();
-    if (format != FORMAT) {
-      throw bad(backup, "has format " + format + ", and this release reads " + FORMAT);
+    if (format < FIRST_FORMAT || format > FORMAT) {
+      throw bad(backup, "has format " + format + ", and this release reads up to " + FORMAT);
     }
     return new Label(
         json.required("cluster").asText(),

@@ -98,9 +98,9 @@ public interface Replica extends AutoCloseable {
 
   /**
    * Hard-links a checkpoint of everything applied so far into the new folder {@code backup}, for
-   * {@code Replicas.restoreBackup}.
+   * {@code Replicas.restoreBackup}. With no room for that, it names the replica's own files.
    */
-  Mark backUp(Path backup);
+  Backup backUp(Path backup);
 
   /**
    * Says that the state found its own files corrupt. The replica stops serving and repairs itself.

@@ -4,7 +4,9 @@ import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
+import org.halvern.model.Fsync;
 import org.halvern.node.DataFolder;
 import org.halvern.node.NodeContext;
 import org.halvern.replication.files.CheckpointFolder;
@@ -77,19 +79,43 @@ public final class Replicas {
     if (hasHistory(dataDir)) {
       throw new IOException(folder + " holds data; a backup is restored only into an empty node");
     }
-    CheckpointFolder source = CheckpointFolder.open(backup);
-    source.verify();
+    Path log = backup.resolve(Backup.LOG);
+    boolean hasLog = Disk.exists(log);
+    // A young group has a log and no checkpoint yet.
+    Optional<CheckpointFolder> source =
+        hasLog && !CheckpointFolder.isIn(backup)
+            ? Optional.empty()
+            : Optional.of(CheckpointFolder.open(backup));
+    if (source.isPresent()) {
+      source.get().verify();
+    }
     target.label();
     Disk.delete(folder);
-    Path draft = checkpoints.newDraft();
     try {
-      CheckpointFolder.seal(source.linkTo(draft).folder(), source.manifest());
-      checkpoints.publish(draft, source.manifest());
-      RaftFolder.in(folder).create(source.manifest().getTerm());
+      if (source.isPresent()) {
+        Path draft = checkpoints.newDraft();
+        CheckpointFolder.seal(source.get().linkTo(draft).folder(), source.get().manifest());
+        checkpoints.publish(draft, source.get().manifest());
+      }
+      if (hasLog) {
+        restoreAttachments(backup, ReplicaContext.attachmentsIn(folder));
+        return RaftFolder.in(folder).restore(log, source).mark();
+      }
+      RaftFolder.in(folder).create(source.orElseThrow().manifest().getTerm());
+      return source.orElseThrow().history().mark();
     } catch (IOException e) {
       Disk.delete(folder);
       throw e;
     }
-    return source.history().mark();
+  }
+
+  private static void restoreAttachments(Path backup, Path folder) throws IOException {
+    Disk.createFolder(folder);
+    for (Path file : Disk.list(backup.resolve(Backup.ATTACHMENTS))) {
+      Path restored = folder.resolve(file.getFileName());
+      Disk.link(file, restored);
+      Fsync.of(restored);
+    }
+    Fsync.of(folder);
   }
 }

@@ -16,7 +16,7 @@ class BackupFuzzTest {
     Files.writeString(checkpoint.resolve("manifest"), "one");
     Files.writeString(checkpoint.resolve("segment"), "two");
     ByteArrayOutputStream good = new ByteArrayOutputStream();
-    BackupFile.write("cluster", "a", new Mark(5, 7), checkpoint, Files::copy, good);
+    BackupFile.write("cluster", "a", Backup.of(new Mark(5, 7), checkpoint), Files::copy, good);
     Fuzzer.of(2000, Refusal.class)
         .decode(
             List.of(good.toByteArray()),

@@ -7,6 +7,7 @@ import static org.halvern.replication.TestGroup.PATIENCE;
 import static org.halvern.replication.TestGroup.await;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,6 +23,8 @@ import org.halvern.replication.state.ReplicaContext;
 import org.halvern.replication.state.Tuning;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Attachments and checkpoints on their way between replicas. */
 class LargeFileTest {
@@ -57,22 +60,69 @@ class LargeFileTest {
   }
 
   @Test
-  void aBackupTakesNoRoomAndAFullDiskIsNamed() throws IOException {
+  void aBackupTakesNoRoom() throws IOException {
     try (TestGroup group = TestGroup.found(root, 1, Tuning.DEFAULT)) {
       Path bulk = Mishaps.randomFile(root.resolve("bulk"), 1 << 20);
       Mark mark = group.propose(group.replica("a"), "bulk", List.of(bulk), TestGroup.PATIENCE);
 
-      assertThat(group.replica("a").backUp(root.resolve("first"))).isEqualTo(mark);
+      assertThat(group.replica("a").backUp(root.resolve("first")).mark()).isEqualTo(mark);
       assertThat(Files.isSameFile(root.resolve("first/state/files/bulk"), bulk)).isTrue();
       group.freeBytes.put("a", 0L);
-      assertThat(group.replica("a").backUp(root.resolve("second"))).isEqualTo(mark);
+      assertThat(group.replica("a").backUp(root.resolve("second")).mark()).isEqualTo(mark);
 
       group.freeBytes.clear();
       Mark later = group.write(1);
       group.freeBytes.put("a", 0L);
-      assertThat(group.replica("a").backUp(root.resolve("third"))).isEqualTo(later);
-      // A backup that does fail then, here for its folder, is put down to the disk.
-      assertThatThrownBy(() -> group.replica("a").backUp(root.resolve("third")))
+      assertThat(group.replica("a").backUp(root.resolve("third")).mark()).isEqualTo(later);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDiskThatTakesNoByteIsBackedUpAndRestored(boolean hasCheckpoint) throws IOException {
+    try (TestGroup group = TestGroup.found(root, 1, Tuning.DEFAULT)) {
+      if (hasCheckpoint) {
+        group.awaitCheckpoint("a");
+      }
+      Path bulk = Mishaps.randomFile(root.resolve("bulk"), 1 << 20);
+      group.propose(group.replica("a"), "bulk", List.of(bulk), TestGroup.PATIENCE);
+      Mark mark = group.write(3);
+      group.freeBytes.put("a", 0L);
+      // Not even a folder can be made there.
+      Backup backup = group.replica("a").backUp(bulk.resolve("backup"));
+      Path zip = root.resolve("a.zip");
+      try (OutputStream output = Files.newOutputStream(zip)) {
+        BackupFile.write("test", "x", backup, Files::copy, output);
+      }
+
+      group.kill("a");
+      group.freeBytes.clear();
+      Disk.delete(group.dataDir("a"));
+      assertThat(BackupFile.restore(zip, "test", "x", group.dataDir("a")).position())
+          .isEqualTo(mark.position());
+      // It must show what it holds without a leader, or no loss could be accepted.
+      group.floor.set(new Mark(mark.position() + 1, 0));
+      group.start("a");
+      TestGroup.await("it has replayed the backup's log", () -> group.replica("a").holds(mark));
+      group.floor.set(mark);
+      group.write(1);
+      group.awaitAgreement();
+    }
+  }
+
+  @Test
+  void aBackupThatAFullDiskPreventsNamesTheDisk() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 1, Tuning.DEFAULT)) {
+      Path bulk = Mishaps.randomFile(root.resolve("bulk"), 1 << 20);
+      group.propose(group.replica("a"), "bulk", List.of(bulk), TestGroup.PATIENCE);
+      group.freeBytes.put("a", 0L);
+      // No checkpoint can be made, so the files keep what was erased.
+      Path checkpoints = ReplicaContext.folderIn(group.dataDir("a")).resolve("checkpoints");
+      Disk.delete(checkpoints);
+      Files.createFile(checkpoints);
+      group.replica("a").forgetHistory(1);
+
+      assertThatThrownBy(() -> group.replica("a").backUp(root.resolve("backup")))
           .isInstanceOf(Refusal.class)
           .hasMessageContaining("the disk of a is full");
     }

@@ -314,7 +314,7 @@ class LostDiskTest {
   @Test
   void anOldBackupLeadsOnlyOnceTheLossIsAccepted() throws IOException {
     try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
-      Mark saved = group.replica("b").backUp(root.resolve("backup"));
+      Mark saved = group.replica("b").backUp(root.resolve("backup")).mark();
       Set<String> savedNotes = Set.copyOf(group.acknowledged);
       group.write(3);
       group.kill(group.nodes);

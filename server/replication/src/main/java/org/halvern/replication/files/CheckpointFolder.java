@@ -19,6 +19,10 @@ public record CheckpointFolder(Path folder, Manifest manifest) {
     return folder.resolve("state");
   }
 
+  public static boolean isIn(Path folder) throws IOException {
+    return Disk.exists(folder.resolve(MANIFEST));
+  }
+
   public static CheckpointFolder open(Path folder) throws IOException {
     try {
       Manifest manifest = Disk.readSealed(folder.resolve(MANIFEST), Manifest.parser());

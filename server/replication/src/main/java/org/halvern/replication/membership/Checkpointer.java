@@ -4,20 +4,25 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import org.halvern.node.Deadline;
 import org.halvern.node.work.NodeThreads;
+import org.halvern.replication.Backup;
 import org.halvern.replication.CorruptFileException;
 import org.halvern.replication.ReplicatedState;
 import org.halvern.replication.files.CheckpointFolder;
 import org.halvern.replication.files.Checksums;
 import org.halvern.replication.files.Disk;
 import org.halvern.replication.files.Formats;
+import org.halvern.replication.ratis.MemberLog;
 import org.halvern.replication.ratis.RaftFolder;
 import org.halvern.replication.ratis.RatisMember;
 import org.halvern.replication.state.Applier;
 import org.halvern.replication.state.ReplicaContext;
+import org.halvern.replication.wire.FileInfo;
 import org.halvern.replication.wire.Manifest;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -117,6 +122,38 @@ final class Checkpointer {
               .newest()
               .orElseThrow(() -> new IOException("the group is not formed"));
       return newest.linkTo(backup);
+    } finally {
+      working.unlock();
+    }
+  }
+
+  /** A backup that writes nothing. Its reading fails if a later checkpoint replaces the files. */
+  Backup nameNewestAndLog() throws IOException {
+    working.lock();
+    try {
+      RatisMember running = member;
+      if (running == null || toForget > raftFolder.forgotten()) {
+        throw new IOException("the replica is restarting, or its files still hold what was erased");
+      }
+      SortedMap<String, Path> files = new TreeMap<>();
+      Optional<CheckpointFolder> newest = context.checkpoints().newest();
+      if (newest.isPresent()) {
+        newest.get().verify();
+        files.putAll(Backup.filesOf(newest.get().folder()));
+      }
+      Applier.Progress applied = context.applier().progress();
+      MemberLog.Excerpt log =
+          running
+              .entries()
+              .excerpt(context.checkpoints().newestIndex() + 1, applied.last().index());
+      for (FileInfo attachment : log.attachments()) {
+        Path file = context.attachments().path(attachment.getName());
+        if (!Checksums.matches(file, attachment)) {
+          throw new CorruptFileException(file, "is missing or fails its checksum");
+        }
+        files.put(Backup.ATTACHMENTS + "/" + attachment.getName(), file);
+      }
+      return new Backup(applied.history().mark(), files, log.segment());
     } finally {
       working.unlock();
     }

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import org.halvern.node.Deadline;
 import org.halvern.replication.Applied;
+import org.halvern.replication.Backup;
 import org.halvern.replication.CorruptFileException;
 import org.halvern.replication.LeaderCall;
 import org.halvern.replication.Mark;
@@ -161,20 +162,31 @@ public final class GroupReplica implements Replica {
   }
 
   @Override
-  public Mark backUp(Path backup) {
+  public Backup backUp(Path backup) {
     try {
       if (!isServing()) {
         throw new IOException(context.peers().self() + " is not serving");
       }
-      CheckpointFolder linked = checkpointer.linkNewest(backup);
-      linked.verify();
-      return linked.history().mark();
+      return linkOrName(backup);
     } catch (IOException | UncheckedIOException e) {
       if (e instanceof CorruptFileException) {
         reportDamage(String.valueOf(e.getMessage()));
       }
       requireRoom();
       throw Waits.unavailable("cannot back up: " + e.getMessage());
+    }
+  }
+
+  private Backup linkOrName(Path backup) throws IOException {
+    try {
+      CheckpointFolder linked = checkpointer.linkNewest(backup);
+      linked.verify();
+      return Backup.of(linked.history().mark(), backup);
+    } catch (IOException | UncheckedIOException e) {
+      if (e instanceof CorruptFileException || !context.space().isLow()) {
+        throw e;
+      }
+      return checkpointer.nameNewestAndLog();
     }
   }
 

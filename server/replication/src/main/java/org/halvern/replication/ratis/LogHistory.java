@@ -25,14 +25,16 @@ record LogHistory(MarkHistory history, long index) {
               ? read(member, position, lastIndex)
               : new LogHistory(history, index);
         }
-        Optional<Command> command = RaftEntries.of(entry).filter(found -> !found.hasBarrier());
-        if (command.isPresent()) {
-          history = history.extend(command.get().getRun(), entry.getTerm());
-        }
+        history = after(history, entry);
       }
     } catch (IOException | IllegalArgumentException | IllegalStateException e) {
       throw Waits.unavailable("the log cannot be read now: " + e.getMessage());
     }
     return new LogHistory(history, index);
+  }
+
+  static MarkHistory after(MarkHistory history, LogEntryProto entry) throws IOException {
+    Optional<Command> command = RaftEntries.of(entry).filter(found -> !found.hasBarrier());
+    return command.isPresent() ? history.extend(command.get().getRun(), entry.getTerm()) : history;
   }
 }

@@ -2,8 +2,10 @@ package org.halvern.replication.ratis;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -61,6 +63,22 @@ public record LogSegmentFile(Path path, long firstIndex, long lastIndex) {
     return segments;
   }
 
+  static ByteString bytesOf(List<LogEntryProto> entries) throws IOException {
+    ByteString.Output segment = ByteString.newOutput();
+    segment.write(HEADER);
+    for (LogEntryProto entry : entries) {
+      ByteArrayOutputStream delimited = new ByteArrayOutputStream();
+      entry.writeDelimitedTo(delimited);
+      segment.write(Envelope.seal(delimited.toByteArray()));
+    }
+    return segment.toByteString();
+  }
+
+  /** The open segment that starts at the index. */
+  static LogSegmentFile openIn(Path folder, long firstIndex) {
+    return new LogSegmentFile(folder.resolve("log_inprogress_" + firstIndex), firstIndex, -1);
+  }
+
   boolean isOpen() {
     return lastIndex < 0;
   }
@@ -70,7 +88,7 @@ public record LogSegmentFile(Path path, long firstIndex, long lastIndex) {
   }
 
   Path pathWhenOpen() {
-    return path.resolveSibling("log_inprogress_" + firstIndex);
+    return openIn(path.resolveSibling(""), firstIndex).path();
   }
 
   public Contents read() throws IOException {

@@ -1,7 +1,10 @@
 package org.halvern.replication.ratis;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -10,6 +13,7 @@ import org.halvern.node.Deadline;
 import org.halvern.replication.Mark;
 import org.halvern.replication.files.MarkHistory;
 import org.halvern.replication.peers.Waits;
+import org.halvern.replication.wire.FileInfo;
 import org.halvern.replication.wire.LogEnd;
 
 /** What a member's log holds, whether or not it is applied yet. */
@@ -34,6 +38,27 @@ public final class MemberLog {
   /** What the log shows to be committed, applied or not. */
   public MarkHistory committed() {
     return LogHistory.read(member, Long.MAX_VALUE, member.log().getLastCommittedIndex()).history();
+  }
+
+  /**
+   * Some entries as the bytes of a segment, which are none for no entry, and the files they name.
+   */
+  public record Excerpt(ByteString segment, List<FileInfo> attachments) {}
+
+  /** The entries must be committed, and must not be purged meanwhile. */
+  public Excerpt excerpt(long firstIndex, long lastIndex) throws IOException {
+    List<LogEntryProto> entries = new ArrayList<>();
+    List<FileInfo> attachments = new ArrayList<>();
+    for (long index = firstIndex; index <= lastIndex; index++) {
+      LogEntryProto entry = member.log().get(index);
+      if (entry == null) {
+        throw new IOException("the log lacks entry " + index);
+      }
+      entries.add(entry);
+      attachments.addAll(RaftEntries.attachments(entry));
+    }
+    return new Excerpt(
+        entries.isEmpty() ? ByteString.EMPTY : LogSegmentFile.bytesOf(entries), attachments);
   }
 
   /** Deletes the log's files that end by the index. */

@@ -12,12 +12,15 @@ import java.util.UUID;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.halvern.model.Draft;
 import org.halvern.model.Fsync;
+import org.halvern.replication.CorruptFileException;
 import org.halvern.replication.files.CheckpointFolder;
 import org.halvern.replication.files.Disk;
 import org.halvern.replication.files.EntryId;
+import org.halvern.replication.files.MarkHistory;
 import org.halvern.replication.peers.Attachments;
 
 /**
@@ -30,6 +33,7 @@ public final class RaftFolder {
   static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
 
   private static final String CONFIGURATION = "raft-meta.conf";
+  private static final String APPLIED = "applied";
   private static final String DAMAGED = "damaged";
   private static final String FORGOTTEN = "forgotten";
 
@@ -67,7 +71,7 @@ public final class RaftFolder {
   }
 
   CommitHint openCommitHint() {
-    return new CommitHint(root.resolve("applied"));
+    return new CommitHint(root.resolve(APPLIED));
   }
 
   public boolean hasSegments() throws IOException {
@@ -78,6 +82,33 @@ public final class RaftFolder {
   public void create(long term) throws IOException {
     delete();
     voteFile.write(term);
+  }
+
+  /**
+   * Makes a log of a backup's committed entries, which follow its checkpoint.
+   *
+   * @return the history after them
+   */
+  public MarkHistory restore(Path segment, Optional<CheckpointFolder> checkpoint)
+      throws IOException {
+    long firstIndex = checkpoint.map(CheckpointFolder::index).orElse(EntryId.NO_INDEX) + 1;
+    LogSegmentFile.Contents contents = new LogSegmentFile(segment, firstIndex, -1).read();
+    if (contents.entries().isEmpty() || contents.endOffset() != Files.size(segment)) {
+      throw new CorruptFileException(segment, "is not the log after its checkpoint");
+    }
+    MarkHistory history = checkpoint.map(CheckpointFolder::history).orElse(MarkHistory.EMPTY);
+    for (LogSegmentFile.Stored stored : contents.entries()) {
+      history = LogHistory.after(history, stored.entry());
+    }
+    TermIndex last = TermIndex.valueOf(contents.entries().getLast().entry());
+    create(last.getTerm());
+    try (CommitHint hint = openCommitHint()) {
+      hint.raise(last);
+    }
+    Fsync.of(root.resolve(APPLIED));
+    Fsync.of(root);
+    Disk.replace(LogSegmentFile.openIn(current, firstIndex).path(), Files.readAllBytes(segment));
+    return history;
   }
 
   public void delete() throws IOException {

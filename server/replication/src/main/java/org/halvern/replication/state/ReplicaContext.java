@@ -36,6 +36,10 @@ public record ReplicaContext(
     return new Checkpoints(folder.resolve("checkpoints"));
   }
 
+  public static Path attachmentsIn(Path folder) {
+    return folder.resolve("attachments");
+  }
+
   public static ReplicaContext of(
       DataFolder dataFolder,
       Peers network,
@@ -51,7 +55,7 @@ public record ReplicaContext(
     Digests digests = new Digests(peers, provenance, signals, tuning.digestPeriod());
     FileCopier copier = new FileCopier(peers, space);
     Checkpoints checkpoints = checkpointsIn(folder);
-    Attachments attachments = new Attachments(folder.resolve("attachments"), peers, copier);
+    Attachments attachments = new Attachments(attachmentsIn(folder), peers, copier);
     return new ReplicaContext(
         folder,
         peers,

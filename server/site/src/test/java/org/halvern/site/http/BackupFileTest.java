@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.halvern.model.Refusal;
+import org.halvern.replication.Backup;
 import org.halvern.replication.BackupFile;
 import org.halvern.replication.Mark;
 import org.halvern.site.Events;
@@ -47,7 +48,8 @@ final class BackupFileTest {
 
   private static void write(Path checkpoint, Path backup) throws IOException {
     try (OutputStream output = Files.newOutputStream(backup)) {
-      BackupFile.write("cluster", "a", Mark.START, checkpoint, BackupRoute::copy, output);
+      BackupFile.write(
+          "cluster", "a", Backup.of(Mark.START, checkpoint), BackupRoute::copy, output);
     }
   }
 }

@@ -8,4 +8,6 @@
 
 **Tried, and undone.** `add-site` was witnessed as a revocation is, and a site that the ledger did not know was dropped once enough witnesses had answered. That gave a [false member](rolled-back-gateways-vouch.md) after a rollback. It also refused `add-site` while the only other site was down, which 0.2.0 allows. Without a quorum for `add-site`, only the site can show that it was never added. So the bug stays.
 
-**Test.** `RecoveryTest.onlyASiteItselfCanShowThatItsAddingWasNotForgotten` guards against the false member.
+**Why no safe fix exists.** In one run the site was only laid out. In another it was added while the other sites were down, acknowledged a write, and went down, and the ledger's volumes were put back. Every running node has the same disk and messages in both, and a complete answer is wrong in the second. Only refusing a new site's writes until other sites have witnessed it tells them apart, and that makes a cohort's exactness rest on those sites' disks too.
+
+**Test.** `RestartedLedgerTest.aSiteThatIsOnlyLaidOutIsNotMissed` is expected to fail. `RecoveryTest.onlyASiteItselfCanShowThatItsAddingWasNotForgotten` guards against the false member.

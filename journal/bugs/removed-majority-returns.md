@@ -7,5 +7,6 @@
 - **Fix.** Nobody forms the group again while removed members, with those that stay, could elect a leader under their old ids (`GroupSurvey.removedElectors`). Every quorum of the old seats then includes a node that answered and will not vote again, so there is no second leader, and the best log at hand has all that was committed. Three nodes become one by way of two.
 - **Exceptions.** A site whose floor the ledger knows: nothing is acknowledged that the floor does not cover, so the two can neither lead nor hold more. A rebuild of the ledger. A restored backup or a renamed folder, whose members are no more.
 - **Cost.** A ledger that loses a majority from `cluster.yaml` in one edit stops until they are put back.
+- **At a site**, removed replicas that still run can acknowledge more, and the one that stays then lacks the floor. Nothing is lost, and `status` says to put them back.
 - **Weighed and dropped.** Having the sites witness the forming keeps the cut in one step. It stops neither nodes that are still running, nor one that stays and lacks a pin.
 - **Test.** `ResizedGroupTest.removedNodesThatReturnOnTheirOldDisksDoNotOutvoteTheOneThatStayed`, whose first form demanded the cut in one step, and `theOneThatStaysDoesNotDropAnUnwitnessedWriteOfTheTwoThatWereRemoved`.

@@ -18,7 +18,7 @@
 | Revoke, add a site, retire a site | A second audit entry | First result |
 | `accept-loss` | Could accept a second loss | First result |
 | Archive the audit trail, withdraw a correction, store a chunk | Harmless: each names its content, or is final | Unchanged |
-| `rebuild/allow` | Lets one node skip its witnesses for two minutes | Unchanged: it is not in the log, and is never retried |
+| `rebuild/allow` | Lets one node skip its witnesses for two minutes | [A ticket that works once](rebuild-founds-beside-the-data.md) |
 
 **Cost.** One header on each request of the Java client. No stored format changes.
 

@@ -10,7 +10,7 @@ Call the nodes Down, Restarted and Steady. In one run nothing else happened. In 
 Every running process has the same disk and gets the same messages in both runs. Electing in the first therefore means electing in the second, where it drops a committed entry.
 
 Electing anyway would keep cohorts exact, since the dead site stays unconfirmed. But it would lose that entry's snapshot ids or pins, and force a rebuild that voids every token. So the ledger waits.
-Five ledger nodes survive one such outage and one restart, and meet the same limit with two down. The default was left at three.
+Five ledger nodes survive one such outage and one restart, and meet the same limit with two down. No size avoids it: with 2f + 1 nodes, f down and one restarted, the same two runs exist. So no default does, and it was left at three.
 
 ## A site's last replica does not answer after the ledger restarts
 

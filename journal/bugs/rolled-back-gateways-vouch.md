@@ -12,4 +12,4 @@
 
 **Test.** `RestartedLedgerTest`, two of whose tests stated the old rule and were replaced. `mostSitesMustKnowOfARevocationAndHalfVouchForTheTokens` fails without the fix. The one with a rollback has a single gateway, and passes either way. `RecoveryTest.onlyASiteItselfCanShowThatItsAddingWasNotForgotten`.
 
-**Also.** A retirement is not witnessed, so a ledger that has forgotten one could count that site.
+**Also.** A retirement [changed who is counted](retirement-shifts-the-witnesses.md).

@@ -70,7 +70,8 @@ public final class RebuildLedgerCommand extends LedgerCommand {
       }
       new Startup(inspector, here, START_TIMEOUT).launch(_ -> {});
       // No node is told until all answer, since a silent one may hold what the others lack.
-      for (NodeReport report : inspector.inspect(config.nodes(Role.LEDGER))) {
+      List<NodeReport> reports = inspector.inspect(config.nodes(Role.LEDGER));
+      for (NodeReport report : reports) {
         if (!report.answers()) {
           throw new Refusal(
               Refusal.Kind.UNAVAILABLE,
@@ -78,10 +79,12 @@ public final class RebuildLedgerCommand extends LedgerCommand {
                   .formatted(report.node().name()));
         }
       }
-      for (NodeConfig node : config.nodes(Role.LEDGER)) {
+      for (NodeReport report : reports) {
+        String allow =
+            "/v1/admin/rebuild/allow?ticket=" + report.said().path("rebuildTicket").asText();
         inspector
             .client()
-            .callNode(config.url(node), "POST", "/v1/admin/rebuild/allow", null, CALL_TIMEOUT)
+            .callNode(config.url(report.node()), "POST", allow, null, CALL_TIMEOUT)
             .requireSuccess();
       }
       long epoch = admin("POST", confirmed, "rebuild").path("epoch").asLong();

@@ -51,7 +51,12 @@ public final class Replicas {
    * rejoins. Even with it, a node joins if any peer has a history.
    */
   public static void bootstrap(Path dataDir) throws IOException {
-    new IdentityFile(ReplicaContext.folderIn(dataDir)).allowFounding();
+    new IdentityFile(ReplicaContext.folderIn(dataDir)).allowFounding(/* mustHearAll= */ false);
+  }
+
+  /** Likewise for a group that has existed, in which a silent node may still hold the history. */
+  public static void bootstrapAgain(Path dataDir) throws IOException {
+    new IdentityFile(ReplicaContext.folderIn(dataDir)).allowFounding(/* mustHearAll= */ true);
   }
 
   /** Whether a stopped node's folder has a checkpoint or a log. */

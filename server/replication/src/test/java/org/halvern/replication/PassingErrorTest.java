@@ -1,6 +1,7 @@
 package org.halvern.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.halvern.replication.TestGroup.PATIENCE;
 import static org.halvern.replication.TestGroup.await;
 import static org.halvern.replication.TestGroup.never;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.halvern.replication.files.Disk;
+import org.halvern.replication.ratis.RatisMember;
 import org.halvern.replication.state.ReplicaContext;
 import org.halvern.replication.state.Tuning;
 import org.halvern.replication.wire.Standing;
@@ -208,6 +210,38 @@ class PassingErrorTest {
       group.notebook(failing).failuresToCome.set(0);
       group.awaitAgreement();
     }
+  }
+
+  /** The folder goes as Ratis starts, just as when that cannot see it and formats it. */
+  @Test
+  void aLogThatRatisFormatsAwayComesBack() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 1, Tuning.DEFAULT)) {
+      group.write(3);
+      group.kill("a");
+      Path current = find(group, LOG + "/log_*").resolveSibling("");
+      AtomicBoolean formatted = new AtomicBoolean();
+      group.network.beforeGroupIsRead =
+          () -> {
+            if (isStartingRatis() && !formatted.getAndSet(true)) {
+              assertThatCode(() -> Disk.delete(current)).doesNotThrowAnyException();
+            }
+          };
+
+      group.start("a");
+
+      group.awaitAgreement();
+      assertThat(formatted).isTrue();
+    }
+  }
+
+  private static boolean isStartingRatis() {
+    return StackWalker.getInstance()
+        .walk(
+            frames ->
+                frames.anyMatch(
+                    frame ->
+                        frame.getClassName().equals(RatisMember.class.getName())
+                            && frame.getMethodName().equals("<init>")));
   }
 
   /** Each is told that the others are empty, as they used to say after failed starts. */

@@ -13,9 +13,10 @@ import org.halvern.model.Refusal;
 import org.halvern.node.DataFolder;
 import org.halvern.replication.files.Disk;
 import org.halvern.replication.state.Tuning;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Nodes that are added to the configuration, or taken out of it. */
 class ResizedGroupTest {
@@ -68,20 +69,41 @@ class ResizedGroupTest {
     }
   }
 
-  @Test
-  @KnownBug("the new nodes got no seat")
-  void addedNodesJoinWhileAWriteWaitsForAThirdThatIsDown() throws IOException {
+  /** A leader that is elected with the write in its log cannot commit its own first entry. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void addedNodesJoinWhileAWriteWaitsForAThirdThatIsDown(boolean newLeader, boolean checkpoint)
+      throws IOException {
     try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      if (checkpoint) {
+        THREE.forEach(group::awaitCheckpoint);
+      }
       String lacking = leaveAWriteOnTwoOfFive(group);
       group.kill(lacking);
       group.network.heal();
+      if (newLeader) {
+        List<String> two = group.runningNodes();
+        group.kill(two);
+        group.start(two);
+        await("one is elected", () -> two.stream().anyMatch(node -> isElected(group, node)));
+        assertThat(two)
+            .as("those that show the write")
+            .noneMatch(node -> group.notebook(node).notes().contains("on-two"));
+      }
 
       group.start("d", "e");
 
-      assertThatCode(() -> group.writeAt("d", Duration.ofSeconds(10)))
+      assertThatCode(
+              () -> group.writeAt("d", newLeader ? TestGroup.PATIENCE : Duration.ofSeconds(10)))
           .as("the new nodes got no seat")
           .doesNotThrowAnyException();
+      group.start(lacking);
+      group.awaitAgreement();
     }
+  }
+
+  private static boolean isElected(TestGroup group, String node) {
+    return group.replica(node).status().leaderNode().filter(node::equals).isPresent();
   }
 
   /** As with the ledger's pins, no witness has seen the write. */

@@ -30,6 +30,8 @@ public final class TestNetwork {
   volatile Predicate<Packet> repeated = _ -> false;
   volatile UnaryOperator<PeerReply> changeReply = reply -> reply;
 
+  volatile Runnable beforeGroupIsRead = () -> {};
+
   /** Added to all that a node sends. */
   final Map<String, Duration> delays = new ConcurrentHashMap<>();
 
@@ -72,6 +74,7 @@ public final class TestNetwork {
 
       @Override
       public List<String> group() {
+        beforeGroupIsRead.run();
         return group;
       }
 

@@ -597,6 +597,8 @@ paths:
   /v1/admin/rebuild/allow:
     post:
       operationId: allowRebuild
+      parameters:
+        - {name: ticket, in: query, schema: {type: string}, description: "The `rebuildTicket` in this node's status. It works once, so a late copy of the request gets 409."}
       summary: Let this ledger node form the ledger from whatever is left, for two minutes. Send it to each.
       tags: [ledger]
       responses:

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -170,6 +171,10 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
 
   boolean isKnown(String site) {
     return locked(() -> open().isKnown(site));
+  }
+
+  List<String> knownSites() {
+    return locked(() -> open().knownSites());
   }
 
   OptionalLong unscrubbedErasures() {

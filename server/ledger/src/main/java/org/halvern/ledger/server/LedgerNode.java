@@ -62,7 +62,7 @@ public final class LedgerNode {
     Probe probe =
         new Probe(limit -> Probe.fromLedger(client.snapshots().newest(limit.left()), limit));
 
-    node.reportStatus(new LedgerStatus(replica, machine, reviewer, probe)::get);
+    node.reportStatus(new LedgerStatus(replica, machine, reviewer, witness, probe)::get);
     Gauge.builder("halvern.ledger.position", () -> replica.applied().position())
         .register(node.metrics());
     replica.start();

@@ -14,7 +14,8 @@ import org.halvern.node.Problem;
 import org.halvern.replication.Replica;
 
 /** What a ledger node tells its operator. */
-record LedgerStatus(Replica replica, LedgerMachine machine, Reviewer reviewer, Probe probe) {
+record LedgerStatus(
+    Replica replica, LedgerMachine machine, Reviewer reviewer, SiteWitness witness, Probe probe) {
   private static final String REBUILD = "run \"halvern rebuild-ledger\", which loses no event";
 
   NodeStatus get() {
@@ -30,6 +31,7 @@ record LedgerStatus(Replica replica, LedgerMachine machine, Reviewer reviewer, P
                         + REBUILD)
                 : problem);
     Map<String, Object> details = new LinkedHashMap<>(member.details());
+    details.put("rebuildTicket", witness.ticket());
     boolean ready = machine.isFounded() && !(member.leader() && reviewer.isDue());
     if (replica.isServing() && ready) {
       probe.problem().ifPresent(problems::add);

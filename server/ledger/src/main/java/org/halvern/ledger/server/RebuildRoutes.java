@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.halvern.ledger.Act;
 import org.halvern.ledger.AuditTrail;
@@ -43,7 +44,7 @@ record RebuildRoutes(
   private static final int MAX_BODY_BYTES = 4096;
 
   void addTo(HttpServer http) {
-    http.post("/v1/admin/rebuild/allow", Permission.ADMIN, (request, _) -> allow(request));
+    http.post("/v1/admin/rebuild/allow?ticket", Permission.ADMIN, (request, _) -> allow(request));
     http.post("/v1/admin/rebuild", Permission.ADMIN, this::rebuild);
     http.get("/v1/admin/backup", Permission.ADMIN, this::backUp);
   }
@@ -55,10 +56,12 @@ record RebuildRoutes(
     BackupFile.send(request, node, replica, scratch, Files::copy);
   }
 
-  /** An empty node still joins a peer that has a history, and founds only if none has. */
+  /**
+   * An empty node still joins a peer that has a history, and founds only if all say they have none.
+   */
   private void allow(Context request) throws IOException {
-    witness.waive();
-    Replicas.bootstrap(node.dataDir());
+    witness.waive(Optional.ofNullable(request.queryParam("ticket")));
+    Replicas.bootstrapAgain(node.dataDir());
     Json.send(request, 200, Map.of("allowed", true));
   }
 

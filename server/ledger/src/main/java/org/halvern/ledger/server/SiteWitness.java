@@ -9,14 +9,17 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.halvern.ledger.wire.LedgerMethods;
 import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.Seen;
 import org.halvern.ledger.wire.Testimony;
+import org.halvern.model.Refusal;
 import org.halvern.node.DataFolder;
 import org.halvern.node.Deadline;
 import org.halvern.node.NodeContext;
@@ -50,6 +53,8 @@ final class SiteWitness implements Witness {
   /** Kept even if the node that reported it stops answering. */
   private Seen highestHeard = Seen.getDefaultInstance();
 
+  private final AtomicReference<String> ticket =
+      new AtomicReference<>(UUID.randomUUID().toString());
   private volatile Deadline waiverEnds = Deadline.now();
   private volatile int waivedEpoch;
 
@@ -156,8 +161,24 @@ final class SiteWitness implements Witness {
         .toList();
   }
 
-  /** Lets the ledger form from whatever it has left, because an admin is about to rebuild it. */
-  void waive() {
+  /** Good for one {@link #waive} in this process. */
+  String ticket() {
+    return ticket.get();
+  }
+
+  /**
+   * Lets the ledger form from whatever it has left, because an admin is about to rebuild it.
+   *
+   * @param shown keeps a late copy of the request from doing so again
+   */
+  void waive(Optional<String> shown) {
+    String current = ticket.get();
+    if (!shown.orElse(current).equals(current)
+        || !ticket.compareAndSet(current, UUID.randomUUID().toString())) {
+      throw new Refusal(
+          Refusal.Kind.CONFLICT,
+          "that ticket was used, or the node has restarted; run \"halvern rebuild-ledger\" again");
+    }
     waivedEpoch = machine.epoch();
     waiverEnds = Deadline.after(WAIVER);
   }

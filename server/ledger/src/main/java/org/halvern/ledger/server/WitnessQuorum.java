@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.halvern.model.Refusal;
 import org.halvern.node.NodeContext;
 
@@ -24,9 +25,9 @@ record WitnessQuorum(NodeContext node, LedgerMachine machine) {
 
   /** Refuses to acknowledge an act that is done, and that too few sites know of. */
   void requireEnough(Set<String> told, String done) {
-    Set<String> members = Sets.filter(unretired(), machine::isKnown);
-
-    if (2 * Sets.intersection(members, told).size() <= members.size()) {
+    Set<String> known = Sets.filter(Set.copyOf(node.cluster().sites()), machine::isKnown);
+    // A ledger that forgets a retirement too counts that site, for as long as it is configured.
+    if (!areMost(told, known) || !areMost(told, Sets.filter(unretired(), machine::isKnown))) {
       throw new Refusal(
           Refusal.Kind.UNAVAILABLE,
           done
@@ -42,8 +43,13 @@ record WitnessQuorum(NodeContext node, LedgerMachine machine) {
     return present > 0 && 2 * present >= all.size();
   }
 
+  private static boolean areMost(Set<String> told, Set<String> sites) {
+    return 2 * Sets.intersection(sites, told).size() > sites.size();
+  }
+
+  /** With those that have left the configuration, if the ledger does not know that they retired. */
   private Set<String> unretired() {
-    return node.cluster().sites().stream()
+    return Stream.concat(node.cluster().sites().stream(), machine.knownSites().stream())
         .filter(site -> !machine.isRetired(site))
         .collect(Collectors.toSet());
   }

@@ -100,6 +100,11 @@ public final class LedgerState implements AutoCloseable {
     return sites.isKnown(site);
   }
 
+  /** Retired ones too. */
+  public List<String> knownSites() {
+    return sites.all().stream().map(site -> site.name).toList();
+  }
+
   public long ageMillis() {
     return retention().ageMillis();
   }

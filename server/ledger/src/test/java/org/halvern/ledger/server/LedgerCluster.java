@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import org.halvern.ledger.LedgerClient;
 import org.halvern.ledger.RequestKey;
 import org.halvern.ledger.SiteLog;
@@ -107,6 +108,16 @@ public final class LedgerCluster implements AutoCloseable {
 
   public void stop(String name) {
     nodes.remove(name).close();
+  }
+
+  /** Edits every node's configuration, which it reads at its next start at the latest. */
+  void configure(UnaryOperator<List<NodeConfig>> edit) throws IOException {
+    for (NodeConfig node : config.nodes()) {
+      ClusterDirectory view = viewOf(node.name());
+      view.writeConfig(
+          new ClusterConfig(
+              config.id(), false, config.hosts(), edit.apply(view.readConfig().nodes())));
+    }
   }
 
   /** Silences every connection to and from the node, which is how a pause looks to the others. */

@@ -13,9 +13,9 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.halvern.node.config.NodeConfig;
 import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -84,13 +84,83 @@ class RestartedLedgerTest {
         cluster.restart(node);
       }
 
-      await(
-          () ->
-              CompletableFuture.supplyAsync(cluster.client(GATEWAY).admin()::tokens)
-                  .handle((_, refusal) -> refusal == null)
-                  .join());
+      await(() -> missingSites(cluster).has("a") && !missingSites(cluster).has("b"));
+      assertThat(cluster.http(cluster.leader(), "GET", "/v1/admin/tokens", "").statusCode())
+          .isEqualTo(200);
 
       cluster.restart("a-1");
+      assertThat(revoke(cluster)).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void aSiteThatLeftTheConfigurationStillCountsUntilTheLedgerKnowsThatItRetired()
+      throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "b", "c"))) {
+      createToken(cluster);
+      // The two may have been the only ones to know of a revocation.
+      List.of("a-1", "b-1").forEach(cluster::stop);
+      LEDGERS.forEach(cluster::stop);
+      cluster.configure(nodes -> nodes.stream().filter(node -> !"a".equals(node.site())).toList());
+      for (String node : LEDGERS) {
+        cluster.restart(node);
+      }
+
+      await(() -> missingSites(cluster).has("b") && !missingSites(cluster).has("c"));
+      assertThat(cluster.http(cluster.leader(), "GET", "/v1/admin/tokens", "").body())
+          .contains("once it has heard from half");
+    }
+  }
+
+  @Test
+  @KnownBug("the sites that answers lack")
+  void aSiteThatIsOnlyLaidOutIsNotMissed() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "spare"))) {
+      cluster.stop("spare-1");
+      cluster.http(cluster.leader(), "POST", "/v1/admin/sites/spare/retire", "");
+      LEDGERS.forEach(cluster::stop);
+      // The planned site takes over the ports of the one that has left.
+      cluster.configure(
+          nodes ->
+              nodes.stream()
+                  .map(node -> "spare".equals(node.site()) ? asSite("planned", node) : node)
+                  .toList());
+      for (String node : LEDGERS) {
+        cluster.restart(node);
+      }
+
+      await(() -> missingSites(cluster).isObject() && !missingSites(cluster).has("a"));
+      assertThat(missingSites(cluster)).as("the sites that answers lack").isEmpty();
+    }
+  }
+
+  private static NodeConfig asSite(String site, NodeConfig node) {
+    return new NodeConfig(
+        site + "-1",
+        node.role(),
+        site,
+        node.host(),
+        node.httpPort(),
+        node.rpcPort(),
+        node.dataDir(),
+        0,
+        0);
+  }
+
+  /** A ledger that forgot both acts would take c and the retired site for half of the four. */
+  @Test
+  void aRetiredSiteThatIsStillConfiguredCountsAgainstARevocation() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "b", "c", "retired"))) {
+      createToken(cluster);
+      List.of("c-1", "retired-1").forEach(cluster::stop);
+      assertThat(
+              cluster
+                  .http(cluster.leader(), "POST", "/v1/admin/sites/retired/retire", "")
+                  .statusCode())
+          .isEqualTo(200);
+
+      assertThat(revoke(cluster)).isEqualTo(503);
+      cluster.restart("c-1");
       assertThat(revoke(cluster)).isEqualTo(200);
     }
   }

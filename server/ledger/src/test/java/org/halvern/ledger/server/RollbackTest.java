@@ -20,6 +20,7 @@ import org.halvern.ledger.Act;
 import org.halvern.ledger.SiteLog;
 import org.halvern.ledger.Snapshots;
 import org.halvern.model.SiteVersion;
+import org.halvern.replication.Replicas;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -140,6 +141,46 @@ class RollbackTest {
   }
 
   @Test
+  void emptyNodesAwaitARebuildWhileTheOneWithTheDataIsSilent() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a"))) {
+      cluster.site("a").write();
+      String pinned = cluster.newest().id();
+      String holder = cluster.leader();
+      cluster.http(holder, "PUT", "/v1/admin/pins/" + pinned, "{}");
+      cluster.isolate(holder);
+      for (String node : others(holder)) {
+        cluster.stop(node);
+        Disks.overwrite(cluster.dataDir(node), Map.of());
+        cluster.restart(node);
+      }
+      for (String node : LedgerCluster.LEDGERS) {
+        cluster.http(node, "POST", "/v1/admin/rebuild/allow", "");
+      }
+      // Time for several surveys, each of which waits for the silent node.
+      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(6));
+      assertThat(others(holder)).as("the founders of a new ledger").noneMatch(cluster::serves);
+
+      cluster.heal();
+
+      await(() -> LedgerCluster.LEDGERS.stream().allMatch(cluster::serves));
+      assertThat(cluster.http(cluster.leader(), "GET", "/v1/admin/ledger", "").body())
+          .contains("\"snapshot\":\"" + pinned);
+    }
+  }
+
+  @Test
+  void aLateCopyOfAllowingARebuildIsRefused() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a"))) {
+      String node = cluster.leader();
+      String allow =
+          "/v1/admin/rebuild/allow?ticket=" + cluster.status(node).path("rebuildTicket").asText();
+
+      assertThat(cluster.http(node, "POST", allow, "").statusCode()).isEqualTo(200);
+      assertThat(cluster.http(node, "POST", allow, "").statusCode()).isEqualTo(409);
+    }
+  }
+
+  @Test
   void aNodeWithTheOldLedgersDiskJoinsTheNewOneOnlyOnceThatIsRebuilt() throws IOException {
     try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a"))) {
       cluster.site("a").write();
@@ -147,6 +188,7 @@ class RollbackTest {
       LedgerCluster.LEDGERS.forEach(cluster::stop);
       for (String node : others(old)) {
         Disks.overwrite(cluster.dataDir(node), Map.of());
+        Replicas.bootstrap(cluster.dataDir(node));
         cluster.restart(node);
         cluster.http(node, "POST", "/v1/admin/rebuild/allow", "");
       }

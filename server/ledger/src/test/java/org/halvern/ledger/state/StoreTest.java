@@ -2,14 +2,17 @@ package org.halvern.ledger.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Ints;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,5 +41,20 @@ class StoreTest {
     try (Stream<Path> files = Files.list(folder.resolve("saved"))) {
       assertThat(files.mapToLong(file -> file.toFile().length()).sum()).isLessThan(written / 3);
     }
+  }
+
+  @Test
+  void aStoreThatCannotBeSeenIsNotReplacedByAnEmptyOne(@TempDir Path folder) throws IOException {
+    Path saved = folder.resolve("saved");
+    try (Store store = new Store(folder.resolve("work"))) {
+      store.putLong(new byte[] {1}, 7);
+      store.checkpoint(saved);
+    }
+    Files.delete(saved.resolve("CURRENT"));
+
+    assertThatThrownBy(() -> new Store(saved).close())
+        .isInstanceOf(UncheckedIOException.class)
+        .rootCause()
+        .hasMessageContaining("existing log file");
   }
 }

@@ -187,7 +187,7 @@ final class GroupSupervisor {
   }
 
   /** A group that is being formed again cannot take writes yet, and there must be only one. */
-  private void yieldToRival() {
+  private void yieldToRival() throws IOException {
     obstacle.clear();
     if (!nextSurvey.passed()) {
       return;
@@ -206,6 +206,8 @@ final class GroupSupervisor {
     obstacle.set("waiting for most of " + context.peers().group() + " to start");
     if (survey.showsHistory()) {
       starter.distrust("its group was founded without it");
+    } else if (!survey.unheard().isEmpty() && context.identity().mustHearAll()) {
+      obstacle.setNoLeader(survey.whyNoLeader());
     } else if (survey.allowsFounding()) {
       restart(starter::found);
     }

@@ -138,9 +138,10 @@ final class MemberStarter {
   }
 
   /** Asks a leader to prove itself, and whether it holds all that is committed here. */
-  PeerRequest.Builder confirmation() {
+  PeerRequest.Builder confirmation() throws IOException {
     Mark own = committed().orElse(MarkHistory.EMPTY).mark();
     return PeerRequest.newBuilder()
+        .setHoldsNothing(foundEmpty && !hasFiles())
         .setConfirm(Place.newBuilder().setPosition(own.position()).setHash(own.hash()));
   }
 

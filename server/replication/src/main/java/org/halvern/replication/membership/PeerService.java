@@ -109,7 +109,7 @@ final class PeerService implements Peers.Handler, AutoCloseable {
       case PROPOSE -> reply.setProposed(propose(caller, request.getPropose()));
       case SURVEY -> reply.setStanding(supervisor.standing());
       case CONFIRM -> {
-        reply.setStanding(member().leadership().confirm());
+        reply.setStanding(member().leadership().confirm(caller, request.getHoldsNothing()));
         Mark asked = new Mark(request.getConfirm().getPosition(), request.getConfirm().getHash());
         reply.setHeld(context.applier().progress().history().holds(asked));
       }

@@ -3,7 +3,6 @@ package org.halvern.replication.ratis;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -27,7 +26,6 @@ import org.halvern.replication.peers.LeaderLatency;
 import org.halvern.replication.peers.MemberIds;
 import org.halvern.replication.peers.Timing;
 import org.halvern.replication.peers.Waits;
-import org.halvern.replication.state.Tuning;
 import org.halvern.replication.wire.Append;
 import org.halvern.replication.wire.AppendState;
 import org.halvern.replication.wire.PeerReply;
@@ -46,7 +44,7 @@ final class Appender extends LogAppenderBase {
   private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(4);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
   private static final long STOP_WAIT_MILLIS = 100;
-  private static final int MAX_BATCH_ENTRIES = 2048;
+  static final int MAX_BATCH_ENTRIES = 2048;
 
   private final RatisMember member;
   private final String node;
@@ -223,7 +221,8 @@ final class Appender extends LogAppenderBase {
       }
       return false;
     }
-    List<LogEntryProto> entries = entriesFrom(next);
+    List<LogEntryProto> entries =
+        member.entries().batch(next, lastExchangeFailed ? 1 : MAX_BATCH_ENTRIES);
     long commitOnSync = earlyCommit.through(previous, entries);
     PeerReply reply = await(send(entries, previous, commitOnSync, Append.Verdict.FOLLOWING));
     Optional<AppendEntriesReplyProto> accepted = accept(reply);
@@ -248,22 +247,6 @@ final class Appender extends LogAppenderBase {
       getLeaderState().onFollowerSuccessAppendEntries(follower);
     }
     return entries.isEmpty() ? !reply.getAppend().getStalled() : match >= next;
-  }
-
-  private List<LogEntryProto> entriesFrom(long first) throws IOException {
-    List<LogEntryProto> entries = new ArrayList<>();
-    long end =
-        Math.min(getRaftLog().getNextIndex(), first + (lastExchangeFailed ? 1 : MAX_BATCH_ENTRIES));
-    long bytes = 0;
-    for (long index = first; index < end && bytes < Tuning.MAX_ENTRY_BYTES; index++) {
-      LogEntryProto entry = getRaftLog().get(index);
-      if (entry == null) {
-        throw Waits.unavailable("the log was just purged");
-      }
-      entries.add(entry);
-      bytes += entry.getSerializedSize();
-    }
-    return entries;
   }
 
   private CompletableFuture<PeerReply> send(Append.Verdict verdict) throws IOException {

@@ -256,18 +256,27 @@ public final class Leadership {
    * Proves, to a replica about to discard its data, that a majority follows this leader now and
    * that it holds all that was acknowledged. Only a write proves the first: Ratis answers reads
    * without asking its followers.
+   *
+   * <p>An added node with nothing to discard is spared the write, which may be waiting for it.
    */
-  public Standing confirm() {
-    if (!isVerified() || !member.floorGate().passesAfresh()) {
+  public Standing confirm(String caller, boolean holdsNothing) {
+    boolean spared = holdsNothing && seats.holdBackCommits() && !seats.has(caller);
+    if (!(spared ? holdsFloor() : isVerified()) || !member.floorGate().passesAfresh()) {
       context.signals().doubtFloor();
       throw Waits.unavailable(context.peers().self() + " cannot prove that it leads");
     }
-    commit(Command.newBuilder().setBarrier(true).build(), ADMIN_TIMEOUT);
+    if (!spared) {
+      commit(Command.newBuilder().setBarrier(true).build(), ADMIN_TIMEOUT);
+    }
     return member.standing();
   }
 
   /** Starts to add a new member in place of its node's earlier one, once it has caught up. */
   public void admit(String newcomer) throws IOException {
+    long term = verifiedTerm;
+    if (holdsFloor() && !member.info().isLeaderReady() && seats.holdBackCommits()) {
+      seats.copyTo(newcomer, term);
+    }
     if (!isVerified()) {
       throw Waits.unavailable(context.peers().self() + " does not lead");
     }
@@ -293,10 +302,12 @@ public final class Leadership {
   }
 
   private boolean isVerified() {
-    return member.info().isLeaderReady()
-        && hasVerifiedTerm()
-        && member.isTrusted()
-        && !member.hasFailed();
+    return member.info().isLeaderReady() && holdsFloor();
+  }
+
+  /** It need not have committed anything yet. */
+  private boolean holdsFloor() {
+    return member.isElected() && hasVerifiedTerm() && member.isTrusted() && !member.hasFailed();
   }
 
   private Applied commit(Command command, Duration timeout) {

@@ -13,6 +13,7 @@ import org.halvern.node.Deadline;
 import org.halvern.replication.Mark;
 import org.halvern.replication.files.MarkHistory;
 import org.halvern.replication.peers.Waits;
+import org.halvern.replication.state.Tuning;
 import org.halvern.replication.wire.FileInfo;
 import org.halvern.replication.wire.LogEnd;
 
@@ -38,6 +39,22 @@ public final class MemberLog {
   /** What the log shows to be committed, applied or not. */
   public MarkHistory committed() {
     return LogHistory.read(member, Long.MAX_VALUE, member.log().getLastCommittedIndex()).history();
+  }
+
+  /** The entries from an index on, as many as go into one message. */
+  List<LogEntryProto> batch(long first, int mostEntries) throws IOException {
+    List<LogEntryProto> entries = new ArrayList<>();
+    long end = Math.min(member.log().getNextIndex(), first + mostEntries);
+    long bytes = 0;
+    for (long index = first; index < end && bytes < Tuning.MAX_ENTRY_BYTES; index++) {
+      LogEntryProto entry = member.log().get(index);
+      if (entry == null) {
+        throw Waits.unavailable("the log was just purged");
+      }
+      entries.add(entry);
+      bytes += entry.getSerializedSize();
+    }
+    return entries;
   }
 
   /**

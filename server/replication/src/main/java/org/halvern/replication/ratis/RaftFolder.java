@@ -124,6 +124,7 @@ public final class RaftFolder {
   public Optional<EntryId> repair(
       Optional<CheckpointFolder> checkpoint, Attachments attachments, DamageListener damage)
       throws IOException {
+    undoFormatting();
     EntryId base = checkpoint.map(CheckpointFolder::lastEntry).orElse(EntryId.NONE);
     Optional<EntryId> logged =
         new LogRepair(current, root.resolve(DAMAGED), base, attachments, damage).run();
@@ -145,6 +146,37 @@ public final class RaftFolder {
           draft.saveAs(segment.path());
         }
       }
+    }
+  }
+
+  /**
+   * Gives the segments second names until {@link #dropSpares}. A starting Ratis empties its folder
+   * if two calls to look at it fail.
+   */
+  void keepSpares() throws IOException {
+    dropSpares();
+    for (LogSegmentFile segment : LogSegmentFile.list(current)) {
+      Disk.link(segment.path(), root.resolve(segment.path().getFileName()));
+    }
+  }
+
+  /** Before the log changes, or a spare could bring back what was cut. */
+  void dropSpares() throws IOException {
+    for (LogSegmentFile spare : LogSegmentFile.list(root)) {
+      Files.delete(spare.path());
+    }
+    Fsync.of(root);
+  }
+
+  private void undoFormatting() throws IOException {
+    for (LogSegmentFile spare : LogSegmentFile.list(root)) {
+      Path segment = Disk.createFolder(current).resolve(spare.path().getFileName());
+      if (!Disk.exists(segment)) {
+        Fsync.rename(spare.path(), segment);
+      }
+    }
+    if (exists()) {
+      dropSpares();
     }
   }
 

@@ -77,6 +77,7 @@ public final class RatisMember implements FloorGate.Candidate, AutoCloseable {
     this.trusted = trusted;
     folder.forgetSyncs();
     this.logIsSynced = trusted && tryRenewingLog(context, folder);
+    folder.keepSpares();
     this.commitHint = folder.openCommitHint();
     Optional<TermIndex> appliedBefore = commitHint.read();
     this.machine = new RaftStateMachine(context, folder, run, commitHint);
@@ -100,6 +101,7 @@ public final class RatisMember implements FloorGate.Candidate, AutoCloseable {
     try {
       this.division = server.getDivision(RaftFolder.GROUP_ID);
       server.start();
+      folder.dropSpares();
       appliedBefore
           .filter(log()::contains)
           .ifPresent(

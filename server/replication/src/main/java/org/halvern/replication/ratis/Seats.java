@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.ClientId;
@@ -23,7 +25,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Seats {
 
+  /** How much of the log of one term's leader a node without a seat has. */
+  private record Copy(long term, long syncedIndex) {}
+
   private final RatisMember member;
+  private final Map<String, Copy> copies = new ConcurrentHashMap<>();
   private final Peers nodes;
   private final ClientId client = ClientId.randomId();
   private CompletableFuture<?> removal = CompletableFuture.completedFuture(null);
@@ -45,6 +51,21 @@ final class Seats {
     return seated().size() / 2 + 1 < nodes.majority();
   }
 
+  /** Whether proposals wait for more nodes than Ratis would. */
+  boolean holdBackCommits() {
+    return areEnough() && commitEarly();
+  }
+
+  boolean has(String node) {
+    return seated().stream().anyMatch(peer -> nodeOf(peer).equals(node));
+  }
+
+  /** Gives a newcomer the log, which then counts as being on its node. */
+  void copyTo(String newcomer, long term) throws IOException {
+    copies.put(
+        MemberIds.node(newcomer), new Copy(term, new LogCopy(member, newcomer, term).send()));
+  }
+
   boolean mostNodesAnswer() {
     return followers().filter(Appender::isAnswering).count() + 1 >= nodes.majority();
   }
@@ -54,12 +75,11 @@ final class Seats {
    * nodes lack. Other entries pass, since they are how further nodes get their seats.
    */
   long countable(long syncedIndex) throws IOException {
-    if (!areEnough() || !commitEarly()) {
+    if (!holdBackCommits()) {
       return syncedIndex;
     }
     long onMostNodes =
-        followers()
-            .map(Appender::syncedIndex)
+        Stream.concat(followers().map(Appender::syncedIndex), copiedIndexes())
             .sorted(Comparator.reverseOrder())
             .skip(nodes.majority() - 2L)
             .findFirst()
@@ -93,6 +113,14 @@ final class Seats {
     if (staying.size() < seated.size() && staying.size() >= nodes.majority() && removal.isDone()) {
       removal = change(seated, staying);
     }
+  }
+
+  private Stream<Long> copiedIndexes() {
+    return nodes.group().stream()
+        .filter(node -> !has(node))
+        .flatMap(node -> Stream.ofNullable(copies.get(node)))
+        .filter(copy -> copy.term() == member.term())
+        .map(Copy::syncedIndex);
   }
 
   private Stream<Appender> followers() {

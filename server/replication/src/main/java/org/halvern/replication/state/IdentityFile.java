@@ -79,10 +79,15 @@ public final class IdentityFile {
     return Files.exists(founder);
   }
 
+  /** Whether it may found the group only once every node has said that it has no history. */
+  public boolean mustHearAll() throws IOException {
+    return Files.size(founder) > 0;
+  }
+
   /** Does nothing to a folder that was ever used. */
-  public void allowFounding() throws IOException {
+  public void allowFounding(boolean mustHearAll) throws IOException {
     if (Disk.list(Disk.createFolder(folder)).isEmpty()) {
-      Disk.replace(founder, new byte[0]);
+      Disk.replace(founder, new byte[mustHearAll ? 1 : 0]);
     }
   }
 

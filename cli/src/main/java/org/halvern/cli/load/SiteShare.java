@@ -118,7 +118,7 @@ final class SiteShare implements Closeable {
 
     List<Event> of(Event event) {
       List<Event> told = new ArrayList<>(0);
-      if (LegacyClaim.of(event) != null) {
+      if (LegacyClaim.of(event) != null || Notice.of(event) != null) {
         return told;
       }
       Withdrawals.elsewhere(event).ifPresent(told::add);

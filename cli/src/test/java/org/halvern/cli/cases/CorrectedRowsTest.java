@@ -7,6 +7,7 @@ import static org.halvern.cli.cases.Hospitals.retraction;
 
 import com.google.common.collect.ImmutableSortedMap;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -129,6 +130,15 @@ final class CorrectedRowsTest {
   }
 
   @Test
+  void soDoesOneWhoseConceptHasAnotherCode() throws IOException {
+    Path extract = sites.omop("1,p1,7.1", "2,p2,5");
+    sites.load(extract).succeeded();
+    sites.write("a", retraction(sites.only("p1", POTASSIUM)));
+    Files.writeString(extract.resolve("concept.csv"), "concept_id,vocabulary_id,concept_code\n");
+    assertThat(sites.load(extract, "--replace").expect(2).err()).contains("may be the same one");
+  }
+
+  @Test
   void soDoesOneThatIsDealtToAnotherSite() throws IOException {
     // Some of these keys are dealt to the other site.
     for (int key = 3; key < 9; key++) {
@@ -174,6 +184,32 @@ final class CorrectedRowsTest {
         body -> body.write(EventStream.encode(List.of(RowIds.superseding(old), mended))),
         () -> sites.write("a", retraction));
     assertThat(sites.events()).isEmpty();
+  }
+
+  @Test
+  void aDeltaReplacesAPersonAndStopsAtAnyOtherChangedRow() throws IOException {
+    sites.run("load", "--deal", person(8507, "2024-05-01"), sites.omop("1,p1,7.1")).succeeded();
+    sites.run("load", "--deal", "--seed", 2, "--add", person(8532, "2024-06-01")).succeeded();
+    assertThat(sites.with("PERSON:sex:male")).isEmpty();
+    assertThat(sites.with("PERSON:death")).containsExactly("p1 2024-06-01");
+    assertThat(sites.run("load", "--deal", "--add", sites.omop("1,p1,4.1")).expect(2).err())
+        .contains("key and patient", "--replace");
+    sites.run("load", "--deal", "--add", sites.omop("1,p1,7.1", "2,p1,4.1", "1,p2,5")).succeeded();
+
+    for (String site : Hospitals.SITES) {
+      sites.events(site).stream()
+          .filter(event -> event.code().equals("PERSON:death"))
+          .forEach(death -> sites.write(site, retraction(death)));
+    }
+    assertThat(sites.run("load", "--deal", "--add", person(8532, "2024-07-01")).expect(2).err())
+        .contains("may be the same one");
+  }
+
+  private Path person(int gender, String death) throws IOException {
+    return sites.folder(
+        "concept.csv", "concept_id,vocabulary_id,concept_code\n",
+        "person.csv", "person_id,gender_concept_id,year_of_birth\np1," + gender + ",1960\n",
+        "death.csv", "person_id,death_date\np1," + death + "\n");
   }
 
   @Test

@@ -46,8 +46,15 @@ final class Fhir {
   static String components(List<String> codes) {
     return loinc("85354-9")
         + codes.stream()
-            .map(code -> "{" + result(code, 100) + "}")
+            .map(code -> "{" + result(code, Integer.parseInt(code.substring(0, 4))) + "}")
             .collect(Collectors.joining(",", ",'component':[", "]"));
+  }
+
+  static String stay(String id, long version, String patient, String start, String end) {
+    String more =
+        ",'status':'finished','class':{'code':'IMP'},'period':{'start':'%s','end':'%s'}"
+            .formatted(start, end);
+    return resource("Encounter", id, version, subject(patient) + more);
   }
 
   static String medication(String id, long version, String code) {

@@ -10,6 +10,7 @@ import static org.halvern.cli.cases.Hospitals.corrected;
 import static org.halvern.cli.cases.Hospitals.retraction;
 import static org.halvern.cli.cases.Hospitals.time;
 
+import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -117,6 +118,39 @@ final class FhirRefreshTest {
   }
 
   @Test
+  void datesAloneEndAsInOneLoadWhicheverPartComesFirst() throws IOException {
+    String visit = ",'encounter':{'reference':'Encounter/%s'}," + Fhir.loinc("2823-3");
+    String[] alone = {
+      Fhir.observation("1", 1, "p1", "2024-01-05", visit.formatted("v1").substring(1)),
+      Fhir.stay("v2", 1, "p2", "2024-01-05", "2024-01-09"),
+      patient("p2", 1, "")
+    };
+    String[] timed = {
+      Fhir.stay("v1", 1, "p1", "2024-01-05T14:30:00Z", "2024-01-09T10:00:00Z"),
+      Fhir.observation(
+          "2", 1, "p2", "2024-01-05T06:00:00+10:00", visit.formatted("v2").substring(1)),
+      Fhir.observation(
+          "3", 1, "p2", "2024-01-09T18:00:00+10:00", visit.formatted("v2").substring(1))
+    };
+    load(ObjectArrays.concat(alone, timed, String.class)).succeeded();
+    List<Event> whole = sites.events();
+    assertThat(sites.only("p1", POTASSIUM).time()).isEqualTo(time("2024-01-05T14:30:00Z"));
+    for (List<String[]> parts : List.of(List.of(alone, timed), List.of(timed, alone))) {
+      sites.run("unload", "--site", "a", "--source", "fhir").succeeded();
+      load(parts.getFirst()).succeeded();
+      load(parts.getLast()).succeeded();
+      assertThat(sites.events()).containsExactlyInAnyOrderElementsOf(whole);
+    }
+  }
+
+  @Test
+  void aDeathWithNoDateFollowsAStoredEventOfItsOwnLastDate() throws IOException {
+    load(patient("p1", 1, ""), result("late", "p1", "2021-03-01T20:00:00Z")).succeeded();
+    load(patient("p1", 2, ",'deceasedBoolean':true"), result("early", "p1", MORNING)).succeeded();
+    assertThat(deathTimes()).containsExactly(time("2021-03-01T20:00:01Z"));
+  }
+
+  @Test
   void aCorrectionStaysWithItsEventWhenTheResourceGainsOthers() throws IOException {
     load(patient("p1", 1, ""), panel(1, "", "8480-6", "8462-4")).succeeded();
     sites.write(
@@ -168,6 +202,7 @@ final class FhirRefreshTest {
     sites.write("a", retraction(sites.only("p1", POTASSIUM)));
     sites.run("unload", "--site", "a", "--source", "fhir").succeeded();
     sites.load(sites.file("patient,code,time", "p1,X,2024-01-01"), "--source", "lab").succeeded();
+    sites.load(export(patient("p1", 1, "")), "--source", "renamed").succeeded();
     assertThat(sites.load(export, "--source", "renamed").expect(2).err())
         .contains("--instead-of fhir");
     Path other = export(potassium("k", 1, "p2", 4.1));
@@ -285,32 +320,71 @@ final class FhirRefreshTest {
   }
 
   @Test
-  void anUndoneMergeNeedsTheEventsThatItMoved() throws IOException {
-    String result = potassium("k", 1, "p1", 7.1);
-    load(patient("p1", 1, ""), patient("p2", 1, ""), result).succeeded();
-    Path merged = export(patient("p1", 2, mergedInto("p2")), patient("p2", 1, ""));
-    sites.load(merged).succeeded();
-    Path undone = export(patient("p1", 3, ""), patient("p2", 1, ""));
-    assertThat(sites.load(undone).expect(2).err()).contains("undoes a merge");
-    assertThat(sites.load(undone, "--replace").expect(2).err()).contains("undoes a merge");
-    load(patient("p1", 3, ""), patient("p2", 1, ""), result).succeeded();
-    assertThat(sites.with(POTASSIUM)).containsExactly("p1 7.1");
+  void anUndoneMergeGivesTheEventsBack() throws IOException {
+    String other = patient("p2", 1, "");
+    load(patient("p1", 1, ""), other, potassium("k1", 1, "p1", 7.1), potassium("k2", 1, "p2", 4))
+        .succeeded();
+    Event wrong = sites.only("p1", POTASSIUM);
+    sites.write("a", corrected(wrong, wrong.time(), 6));
+    load(patient("p1", 2, mergedInto("p2")), other, potassium("k3", 1, "p1", 5)).succeeded();
+    load(patient("p1", 3, mergedInto("p3")), other, potassium("k3", 1, "p1", 5)).succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("p2 4.0", "p3 5.0", "p3 6.0");
+    load(patient("p1", 4, ""), other).succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("p1 5.0", "p1 6.0", "p2 4.0");
   }
 
   @Test
   void anUndoneMergeIsSeenAtEverySite() throws IOException {
-    // With some seed, the result and the Patient are dealt to different sites.
-    for (int seed = 1; seed <= 4; seed++) {
-      List<Run> runs = new ArrayList<>();
-      for (Path export :
-          List.of(
-              export(patient("p1", 2, mergedInto("p2")), potassium("k", 1, "p1", 7.1)),
-              export(patient("p1", 3, "")))) {
-        runs.add(sites.run("load", "--deal", "--seed", seed, "--source", "s" + seed, export));
-      }
-      runs.getFirst().succeeded();
-      assertThat(runs.getLast().expect(2).err()).contains("undoes a merge");
+    deal(
+        export(
+            forEight(who -> patient(who, 2, mergedInto("one")), who -> potassium(who, 1, who, 7))));
+    deal(export(forEight(who -> patient(who, 3, ""))));
+    assertThat(sites.with(POTASSIUM)).containsExactly(forEight(who -> who + " 7.0"));
+  }
+
+  @Test
+  void staysThatAMergeJoinsOrPartsMustComeWithIt() throws IOException {
+    for (int seed = 1; seed <= 3; seed++) {
+      String[] stays = {
+        Fhir.stay("v1", 1, "p1", "2020-01-01", "2020-01-10"),
+        Fhir.stay("v2", 1, "p2", "2020-01-05", "2020-01-15")
+      };
+      Object[] deal = {"load", "--deal", "--seed", seed, "--source", "s" + seed, export(stays)};
+      sites.run(deal).succeeded();
+      deal[6] = export(patient("p1", 2, mergedInto("p2")));
+      assertThat(sites.run(deal).expect(2).err()).contains("stays overlap");
+      deal[6] = export(patient("p1", 2, mergedInto("p2")), stays[0], stays[1]);
+      sites.run(deal).succeeded();
+      deal[6] = export(patient("p1", 3, ""));
+      assertThat(sites.run(deal).expect(2).err()).contains("undoes a merge");
     }
+    assertThat(sites.with("ADT:admission")).hasSize(3).containsOnly("p2 2020-01-01");
+  }
+
+  @Test
+  void aRetractedResultStaysOutUnderAnotherCode() throws IOException {
+    load(potassium("k", 1, "p1", 7.1), panel(1, "", "8480-6", "8462-4")).succeeded();
+    sites.write(
+        "a", retraction(sites.only("p1", POTASSIUM)), retraction(sites.only("p1", "LOINC:8480-6")));
+    Path twoCodings =
+        export(
+            potassium("k", 2, "p1", 7.1)
+                .replace("'2823-3'}", "'2823-3'},{'system':'http://loinc.org','code':'6298-4'}"));
+    sites.load(twoCodings, twoCodings).succeeded();
+    assertThat(sites.with("LOINC:6298-4")).isEmpty();
+    assertThat(load(panel(2, "", "8480-6", "8462-4").replace("8480-6", "8459-0")).expect(2).err())
+        .contains("LOINC:8459-0", "--yes");
+  }
+
+  @Test
+  void aPatientWhomNoIdentifierFitsStopsAWholeExport() throws IOException {
+    Path export =
+        export(
+            patient("p1", 1, ""),
+            potassium("k", 1, "p1", 7.1)
+                .replace("'reference':'Patient/p1'", "'identifier':{'value':'17'}"));
+    assertThat(sites.load(export).expect(2).err()).contains("needs a Patient", "--yes");
+    sites.load(export, "--yes").succeeded();
   }
 
   @Test

@@ -108,6 +108,25 @@ final class TwoHoldersTest {
   }
 
   @Test
+  void andWhicheverHoldersExtractRevisesIt() throws IOException {
+    sites.write("a", event(1));
+    sites.load(file(2), "--source", "lab", "--replace").succeeded();
+    Path revised =
+        sites.file(
+            "id,revision,patient,code,time",
+            "e1,2,p1,Y,2024-01-01",
+            "e2,2,p2,Y,2024-01-01",
+            "e3,2,p3,Y,2024-01-01",
+            "e4,2,p4,Y,2024-01-01");
+    sites.load(revised, "--source", "monthly", "--replace").succeeded();
+    sites.load(file(2, 3), "--source", "lab", "--replace").succeeded();
+    unload("monthly");
+    assertThat(ids()).containsExactly("e1", "e2", "e3");
+    unload("lab");
+    assertThat(ids()).containsExactly("e1");
+  }
+
+  @Test
   void aPartOfACorrectionHoldsItToo() throws IOException {
     sites.load(file(1), "--source", "monthly").succeeded();
     var correction = new Correction("c-1", Hospitals.SITES);

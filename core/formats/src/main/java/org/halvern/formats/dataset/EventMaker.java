@@ -4,7 +4,6 @@ import static org.halvern.model.Times.SECONDS_PER_DAY;
 
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.google.common.collect.ImmutableSortedMap;
-import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -69,7 +68,8 @@ final class EventMaker {
               "");
       String id =
           entry.version == null
-              ? RowIds.ofContent(entry.rowKey, unmoved(happening, code, details), tags.hash())
+              ? RowIds.ofContent(
+                  entry.rowKey, event("", happening, code, start.time(), details), tags.hash())
               : RowIds.ofResource(entry.table, entry.rowKey, events.size());
       if (entry.version != null && (happening.comesFirst || happening.comesLast)) {
         id = RowIds.asUndated(id);
@@ -97,20 +97,6 @@ final class EventMaker {
     return Stream.concat(rowCodes.stream().limit(MAX_ROW_CODES - 1), Stream.of(own))
         .distinct()
         .toList();
-  }
-
-  /** Moving a date alone must not change an id. */
-  private static Event unmoved(Happening happening, Fact.Code code, Details details) {
-    When start = happening.start;
-    End end = details.end();
-    return event(
-        "",
-        happening,
-        code,
-        start.isTimed() ? start.time() : start.date(),
-        end != null && end.dateAlone()
-            ? details.withEnd(new End(end.localDate(), 0, true))
-            : details);
   }
 
   private static Event event(
@@ -183,8 +169,6 @@ final class EventMaker {
         && (DerivedTags.areAmong(tags) || !Collections.disjoint(tags.keySet(), Tags.OUTSIDE_IDS))) {
       tags.putIfAbsent(Tags.HAS_IDS, NewerTags.NO);
     }
-    return new TagSet(
-        ImmutableSortedMap.copyOfSorted(tags),
-        RowIds.hashOfTags(Maps.filterKeys(tags, key -> !Tags.OUTSIDE_IDS.contains(key))));
+    return new TagSet(ImmutableSortedMap.copyOfSorted(tags), RowIds.hashOfTags(tags));
   }
 }

@@ -6,6 +6,8 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import org.halvern.formats.EventFields;
 import org.halvern.formats.dataset.Fact.Role;
 import org.halvern.formats.source.Memos;
 import org.halvern.formats.source.Notice;
@@ -14,6 +16,7 @@ import org.halvern.model.Event;
 
 /** Turns all rows of one patient into events, by the rules that every data set shares. */
 record History(EventMaker maker, SiteChooser siteChooser, Terms terms) {
+
   /**
    * What a row became.
    *
@@ -23,12 +26,32 @@ record History(EventMaker maker, SiteChooser siteChooser, Terms terms) {
   record Outcome(Entry entry, List<Event> events, boolean byHash) {}
 
   List<Outcome> settle(List<Entry> entries) {
+    return settle(entries, visit -> FormerIds.isCorrected(visit, terms.corrections()));
+  }
+
+  /** Release 0.2 joined corrected visits too. */
+  List<Outcome> settleAsBefore(List<Entry> entries) {
+    return settle(entries, _ -> false);
+  }
+
+  /** Whether that release may have made other events of these rows, though it read each alike. */
+  boolean mayHaveSettledOtherwise(List<Entry> entries) {
+    return !terms.corrections().isEmpty()
+        && entries.stream().allMatch(entry -> entry.version == null)
+        && entries.stream()
+                .flatMap(entry -> entry.facts.stream())
+                .filter(fact -> fact.role == Role.INPATIENT_VISIT)
+                .count()
+            > 1;
+  }
+
+  private List<Outcome> settle(List<Entry> entries, Predicate<Happening> standsAlone) {
     if (!terms.adds() && entries.stream().noneMatch(entry -> entry.skippedIfAlone.isEmpty())) {
       entries.forEach(entry -> entry.skip(entry.skippedIfAlone));
     }
     StayRows.pair(entries);
     List<Happening> happenings = SoundDates.of(entries);
-    Stays.settle(happenings, visit -> FormerIds.isCorrected(visit, terms.corrections()));
+    Stays.settle(happenings, standsAlone);
     endPeriods(happenings);
     DatesAlone.settle(happenings);
     if (!happenings.isEmpty()) {
@@ -48,6 +71,9 @@ record History(EventMaker maker, SiteChooser siteChooser, Terms terms) {
             events.containsKey(entry)
                 ? "it is part of a stay that another row gives, and has no code of its own"
                 : "it has no date, and none can be had from its visit or its end");
+      }
+      if (terms.adds() && entry.version == null && entry.skipped.isEmpty()) {
+        tellOfRow(entry, made.getFirst().localDate());
       }
       boolean byHash = deal(entry, visitSites);
       outcomes.add(new Outcome(entry, entry.skipped.isEmpty() ? made : List.of(), byHash));
@@ -75,6 +101,16 @@ record History(EventMaker maker, SiteChooser siteChooser, Terms terms) {
     if (siteChooser.hasChoice() && date != Long.MIN_VALUE) {
       Event notice = Notice.LAST_EVENT.asEvent(patient, 0, Details.NONE);
       told.add(DatesAlone.movedTo(notice, date, Math.max(date, time)));
+    }
+  }
+
+  /** An earlier load may have had the row in another form. */
+  private static void tellOfRow(Entry row, long date) {
+    Details table = Details.NONE.withTags(ImmutableSortedMap.of(Tags.TABLE, row.table));
+    if (Notice.TABLES_OF_PATIENTS.contains(row.table)) {
+      row.needs.add(Notice.ROW_OF_PATIENT.asEvent(row.patient, date, table));
+    } else if (!row.rowKey.isEmpty() && row.rowKey.length() <= EventFields.MAX_TEXT_CHARS) {
+      row.needs.add(Notice.ROW_KEY.asEvent(row.patient, date, table.withVisit(row.rowKey)));
     }
   }
 

@@ -242,7 +242,7 @@ public final class Intake {
 
     PatientPiles.PatientSink sink =
         patient -> {
-          List<Outcome> outcomes = PreviousIds.settle(patient, history::settle);
+          List<Outcome> outcomes = PreviousIds.settle(patient, history);
           terms.corrections().keepAtTheirSites(outcomes);
           outlet.write(outcomes);
           for (Outcome outcome : outcomes) {
@@ -253,7 +253,7 @@ public final class Intake {
             accounts.rowsDealtByHash += outcome.byHash() && !outcome.events().isEmpty() ? 1 : 0;
           }
         };
-    piles.drain(pile -> piles.forEachPatient(pile, sink));
+    piles.drain(pile -> piles.forEachPatient(pile, history::mayHaveSettledOtherwise, sink));
     return accounts;
   }
 

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,8 +107,11 @@ final class PatientPiles implements Closeable {
 
   /**
    * Decodes one patient at a time, so that their rows are garbage before the collector meets them.
+   *
+   * @param needsPrevious which patients' rows get a previous reading, even if none of them has one
    */
-  void forEachPatient(byte[] pile, PatientSink sink) throws IOException {
+  void forEachPatient(byte[] pile, Predicate<List<Entry>> needsPrevious, PatientSink sink)
+      throws IOException {
     Map<String, IntArrayList> starts = new LinkedHashMap<>();
     for (var in = CodedInputStream.newInstance(pile); !in.isAtEnd(); ) {
       int start = in.getTotalBytesRead();
@@ -123,7 +127,7 @@ final class PatientPiles implements Closeable {
         rows.add(decode(pile, start.value));
       }
       // A row's events depend on the patient's other rows, so those are needed a second time too.
-      if (rows.stream().anyMatch(row -> row.previous != null)) {
+      if (rows.stream().anyMatch(row -> row.previous != null) || needsPrevious.test(rows)) {
         for (int i = 0; i < rows.size(); i++) {
           Entry copy = decode(pile, ofPatient.get(i));
           rows.get(i).previous = copy.previous == null ? copy : copy.previous;

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.dataset.History.Outcome;
@@ -29,10 +28,9 @@ final class PreviousIds {
 
   /**
    * @param entries either all have a previous reading, or none has
-   * @param settle turns one patient's rows into events
    */
-  static List<Outcome> settle(List<Entry> entries, Function<List<Entry>, List<Outcome>> settle) {
-    List<Outcome> outcomes = settle.apply(entries);
+  static List<Outcome> settle(List<Entry> entries, History history) {
+    List<Outcome> outcomes = history.settle(entries);
     if (entries.getFirst().previous == null) {
       return outcomes;
     }
@@ -46,7 +44,7 @@ final class PreviousIds {
     }
     var previousEvents = new IdentityHashMap<Entry, List<Event>>();
     for (List<Entry> rows : patients.values()) {
-      settle.apply(rows).forEach(old -> previousEvents.put(old.entry(), old.events()));
+      history.settleAsBefore(rows).forEach(old -> previousEvents.put(old.entry(), old.events()));
     }
     return outcomes.stream()
         .map(row -> tie(row, previousEvents.getOrDefault(row.entry().previous, List.of())))

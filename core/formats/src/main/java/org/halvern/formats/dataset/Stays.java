@@ -32,7 +32,7 @@ final class Stays {
     @Nullable Stay previous;
     @Nullable Stay next;
 
-    private Stay(Happening first) {
+    Stay(Happening first) {
       admission = first;
       end = first.end;
       open = first.open;

@@ -178,11 +178,9 @@ public final class FhirImport {
     }
   }
 
-  /** An order without its drug would take a known patient out of cohorts unseen. */
+  /** A resource without its drug or patient would take someone out of cohorts unseen. */
   private void noteLack(String type, Place place) {
-    boolean mayBeAnothersPatient =
-        type.equals("Patient") && !manifests.isDelta() && survey.counts().containsKey(type);
-    if (!mayBeAnothersPatient && !intake.terms().confirmed()) {
+    if (!intake.terms().confirmed()) {
       throw export.bad(
           place,
           "this needs a %s that the export lacks; put all %1$s resources beside the export's files, or give --yes to do without it"

@@ -12,8 +12,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.halvern.formats.source.Declared;
 import org.halvern.formats.table.CellText;
@@ -29,8 +27,17 @@ final class Patients {
   /**
    * @param id of the record that counts; empty if there is a problem
    * @param isUnknown whether it may be any patient, as against surely none of this server's
+   * @param named the id of the record that the resource names, which may have been merged
    */
-  record Subject(String id, String problem, boolean isUnknown) {}
+  record Subject(String id, String problem, boolean isUnknown, String named) {
+    Subject(String id, String problem, boolean isUnknown) {
+      this(id, problem, isUnknown, id);
+    }
+
+    boolean isSameAs(Subject other) {
+      return id.equals(other.id) && problem.equals(other.problem);
+    }
+  }
 
   private final Survey survey;
   private final JsonIndex index;
@@ -140,7 +147,11 @@ final class Patients {
     }
     return subject.id().isEmpty()
         ? byIdentifiers(Stream.of(subject.token()))
-        : new Subject(survivor(subject.id()), "", false);
+        : ofRecord(subject.id());
+  }
+
+  Subject ofRecord(String id) {
+    return new Subject(survivor(id), "", false, id);
   }
 
   private boolean isForeign(FhirReference reference) {
@@ -157,15 +168,21 @@ final class Patients {
   }
 
   private Subject byIdentifiers(Stream<String> tokens) {
-    Set<String> found =
+    List<String> records =
         tokens
-            .map(token -> idsOf(token).stream().map(this::survivor).distinct().toList())
-            .filter(ids -> ids.size() == 1)
-            .map(List::getFirst)
-            .collect(Collectors.toSet());
+            .map(this::idsOf)
+            .filter(ids -> survivorsOf(ids).size() == 1)
+            .flatMap(List::stream)
+            .distinct()
+            .toList();
+    List<String> found = survivorsOf(records);
     return found.size() == 1
-        ? new Subject(found.iterator().next(), "", false)
+        ? ofRecord(records.size() == 1 ? records.getFirst() : found.getFirst())
         : new Subject("", "no one Patient of the export has the identifier that it names", true);
+  }
+
+  private List<String> survivorsOf(List<String> ids) {
+    return ids.stream().map(this::survivor).distinct().toList();
   }
 
   private List<String> idsOf(String token) {

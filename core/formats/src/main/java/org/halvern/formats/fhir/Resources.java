@@ -13,6 +13,7 @@ import org.halvern.formats.dataset.SiteChooser;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.fhir.Patients.Subject;
 import org.halvern.formats.source.NeededRows;
+import org.halvern.formats.source.Records;
 import org.halvern.formats.table.CellText;
 import org.halvern.formats.table.When;
 import org.halvern.model.Qualifiers;
@@ -92,7 +93,7 @@ final class Resources {
         type.equals("Patient")
             ? CellText.meansNothing(id)
                 ? new Subject("", "it has no id", false)
-                : new Subject(patients.survivor(id), "", false)
+                : patients.ofRecord(id)
             : patients.subjectOf(
                 Patients.subjectElement(resource).isMissingNode() ? parts.getFirst() : resource,
                 resource);
@@ -134,6 +135,9 @@ final class Resources {
     if (!written.isEmpty() && !written.equals(subject.id())) {
       entry.formerly(type, key, written);
     }
+    if (!subject.named().equals(subject.id())) {
+      entry.tag(Records.TAG, Records.digest(subject.named()));
+    }
     if (type.equals("Encounter")) {
       entry.inVisit(key).placeAt(siteChooser.siteOf(references.providerOf(resource)));
     } else {
@@ -160,7 +164,7 @@ final class Resources {
               : patients.resolve(named, container);
       if (!standing.whyNoEvent().isEmpty()) {
         whyNone = whyNone.isEmpty() ? standing.whyNoEvent() : whyNone;
-      } else if (own.equals(subject)) {
+      } else if (own.isSameAs(subject)) {
         add(part, container, standing, own, entry);
         gaveFacts = true;
       } else {
@@ -193,7 +197,7 @@ final class Resources {
     String type = focus.isContained() ? Elements.type(focus.within(container)) : focus.type();
     return type.equals("RelatedPerson")
         || type.equals("FamilyMemberHistory")
-        || (type.equals("Patient") && !patients.resolve(focus, container).equals(subject));
+        || (type.equals("Patient") && !patients.resolve(focus, container).isSameAs(subject));
   }
 
   private void addPatient(JsonNode patient, Entry entry) {

@@ -14,7 +14,7 @@ import org.halvern.model.Event;
  */
 public final class HolderRows {
   private static final String TAG = "holds";
-  private static final String FIRST_TAG = "first";
+
   private static final String BY_ID = "yes";
   private static final String SEPARATOR = "!";
   private static final int DIGEST_CHARS = 16;
@@ -28,41 +28,54 @@ public final class HolderRows {
    * @param isOfDataSet whether a data set sends it, and so finds a copy from a file of its export
    */
   public static Optional<Event> of(Event sent, Event stored, boolean isOfDataSet) {
-    String first = stored.details().source();
-    String holder = sent.details().source();
-    if (sent.revision() != stored.revision()
-        || first.isEmpty()
-        || SourceNames.shown(first).equals(SourceNames.shown(holder))
-        || (Original.isDue(stored) && !isOfDataSet)
-        || (stored.deleted() && stored.details().tags().containsKey(Declared.TABLE_TAG))) {
-      return Optional.empty();
-    }
-    return Optional.of(of(sent, first));
+    boolean repeats =
+        sent.revision() == stored.revision()
+            || (sent.revision() < stored.revision() && !sent.deleted() && isOfExtract(stored));
+    return repeats
+            && !stored.details().source().isEmpty()
+            && areOfTwo(sent, stored)
+            && (isOfDataSet || !Original.isDue(stored))
+            && !(stored.deleted() && stored.details().tags().containsKey(Declared.TABLE_TAG))
+        ? Optional.of(of(sent))
+        : Optional.empty();
   }
 
-  /** For an event that waits, and whose place a source's copy may take meanwhile. */
-  public static Event ofWaiting(Event sent) {
-    return of(sent, "");
+  /** For the stored event's holder, if another source's extract takes its place. */
+  public static Optional<Event> ofRevised(Event stored, Event revision) {
+    return isOfExtract(revision)
+            && areOfTwo(revision, stored)
+            && !stored.deleted()
+            && !Original.isDue(stored)
+        ? Optional.of(of(stored))
+        : Optional.empty();
   }
 
-  private static Event of(Event sent, String first) {
+  private static boolean areOfTwo(Event one, Event other) {
+    return !SourceNames.shown(one.details().source())
+        .equals(SourceNames.shown(other.details().source()));
+  }
+
+  private static boolean isOfExtract(Event event) {
+    String source = event.details().source();
+    return !source.isEmpty() && SourceNames.shown(source).equals(source);
+  }
+
+  /** The row by which the event's sender holds it. */
+  public static Event of(Event sent) {
     String holder = sent.details().source();
     String id = sent.id();
     String suffix = SEPARATOR + RowIds.digits(RowIds.hash(holder, id), DIGEST_CHARS);
     boolean fits = id.length() + suffix.length() <= EventFields.MAX_TEXT_CHARS;
     var tags = new TreeMap<>(Maps.filterKeys(sent.details().tags(), Declared.TABLE_TAG::equals));
     tags.put(TAG, fits ? BY_ID : id);
-    tags.put(FIRST_TAG, first);
-    tags.values().removeIf(String::isEmpty);
+
     return Event.retraction(fits ? id + suffix : suffix, sent.revision())
         .with(Details.NONE.withTags(ImmutableSortedMap.copyOfSorted(tags)).withSource(holder));
   }
 
-  /** A revision in the first source's extract is still that event, and a correction is not. */
+  /** Another revision in a source's extract is still that event, and a correction is not. */
   public static boolean holds(Event hold, Event stored) {
-    return stored.revision() == hold.revision()
-        || (stored.revision() > hold.revision()
-            && stored.details().source().equals(hold.details().tags().get(FIRST_TAG)));
+    return stored.revision() == hold.revision() || isOfExtract(stored);
   }
 
   public static boolean mayBeOne(Details details) {

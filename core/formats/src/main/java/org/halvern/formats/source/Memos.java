@@ -52,7 +52,22 @@ public final class Memos {
 
   /** Release 0.2 did not store into whom. */
   public static boolean mayBeMergeInto(Event memo, String survivor) {
-    return meaningOf(memo).equals(PRESENT) || meaningOf(memo).equals(digest(survivor));
+    return meaningOf(memo).equals(PRESENT) || meaningOf(memo).endsWith(digest(survivor));
+  }
+
+  /** Whether release 0.2 made the merge, and so moved events without their {@link Records}. */
+  public static boolean isOldMerge(Event memo) {
+    return meaningOf(memo).length() != DIGEST_CHARS;
+  }
+
+  /** The memo that is to take a stored one's place. That of a merge stays as old as it was. */
+  public static Event after(Event stored, Event memo) {
+    String table = memo.details().tags().getOrDefault(Declared.TABLE_TAG, "");
+    if (!table.equals("Patient") || !isMemo(stored) || !isOldMerge(stored) || isOldMerge(memo)) {
+      return memo;
+    }
+    Event old = memo(memo.id(), table, ResourceVersion.UNKNOWN, PRESENT + meaningOf(memo));
+    return old.with(old.details().withSource(memo.details().source()));
   }
 
   /** Says that a resource has come back after the deletion of that time. It has its stored id. */

@@ -1,6 +1,7 @@
 package org.halvern.formats.source;
 
 import com.google.common.base.Enums;
+import java.util.Set;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,14 @@ public enum Notice {
   /** Rows of the visit that its details name are dealt to another site. */
   VISIT_ELSEWHERE,
   /** A stay with these times is dealt to another site. */
-  STAY_ELSEWHERE;
+  STAY_ELSEWHERE,
+  /** A delta has the patient's row of the table that its tag names, which has one for each. */
+  ROW_OF_PATIENT,
+  /** A delta has a row of that table on that date, whose key is in place of the visit. */
+  ROW_KEY;
+
+  /** Those whose key is the patient, which no extract renumbers. */
+  public static final Set<String> TABLES_OF_PATIENTS = Set.of("person", "death", "patients");
 
   private static final String ID = "o";
 

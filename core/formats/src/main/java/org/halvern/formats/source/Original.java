@@ -3,7 +3,10 @@ package org.halvern.formats.source;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSortedMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.halvern.formats.dataset.Tags;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 
@@ -14,6 +17,9 @@ import org.halvern.model.Event;
  *
  * @param id that of the corrected event
  * @param patient whom the source last gave it to
+ * @param aliases the row's other codes, and the ids of its concepts
+ * @param content its date and value
+ * @param record see {@link Records}
  * @param hasLeft whether its row has left the extract
  */
 public record Original(
@@ -22,12 +28,17 @@ public record Original(
     String table,
     String patient,
     String code,
+    List<String> aliases,
     String content,
+    String record,
     boolean hasLeft) {
   private static final String TAG = "original";
   private static final String ID_END = "!";
   private static final String SEX = "PERSON:sex:";
   private static final int DIGEST_CHARS = 8;
+
+  /** More would not fit into a tag. */
+  private static final int MAX_ALIASES = 24;
 
   /** Of an event that names its source. */
   public static Original of(String id, Event event) {
@@ -37,7 +48,9 @@ public record Original(
         event.details().tags().getOrDefault(Declared.TABLE_TAG, ""),
         patientOf(event),
         codeOf(event),
+        aliasesOf(event),
         contentOf(event),
+        Records.of(event),
         false);
   }
 
@@ -63,7 +76,7 @@ public record Original(
       return Optional.empty();
     }
     List<String> words = Splitter.on(' ').splitToList(row.details().tags().getOrDefault(TAG, ""));
-    if (words.size() != 4) {
+    if (words.size() != 6) {
       return Optional.empty();
     }
     return Optional.of(
@@ -73,8 +86,10 @@ public record Original(
             row.details().tags().getOrDefault(Declared.TABLE_TAG, ""),
             words.get(0),
             words.get(1),
-            words.get(2),
-            Boolean.parseBoolean(words.get(3))));
+            Splitter.fixedLength(DIGEST_CHARS).omitEmptyStrings().splitToList(words.get(2)),
+            words.get(3),
+            words.get(4),
+            Boolean.parseBoolean(words.get(5))));
   }
 
   public static String patientOf(Event event) {
@@ -91,15 +106,36 @@ public record Original(
   }
 
   public static String contentOf(Event event) {
-    return digest(event.code(), Long.toString(event.localDate()), Double.toString(event.value()));
+    return digest(Long.toString(event.localDate()), Double.toString(event.value()));
+  }
+
+  /** Another {@code concept} table gives the same row other codes, and the same ids. */
+  public static List<String> aliasesOf(Event event) {
+    Map<String, String> tags = event.details().tags();
+    return Stream.concat(
+            Stream.of(Tags.STANDARD_ID, Tags.SOURCE_ID).filter(tags::containsKey).map(tags::get),
+            event.details().rowCodes().stream().filter(code -> !code.equals(event.code())))
+        .map(Original::digest)
+        .distinct()
+        .limit(MAX_ALIASES)
+        .toList();
+  }
+
+  public boolean saysTheSameAs(Event event) {
+    return code.equals(codeOf(event)) && content.equals(contentOf(event));
+  }
+
+  public Original ofRecord(String newRecord) {
+    return new Original(id, source, table, patient, code, aliases, content, newRecord, hasLeft);
   }
 
   public Original asLeft() {
-    return new Original(id, source, table, patient, code, content, true);
+    return new Original(id, source, table, patient, code, aliases, content, record, true);
   }
 
   public Original ofPatientOf(Event moved) {
-    return new Original(id, source, table, patientOf(moved), code, content, hasLeft);
+    return new Original(
+        id, source, table, patientOf(moved), code, aliases, content, record, hasLeft);
   }
 
   /**
@@ -112,7 +148,16 @@ public record Original(
       return Optional.empty();
     }
     var tags = ImmutableSortedMap.<String, String>naturalOrder();
-    tags.put(TAG, String.join(" ", patient, code, content, Boolean.toString(hasLeft)));
+    tags.put(
+        TAG,
+        String.join(
+            " ",
+            patient,
+            code,
+            String.join("", aliases),
+            content,
+            record,
+            Boolean.toString(hasLeft)));
     if (!table.isEmpty()) {
       tags.put(Declared.TABLE_TAG, table);
     }

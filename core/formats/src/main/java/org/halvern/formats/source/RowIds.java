@@ -8,11 +8,13 @@ import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Maps;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
+import org.halvern.formats.dataset.Tags;
 import org.halvern.model.Details;
 import org.halvern.model.End;
 import org.halvern.model.Event;
@@ -52,7 +54,7 @@ public final class RowIds {
 
   /**
    * The id of an event of a table's row: a hash of all that the event says, but for its own id, its
-   * local dates and its source. Take it before a date alone is moved.
+   * local dates and its source. Moving a date alone does not change it.
    *
    * @param rowKey tells the row from others of its table with the same content
    * @param tags {@link #hashOfTags} of the event's tags, which name its table
@@ -72,9 +74,9 @@ public final class RowIds {
     ByteBuffer content = ByteBuffer.allocate(utf8.length + 6 * Long.BYTES + 1);
     content
         .put(tags.toByteArray())
-        .putLong(event.time())
+        .putLong(details.dateAlone() ? event.localDate() : event.time())
         .putLong(Double.doubleToLongBits(event.value()));
-    content.putLong(end == null ? Long.MIN_VALUE : end.time());
+    content.putLong(end == null ? Long.MIN_VALUE : end.dateAlone() ? end.localDate() : end.time());
     content
         .put((byte) details.bound().kind().ordinal())
         .putDouble(details.bound().upper())
@@ -85,7 +87,8 @@ public final class RowIds {
   /** Many events have the same tags, so a caller can keep this. */
   public static HashValue128 hashOfTags(SortedMap<String, String> tags) {
     HashStream128 hasher = HASH.hashStream();
-    tags.forEach((key, value) -> put(put(hasher, key), value));
+    Maps.filterKeys(tags, key -> !Tags.OUTSIDE_IDS.contains(key))
+        .forEach((key, value) -> put(put(hasher, key), value));
     return hasher.get();
   }
 

@@ -22,6 +22,7 @@ class PatientPilesTest {
             int before = rows.size();
             piles.forEachPatient(
                 pile,
+                _ -> false,
                 patient -> {
                   assertThat(patient.stream().map(entry -> entry.line)).isSorted();
                   assertThat(rows.put(patient.getFirst().patient, patient.size())).isNull();

@@ -54,11 +54,13 @@ final class BatchComparison {
       ListMultimap<String, Row> contained,
       ChangedRows changedRows,
       DatedDeaths datedDeaths,
+      RowKeys rowKeys,
       @Nullable LegacyRows legacy) {
     static Shared of(
         LoadRequest request,
         NewestRows stored,
         PatientTable patients,
+        RowKeys rowKeys,
         @Nullable LegacyRows legacy) {
       var ids = new StoredIds(request.name());
       var corrections = new StoredCorrections(request, stored);
@@ -77,6 +79,7 @@ final class BatchComparison {
           ContainedRows.in(stored, request, ids),
           new ChangedRows(request, stored, corrections),
           new DatedDeaths(request, stored, patients),
+          rowKeys,
           legacy);
     }
   }
@@ -147,7 +150,7 @@ final class BatchComparison {
     } else if (found.get().event().equals(event) || onlyMoved(event, found.get().event())) {
       keep(found.get());
     } else if (request.replaces() || request.isDataSet()) {
-      requireNoOldCorrection(event, found.get().event());
+
       shared.overtaken.add(found.get());
       add(event);
     } else {
@@ -186,23 +189,17 @@ final class BatchComparison {
         && endsAlike;
   }
 
-  /** Release 0.2 stored a source's corrections among the rows of its extract. */
-  private void requireNoOldCorrection(Event event, Event stored) {
-    if (event.revision() < stored.revision()
-        && request.hasRowsOfOlderRelease()
-        && !request.order().confirmed()) {
-      throw new Refusal(
-          Refusal.Kind.BAD_INPUT,
-          ("at site %s, --replace would lower the revision of the event %s, which release 0.2.0"
-                  + " stored and which may be a correction. To keep such corrections, first load them"
-                  + " again with higher revisions; to undo them, give --yes")
-              .formatted(request.site(), stored.id()));
-    }
-  }
-
   private void compareByRevision(Event event, Event stored) {
     if (event.revision() > stored.revision()) {
       add(asCorrection(event));
+      if (request.replaces()) {
+        HolderRows.ofRevised(stored, event)
+            .ifPresent(
+                hold -> {
+                  relyOn(stored);
+                  hold(hold, stored);
+                });
+      }
       return;
     }
     if (event.revision() < stored.revision()) {

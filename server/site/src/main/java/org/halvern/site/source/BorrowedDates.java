@@ -24,12 +24,16 @@ final class BorrowedDates {
     note(event, standing);
   }
 
-  /** Only once all of the load's events are noted. */
-  void noteGone(Event row) {
+  /**
+   * Only once all of the load's events are noted.
+   *
+   * @param patient whose birth counts from now on, which a merge may change
+   */
+  void noteGone(Event row, String patient) {
     if (!row.code().equals(Codes.BIRTH)) {
       note(row, gone);
-    } else if (standing.contains(ofBirth(row, ANY_DATE))
-        && !standing.contains(ofBirth(row, row.localDate()))) {
+    } else if (standing.contains(ofBirth(patient, ANY_DATE))
+        && !standing.contains(ofBirth(patient, row.localDate()))) {
       gone.add(ofAge(row));
     }
   }
@@ -71,28 +75,28 @@ final class BorrowedDates {
     } else if (table.equals("DiagnosticReport")) {
       dates.add(ofReport(event));
     } else if (event.code().equals(Codes.BIRTH)) {
-      dates.addAll(ofBirth(event, ANY_DATE), ofBirth(event, event.localDate()));
+      dates.addAll(ofBirth(event.patient(), ANY_DATE), ofBirth(event.patient(), event.localDate()));
     }
   }
 
   private static long ofVisit(Event event) {
-    return hash('v', event, event.details().visit(), event.localDate());
+    return hash('v', event.patient(), event.details().visit(), event.localDate());
   }
 
   private static long ofReport(Event event) {
-    return hash('r', event, "", event.localDate());
+    return hash('r', event.patient(), "", event.localDate());
   }
 
-  private static long ofBirth(Event event, long date) {
-    return hash('b', event, "", date);
+  private static long ofBirth(String patient, long date) {
+    return hash('b', patient, "", date);
   }
 
   private static long ofAge(Event event) {
-    return hash('a', event, "", ANY_DATE);
+    return hash('a', event.patient(), "", ANY_DATE);
   }
 
-  private static long hash(char kind, Event event, String visit, long date) {
-    String text = kind + event.patient() + '\0' + visit + '\0' + date;
+  private static long hash(char kind, String patient, String visit, long date) {
+    String text = kind + patient + '\0' + visit + '\0' + date;
     return Hashing.murmur3_128().hashUnencodedChars(text).asLong();
   }
 }

@@ -11,10 +11,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.halvern.formats.EventTimes;
 import org.halvern.formats.source.CorrectedIds;
 import org.halvern.formats.source.Crosscheck.LeftRow;
 import org.halvern.formats.source.LoadOrder;
+import org.halvern.formats.source.Notice;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.RowIds;
 import org.halvern.model.Event;
@@ -28,7 +30,7 @@ import org.halvern.storage.NewestRows;
 final class ChangedRows {
   private final LoadRequest request;
 
-  /** The corrected rows that the last extract had, by patient and code. */
+  /** The corrected rows that the last extract had, by patient and each code. */
   private final ListMultimap<String, Original> corrected = ArrayListMultimap.create();
 
   /** Those of them that release 0.2 corrected, whose source is not known. */
@@ -53,7 +55,6 @@ final class ChangedRows {
             .collect(Collectors.toSet());
     if (corrections.isEmpty()
         || request.order().kind() != LoadOrder.Kind.TABLES
-        || request.order().mode() == LoadOrder.Mode.ADD
         || !(request.holdsRows() || request.removesRows() || request.followsRemoval())) {
       return;
     }
@@ -76,9 +77,20 @@ final class ChangedRows {
     if (original != null
         && !original.hasLeft()
         && request.isOwn(original)
+        // A delta's other rows stand beside the earlier ones.
+        && (request.order().mode() != LoadOrder.Mode.ADD
+            || Notice.TABLES_OF_PATIENTS.contains(original.table()))
         && (original.table().isEmpty() || request.order().tables().contains(original.table()))) {
-      corrected.put(original.patient() + original.code(), original);
+      for (String key : keysOf(original)) {
+        corrected.put(key, original);
+      }
     }
+  }
+
+  private static List<String> keysOf(Original row) {
+    return Stream.concat(Stream.of(row.code()), row.aliases().stream())
+        .map(code -> row.patient() + code)
+        .toList();
   }
 
   /** Any thread may call it. */
@@ -87,9 +99,10 @@ final class ChangedRows {
       return;
     }
     hasNewRows = true;
-    String key = Original.patientOf(event) + Original.codeOf(event);
-    if (corrected.containsKey(key) || leftElsewhere.contains(key)) {
-      newcomers.putIfAbsent(key, event);
+    for (String key : keysOf(Original.of(event.id(), event))) {
+      if (corrected.containsKey(key) || leftElsewhere.contains(key)) {
+        newcomers.putIfAbsent(key, event);
+      }
     }
   }
 

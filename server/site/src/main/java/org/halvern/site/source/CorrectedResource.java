@@ -1,14 +1,16 @@
 package org.halvern.site.source;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import org.halvern.formats.EventTimes;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.model.Event;
@@ -40,7 +42,7 @@ final class CorrectedResource {
   /** The ordinals of the events that are not known to be any stored row or correction. */
   private final NavigableSet<Integer> open = new TreeSet<>();
 
-  private final Map<Integer, Event> matches = new HashMap<>();
+  private final Map<Integer, Slot> matches = new TreeMap<>();
   private boolean hasShifted;
   private boolean knowsStoredRows;
   private int lastStoredOrdinal = -1;
@@ -87,8 +89,7 @@ final class CorrectedResource {
                   : slot.original;
           String patient = request.patient(events.getFirst().patient());
           return !known.isOf(patient)
-              && events.stream()
-                  .noneMatch(event -> Original.contentOf(event).equals(known.content()))
+              && events.stream().noneMatch(known::saysTheSameAs)
               && request.order().successors().keySet().stream()
                   .map(request::patient)
                   .noneMatch(
@@ -96,11 +97,14 @@ final class CorrectedResource {
         });
   }
 
-  /** For an emptied source, whose retractions no longer say whose events they were. */
-  void passOverUnknown(LoadRequest request, String emptied) {
+  /**
+   * For an emptied source, whose retractions no longer say whose events they were.
+   *
+   * @param isNew whether the source lacks the resource; if it has it, the user has answered
+   */
+  void passOverUnknown(LoadRequest request, String emptied, boolean isNew) {
     boolean hadAny = slots.removeIf(slot -> slot.original == null && slot.correction.deleted());
-    // Only the first load asks, so that the answer holds.
-    if (hadAny && !request.source().hasExports() && !request.order().confirmed()) {
+    if (hadAny && isNew && !request.order().confirmed()) {
       throw new Refusal(
           Refusal.Kind.BAD_INPUT,
           ("at site %s, the earlier source %s had a retracted event of a %s with the id of one in"
@@ -160,7 +164,59 @@ final class CorrectedResource {
     } else {
       unknown.forEach(slot -> take(slot.ordinal, slot));
     }
-    return matches;
+    Map.copyOf(matches).forEach(this::takeNewCodings);
+    if (!request.order().confirmed()) {
+      recoded.stream()
+          .filter(slot -> !matches.containsValue(slot))
+          .forEach(slot -> requireNotRecoded(request, slot));
+    }
+    return Maps.transformValues(matches, Slot::correction);
+  }
+
+  /** A further code for a happening that was corrected under all its codes is no new happening. */
+  private void takeNewCodings(int ordinal, Slot slot) {
+    Event corrected = events.get(ordinal);
+    List<Integer> others =
+        IntStream.range(0, events.size())
+            .filter(
+                place ->
+                    !matches.containsKey(place) && areOneHappening(corrected, events.get(place)))
+            .boxed()
+            .toList();
+    Original original = slot.original;
+    if (original != null
+        && open.containsAll(others)
+        && others.stream()
+            .noneMatch(place -> original.aliases().contains(Original.codeOf(events.get(place))))) {
+      others.forEach(place -> take(place, slot));
+    }
+  }
+
+  private static boolean areOneHappening(Event one, Event other) {
+    return one.details().rowCodes().contains(other.code())
+        && one.details().rowCodes().equals(other.details().rowCodes())
+        && Original.contentOf(one).equals(Original.contentOf(other));
+  }
+
+  /** For a corrected event whose code the resource no longer has. */
+  private void requireNotRecoded(LoadRequest request, Slot slot) {
+    for (int place : open) {
+      Event event = events.get(place);
+      if (slot.original != null
+          && event.hasValue()
+          && Original.contentOf(event).equals(slot.original.content())) {
+        throw new Refusal(
+            Refusal.Kind.BAD_INPUT,
+            ("at site %s, the event %s was corrected or retracted by id, and its %s now has that value under"
+                    + " the code %s, on %s. Give --yes to save it beside the correction, and retract it if it is the same")
+                .formatted(
+                    request.site(),
+                    slot.correction.id(),
+                    Differences.tableOf(event),
+                    event.code(),
+                    EventTimes.formatDate(event.localDate())));
+      }
+    }
   }
 
   /** Such a resource stays the same happening when the server gives it another code. */
@@ -181,7 +237,7 @@ final class CorrectedResource {
 
   private void take(int ordinal, Slot slot) {
     if (open.remove(ordinal)) {
-      matches.put(ordinal, slot.correction);
+      matches.put(ordinal, slot);
     }
   }
 }

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.halvern.formats.dataset.Codes;
-import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.source.Crosscheck;
 import org.halvern.formats.source.Crosscheck.Last;
 import org.halvern.formats.source.LegacyClaim;
@@ -78,7 +77,11 @@ final class DataSetEvents {
       var matcher = new CorrectedResource(sent, resource, corrections, batch.finder);
       if (!naming.equals(corrections.namings().getFirst())) {
         matcher.passOverStrangers(request);
-        corrections.presumedName(naming).ifPresent(old -> matcher.passOverUnknown(request, old));
+        boolean isNew =
+            resources.rowsOf(shared.ids().of(sent.getFirst().id()).resource()).isEmpty();
+        corrections
+            .presumedName(naming)
+            .ifPresent(old -> matcher.passOverUnknown(request, old, isNew));
       } else if (request.holdsRows()) {
         matcher.passOver(
             resources.rowsOf(resource).stream()
@@ -138,12 +141,11 @@ final class DataSetEvents {
     } else if (isOfResource && !resources.overtakes(event, ids, sent.id())) {
       takeOutdated(event, ids);
     } else if (Memos.isMemo(event)) {
-      batch
-          .findOwnId(event.id())
-          .map(Row::event)
+      Optional<Event> stored = batch.findOwnId(event.id()).map(Row::event);
+      stored
           .filter(old -> ids.isFirstOfResource() && changesMeaning(old, event))
           .ifPresent(findings.dependents::noteChanged);
-      compare(event, ids);
+      compare(stored.map(old -> Memos.after(old, event)).orElse(event), ids);
     } else if (event.deleted() && !isOfResource) {
       // Release 0.2 made this event of a row that the load gives under other ids.
       Optional<Row> superseded = batch.findOwnId(event.id()).filter(batch::isOwn);
@@ -168,8 +170,8 @@ final class DataSetEvents {
     if (last != null && DatedDeaths.isOne(event)) {
       return DatedDeaths.after(last.time(), event);
     }
-    // Any other site settles a death with no date last.
-    return !request.holdsRows() && ids.isUndated() && UndatedDeaths.isOne(event)
+    // A site that has the source settles a resource's death with no date last.
+    return UndatedDeaths.isOne(event) && !(ids.isUndated() && request.addsToDataSet())
         ? UndatedDeaths.afterAllSites(sites, event, /* isNew= */ true).orElse(event)
         : event;
   }
@@ -189,7 +191,7 @@ final class DataSetEvents {
       postpone(death, ids, stored, findings.datedDeaths);
     } else if (ids.isUndated()
         && request.addsToDataSet()
-        && event.details().tags().containsKey(Tags.RECORDED)
+        && UndatedDeaths.isOne(event)
         && (stored == null || !UndatedDeaths.isAgain(event, stored.event()))) {
       postpone(event, ids, stored, findings.deathsWithoutDate);
     } else if (stored == null || !keepsDates || ids.resource().isEmpty()) {
@@ -373,6 +375,7 @@ final class DataSetEvents {
 
   private void noteStanding(Event event) {
     findings.dealtDeaths.noteGained(event, request.order().crosscheck());
+    findings.movedStays.noteOfLoad(event, request);
     if (shared.isFresh()) {
       return;
     }
@@ -437,6 +440,8 @@ final class DataSetEvents {
       }
       case VISIT_ELSEWHERE ->
           findings.dependents.noteVisitElsewhere(patient, sent.details().visit());
+      case ROW_OF_PATIENT -> shared.rowKeys().noteRowOfPatient(patient, sent);
+      case ROW_KEY -> shared.rowKeys().noteKey(sent);
       case STAY_ELSEWHERE -> findings.omissions.noteNewStay(patient, sent);
     }
   }

@@ -67,6 +67,7 @@ public final class Difference implements Closeable {
   private final HandOver handOver = new HandOver();
   private final Crosscheck crosscheck = Crosscheck.of(List.of());
   private NewestRows.@Nullable Marks gone;
+  private @Nullable DateMoves dateMoves;
   private List<String> legacyComparison = List.of();
   private long addedCount;
   private long addedPlaceholders;
@@ -94,10 +95,18 @@ public final class Difference implements Closeable {
   /** Reads the whole load. Refuses it if it would do what the user has not asked for. */
   public void find(Events load, EventStore store, Progress progress) throws IOException {
     try (NewestRows stored = store.newestRows();
-        var legacy = request.replacesLegacy() ? new LegacyRows(stored, folder) : null) {
-      var shared = BatchComparison.Shared.of(request, stored, store.patients(), legacy);
+        var legacy = request.replacesLegacy() ? new LegacyRows(stored, folder) : null;
+        var moves =
+            DateMoves.areDue(request, stored)
+                ? new DateMoves(request, store.patients(), folder)
+                : null;
+        var rowKeys = new RowKeys(request, store.patients(), folder);
+        var visits = new VisitNumbers(request, stored, store.patients(), folder)) {
+      var shared = BatchComparison.Shared.of(request, stored, store.patients(), rowKeys, legacy);
       gone = stored.new Marks();
-      compare(load, shared, progress);
+      dateMoves = moves;
+      compare(visits.keptApartIn(load), shared, progress);
+      rowKeys.overtakeRowsOfPatients(shared, this);
       if (legacy == null) {
         LegacyEvents.requireChoice(request, stored, findings);
       } else {
@@ -115,14 +124,23 @@ public final class Difference implements Closeable {
       }
       if (!request.order().confirmed()) {
         requireNothingOmitted(shared);
+        rowKeys.requireNoneChanged(restOf(shared));
       }
       crosscheck.leftRows().addAll(shared.changedRows().check(shared.corrections()));
-      List<Event> moved = PatientMerges.follow(shared, this);
+      List<Event> moved = findings.merges.follow(shared, this);
+      if (!request.order().confirmed()) {
+        findings.movedStays.check(moved, shared, restOf(shared), crosscheck);
+      }
       if (request.isDataSet()) {
         placeDeaths(shared, moved);
       }
+      dateMoves = null;
+      if (moves != null) {
+        moves.make(stored, gone, this::store, this::settle);
+      }
       shared.corrections().keepThoseOfTheEmptied(stored, this::add);
       if (request.removesRows()) {
+        shared.corrections().requireNoOldOneGoes(stored, row -> goes(row, shared));
         handOver.make(stored, row -> goes(row, shared), this::add);
       }
       shared.corrections().forEachNewRow(stored, this::add);
@@ -264,10 +282,13 @@ public final class Difference implements Closeable {
     }
   }
 
+  private Omissions.Rest restOf(BatchComparison.Shared shared) {
+    return (variant, patient, action) ->
+        scanStanding(shared, variant, patient, row -> action.accept(row.event()));
+  }
+
   private void requireNothingOmitted(BatchComparison.Shared shared) {
-    Omissions.Rest rest =
-        (variant, patient, action) ->
-            scanStanding(shared, variant, patient, row -> action.accept(row.event()));
+    Omissions.Rest rest = restOf(shared);
     findings.merges.check(shared, rest);
     findings.deathsWithoutDate.forEach(
         death ->
@@ -339,6 +360,12 @@ public final class Difference implements Closeable {
   }
 
   void add(Event event) {
+    if (dateMoves == null || !dateMoves.take(event)) {
+      store(event);
+    }
+  }
+
+  private void store(Event event) {
     keepsAdded = keepsAdded || !early.test(event);
     if (keepsAdded) {
       write(added, event);
@@ -367,9 +394,15 @@ public final class Difference implements Closeable {
     remove(row);
     Event event = row.event();
     if (request.isDataSet() && !event.deleted()) {
-      findings.undatedDeaths.noteGone(patients.numberOf(event.patient()), event);
-      findings.borrowedDates.noteGone(event);
+      noteTakenFrom(patients.numberOf(event.patient()), event);
+      findings.borrowedDates.noteGone(
+          event, Objects.requireNonNullElse(request.successorOf(event.patient()), event.patient()));
     }
+  }
+
+  /** A death with no date need no longer follow the event. */
+  void noteTakenFrom(int patient, Event event) {
+    findings.undatedDeaths.noteGone(patient, event);
   }
 
   void remove(Row row) {
@@ -393,7 +426,7 @@ public final class Difference implements Closeable {
     write(removed, Event.retraction(row.event().id(), 1));
   }
 
-  private static void write(Spool spool, Event event) {
+  static void write(Spool spool, Event event) {
     try {
       spool.write(event);
     } catch (IOException e) {

@@ -42,6 +42,7 @@ final class Differences {
   final UndatedDeaths undatedDeaths = new UndatedDeaths();
 
   final DealtDeaths dealtDeaths = new DealtDeaths();
+  final MovedStays movedStays = new MovedStays();
   final PatientMerges merges = new PatientMerges();
 
   /** The sources of the data sets' events that an event file corrects. */
@@ -96,6 +97,7 @@ final class Differences {
     undatedDeaths.add(more.undatedDeaths);
     reliedOn.addAll(more.reliedOn);
     merges.add(more.merges);
+    movedStays.add(more.movedStays);
     dealtDeaths.add(more.dealtDeaths);
     corrected.addAll(more.corrected);
     held.addAll(more.held);

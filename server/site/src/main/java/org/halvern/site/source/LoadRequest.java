@@ -99,12 +99,24 @@ public record LoadRequest(
     return sources.values().stream().anyMatch(source -> source.getRemovedAt() > 0);
   }
 
+  /** Whether any other source of the site has ever been emptied. */
+  boolean followsUnload() {
+    return sources.entrySet().stream()
+        .anyMatch(other -> !other.getKey().equals(name) && other.getValue().getEmptiedAt() > 0);
+  }
+
   boolean removesRows() {
     return replaces() || !order.insteadOf().isEmpty();
   }
 
   boolean hasRowsOfOlderRelease() {
     return holdsRows() && !source().getRenewed();
+  }
+
+  /** Whether a source of that name may have corrections among its own rows. */
+  boolean mayMixCorrections(String source) {
+    return !source.isEmpty()
+        && !sources.getOrDefault(source, Source.getDefaultInstance()).getRenewed();
   }
 
   boolean replacesLegacy() {

@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.halvern.formats.dataset.Codes;
+import org.halvern.formats.dataset.DatesAlone;
 import org.halvern.formats.dataset.StayTimes;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.Memos;
@@ -164,10 +165,9 @@ final class Omissions {
           && !Memos.isOfLacking(row)
           && !(need == NeededRows.LOCATIONS && Memos.gaveNothing(row));
     }
-    boolean isLater = row.localDate() > time;
     return need == NeededRows.BIRTH
-        ? isLater && row.code().equals(Codes.BIRTH)
-        : isLater || need != NeededRows.HISTORY;
+        ? row.localDate() > time && row.code().equals(Codes.BIRTH)
+        : need != NeededRows.HISTORY || DatesAlone.lastDateOf(row) > time;
   }
 
   private static String cause(NeededRows need) {

@@ -6,12 +6,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.halvern.formats.dataset.Codes;
+import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.source.CorrectedIds;
 import org.halvern.formats.source.Memos;
 import org.halvern.formats.source.Original;
+import org.halvern.formats.source.Records;
 import org.halvern.formats.source.ResourceVersion;
 import org.halvern.formats.source.RowIds;
 import org.halvern.formats.source.StoredIds;
@@ -24,8 +28,8 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Brings stored events into line with a FHIR export's merges of patients. The command files events
- * by the export's links alone, so a load is refused if those are outdated, or undo a merge of
- * events that it lacks. For one thread at a time.
+ * by the export's links alone, so a load is refused if those are outdated, or undo a merge that the
+ * stored events cannot be parted from. For one thread at a time.
  */
 final class PatientMerges {
   private static final String OF_THE_PERSON = "PERSON:";
@@ -62,35 +66,79 @@ final class PatientMerges {
     if (!unmerged.containsAll(named)) {
       throw refusal(request, "has an outdated Patient, whom a later version merged into another");
     }
-    boolean undoesMerge = !unmerged.isEmpty();
+    List<Event> undone = new ArrayList<>();
     Map<String, String> successors = request.order().successors();
     try (NewestRows.Finder finder = shared.stored().new Finder()) {
+      unmerged.forEach(
+          patient -> memoOf(request.idOf(patient), shared, finder).ifPresent(undone::add));
       for (var merge : successors.entrySet()) {
-        Optional<Event> memo =
-            finder.find(shared.ids().of(Memos.idOfMerge(merge.getKey())).stored()).map(Row::event);
+        Optional<Event> memo = memoOf(merge.getKey(), shared, finder);
         if (memo.filter(known -> agrees(known, merge.getValue(), successors)).isPresent()) {
           continue;
         }
-        undoesMerge |= memo.isPresent();
+        memo.ifPresent(undone::add);
         if (Stream.of(merge.getKey(), merge.getValue())
             .map(id -> shared.ids().of(RowIds.ofResource("Patient", id, 0)).resource())
             .anyMatch(outdated::contains)) {
           throw refusal(request, "has an outdated Patient, with a merge that was undone since");
         }
       }
+      if (!undone.isEmpty()) {
+        requireUndoable(undone, shared, rest, finder);
+      }
     }
-    if (undoesMerge) {
-      rest.scan(
-          table -> !table.equals("Patient"),
-          _ -> true,
-          row -> {
-            if (!row.deleted()) {
-              throw refusal(
-                  request,
-                  "undoes a merge of two patients, and lacks events that it may have moved");
-            }
-          });
-    }
+  }
+
+  private static Optional<Event> memoOf(
+      String id, BatchComparison.Shared shared, NewestRows.Finder finder) {
+    return finder.find(shared.ids().of(Memos.idOfMerge(id)).stored()).map(Row::event);
+  }
+
+  /**
+   * @param undone the stored memos of the merges that the load undoes or redirects
+   */
+  private void requireUndoable(
+      List<Event> undone,
+      BatchComparison.Shared shared,
+      Omissions.Rest rest,
+      NewestRows.Finder finder) {
+    LoadRequest request = shared.request();
+    Map<String, String> records = recordsOf(request);
+    boolean isOld = undone.stream().anyMatch(Memos::isOldMerge);
+    rest.scanWhere(
+        details ->
+            isOld
+                || details.tags().containsKey(Records.TAG)
+                || Differences.tableOf(details).equals("Encounter"),
+        _ -> true,
+        row -> {
+          String record = Records.of(row);
+          if (row.deleted()
+              || Differences.tableOf(row).equals("Patient")
+              || (record.isEmpty() && !isOld && !row.code().equals(Codes.STAY))
+              || undone.stream()
+                  .noneMatch(memo -> Memos.mayBeMergeInto(memo, request.idOf(row.patient())))) {
+            return;
+          }
+          // Its date may come from the other record's birth, and its stay from that one's visits.
+          boolean dependsOnOther =
+              (!record.isEmpty()
+                      && row.details().dateAlone()
+                      && row.details().tags().containsKey(Tags.WRITTEN_DATE))
+                  || finder.find(Memos.idOfJoinedVisit(StoredIds.resourceOf(row.id()))).isPresent();
+          if (isOld || dependsOnOther || (!record.isEmpty() && !records.containsKey(record))) {
+            throw refusal(
+                request, "undoes a merge of two patients, and lacks events that it may have moved");
+          }
+        });
+  }
+
+  /** By their digests, the ids of the records that are merged, or were before this load. */
+  private Map<String, String> recordsOf(LoadRequest request) {
+    return Stream.concat(
+            request.order().successors().keySet().stream(), unmerged.stream().map(request::idOf))
+        .distinct()
+        .collect(Collectors.toMap(Records::digest, id -> id, (first, _) -> first));
   }
 
   /** The earlier survivor may since have been merged in turn. */
@@ -110,55 +158,85 @@ final class PatientMerges {
             .formatted(request.site(), cause));
   }
 
-  /** Moves what earlier loads filed under records that are merged now. Returns the moved events. */
-  static List<Event> follow(BatchComparison.Shared shared, Difference difference) {
+  /**
+   * Where an event belongs.
+   *
+   * @param record see {@link Records}
+   */
+  private record Filing(String patient, String record) {
+    /** Empty if the load leaves it there. */
+    Optional<Filing> after(LoadRequest request, Map<String, String> records) {
+      String id = record.isEmpty() ? request.idOf(patient) : records.get(record);
+      String own = id == null ? patient : request.patient(id);
+      String successor = request.successorOf(own);
+      var now =
+          successor == null
+              ? new Filing(own, id == null ? record : "")
+              : new Filing(successor, id == null ? record : Records.digest(id));
+      return now.patient.equals(patient) ? Optional.empty() : Optional.of(now);
+    }
+  }
+
+  /** Moves what earlier loads filed by other merges than this one has. Returns the moved events. */
+  List<Event> follow(BatchComparison.Shared shared, Difference difference) {
     LoadRequest request = shared.request();
+    Map<String, String> records = recordsOf(request);
+    List<Event> moved = new ArrayList<>();
+    if (records.isEmpty()) {
+      return moved;
+    }
     var merged = new RoaringBitmap();
     request.order().successors().keySet().stream()
         .mapToInt(id -> shared.patients().numberOf(request.patient(id)))
         .filter(number -> number != PatientTable.ABSENT)
         .forEach(merged::add);
-    List<Event> moved = new ArrayList<>();
-    if (merged.isEmpty()) {
-      return moved;
-    }
+    Consumer<Row> refile =
+        row ->
+            new Filing(row.event().patient(), Records.of(row.event()))
+                .after(request, records)
+                .filter(_ -> !row.event().deleted())
+                .ifPresent(filing -> moved.add(move(row, filing, shared, difference)));
     difference.scanStanding(
-        shared,
-        _ -> true,
-        merged::contains,
-        row -> {
-          Event old = row.event();
-          String successor = old.deleted() ? null : request.successorOf(old.patient());
-          if (successor != null) {
-            shared.kept().add(row);
-            moved.add(ofPatient(old, old.revision(), successor));
-            // The record that lives on has a birth and a sex of its own.
-            difference.settle(
-                row,
-                old.code().startsWith(OF_THE_PERSON)
-                    ? request.placeholder(old, ResourceVersion.of(old))
-                    : moved.getLast());
-          }
-        });
+        shared, details -> details.tags().containsKey(Records.TAG), _ -> true, refile);
+    difference.scanStanding(shared, _ -> true, merged::contains, refile);
     if (!shared.corrections().isEmpty()) {
       try (NewestRows.Finder finder = shared.stored().new Finder()) {
         shared
             .stored()
             .scanCorrections(
                 CorrectedIds::mayBeOfDataSet,
-                row -> follow(row.event(), finder, shared).ifPresent(difference::add),
+                row -> follow(row.event(), records, finder, shared).ifPresent(difference::add),
                 _ -> {});
       }
     }
     return moved;
   }
 
+  private static Event move(
+      Row row, Filing filing, BatchComparison.Shared shared, Difference difference) {
+    Event old = row.event();
+    Event moved = Records.onto(ofPatient(old, old.revision(), filing.patient), filing.record);
+    shared.kept().add(row);
+    if (shared.request().successorOf(old.patient()) == null) {
+      difference.noteTakenFrom(shared.patients().numberOf(old.patient()), old);
+    }
+    // The record that lives on has a birth and a sex of its own.
+    difference.settle(
+        row,
+        old.code().startsWith(OF_THE_PERSON)
+            ? shared.request().placeholder(old, ResourceVersion.of(old))
+            : moved);
+    return moved;
+  }
+
   /** The next revision of a corrected event, unless the correction chose its patient. */
   private static Optional<Event> follow(
-      Event correction, NewestRows.Finder finder, BatchComparison.Shared shared) {
+      Event correction,
+      Map<String, String> records,
+      NewestRows.Finder finder,
+      BatchComparison.Shared shared) {
     LoadRequest request = shared.request();
-    String successor = correction.deleted() ? null : request.successorOf(correction.patient());
-    if (successor == null
+    if (correction.deleted()
         || (correction.code().startsWith(OF_THE_PERSON)
             && !correction.code().equals(Codes.DEATH))) {
       return Optional.empty();
@@ -168,11 +246,21 @@ final class PatientMerges {
         known.orElseGet(() -> Original.of(correction.id(), request.asOwn(correction)));
     // One whose resource is in the load has moved with that.
     boolean isMoved = known.isPresent() && shared.corrections().wasMet(correction.id());
-    boolean isOwn =
-        known.isPresent() ? request.isOwn(original) : seemsOwn(correction.id(), finder, shared);
-    return isOwn && !isMoved
-        ? move(correction, original, successor, shared.corrections())
-        : Optional.empty();
+    return new Filing(correction.patient(), original.record())
+        .after(request, records)
+        .filter(
+            _ ->
+                !isMoved
+                    && (known.isPresent()
+                        ? request.isOwn(original)
+                        : seemsOwn(correction.id(), finder, shared)))
+        .flatMap(
+            filing ->
+                move(
+                    correction,
+                    original.ofRecord(filing.record),
+                    filing.patient,
+                    shared.corrections()));
   }
 
   /** Release 0.2 did not store whose event was corrected, and a feed's ids may look alike. */

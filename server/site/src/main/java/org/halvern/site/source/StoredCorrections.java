@@ -8,9 +8,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.halvern.formats.source.CorrectedIds;
+import org.halvern.formats.source.HolderRows;
 import org.halvern.formats.source.Original;
+import org.halvern.formats.source.Records;
 import org.halvern.formats.source.RowIds;
 import org.halvern.formats.source.SourceNames;
 import org.halvern.formats.source.StoredIds;
@@ -125,12 +128,17 @@ public final class StoredCorrections {
     noteMet(id);
     Original stored = storedOriginal(finder, id).orElse(null);
     if (stored != null && !stored.hasLeft()) {
-      return stored;
+      Original current = stored.ofRecord(Records.of(event));
+      if (!current.equals(stored)) {
+        originals.putIfAbsent(id, current);
+      }
+      return current;
     }
     Original original = Original.of(id, event);
     // Several events may stand for one of release 0.1, whose id says what it was.
     if (RowIds.ofFirstRelease(id).isEmpty() || id.length() <= RowIds.CONTENT_CHARS) {
-      note(original);
+      // Of several events that fall with one correction, the first is the one that it was.
+      originals.putIfAbsent(id, original);
     }
     return original;
   }
@@ -157,6 +165,31 @@ public final class StoredCorrections {
           },
           _ -> {});
     }
+  }
+
+  /** Release 0.2 stored an event file's corrections among the rows of its source's extract. */
+  void requireNoOldOneGoes(NewestRows stored, Predicate<Row> goes) {
+    if (request.order().confirmed()
+        || !(request.mayMixCorrections(request.name())
+            || request.mayMixCorrections(request.order().insteadOf()))) {
+      return;
+    }
+    stored.scanCorrections(
+        id -> !(request.isDataSet() && CorrectedIds.mayBeOfDataSet(id)),
+        row -> {
+          Details details = row.event().details();
+          if (goes.test(row)
+              && request.mayMixCorrections(details.source())
+              && !HolderRows.mayBeOne(details)) {
+            throw new Refusal(
+                Refusal.Kind.BAD_INPUT,
+                ("at site %s, this load would remove the event %s or lower its revision. That may be"
+                        + " a correction, which release 0.2.0 stored among its source's rows. To keep such"
+                        + " corrections, first load them again with higher revisions; to undo them, give --yes")
+                    .formatted(request.site(), row.event().id()));
+          }
+        },
+        _ -> {});
   }
 
   void forEachNewRow(NewestRows stored, Consumer<Event> action) {

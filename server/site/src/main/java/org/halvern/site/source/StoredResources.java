@@ -8,6 +8,7 @@ import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.dataset.StayTimes;
 import org.halvern.formats.source.Memos;
 import org.halvern.formats.source.Original;
+import org.halvern.formats.source.Records;
 import org.halvern.formats.source.ResourceVersion;
 import org.halvern.formats.source.RowIds;
 import org.halvern.formats.source.StoredIds;
@@ -201,7 +202,8 @@ final class StoredResources {
       if (!row.event().deleted()
           && !stored.equals(patient)
           && !patient.equals(request.successorOf(stored))
-          && !batch.wasMerged(patient)) {
+          && !batch.wasMerged(patient)
+          && (Records.of(event).isEmpty() || !Records.of(event).equals(Records.of(row.event())))) {
         throw new Refusal(
             Refusal.Kind.BAD_INPUT,
             ("the source %s already has a %s with the id of one in this export, but of another"

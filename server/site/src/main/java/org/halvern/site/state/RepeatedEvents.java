@@ -32,7 +32,7 @@ record RepeatedEvents(List<Event> holds, Set<String> sources) {
         boolean isNew = first == null || first.revision() < sent.revision();
         Optional<Event> hold =
             first == null || isNew
-                ? Optional.of(sent).filter(_ -> waits && !sent.deleted()).map(HolderRows::ofWaiting)
+                ? Optional.of(sent).filter(_ -> waits && !sent.deleted()).map(HolderRows::of)
                 : HolderRows.of(sent, first, /* isOfDataSet= */ false);
         if (hold.isPresent()
             && finder

@@ -1,0 +1,179 @@
+package org.halvern.formats.dataset;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.halvern.formats.dataset.Fact.Role;
+import org.halvern.formats.table.When;
+import org.halvern.model.End;
+import org.halvern.model.Event;
+import org.halvern.model.Times;
+
+/**
+ * Lets {@link DatesAlone} order the events that several loads gave one patient. Events say less
+ * than their rows did, so each starts from where it lies, and only moves on.
+ */
+public final class PlacedEvents {
+  private static final Set<String> VISIT_TABLES =
+      Set.of("Encounter", "visit_occurrence", "encounters");
+  private static final Set<String> OTHER_VISITS =
+      Set.of(Codes.EMERGENCY, Codes.OUTPATIENT, Codes.OTHER_VISIT);
+
+  /** Where a stay starts or ends. */
+  private record Edge(String visit, long time) {
+    Edge(Happening happening, When when) {
+      this(happening.entry.visit, when.time());
+    }
+  }
+
+  private PlacedEvents() {}
+
+  /**
+   * The same live events, in the same order, with their dates alone moved as far as they must be.
+   */
+  public static List<Event> settle(List<Event> events) {
+    Set<String> classedVisits =
+        events.stream()
+            .filter(event -> roleOf(event) == Role.ADMISSION || roleOf(event) == Role.VISIT)
+            .map(event -> event.details().visit())
+            .collect(Collectors.toSet());
+    List<Happening> happenings =
+        events.stream().map(event -> happeningOf(event, classedVisits)).toList();
+    tieStays(happenings);
+    tiePeriods(happenings);
+    DatesAlone.settle(happenings);
+    return IntStream.range(0, events.size())
+        .mapToObj(i -> placed(events.get(i), happenings.get(i)))
+        .toList();
+  }
+
+  private static Happening happeningOf(Event event, Set<String> classedVisits) {
+    var entry = new Entry("", "", "-");
+    entry.visit = event.details().visit();
+    // A visit that is part of another's stay has only its own codes.
+    boolean isWard =
+        VISIT_TABLES.contains(tableOf(event))
+            && !event.code().startsWith("ADT:")
+            && !classedVisits.contains(entry.visit);
+    When start = when(End.at(event));
+    Fact fact = entry.add(isWard ? Role.INPATIENT_VISIT : roleOf(event), start).code(event.code());
+    var happening = new Happening(entry, fact, fact.formerAsWritten(), start);
+    End end = event.details().end();
+    happening.end = end == null || end.isOpen() ? null : when(end);
+    happening.comesLast =
+        fact.role == Role.DEATH && event.details().tags().containsKey(Tags.WRITTEN_DATE);
+    return happening;
+  }
+
+  private static Role roleOf(Event event) {
+    List<String> row = event.details().rowCodes();
+    for (String code : row.isEmpty() ? List.of(event.code()) : row) {
+      Role role =
+          switch (code) {
+            case Codes.BIRTH -> Role.BIRTH;
+            case Codes.MALE, Codes.FEMALE, Codes.OTHER_SEX, Codes.UNKNOWN_SEX -> Role.SEX;
+            case Codes.DEATH -> Role.DEATH;
+            case Codes.OBSERVATION_PERIOD -> Role.PERIOD;
+            case Codes.OBSERVATION_END -> Role.PERIOD_END;
+            case Codes.STAY -> Role.ADMISSION;
+            case Codes.DISCHARGE -> Role.DISCHARGE;
+            default -> Role.PLAIN;
+          };
+      if (role != Role.PLAIN) {
+        return role;
+      }
+    }
+    return OTHER_VISITS.contains(event.code()) || row.stream().anyMatch(OTHER_VISITS::contains)
+        ? Role.VISIT
+        : Role.PLAIN;
+  }
+
+  private static String tableOf(Event event) {
+    return event.details().tags().getOrDefault(Tags.TABLE, "");
+  }
+
+  private static When when(End edge) {
+    return new When(
+        edge.time(),
+        Times.localDate(edge.time(), edge.dayShift()),
+        edge.dateAlone() ? When.Precision.DAY : When.Precision.TIME);
+  }
+
+  private static void tieStays(List<Happening> happenings) {
+    Map<Edge, Stays.Stay> byStart = new HashMap<>();
+    Map<Edge, Stays.Stay> byEnd = new HashMap<>();
+    List<Stays.Stay> stays = new ArrayList<>();
+    happenings.stream()
+        .filter(span -> span.fact.has(Codes.STAY))
+        .forEach(span -> stays.add(new Stays.Stay(span)));
+    stays.sort(Comparator.comparing(stay -> stay.admission, Stays.BY_START));
+    for (int i = 0; i < stays.size(); i++) {
+      Stays.Stay stay = stays.get(i);
+      stay.previous = i == 0 ? null : stays.get(i - 1);
+      stay.next = i + 1 == stays.size() ? null : stays.get(i + 1);
+      byStart.put(new Edge(stay.admission, stay.admission.start), stay);
+      if (stay.end != null) {
+        byEnd.put(new Edge(stay.admission, stay.end), stay);
+      }
+    }
+    for (Happening happening : happenings) {
+      var edge = new Edge(happening, happening.start);
+      Stays.Stay ended = happening.fact.role == Role.DISCHARGE ? byEnd.get(edge) : null;
+      if (ended != null) {
+        happening.stay = ended;
+        ended.discharge = happening;
+      } else if (happening.fact.role == Role.ADMISSION) {
+        happening.stay = byStart.get(edge);
+      } else if (happening.fact.role == Role.INPATIENT_VISIT) {
+        long date = happening.start.date();
+        stays.stream()
+            .filter(
+                stay ->
+                    stay.admission.start.date() <= date
+                        && stay.end != null
+                        && date <= stay.end.date())
+            .findFirst()
+            .ifPresent(stay -> stay.visits.add(happening));
+      }
+    }
+  }
+
+  private static void tiePeriods(List<Happening> happenings) {
+    Map<Long, Happening> ends = new HashMap<>();
+    happenings.stream()
+        .filter(end -> end.fact.role == Role.PERIOD_END)
+        .forEach(end -> ends.put(end.start.date(), end));
+    for (Happening period : happenings) {
+      if (period.fact.role == Role.PERIOD && period.end != null) {
+        period.closing = ends.get(period.end.date());
+      }
+    }
+  }
+
+  private static Event placed(Event event, Happening happening) {
+    // What put an admission late on its date may have been dealt to another site.
+    boolean staysLate =
+        happening.fact.role == Role.ADMISSION
+            && event.time() > Math.max(event.localDate(), happening.start.time());
+    Event moved =
+        event.details().dateAlone() && !staysLate
+            ? DatesAlone.movedTo(event, event.localDate(), happening.start.time())
+            : event;
+    End end = event.details().end();
+    When last = happening.end;
+    if (end == null || last == null) {
+      return moved;
+    } else if (!end.dateAlone()) {
+      return moved.time() <= end.time() ? moved : event;
+    }
+    Event closing = DatesAlone.movedTo(event, last.date(), Math.max(last.time(), moved.time()));
+    return closing.time() < moved.time()
+        ? event
+        : moved.with(moved.details().withEnd(End.at(closing)));
+  }
+}

@@ -1,0 +1,161 @@
+package org.halvern.site.source;
+
+import static org.halvern.model.Times.SECONDS_PER_DAY;
+
+import com.carrotsearch.hppc.LongHashSet;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.hash.Hashing;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.halvern.formats.dataset.PlacedEvents;
+import org.halvern.formats.dataset.Spool;
+import org.halvern.model.End;
+import org.halvern.model.Event;
+import org.halvern.storage.NewestRows;
+import org.halvern.storage.NewestRows.Row;
+import org.halvern.storage.PatientTable;
+import org.halvern.storage.SourceRows;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Orders the dates alone of a delta, and the stored ones beside them, as one load of both would.
+ * The delta's events wait on disk until its other changes are known. For one thread at a time.
+ */
+final class DateMoves implements Closeable {
+  private static final int EVENTS_AT_ONCE = 1 << 17;
+
+  /** An event bears on the dates next to its own. */
+  private static final int REACH_DAYS = 1;
+
+  /** A new event has a source once it leaves, which tells it from a stored one until then. */
+  private static final String NEW = "";
+
+  private final LoadRequest request;
+  private final PatientTable patients;
+  private final Spool events;
+  private final RoaringBitmap known = new RoaringBitmap();
+
+  /** For each new event's dates, its patient's hash plus the date. */
+  private final LongHashSet dates = new LongHashSet();
+
+  private long count;
+
+  DateMoves(LoadRequest request, PatientTable patients, Path folder) throws IOException {
+    this.request = request;
+    this.patients = patients;
+    events = new Spool(folder);
+  }
+
+  /** Whether any of the source's rows may stand beside the load's. */
+  static boolean areDue(LoadRequest request, NewestRows stored) {
+    return request.isDataSet()
+        && request.holdsRows()
+        && stored.mayHave(
+            SourceRows.named(request.name())
+                .where(row -> !request.replaces(Differences.tableOf(row))));
+  }
+
+  /** Returns whether it has taken this row of the load. */
+  boolean take(Event event) {
+    if (event.deleted() || !request.owns(event)) {
+      return false;
+    }
+    int patient = patients.numberOf(event.patient());
+    if (patient != PatientTable.ABSENT) {
+      known.add(patient);
+    }
+    edgesOf(event).forEach(date -> dates.add(hashOf(event) + date));
+    keep(event.with(event.details().withSource(NEW)));
+    return true;
+  }
+
+  private void keep(Event event) {
+    Difference.write(events, event);
+    count++;
+  }
+
+  /**
+   * @param gone the stored rows that the load removes
+   * @param add is given each event that was taken
+   * @param move is given each stored row that moves, and what it becomes
+   */
+  void make(
+      NewestRows stored, NewestRows.Marks gone, Consumer<Event> add, BiConsumer<Row, Event> move)
+      throws IOException {
+    if (!known.isEmpty()) {
+      stored.scan(
+          SourceRows.named(request.name()),
+          gone,
+          known::contains,
+          row -> {
+            Event event = row.event();
+            if (!event.deleted()
+                && request.owns(event)
+                && edgesOf(event).anyMatch(date -> isNear(event, date, 2 * REACH_DAYS))) {
+              keep(event);
+            }
+          });
+    }
+    events.finish();
+    long parts = Math.ceilDiv(count, EVENTS_AT_ONCE);
+    for (long part : LongStream.range(0, parts).toArray()) {
+      ListMultimap<String, Event> byPatient = ArrayListMultimap.create();
+      events
+          .read()
+          .transferTo(
+              event -> {
+                if (Math.floorMod(event.patient().hashCode(), parts) == part) {
+                  byPatient.put(event.patient(), event);
+                }
+              });
+      try (NewestRows.Finder finder = stored.new Finder()) {
+        for (List<Event> before : Multimaps.asMap(byPatient).values()) {
+          List<Event> after = PlacedEvents.settle(before);
+          for (int i = 0; i < before.size(); i++) {
+            Event old = before.get(i);
+            if (old.details().source().equals(NEW)) {
+              add.accept(request.asOwn(after.get(i)));
+            } else if (isSoundMove(old, after.get(i))) {
+              move.accept(finder.find(old.id()).orElseThrow(), after.get(i));
+            }
+          }
+        }
+      }
+    }
+  }
+
+  /** Further from the new events, not all that placed a stored one has been read. */
+  private boolean isSoundMove(Event old, Event moved) {
+    return !old.equals(moved)
+        && (old.time() == moved.time() || isNear(old, old.localDate(), REACH_DAYS));
+  }
+
+  private boolean isNear(Event event, long date, int days) {
+    long key = hashOf(event) + date;
+    return LongStream.rangeClosed(-days, days)
+        .anyMatch(day -> dates.contains(key + day * SECONDS_PER_DAY));
+  }
+
+  private static LongStream edgesOf(Event event) {
+    End end = event.details().end();
+    return end == null || end.isOpen()
+        ? LongStream.of(event.localDate())
+        : LongStream.of(event.localDate(), end.localDate());
+  }
+
+  private static long hashOf(Event event) {
+    return Hashing.murmur3_128().hashUnencodedChars(event.patient()).asLong();
+  }
+
+  @Override
+  public void close() throws IOException {
+    events.close();
+  }
+}

@@ -1,0 +1,210 @@
+package org.halvern.site.source;
+
+import com.carrotsearch.hppc.LongObjectHashMap;
+import com.google.common.hash.Hashing;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
+import org.halvern.formats.EventFields;
+import org.halvern.formats.EventSource;
+import org.halvern.formats.EventTimes;
+import org.halvern.formats.dataset.DatesAlone;
+import org.halvern.formats.dataset.Spool;
+import org.halvern.formats.source.LegacyClaim;
+import org.halvern.formats.source.Notice;
+import org.halvern.model.Event;
+import org.halvern.model.Times;
+import org.halvern.storage.NewestRows;
+import org.halvern.storage.PatientTable;
+import org.halvern.storage.SourceRows;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * Keeps a data set's visit apart from another data set's that has the same patient and id, by
+ * adding its first date to the id. Systems may share their ids on purpose, which shows in that most
+ * of the visits which both name lie on the same days; then none is parted.
+ */
+final class VisitNumbers implements Closeable {
+  private static final Pattern DATED = Pattern.compile("@\\d{4}-\\d\\d-\\d\\d$");
+  private static final int MAX_WRITTEN_CHARS = EventFields.MAX_TEXT_CHARS - "@2024-01-01".length();
+
+  /** The first and last dates of some events, or of none. */
+  private static final class Dates {
+    long first = Times.LATEST;
+    long last = Times.EARLIEST;
+
+    void note(Event event) {
+      first = Math.min(first, event.localDate());
+      last = Math.max(last, DatesAlone.lastDateOf(event));
+    }
+
+    boolean isEmpty() {
+      return first > last;
+    }
+
+    boolean meets(Dates other) {
+      return first <= other.last + Times.SECONDS_PER_DAY
+          && other.first <= last + Times.SECONDS_PER_DAY;
+    }
+  }
+
+  /** What the sources have under one patient's id of a visit. */
+  private static final class Visit {
+    final Dates own = new Dates();
+    final Dates others = new Dates();
+    boolean isTaken;
+
+    /** The id under which the source has it already. */
+    @Nullable String stored;
+
+    boolean isOfBoth() {
+      return !own.isEmpty() && !others.isEmpty();
+    }
+  }
+
+  private final LoadRequest request;
+  private final NewestRows stored;
+  private final PatientTable patients;
+  private final Path folder;
+  private final LongObjectHashMap<Visit> visits = new LongObjectHashMap<>();
+  private final RoaringBitmap withVisits = new RoaringBitmap();
+  private @Nullable Spool spool;
+
+  VisitNumbers(LoadRequest request, NewestRows stored, PatientTable patients, Path folder) {
+    this.request = request;
+    this.stored = stored;
+    this.patients = patients;
+    this.folder = folder;
+  }
+
+  /** A stored visit's id as its data set has it. */
+  static String asWritten(String visit) {
+    return visit.indexOf('@') < 0 ? visit : DATED.matcher(visit).replaceFirst("");
+  }
+
+  /** If the site has had another data set, this first reads the whole load. */
+  Difference.Events keptApartIn(Difference.Events load) throws IOException {
+    if (!request.isDataSet()) {
+      return load;
+    }
+    List<SourceRows> others = request.otherDataSetsIn(stored);
+    // What was parted from a source that has gone keeps its id.
+    if (others.isEmpty() && !(request.holdsRows() && request.followsUnload())) {
+      return load;
+    }
+    Spool sent = new Spool(folder);
+    spool = sent;
+    for (Event event = load.next(); event != null; event = load.next()) {
+      Difference.write(sent, event);
+      noteSent(event);
+    }
+    sent.finish();
+    scan(SourceRows.named(request.name()), this::noteOwn);
+    others.forEach(source -> scan(source, VisitNumbers::noteOther));
+    long shared = 0;
+    for (var visit : visits.values()) {
+      if (visit.value.isOfBoth()) {
+        shared += visit.value.own.meets(visit.value.others) ? 1 : -1;
+      }
+    }
+    boolean sharesIds = shared > 0;
+    EventSource again = sent.read();
+    return () -> {
+      Event event = again.next();
+      return event == null ? null : keptApart(event, sharesIds);
+    };
+  }
+
+  private void noteSent(Event event) {
+    int patient =
+        namesVisit(event)
+            ? patients.numberOf(request.patient(event.patient()))
+            : PatientTable.ABSENT;
+    if (patient != PatientTable.ABSENT) {
+      withVisits.add(patient);
+      Visit visit = visitOf(request.patient(event.patient()), event);
+      if (Notice.of(event) == null) {
+        visit.own.note(event);
+      }
+    }
+  }
+
+  private static boolean namesVisit(Event sent) {
+    return !sent.details().visit().isEmpty()
+        && LegacyClaim.of(sent) == null
+        && Notice.of(sent) != Notice.ROW_KEY;
+  }
+
+  private void noteOwn(Visit visit, Event row) {
+    String id = row.details().visit();
+    boolean stands = !request.replaces(Differences.tableOf(row));
+    if (stands) {
+      visit.own.note(row);
+    }
+    if (!id.equals(asWritten(id)) || (stands && visit.stored == null)) {
+      visit.stored = id;
+    }
+  }
+
+  private static void noteOther(Visit visit, Event row) {
+    visit.others.note(row);
+    visit.isTaken |= row.details().visit().equals(asWritten(row.details().visit()));
+  }
+
+  private void scan(SourceRows source, BiConsumer<Visit, Event> action) {
+    if (!withVisits.isEmpty()) {
+      stored.scan(
+          source,
+          stored.new Marks(),
+          withVisits::contains,
+          row -> {
+            if (!row.event().details().visit().isEmpty()) {
+              action.accept(visitOf(row.event().patient(), row.event()), row.event());
+            }
+          });
+    }
+  }
+
+  private Event keptApart(Event sent, boolean sharesIds) {
+    String id = sent.details().visit();
+    Visit visit = namesVisit(sent) ? visits.get(keyOf(request.patient(sent.patient()), id)) : null;
+    if (visit == null || !id.equals(asWritten(id))) {
+      return sent;
+    } else if (visit.stored != null) {
+      return visit.stored.equals(asWritten(visit.stored))
+          ? sent
+          : sent.with(sent.details().withVisit(visit.stored));
+    }
+    return !sharesIds && visit.isTaken && visit.isOfBoth() && !visit.own.meets(visit.others)
+        ? sent.with(
+            sent.details().withVisit(shortened(id) + "@" + EventTimes.formatDate(visit.own.first)))
+        : sent;
+  }
+
+  private Visit visitOf(String patient, Event event) {
+    long key = keyOf(patient, asWritten(event.details().visit()));
+    if (!visits.containsKey(key)) {
+      visits.put(key, new Visit());
+    }
+    return visits.get(key);
+  }
+
+  private static long keyOf(String patient, String visit) {
+    return Hashing.murmur3_128().hashUnencodedChars(patient + '\0' + shortened(visit)).asLong();
+  }
+
+  private static String shortened(String id) {
+    return id.substring(0, Math.min(id.length(), MAX_WRITTEN_CHARS));
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (spool != null) {
+      spool.close();
+    }
+  }
+}

@@ -164,6 +164,8 @@ final class BatchComparison {
   private boolean onlyMoved(Event event, Event stored) {
     return request.order().kind() == LoadOrder.Kind.TABLES
         && !request.replaces()
+        // Release 0.2 placed some dates otherwise.
+        && (request.order().mode() == LoadOrder.Mode.ADD || !request.hasRowsOfOlderRelease())
         && event.patient().equals(stored.patient())
         && event.details().tags().equals(stored.details().tags())
         && isDatedAlike(event, stored);

@@ -71,9 +71,12 @@ class CrowdedHeapTest {
     }
 
     assertThat(processes()).isEqualTo(processes);
-    // Alone, what was refused in the crowd is served.
+    // Alone, what was refused in the crowd is served. A lone replica may first pause to collect.
     CLUSTER.client().write("a", heavyWrite("last", "LAST"));
-    var wide = QueryRequest.of("\"LAST\" AND UNDER \"C:root\"").withTimeout(Duration.ofMinutes(3));
+    var wide =
+        QueryRequest.of("\"LAST\" AND UNDER \"C:root\"")
+            .withTimeout(Duration.ofMinutes(3))
+            .withWait(Duration.ofMinutes(3));
     assertThat(CLUSTER.client().query(wide).requireComplete().count()).isEqualTo(WRITTEN);
   }
 

@@ -3,6 +3,7 @@
 - **Found by** the developers, who had written it into the manual.
 - **How it showed.** With 2005 at one site and 20 November 2005 at another, `"PERSON:*" THEN x` matched from 1 January, and `"PERSON:birth" THEN x` did not.
 - **Cause.** Only a selector of that one code was analyzed as births.
-- **Fix.** Any selector that names births, by a code or a prefix, now is. This was tried for `"*"` too and taken back: such a step is no plain chain, so sites could neither blur nor thin it, and would send every event of every patient. `"*"` stays open as a known issue. Mending it needs the plan to know that no site has a vague birth.
-- **Cost.** Those selectors are no longer monotone, and their times are sent exactly. Speed not measured.
-- **Test.** `LocalDatesTest.aYearOfBirthYieldsToAFullDateHoweverTheSelectorIsSpelled`; `aYearOfBirthYieldsToAFullDateAmongAllEvents` is expected to fail.
+- **Fix.** Any selector that names births, by a code or a prefix, now is. For `"*"` the planner splits the patients by the births that they have (`EveryEvent`). Only those with births of two precisions get the exact form, and the others the plain one. A monotone pattern also runs without vague births, which keeps its certain members while a site is missing.
+- **Cost.** Selectors that name births are no longer monotone, and their times are sent exactly. A pattern with `"*"` has up to three units and four of presence, and patients with two precisions send all its instants. Speed not measured.
+- **Test.** `LocalDatesTest.aYearOfBirthYieldsToAFullDateHoweverTheSelectorIsSpelled`, `aYearOfBirthYieldsToAFullDateAmongAllEvents` and `aMatchOfAllEventsIsCertainUnlessItNeedsAVagueBirth`; the case `vague-birth-among-all`.
+- **What failed.** Giving everyone the exact form of `"*"` was tried and taken back: sites could neither blur nor thin it, and sent every event of every patient.

@@ -157,7 +157,14 @@ final class Flattener {
           branches.add(flatten(except, qualifiers));
       case Selector.Code _, Selector.Under _, Selector.Except _ -> {
         note(written, qualifiers);
+        SharedCodes shared =
+            vocabulary == null || vocabulary.laterUsers().isEmpty()
+                ? null
+                : new SharedCodes(vocabulary);
         for (String text : textsOf(written)) {
+          if (shared != null && !standsWhole(text, written, shared)) {
+            continue;
+          }
           for (String qualifier : qualifiers) {
             String code = qualifier.isEmpty() ? text : qualifier + text;
             if (seen.add(code)) {
@@ -165,9 +172,19 @@ final class Flattener {
             }
           }
         }
+        if (shared != null) {
+          branches.addAll(shared.selectors());
+        }
       }
       case Selector.Filtered _ -> branches.add(flatten(written, qualifiers));
     }
+  }
+
+  private boolean standsWhole(String text, Selector written, SharedCodes shared) {
+    String qualifier = rules.qualifierOf(text);
+    boolean isTyped =
+        written.equals(new Selector.Code(text)) || written.equals(new Selector.Under(text));
+    return shared.add(qualifier, text.substring(qualifier.length()), isTyped);
   }
 
   /** What a set of codes leaves out is not looked for in the data. */

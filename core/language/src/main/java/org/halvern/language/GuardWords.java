@@ -227,6 +227,9 @@ record GuardWords(Sentence sentence, Function<Outliner, Condition> band) {
     }
     if (term instanceof Pattern.Each(Selector selector)) {
       reading.add(depth, lead + counted + reading.of(selector));
+    } else if (term instanceof Pattern.Births(Selector selector)) {
+      reading.note(Note.BIRTH);
+      reading.add(depth, lead + counted + reading.of(selector));
     } else {
       reading.add(depth, lead + counted + "of this kind:");
       reading.pattern(term, depth + 1, "- ");

@@ -31,14 +31,21 @@ sealed interface Meaning {
         case Selector.Code code -> code.equals(Guard.Age.BIRTH);
         case Selector.EndOf _ -> false;
         case Selector.Filtered filtered -> takesBirths(filtered.of());
-        // "*" stays every stored event: with births to settle, sites would have to send all of
-        // them.
-        case Selector.Prefix(String text) ->
-            inAnySpelling && !text.isEmpty() && Guard.Age.BIRTH_CODE.startsWith(text);
+
+        case Selector.Prefix(String text) -> inAnySpelling && Guard.Age.BIRTH_CODE.startsWith(text);
         case Selector.Under under -> inAnySpelling && under.code().equals(Guard.Age.BIRTH_CODE);
         case Selector.AnyOf any ->
             inAnySpelling && any.branches().stream().anyMatch(this::takesBirths);
-        case Selector.Except except -> inAnySpelling && takesBirths(except.accepted());
+        case Selector.Except except ->
+            inAnySpelling && takesBirths(except.accepted()) && !takesEveryBirth(except.rejected());
+      };
+    }
+
+    private static boolean takesEveryBirth(Selector part) {
+      return switch (part) {
+        case Selector.Prefix(String text) -> Guard.Age.BIRTH_CODE.startsWith(text);
+        case Selector.AnyOf any -> any.branches().stream().anyMatch(Events::takesEveryBirth);
+        default -> part.equals(Guard.Age.BIRTH);
       };
     }
 

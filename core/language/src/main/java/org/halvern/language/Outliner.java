@@ -87,6 +87,7 @@ record Outliner(Origins origins, TimeWords times) {
     String events = list(Patterns.heads(step).toList());
     return switch (step) {
       case Pattern.Each each -> label(each.selector());
+      case Pattern.Births births -> label(births.selector());
       case Pattern.Edge edge -> (edge.first() ? "first " : "last ") + events;
       case Pattern.Periods _ -> "periods of " + events;
       default -> "certain " + events;

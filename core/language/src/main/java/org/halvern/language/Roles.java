@@ -6,6 +6,7 @@ import org.halvern.language.Meaning.Events;
 import org.halvern.language.Meaning.Matches;
 import org.halvern.language.Meaning.Patients;
 import org.halvern.model.query.Pattern;
+import org.halvern.model.query.Selector;
 
 /** Refuses a phrase that cannot serve where it stands, and says why. */
 record Roles(QueryTokens source) {
@@ -23,23 +24,32 @@ record Roles(QueryTokens source) {
   }
 
   Matches spans(Meaning meaning, ParserRuleContext phrase) {
-    Matches spans =
-        meaning instanceof Events events
-            ? new Matches(new Pattern.Each(events.selector()), false, null, events.size())
-            : meaning.asMatches(phrase.getStart());
+    Matches spans = meaning.asMatches(phrase.getStart());
     if (!isOfSpans(spans.pattern())) {
       throw QueryTokens.error(
           phrase.getStart(),
           "Spans are a selector's events, or periods, and %s is neither. Say how long it lasts: (... LASTING UNTIL ITS END)."
               .formatted(source.excerpt(phrase)));
     }
-    return spans;
+    return new Matches(asSpans(spans.pattern()), false, null, spans.size());
+  }
+
+  /** A birth is no span, so none need yield. */
+  private static Pattern asSpans(Pattern pattern) {
+    return switch (pattern) {
+      case Pattern.Births(Selector selector) -> new Pattern.Each(selector);
+      case Pattern.Alternatives any ->
+          new Pattern.Alternatives(any.branches().stream().map(Roles::asSpans).toList());
+      default -> pattern;
+    };
   }
 
   private static boolean isOfSpans(Pattern pattern) {
     return pattern instanceof Pattern.Alternatives(List<Pattern> branches)
         ? branches.stream().allMatch(Roles::isOfSpans)
-        : pattern instanceof Pattern.Each || pattern instanceof Pattern.Periods;
+        : pattern instanceof Pattern.Each
+            || pattern instanceof Pattern.Births
+            || pattern instanceof Pattern.Periods;
   }
 
   Events selector(Meaning meaning, ParserRuleContext phrase, String role) {
@@ -59,7 +69,10 @@ record Roles(QueryTokens source) {
     Pattern pattern = matches.pattern();
     if (pattern instanceof Pattern.Alternatives(List<Pattern> branches)) {
       pattern =
-          branches.stream().filter(b -> !(b instanceof Pattern.Each)).findFirst().orElse(pattern);
+          branches.stream()
+              .filter(b -> !(b instanceof Pattern.Each || b instanceof Pattern.Births))
+              .findFirst()
+              .orElse(pattern);
     }
     return matches.hasThen()
         ? "THEN"

@@ -21,7 +21,6 @@ import org.halvern.model.Offsets;
 import org.halvern.model.Period;
 import org.halvern.model.Snapshot;
 import org.halvern.reference.Reference;
-import org.halvern.testkit.KnownBug;
 import org.halvern.testkit.SiteEvent;
 import org.junit.jupiter.api.Test;
 
@@ -187,13 +186,29 @@ class LocalDatesTest {
   }
 
   @Test
-  @KnownBug("the year alone still counts")
   void aYearOfBirthYieldsToAFullDateAmongAllEvents() {
     given("both PERSON:birth 2005-11-20", "both dx 2005-06-01");
     givenYearAlone("both", "PERSON:birth");
-    assertThat(answer("'*' THEN 'dx'").keySet())
-        .withFailMessage(() -> "the year alone still counts")
-        .isEmpty();
+    given("year dx 2005-06-01", "earlier PERSON:birth 2004-11-20", "earlier dx 2005-06-01");
+    givenYearAlone("year", "PERSON:birth");
+    givenYearAlone("earlier", "PERSON:birth");
+    assertMembers("'*' THEN 'dx'", "year", "earlier");
+    assertMembers("'dx' AND NOT '*' EVER BEFORE IT", "both");
+    assertMembers("'dx' AND AT LEAST 2 '*' EVER BEFORE IT", "earlier");
+    assertThat(date(answer("FIRST '*'").get("both").index())).isEqualTo("2005-06-01");
+    rules = 1;
+    assertMembers("'*' THEN 'dx'", "both", "year", "earlier");
+  }
+
+  @Test
+  void aMatchOfAllEventsIsCertainUnlessItNeedsAVagueBirth() {
+    given("plain a 2005-01-01", "plain other 2001-01-01", "plain dx 2005-06-01");
+    given("vague other 2006-01-01", "vague dx 2005-06-01");
+    givenYearAlone("vague", "PERSON:birth");
+    var plan =
+        MemoryNetwork.plan(ParsedQuery.parse("\"*\" THEN \"dx\""), false, Planner.Output.NONE);
+    assertThat(MemoryNetwork.members(new MemoryNetwork(events).run(plan, Set.of("site1"))))
+        .containsOnlyKeys("plain");
   }
 
   private void givenYearAlone(String patient, String code) {

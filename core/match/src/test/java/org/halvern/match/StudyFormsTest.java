@@ -36,13 +36,18 @@ class StudyFormsTest {
   /** It spreads the tiny domain up to about the year 9800. */
   private static final int WIDEST_STRETCH = 190_000;
 
-  /** A negative seed asks about clipped spans. */
+  /** A negative seed asks about clipped spans, or about all events. */
   private record Case(int seed, ParsedQuery query, List<SiteEvent> events) {
     static Optional<Case> of(int seed) {
       StudyGenerator generator =
           new StudyGenerator(
               seed, seed % 10 == 9 ? WIDEST_STRETCH : seed < 0 || seed % 3 == 0 ? 1 : 20);
-      String text = seed < 0 ? generator.queryOfClippedSpans() : generator.query();
+      String text =
+          seed >= 0
+              ? generator.query()
+              : seed % 2 == 0
+                  ? generator.queryOfClippedSpans()
+                  : generator.query().replace("\"A\"", "\"*\"");
       try {
         ParsedQuery query =
             ParsedQuery.parse(text)
@@ -87,7 +92,7 @@ class StudyFormsTest {
   }
 
   private static Stream<Case> cases(int share) {
-    return IntStream.range(-SEEDS / share / 5, SEEDS / share)
+    return IntStream.range(-SEEDS / share / 3, SEEDS / share)
         .parallel()
         .mapToObj(Case::of)
         .flatMap(Optional::stream);

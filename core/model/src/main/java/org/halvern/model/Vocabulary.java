@@ -1,5 +1,6 @@
 package org.halvern.model;
 
+import com.google.common.collect.ImmutableSetMultimap;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -31,6 +32,11 @@ public interface Vocabulary {
    */
   default List<String> synonyms(String code) {
     return List.of();
+  }
+
+  /** By code, the concepts that have it besides its owner, each as {@code OMOP:id}. */
+  default ImmutableSetMultimap<String, String> laterUsers() {
+    return ImmutableSetMultimap.of();
   }
 
   /** As OHDSI's tools read it: descendants are the listed ones that are not withdrawn, no more. */

@@ -160,6 +160,9 @@ public final class OmopVocabulary {
         sharedCodes.contains(listed) || laterUsers.contains(id)
             ? OmopCodes.unlisted(id)
             : EventFields.composed(listed);
+    if (laterUsers.contains(id)) {
+      builder.addLaterUser(EventFields.composed(listed), code);
+    }
     int known = numbersByConceptId.getOrDefault(id, -1);
     if (known < 0) {
       numbersByConceptId.put(

@@ -15,13 +15,16 @@ import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
+import org.halvern.model.Refusal;
 
 /** Collects codes and their descendants in any order, and writes a {@link VocabularyFile}. */
 public final class VocabularyBuilder {
   private record Entry(String code, String name, int number, long conceptId, boolean valid) {}
 
+  private final Map<String, String> codesOfLaterUsers = new TreeMap<>();
   private final List<Entry> entries = new ArrayList<>();
   private final Map<Relation, Links> links =
       Maps.toMap(EnumSet.allOf(Relation.class), _ -> new Links());
@@ -35,6 +38,11 @@ public final class VocabularyBuilder {
   public int add(String code, String name, long conceptId, boolean valid) {
     entries.add(new Entry(code, name, entries.size(), conceptId, valid));
     return entries.size() - 1;
+  }
+
+  /** See {@link org.halvern.model.Vocabulary#laterUsers}. */
+  public void addLaterUser(String code, String user) {
+    codesOfLaterUsers.put(user, code);
   }
 
   public String code(int number) {
@@ -114,6 +122,17 @@ public final class VocabularyBuilder {
             - VocabularyFile.FRAME_BYTES
             - 4L * offsets.length
             - (long) VocabularyFile.ID_BYTES * withIds.size();
+    for (Map.Entry<String, String> user : codesOfLaterUsers.entrySet()) {
+      out.writeStringNoTag(user.getValue());
+      out.writeStringNoTag(user.getKey());
+    }
+    offsets[0] = out.getTotalBytesWritten();
+    if (offsets[0] > VocabularyFile.MAX_LATER_USERS_BYTES) {
+      throw new Refusal(
+          Refusal.Kind.TOO_LARGE,
+          "%s concepts have the code of another, which is too many; check the column concept_code"
+              .formatted(codesOfLaterUsers.size()));
+    }
     int nextId = 0;
     for (int place = 0; place < distinct.size(); place++) {
       Entry entry = distinct.get(place);

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteStreams;
@@ -22,6 +24,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import java.util.zip.GZIPInputStream;
@@ -33,7 +36,8 @@ import org.halvern.model.Vocabulary;
  * many threads. It travels gzipped.
  *
  * <pre>
- * file   = "HVOC" version:int32 codes:int32 links:int32 record* id* offset:int32* crc32c:int32
+ * file   = "HVOC" version:int32 codes:int32 links:int32 later* record* id* offset:int32* crc32c:int32
+ * later  = code:text user:text
  * record = code:text name:text flags:varint [count:varint conceptId:varint*] mappedFrom:list children:list descendants:list
  * list   = count:varint gap:varint*
  * id     = conceptId:int64 place:int32
@@ -42,14 +46,18 @@ import org.halvern.model.Vocabulary;
  *
  * Integers are big-endian. Records are sorted by code; a code's <em>place</em> is its rank. A
  * list's gaps lead from 0 through its places. Ids are sorted; a flag says whether a record has its
- * own. There is an offset from the first record to each record, and one to their end. Version 1 has
- * no ids, flags, mappedFrom or children.
+ * own. There is an offset from the header to each record, and one to their end. Version 2 has no
+ * {@link #laterUsers}, and version 1 also no ids, flags, mappedFrom or children.
  */
 public final class VocabularyFile implements Vocabulary {
   public static final String MEDIA_TYPE = "application/vnd.halvern.vocabulary+gzip";
 
   static final int MAGIC = 0x48564f43;
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
+
+  /** They are held on the heap. */
+  static final int MAX_LATER_USERS_BYTES = 8 << 20;
+
   static final int ID_BYTES = Long.BYTES + Integer.BYTES;
   static final int HEADER_BYTES = 16;
   static final int FRAME_BYTES = HEADER_BYTES + Integer.BYTES;
@@ -74,6 +82,8 @@ public final class VocabularyFile implements Vocabulary {
   private final int size;
   private final int links;
   private final int offsetsStart;
+  private final Supplier<ImmutableSetMultimap<String, String>> laterUsers =
+      Suppliers.memoize(() -> unchecked(this::readLaterUsers));
 
   private VocabularyFile(ByteBuffer file) throws IOException {
     int end = file.limit() - Integer.BYTES;
@@ -113,6 +123,7 @@ public final class VocabularyFile implements Vocabulary {
 
   /** Reads every record, for a file that this program may not have written. */
   public void checkRecords() throws IOException {
+    var _ = readLaterUsers();
     String previous = "";
     long idsInRecords = 0;
     for (int from = 0; from < size; from += RECORDS_AT_ONCE) {
@@ -257,6 +268,21 @@ public final class VocabularyFile implements Vocabulary {
   @Override
   public List<String> synonyms(String code) {
     return version == 1 ? List.of() : synonyms.of(code);
+  }
+
+  @Override
+  public ImmutableSetMultimap<String, String> laterUsers() {
+    return laterUsers.get();
+  }
+
+  private ImmutableSetMultimap<String, String> readLaterUsers() throws IOException {
+    int length = offsets(0, 0).get(0);
+    check(length <= MAX_LATER_USERS_BYTES, "too many of its concepts share codes");
+    var users = ImmutableSetMultimap.<String, String>builder();
+    for (var in = CodedInputStream.newInstance(bytes.read(HEADER_BYTES, length)); !in.isAtEnd(); ) {
+      users.put(in.readStringRequireUtf8(), in.readStringRequireUtf8());
+    }
+    return users.build();
   }
 
   List<Long> conceptIds(String code) {

@@ -122,7 +122,7 @@ class OmopVocabularyTest {
     builder.writeTo(out);
     assertThat(HexFormat.of().formatHex(out.toByteArray(), 0, out.size() - 4))
         .isEqualTo(
-            "48564f43 00000002 00000002 00000001 0161 0141 02 00 00 0101 0162 00 02 00 00 00 00000000 00000009 00000010"
+            "48564f43 00000003 00000002 00000001 0161 0141 02 00 00 0101 0162 00 02 00 00 00 00000000 00000009 00000010"
                 .replace(" ", ""));
   }
 

@@ -257,7 +257,10 @@ final class RangeMerge {
     out.write(verdicts.outputsOf(patient));
   }
 
-  /** The unit that gives a patient's index: the leftmost, of any branch that holds the patient. */
+  /**
+   * The unit that gives a patient's index: the leftmost, of any branch that holds the patient and
+   * has one.
+   */
   private @Nullable Verdicts earliest(
       Formula formula, int patient, IdentityHashMap<Formula, long[]> holders) {
     if (!Bits.has(
@@ -265,7 +268,8 @@ final class RangeMerge {
       return null;
     }
     return switch (formula) {
-      case Formula.Met goal -> units.get(goal.unit());
+      case Formula.Met goal ->
+          units.get(goal.unit()).unit.outputs().isEmpty() ? null : units.get(goal.unit());
       case Formula.All all -> earliest(all.included().getFirst(), patient, holders);
       case Formula.Any any ->
           any.branches().stream()

@@ -18,6 +18,9 @@ public final class Births {
   /** The births that have a full date. */
   static final Selector EXACT = new Selector.Except(Guard.Age.BIRTH, VAGUE);
 
+  /** The births that say more than a year. */
+  static final Selector BEYOND_YEAR = new Selector.Except(Guard.Age.BIRTH, vague("year"));
+
   /** Full dates, months and years. */
   public static final int PRECISIONS = 3;
 
@@ -75,7 +78,7 @@ public final class Births {
     return years - (date < birthday(birth, years, Guard.Age.Turns.ON_BIRTHDAY) ? 1 : 0);
   }
 
-  private static Selector vague(String... precisions) {
+  static Selector vague(String... precisions) {
     return new Selector.Tagged(Guard.Age.BIRTH, Guard.Age.PRECISION, Set.of(precisions));
   }
 

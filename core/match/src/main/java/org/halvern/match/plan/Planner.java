@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.halvern.model.query.Cohort;
@@ -59,12 +60,13 @@ public final class Planner {
         && stages.size() <= Unit.MOST_GOALS
         && stages.stream().allMatch(Cohort.Matching.class::isInstance)) {
       // The stages of one sequence are prefixes of it, and share their operators and summaries.
-      units.add(
-          unitPlanner.counted(
+      formulas.addAll(
+          byBirths(
               stages.stream()
                   .map(stage -> Counting.forMembers(((Cohort.Matching) stage).pattern()))
-                  .toList()));
-      IntStream.range(0, stages.size()).forEach(goal -> formulas.add(new Formula.Met(0, goal)));
+                  .toList(),
+              Output.NONE,
+              (patterns, _) -> goals(patterns)));
     } else if (stages.size() > 1 || output == Output.NONE) {
       stages.forEach(stage -> formulas.add(formula(stage, Output.NONE)));
     }
@@ -78,6 +80,12 @@ public final class Planner {
 
   private Formula formula(Cohort cohort, Output output) {
     return switch (cohort) {
+      case Cohort.Matching(Pattern pattern) when EveryEvent.isIn(pattern) ->
+          byBirths(
+                  List.of(lessened(pattern, output)),
+                  output,
+                  (one, wanted) -> List.of(formula(one.getFirst(), wanted)))
+              .getFirst();
       case Cohort.Matching(Pattern pattern) -> formula(pattern, output);
       case Cohort.Union(List<Cohort> branches) ->
           new Formula.Any(branches.stream().map(branch -> formula(branch, output)).toList());
@@ -90,11 +98,76 @@ public final class Planner {
     };
   }
 
+  private List<Formula> goals(List<Pattern> stages) {
+    int unit = add(unitPlanner.counted(stages)).unit();
+    return IntStream.range(0, stages.size())
+        .<Formula>mapToObj(goal -> new Formula.Met(unit, goal))
+        .toList();
+  }
+
+  /**
+   * Plans nested patterns, each in {@link EveryEvent the form} that a patient's births call for.
+   *
+   * @param plan gives a formula for each of some nested patterns
+   */
+  private List<Formula> byBirths(
+      List<Pattern> stages, Output output, BiFunction<List<Pattern>, Output, List<Formula>> plan) {
+    if (stages.stream().noneMatch(EveryEvent::isIn)) {
+      return plan.apply(stages, output);
+    }
+    List<Formula> plain =
+        plan.apply(stages.stream().map(EveryEvent::withAllBirths).toList(), output);
+    List<Formula> settled =
+        plan.apply(stages.stream().map(EveryEvent::whereBirthsMayYield).toList(), output);
+    // A missing site may hold any birth, so only a match that needs no vague one is certain.
+    long monotone = plain.stream().takeWhile(this::isMonotone).count();
+    List<Formula> certain =
+        monotone == 0
+            ? List.of()
+            : plan.apply(
+                stages.stream().limit(monotone).map(EveryEvent::withoutVagueBirths).toList(),
+                Output.NONE);
+    Formula mixed =
+        new Formula.Any(
+            List.of(
+                both(has(Births.VAGUE), has(Births.EXACT)),
+                both(has(Births.vague("year")), has(Births.vague("month")))));
+    List<Formula> formulas = new ArrayList<>();
+    for (int stage = 0; stage < stages.size(); stage++) {
+      Formula unmixed = new Formula.All(List.of(plain.get(stage)), List.of(mixed));
+      Formula either = new Formula.Any(List.of(unmixed, both(settled.get(stage), mixed)));
+      // The certain form gives no index, and otherwise decides for those with no vague birth.
+      Formula rest =
+          stage < monotone && output == Output.NONE ? both(either, has(Births.VAGUE)) : either;
+      formulas.add(stage < monotone ? new Formula.Any(List.of(certain.get(stage), rest)) : rest);
+    }
+    return formulas;
+  }
+
+  private Formula has(Selector selector) {
+    return goals(List.of(new Pattern.Each(selector))).getFirst();
+  }
+
+  private static Formula both(Formula leftmost, Formula other) {
+    return new Formula.All(List.of(leftmost, other), List.of());
+  }
+
+  private boolean isMonotone(Formula formula) {
+    return switch (formula) {
+      case Formula.Met met -> units.get(met.unit()).goals().get(met.goal()).monotone();
+      case Formula.Any any -> any.branches().stream().allMatch(this::isMonotone);
+      case Formula.All _ -> false;
+    };
+  }
+
+  private Pattern lessened(Pattern whole, Output output) {
+    return output == Output.NONE
+        ? Counting.forMembers(whole)
+        : listsPeriods ? whole : Counting.forStarts(whole);
+  }
+
   private Formula formula(Pattern whole, Output output) {
-    Pattern pattern =
-        output == Output.NONE
-            ? Counting.forMembers(whole)
-            : listsPeriods ? whole : Counting.forStarts(whole);
+    Pattern pattern = lessened(whole, output);
     List<Pattern> branches = Branches.of(pattern);
     if (branches.size() > 1 || pattern instanceof Pattern.Alternatives) {
       return new Formula.Any(branches.stream().map(branch -> formula(branch, output)).toList());
@@ -111,7 +184,7 @@ public final class Planner {
   }
 
   /** Stages repeat the patterns before them as equal copies, which are decided once. */
-  private Formula add(Unit unit) {
+  private Formula.Met add(Unit unit) {
     if (!units.contains(unit)) {
       units.add(unit);
     }

@@ -1,0 +1,134 @@
+package org.halvern.match.plan;
+
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.halvern.model.query.Anchor;
+import org.halvern.model.query.Exit;
+import org.halvern.model.query.Guard;
+import org.halvern.model.query.Pattern;
+import org.halvern.model.query.Range;
+import org.halvern.model.query.Selector;
+import org.halvern.model.query.Selectors;
+
+/**
+ * Forms of a pattern that has {@code "*"}. A step that must settle births is no plain one, so sites
+ * would send all of its events. Only the few patients with births of two precisions need that.
+ */
+final class EveryEvent implements Guard.Parts {
+  private static final Selector ALL = new Selector.Prefix("");
+
+  private final UnaryOperator<Selector> change;
+  private boolean found;
+
+  private EveryEvent(UnaryOperator<Selector> change) {
+    this.change = change;
+  }
+
+  static boolean isIn(Pattern pattern) {
+    var search = new EveryEvent(selector -> selector);
+    var _ = search.term(pattern);
+    return search.found;
+  }
+
+  /** The pattern as if no birth yielded to another. */
+  static Pattern withAllBirths(Pattern pattern) {
+    return new EveryEvent(selector -> selector).term(pattern);
+  }
+
+  /** The pattern as if every vague birth did. */
+  static Pattern withoutVagueBirths(Pattern pattern) {
+    return new EveryEvent(selector -> new Selector.Except(selector, Births.VAGUE)).term(pattern);
+  }
+
+  /** The pattern among those whose births may yield, so that sites pass over the others. */
+  static Pattern whereBirthsMayYield(Pattern pattern) {
+    return switch (pattern) {
+      case Pattern.Sequence(List<Pattern> parts, List<Range> gaps) ->
+          new Pattern.Sequence(
+              Stream.concat(
+                      Stream.of(whereBirthsMayYield(parts.getFirst())), parts.stream().skip(1))
+                  .toList(),
+              gaps);
+      case Pattern.Alternatives(List<Pattern> branches) ->
+          new Pattern.Alternatives(branches.stream().map(EveryEvent::whereBirthsMayYield).toList());
+      case Pattern.Spanned(Pattern inner, long maxSeconds) ->
+          new Pattern.Spanned(whereBirthsMayYield(inner), maxSeconds);
+      case Pattern.Periods(Pattern entries, List<Exit> exits, long gap, Range clip, Range dates) ->
+          new Pattern.Periods(whereBirthsMayYield(entries), exits, gap, clip, dates);
+      default -> new Pattern.Guarded(pattern, List.of(has(Births.VAGUE), has(Births.BEYOND_YEAR)));
+    };
+  }
+
+  private static Guard has(Selector births) {
+    return new Guard.Around(births, new Guard.Count(true, 1), Range.ALWAYS);
+  }
+
+  @Override
+  public Selector selector(Selector term) {
+    return term;
+  }
+
+  @Override
+  public Pattern term(Pattern pattern) {
+    return switch (pattern) {
+      case Pattern.Births(Selector selector) when Selectors.has(selector, ALL::equals) -> {
+        found = true;
+        yield new Pattern.Each(change.apply(selector));
+      }
+      case Pattern.Each _, Pattern.Edge _, Pattern.Births _ -> pattern;
+      case Pattern.Picked(boolean first, Pattern of, Pattern kept) -> {
+        Pattern all = term(of);
+        Pattern some = kept.equals(of) ? all : term(kept);
+        yield all instanceof Pattern.Each each && some instanceof Pattern.Each other
+            ? new Pattern.Edge(first, each.selector(), other.selector())
+            : new Pattern.Picked(first, all, some);
+      }
+      case Pattern.Guarded(Pattern operand, List<Guard> guards) ->
+          new Pattern.Guarded(
+              term(operand), guards.stream().map(guard -> simplest(guard.map(this))).toList());
+      case Pattern.Sequence(List<Pattern> parts, List<Range> gaps) ->
+          new Pattern.Sequence(parts.stream().map(this::term).toList(), gaps);
+      case Pattern.Alternatives(List<Pattern> branches) ->
+          new Pattern.Alternatives(branches.stream().map(this::term).toList());
+      case Pattern.Spanned(Pattern inner, long maxSeconds) ->
+          new Pattern.Spanned(term(inner), maxSeconds);
+      case Pattern.Periods(Pattern entries, List<Exit> exits, long gap, Range clip, Range dates) ->
+          new Pattern.Periods(
+              term(entries), exits.stream().map(this::exit).toList(), gap, clip, dates);
+    };
+  }
+
+  private Exit exit(Exit exit) {
+    return switch (exit) {
+      case Exit.Offset _ -> exit;
+      case Exit.SpanEnd(Pattern spans) -> new Exit.SpanEnd(term(spans));
+      case Exit.Next(Pattern next) -> new Exit.Next(term(next));
+    };
+  }
+
+  /** The kind of guard that the language gives a plain selector. */
+  private static Guard simplest(Guard guard) {
+    return switch (guard) {
+      case Guard.Intervening(Pattern.Each term, Guard.Count count, Guard.Tally tally)
+          when tally == Guard.Tally.INSTANTS ->
+          new Guard.Between(term.selector(), count);
+      case Guard.Counted counted
+          when counted.term() instanceof Pattern.Each term && isAround(counted) ->
+          new Guard.Around(
+              term.selector(), counted.count(), counted.windows().getFirst().offsets());
+      case Guard.Some(Guard.Count count, List<Guard> guards) ->
+          new Guard.Some(count, guards.stream().map(EveryEvent::simplest).toList());
+      default -> guard;
+    };
+  }
+
+  private static boolean isAround(Guard.Counted guard) {
+    return guard.tally() == Guard.Tally.INSTANTS
+        && !guard.sameVisit()
+        && guard.clips().isEmpty()
+        && guard.windows().size() == 1
+        && guard.windows().getFirst().edge() == Anchor.START
+        && !guard.readsEnd();
+  }
+}

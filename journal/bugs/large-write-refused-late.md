@@ -6,7 +6,7 @@
 
 **Cause.** One deadline covered both the work and the wait for a majority.
 
-**Fix.** A large write is refused once its site has had no leader for 7 s. It hears the ledger before it is logged, and gives the ledger the usual 9 s afterwards.
+**Fix.** A large write is refused once its site has had no leader for 6 s; with 7 s, a real cluster took 9.5 s in all. It hears the ledger before it is logged, and gives the ledger the usual 9 s afterwards.
 
 **Cost.** One call to the ledger for each write of 2 MiB or more. If the ledger is lost while the write is being logged, those 9 s start only when that ends.
 

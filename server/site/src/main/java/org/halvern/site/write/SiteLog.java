@@ -23,7 +23,7 @@ public record SiteLog(Replica replica, Siblings siblings, SiteLedger ledger) {
       "the ledger did not answer in time; send the same request again";
 
   /** With the time that it takes to miss a leader, it is within the promised 10 s. */
-  private static final Duration MOST_WITHOUT_LEADER = Duration.ofSeconds(7);
+  private static final Duration MOST_WITHOUT_LEADER = Duration.ofSeconds(6);
 
   /** Commits a command that has one verdict. */
   Logged commit(Command.Builder command, Deadline deadline) {

@@ -13,6 +13,7 @@ import org.halvern.client.HalvernClient;
 import org.halvern.formats.DataSet;
 import org.halvern.formats.Input;
 import org.halvern.formats.Inputs;
+import org.halvern.formats.table.Shards;
 import org.halvern.model.Refusal;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -103,6 +104,9 @@ public final class LoadCommand extends HalvernCommand {
       }
     }
     source.check(inputs, deal);
+    if (source.isOneVersion()) {
+      Shards.requireAll(files);
+    }
     return inputs;
   }
 }

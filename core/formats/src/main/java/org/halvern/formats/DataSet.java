@@ -19,6 +19,7 @@ import org.halvern.formats.files.FoundFile;
 import org.halvern.formats.meds.MedsImport;
 import org.halvern.formats.omop.OmopImport;
 import org.halvern.formats.synthea.SyntheaImport;
+import org.halvern.formats.table.Shards;
 import org.halvern.formats.table.Table;
 import org.halvern.formats.table.TableFolder;
 import org.halvern.formats.table.TablePart;
@@ -93,6 +94,8 @@ public record DataSet(String format, List<Path> files, Importer importer) implem
     FhirFiles files = FhirFiles.among(found);
     Set<Path> read = new HashSet<>(files.withResources());
     read.addAll(files.duplicates());
+    Shards.requireAll(
+        found.stream().filter(FoundFile::hasJsonLinesName).map(FoundFile::path).toList());
     UnreadFiles.refuseAnyWithEvents("FHIR", found, read::contains);
     return new DataSet(
         "FHIR", paths(found), (notation, intake) -> FhirImport.read(files, notation, intake));

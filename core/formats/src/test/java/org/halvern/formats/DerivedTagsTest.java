@@ -53,6 +53,16 @@ class DerivedTagsTest {
     assertThat(DerivedTags.marked(old)).isEqualTo(old);
   }
 
+  @Test
+  void aResourceThatHasGainedFurtherValuesIsStillTheOneThatWasExported() {
+    Event old = parse(Map.of(Field.TAGS, "table=Observation;type=survey"));
+    Event now = parse(Map.of(Field.TAGS, "table=Observation;type=survey;type#2=exam"));
+    Event other = parse(Map.of(Field.TAGS, "table=Observation;type=survey;type#2=imaging"));
+
+    assertThat(now.details().agreeWith(old.details(), 1)).isTrue();
+    assertThat(now.details().agreeWith(other.details(), 1)).isFalse();
+  }
+
   private static String tagsOf(Event event) {
     return DetailTexts.formatTags(event.details().tags());
   }

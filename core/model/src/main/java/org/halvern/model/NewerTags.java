@@ -31,9 +31,14 @@ public final class NewerTags {
 
   private NewerTags() {}
 
-  /** Whether the older tags are those that release 0.2 gave the row that has the newer ones. */
+  /**
+   * Whether the older tags are those that release 0.2 gave the row that has the newer ones. A FHIR
+   * resource has gained only further values.
+   */
   static boolean areAllThatWasAdded(Map<String, String> older, Map<String, String> newer) {
     return newer.containsKey(HAS_IDS)
-        && older.equals(Maps.filterKeys(newer, key -> !KEYS.contains(key)));
+        ? older.equals(Maps.filterKeys(newer, key -> !KEYS.contains(key)))
+        : newer.containsKey(AsWritten.TABLE)
+            && older.equals(Maps.filterKeys(newer, key -> !RepeatedTags.isFurther(key)));
   }
 }

@@ -21,6 +21,12 @@ public final class RepeatedTags {
             && stored.chars().skip(number).allMatch(digit -> '0' <= digit && digit <= '9'));
   }
 
+  /** Whether the stored key holds another value than its tag's first. */
+  static boolean isFurther(String stored) {
+    int mark = stored.lastIndexOf('#');
+    return mark > 0 && isOf(stored, stored.substring(0, mark));
+  }
+
   public static boolean hasAny(Map<String, String> tags, String key, Set<String> values) {
     for (Map.Entry<String, String> tag : tags.entrySet()) {
       if (values.contains(tag.getValue()) && isOf(tag.getKey(), key)) {

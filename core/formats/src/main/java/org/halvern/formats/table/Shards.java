@@ -1,7 +1,8 @@
 package org.halvern.formats.table;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,34 +12,37 @@ import java.util.regex.Pattern;
 import org.halvern.model.Refusal;
 
 /** Files that say how many of them there are, as in {@code 00001-of-00003}. */
-final class Shards {
+public final class Shards {
   private static final Pattern NUMBERED =
       Pattern.compile("(?<!\\d)(\\d{1,9})[-_ ]?of[-_ ]?(\\d{1,9})(?!\\d)");
 
-  private record Series(Path pattern, int total) {}
+  /** The start of a name has no digits here, since each shard may have its own timestamp. */
+  private record Series(Path start, int total) {}
 
   private Shards() {}
 
   /** Refuses a series that has a gap, since its rows would be missing with no sign. */
-  static void requireAll(List<Path> files) {
-    Map<Series, Set<Integer>> present = new LinkedHashMap<>();
-    for (Path file : files) {
+  public static void requireAll(List<Path> files) {
+    Map<Series, Multiset<Integer>> present = new LinkedHashMap<>();
+    for (Path file : Set.copyOf(files)) {
       Matcher name = NUMBERED.matcher(Table.lowerName(file));
       if (name.find()) {
-        int number = Integer.parseInt(name.group(1));
-        int total = Integer.parseInt(name.group(2));
-        // What follows may differ from shard to shard, as a checksum does.
-        Path pattern = file.resolveSibling(Table.lowerName(file).substring(0, name.start()) + "N");
-        present.computeIfAbsent(new Series(pattern, total), _ -> new HashSet<>()).add(number);
+        String start = Table.lowerName(file).substring(0, name.start()).replaceAll("\\d", "");
+        var series = new Series(file.resolveSibling(start + "N"), Integer.parseInt(name.group(2)));
+        present
+            .computeIfAbsent(series, _ -> HashMultiset.create())
+            .add(Integer.parseInt(name.group(1)));
       }
     }
     present.forEach(
         (series, numbers) -> {
-          if (numbers.size() < series.total) {
+          // Whole series, such as one a month, have each number equally often.
+          int rounds = numbers.stream().mapToInt(numbers::count).max().orElseThrow();
+          if (numbers.size() < (long) rounds * series.total) {
             throw new Refusal(
                 Refusal.Kind.BAD_INPUT,
                 "only %d of the files %s-of-%d are there; add the others, or rename these to load them alone"
-                    .formatted(numbers.size(), series.pattern, series.total));
+                    .formatted(numbers.size(), series.start, series.total));
           }
         });
   }

@@ -6,8 +6,8 @@
 
 **Cause.** Only so many queries with an answer in hand may go on for a fuller one, so that they do not all fall upon a site as it returns. That limit was shared by all sites.
 
-**Fix.** It is counted for each set of missing sites. Queries that wait for the same site still share it: see `journal/leads/gateway.md`.
+**Fix.** It is counted for each set of missing sites. Queries that wait for a newer version of them do not count either, which was shown in the simulation only.
 
 **Cost.** More such queries can run while several sites fail. Not measured.
 
-**Test.** `FailingSitesTest.queriesThatWaitForOneSiteDoNotKeepAnotherFromASiteThatHasReturned`.
+**Test.** `FailingSitesTest.queriesThatWaitForOneSiteDoNotKeepAnotherFromASiteThatHasReturned` and `queriesThatWaitForANewVersionDoNotKeepAnotherFromAnOlderOne`.

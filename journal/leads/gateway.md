@@ -5,7 +5,6 @@ All are from reading, and none was run.
 ## Open
 
 - **The limit on running queries falls at every long wait of a merge**, about ten times a round, and rises once a round. In a cold burst that leaves few running and many waiting.
-- **Queries that wait for one site share one limit.** If 32 parts wait for a version that the site lacks, a query on an older snapshot that has also met a stall there does not go on, and names it.
 - **Long codes under UNDER** are charged at 200 bytes each, whatever their length, and do not count towards the 32 MiB of code text.
 - **A reading, or a parse, with many names** builds its lists uncharged. They are bounded by the million codes of a query.
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.Maps;
 import java.security.SecureRandom;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
@@ -30,6 +31,7 @@ import org.halvern.match.merge.Findings;
 import org.halvern.model.Directory;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
+import org.halvern.model.SiteVersion;
 import org.halvern.model.Snapshot;
 import org.halvern.model.Vocabulary;
 import org.halvern.node.Deadline;
@@ -126,6 +128,7 @@ record Coordinator(
             queued,
             deadline.endNanos(),
             setting.patients(),
+            Maps.transformValues(snapshot.sites(), SiteVersion::version),
             found.goneSites());
     long planBytes = memory.heldBytes();
     FlowControl.Outcome<Findings> outcome = await(run(demand, setting, memory), abandoned);

@@ -9,6 +9,7 @@ import java.util.Set;
  * @param token whose share of the gateway it uses
  * @param costNanos a guess at its core time over all nodes
  * @param patients how many each site of its snapshot has
+ * @param versions of those sites
  * @param goneSites those of them that are missing for good
  */
 public record Demand(
@@ -17,9 +18,15 @@ public record Demand(
     long arrivalNanos,
     long deadlineNanos,
     Map<String, Integer> patients,
+    Map<String, Long> versions,
     Set<String> goneSites) {
   long allPatients() {
     return patients.values().stream().mapToLong(count -> count).sum();
+  }
+
+  /** It is lower for an older snapshot of those sites. */
+  long versionOf(Set<String> sites) {
+    return sites.stream().mapToLong(site -> versions.getOrDefault(site, 0L)).sum();
   }
 
   /** That share of its time limit. */

@@ -34,11 +34,11 @@ public final class FlowControl {
   final Hedger parts;
   final Admission admission;
 
-  /**
-   * The parts of queries that have an answer in hand, and run only for a fuller one, by the sites
-   * that it lacks.
-   */
-  final Multiset<Set<String>> partsTryingForMore = HashMultiset.create();
+  /** The sites that an answer lacks, and the version that it needs of them. */
+  record Lack(Set<String> sites, long version) {}
+
+  /** The parts of queries that have an answer in hand, and run only for a fuller one. */
+  final Multiset<Lack> partsTryingForMore = HashMultiset.create();
 
   /**
    * @param self this gateway's name, which the nodes must include

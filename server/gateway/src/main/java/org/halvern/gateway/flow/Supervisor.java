@@ -170,7 +170,7 @@ final class Supervisor<R> {
 
   private void endTurn() {
     if (triesFor != null) {
-      flow.partsTryingForMore.remove(triesFor, partCount);
+      flow.partsTryingForMore.remove(lackOf(triesFor), partCount);
       triesFor = null;
     }
   }
@@ -247,12 +247,22 @@ final class Supervisor<R> {
       return true;
     }
     givePlaceUp.run();
-    if (!isAnswered(down)
-        && flow.partsTryingForMore.count(lacking.get()) < flow.settings.surePlaces()) {
+    if (!isAnswered(down) && partsAheadOf(lackOf(lacking.get())) < flow.settings.surePlaces()) {
       triesFor = lacking.get();
-      flow.partsTryingForMore.add(triesFor, partCount);
+      flow.partsTryingForMore.add(lackOf(triesFor), partCount);
     }
     return triesFor != null;
+  }
+
+  private FlowControl.Lack lackOf(Set<String> sites) {
+    return new FlowControl.Lack(sites, demand.versionOf(sites));
+  }
+
+  /** Sites that cannot serve a newer version may well have this one. */
+  private long partsAheadOf(FlowControl.Lack own) {
+    return flow.partsTryingForMore.stream()
+        .filter(other -> other.sites().equals(own.sites()) && other.version() <= own.version())
+        .count();
   }
 
   private boolean mayNameMissing(Run run) {

@@ -249,6 +249,15 @@ class FailingSitesTest extends SmallNetwork {
 
   @Test
   void queriesThatWaitForOneSiteDoNotKeepAnotherFromASiteThatHasReturned() {
+    assertAnsweredAfterAPauseWhileOthersWaitForC(B, network.version);
+  }
+
+  @Test
+  void queriesThatWaitForANewVersionDoNotKeepAnotherFromAnOlderOne() {
+    assertAnsweredAfterAPauseWhileOthersWaitForC(C, network.version - 1);
+  }
+
+  private void assertAnsweredAfterAPauseWhileOthersWaitForC(String paused, long version) {
     takeDown(C);
     each(C, SmallNetwork::hang);
     each(C, SimulatedNode::revive);
@@ -259,7 +268,8 @@ class FailingSitesTest extends SmallNetwork {
     network.time.pass(30 * SECOND);
     // Their calls stay held, as those for a version that the replicas have yet to get.
     each(C, node -> node.hung = false);
-    each(B, node -> node.pause(4 * SECOND));
+    each(paused, node -> node.pause(4 * SECOND));
+    network.version = version;
     assertThat(ask().missing()).isEmpty();
     waiting.forEach(each -> each.cancel(false));
   }

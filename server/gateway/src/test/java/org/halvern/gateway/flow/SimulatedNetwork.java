@@ -1,6 +1,7 @@
 package org.halvern.gateway.flow;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -58,6 +59,9 @@ final class SimulatedNetwork {
   final List<SimulatedNode> gateways = new ArrayList<>();
   final List<Result> results = new ArrayList<>();
   int submitted;
+
+  /** Of every site, for the queries that are submitted next. */
+  long version = 2;
 
   /** The sites that each run was to do without, in the order of their first parts. */
   final Set<Set<String>> runs = new LinkedHashSet<>();
@@ -145,7 +149,14 @@ final class SimulatedNetwork {
     long arrival = time.nanos();
     CompletableFuture<FlowControl.Outcome<Integer>> outcome =
         gateway.flow.answer(
-            new Demand(token, query.guessedCost, arrival, arrival + limit, patients, Set.of()),
+            new Demand(
+                token,
+                query.guessedCost,
+                arrival,
+                arrival + limit,
+                patients,
+                Maps.toMap(patients.keySet(), _ -> version),
+                Set.of()),
             (node, assignment, progress) ->
                 node.equals(gateway.config)
                     ? new Part(gateway, query, assignment, progress).findings

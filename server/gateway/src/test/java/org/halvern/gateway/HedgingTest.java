@@ -4,9 +4,11 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.halvern.gateway.GatewayTest.await;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -142,10 +144,15 @@ class HedgingTest {
   @ValueSource(booleans = {true, false})
   void aSiteIsNotNamedWhileItsCallCrossesANarrowLink(boolean towardsTheSite) throws IOException {
     // Its plan and its summaries each take longer than the limit to cross.
+    byte[] noise = new byte[6000];
+    new Random(1).nextBytes(noise);
     String unknown =
-        new Random(1).longs(1000).mapToObj(code -> "\"" + code + "\"").collect(joining(" OR "));
+        Splitter.fixedLength(200)
+            .splitToStream(Base64.getEncoder().encodeToString(noise))
+            .collect(joining("\" OR \"", "\"", "\""));
     String query = "(\"A\" OR " + unknown + ") THEN WITHIN 2 DAYS \"B\" THEN \"C\"";
-    assertThat(cluster.query(Map.of("query", query, "index", true)).status()).isEqualTo(200);
+    assertThat(cluster.query(Map.of("query", query, "index", true, "timeoutMs", 40_000)).status())
+        .isEqualTo(200);
     for (Relay link : links.values()) {
       link.narrowForRequests = towardsTheSite;
       link.narrowForReplies = !towardsTheSite;

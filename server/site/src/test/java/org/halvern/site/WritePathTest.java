@@ -137,10 +137,12 @@ class WritePathTest {
   void aPaddedIdThatOnlyAWaitingPartHasIsKnownToo() throws IOException {
     Event old = event("waits\u00a0", 1, "p");
     a.loadInto("waits", old).expect(200);
-    a.part("waits", BOTH, event(old.id(), 2, "q")).expect(202);
+    // Only a waiting retraction lets its event be unloaded.
+    a.part("waits", BOTH, Event.retraction(old.id(), 3)).expect(202);
     a.send("DELETE", "/v1/sources/waits", "").expect(200);
 
-    a.write(Event.retraction(old.id(), 3)).expect(200);
+    a.write(event(old.id(), 2, "q")).expect(200);
+    assertThat(live(a, "waits")).containsExactly(event(old.id(), 2, "q"));
     b.part("waits", BOTH, event("waits", 1, "q")).expect(200);
 
     assertThat(live(a, "waits")).isEmpty();

@@ -150,13 +150,15 @@ public final class RaftFolder {
   }
 
   /**
-   * Gives the segments second names until {@link #dropSpares}. A starting Ratis empties its folder
+   * Gives the log from an index on second names until {@link #dropSpares}. A starting Ratis empties its folder
    * if two calls to look at it fail.
    */
-  void keepSpares() throws IOException {
+  void keepSpares(long fromIndex) throws IOException {
     dropSpares();
     for (LogSegmentFile segment : LogSegmentFile.list(current)) {
-      Disk.link(segment.path(), root.resolve(segment.path().getFileName()));
+      if (!segment.endsBefore(fromIndex)) {
+        Disk.link(segment.path(), root.resolve(segment.path().getFileName()));
+      }
     }
   }
 

@@ -77,7 +77,7 @@ public final class RatisMember implements FloorGate.Candidate, AutoCloseable {
     this.trusted = trusted;
     folder.forgetSyncs();
     this.logIsSynced = trusted && tryRenewingLog(context, folder);
-    folder.keepSpares();
+    folder.keepSpares(context.checkpoints().newestIndex());
     this.commitHint = folder.openCommitHint();
     Optional<TermIndex> appliedBefore = commitHint.read();
     this.machine = new RaftStateMachine(context, folder, run, commitHint);

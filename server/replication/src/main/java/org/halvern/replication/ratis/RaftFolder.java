@@ -150,8 +150,8 @@ public final class RaftFolder {
   }
 
   /**
-   * Gives the log from an index on second names until {@link #dropSpares}. A starting Ratis empties its folder
-   * if two calls to look at it fail.
+   * Gives the log from an index on second names until {@link #dropSpares}. A starting Ratis empties
+   * its folder if two calls to look at it fail.
    */
   void keepSpares(long fromIndex) throws IOException {
     dropSpares();

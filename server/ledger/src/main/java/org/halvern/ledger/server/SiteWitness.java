@@ -12,7 +12,6 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.halvern.ledger.wire.LedgerMethods;
@@ -53,8 +52,7 @@ final class SiteWitness implements Witness {
   /** Kept even if the node that reported it stops answering. */
   private Seen highestHeard = Seen.getDefaultInstance();
 
-  private final AtomicReference<String> ticket =
-      new AtomicReference<>(UUID.randomUUID().toString());
+  private volatile String ticket = UUID.randomUUID().toString();
   private volatile Deadline waiverEnds = Deadline.now();
   private volatile int waivedEpoch;
 
@@ -163,7 +161,7 @@ final class SiteWitness implements Witness {
 
   /** Good for one {@link #waive} in this process. */
   String ticket() {
-    return ticket.get();
+    return ticket;
   }
 
   /**
@@ -171,14 +169,13 @@ final class SiteWitness implements Witness {
    *
    * @param shown keeps a late copy of the request from doing so again
    */
-  void waive(Optional<String> shown) {
-    String current = ticket.get();
-    if (!shown.orElse(current).equals(current)
-        || !ticket.compareAndSet(current, UUID.randomUUID().toString())) {
+  synchronized void waive(Optional<String> shown) {
+    if (!shown.orElse(ticket).equals(ticket)) {
       throw new Refusal(
           Refusal.Kind.CONFLICT,
           "that ticket was used, or the node has restarted; run \"halvern rebuild-ledger\" again");
     }
+    ticket = UUID.randomUUID().toString();
     waivedEpoch = machine.epoch();
     waiverEnds = Deadline.after(WAIVER);
   }

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.halvern.match.plan.EveryEvent;
 import org.halvern.model.Times;
 import org.halvern.model.query.Cohort;
 import org.halvern.model.query.Guard;
@@ -51,7 +52,9 @@ final class Sql {
   /** A relation with at least one row for each member. */
   private String patients(Cohort cohort) {
     return switch (cohort) {
-      case Cohort.Matching(Pattern pattern) -> ends(pattern, null, List.of());
+      // The pool has no vague births.
+      case Cohort.Matching(Pattern pattern) ->
+          ends(EveryEvent.withAllBirths(pattern), null, List.of());
       case Cohort.Union(List<Cohort> branches) ->
           unite("patient", branches.stream().map(this::patients).toList());
       case Cohort.Intersection(List<Cohort> included, List<Cohort> excluded) -> {

@@ -211,6 +211,21 @@ class LocalDatesTest {
         .containsOnlyKeys("plain");
   }
 
+  @Test
+  void whoIsDuringAnEraIsCertainWhileASiteIsMissing() {
+    given(
+        "p drug 2020-01-01 2020-01-10",
+        "p other 2020-01-01",
+        "p drug 2020-01-30 2020-02-10",
+        "p other 2020-01-02",
+        "p dx 2020-01-20");
+    for (String scale : List.of("", "BY DAY; ")) {
+      String text = scale + "\"dx\" AND DURING (\"drug\" JOINED WITHIN 30 DAYS)";
+      var plan = MemoryNetwork.plan(ParsedQuery.parse(text), false, Planner.Output.NONE);
+      assertThat(new MemoryNetwork(events).run(plan, Set.of("site1")).certain()).isOne();
+    }
+  }
+
   private void givenYearAlone(String patient, String code) {
     Details year =
         Details.NONE.withDating(0, true).withTags(ImmutableSortedMap.of("precision", "year"));

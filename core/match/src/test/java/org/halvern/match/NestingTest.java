@@ -5,16 +5,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.halvern.model.Times.SECONDS_PER_DAY;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.halvern.language.ParsedQuery;
+import org.halvern.match.merge.Member;
 import org.halvern.match.plan.Planner;
 import org.halvern.match.wire.PreparedPlan;
 import org.halvern.model.Cancellation;
 import org.halvern.model.Event;
+import org.halvern.reference.Reference;
 import org.halvern.testkit.SiteEvent;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +76,68 @@ class NestingTest {
         "('y' THEN 'x' ALL WITHIN 5 DAYS) THEN WITHIN 2 DAYS ('a' OR ('d' THEN 'c')) ALL WITHIN %d DAYS LASTING UNTIL 1 DAY AFTER IT CLIPPED FROM '1960-01-01'";
     assertCount(backwards.formatted(17), "y...xd......xa......c", 0);
     assertCount(backwards.formatted(20), "y...xd......xa......c", 1);
+  }
+
+  @Test
+  void orsAroundAChainWithItsOwnLimitDoNotMultiply() {
+    String ors = " THEN ('b' OR ('c' THEN 'd'))".repeat(18);
+    String text =
+        "'a'" + ors + " THEN ('x' THEN 'y' ALL WITHIN 1 DAY)" + ors + " ALL WITHIN %d DAYS";
+    String codes = "a" + "bcd".repeat(9) + "xy" + "cdb".repeat(9);
+    assertCount(text.formatted(56), codes, 1);
+    assertCount(text.formatted(55), codes, 0);
+  }
+
+  @Test
+  void aChainWithItsOwnLimitBetweenOrsAgreesWithBruteForce() {
+    int matched = 0;
+    for (int seed = 0; seed < 1500; seed++) {
+      Random random = new Random(seed);
+      Supplier<String> code = () -> "\"" + "abc".charAt(random.nextInt(3)) + "\"";
+      Supplier<String> then =
+          () -> {
+            int least = random.nextInt(4);
+            String guard =
+                List.of("", "", "", " AND NOT \"x\" BEFORE IT", " AND \"x\" BEFORE IT")
+                    .get(random.nextInt(5));
+            return " THEN FROM %d DAYS TO %d DAYS %s%s"
+                .formatted(least, least + random.nextInt(6), code.get(), guard);
+          };
+      Supplier<String> or = () -> "(%s OR (%s%s))".formatted(code.get(), code.get(), then.get());
+      String text =
+          "%s THEN WITHIN 3 DAYS (%s%s%s ALL WITHIN %d DAYS) THEN WITHIN 3 DAYS %s ALL WITHIN %d DAYS"
+              .formatted(
+                  or.get(),
+                  code.get(),
+                  then.get(),
+                  random.nextBoolean() ? then.get() : "",
+                  2 + random.nextInt(6),
+                  or.get(),
+                  6 + random.nextInt(10));
+      List<SiteEvent> events =
+          days(
+              random
+                  .ints(40, 0, 6)
+                  .mapToObj(at -> "abcx..".substring(at, at + 1))
+                  .collect(Collectors.joining()));
+      ParsedQuery query = ParsedQuery.parse(text);
+      Map<String, Long> expected = new Reference(query.query()).members(SiteEvent.pooled(events));
+      var network = new MemoryNetwork(events);
+      assertThat(
+              network.run(MemoryNetwork.plan(query, true, Planner.Output.NONE), Set.of()).count())
+          .as(text)
+          .isEqualTo(expected.size());
+      assertThat(
+              Maps.transformValues(
+                  MemoryNetwork.members(
+                      network.run(
+                          MemoryNetwork.plan(query, false, Planner.Output.INDEX), Set.of())),
+                  Member::index))
+          .as(text)
+          .isEqualTo(expected);
+      matched += expected.size();
+    }
+    assertThat(matched).isBetween(200, 1300);
   }
 
   @Test

@@ -130,6 +130,7 @@ class SummariesTest {
   @ValueSource(
       strings = {
         "\"A\" THEN WITHIN 30 DAYS \"B\"",
+        "\"A\" AND NOT \"*\" BEYOND 30 DAYS AFTER IT",
         "\"A\" THEN BEYOND 60 DAYS \"B\" AND NOT \"C\" BEFORE IT",
         "\"A\" AND NOT \"C\" WITHIN 20 DAYS BEFORE IT AND AT LEAST 3 \"B\" WITHIN 90 DAYS AFTER IT"
       })

@@ -25,11 +25,11 @@ final class Spans {
                     Moment.extreme(run, StepMatch::to, true).orElseThrow().to()));
   }
 
-  /** Each span, from where those that it overlaps start. */
-  static List<StepMatch> united(Stream<StepMatch> spans) {
+  /** Each span, from where those that it comes within the gap of start. */
+  static List<StepMatch> united(Stream<StepMatch> spans, long gap) {
     List<StepMatch> united = new ArrayList<>();
     for (List<StepMatch> run :
-        runs(spans.filter(row -> row.isSpan() && row.from().isAtOrBefore(row.to())), 0)) {
+        runs(spans.filter(row -> row.isSpan() && row.from().isAtOrBefore(row.to())), gap)) {
       for (Moment from : starts(run.stream().map(StepMatch::from).toList())) {
         run.forEach(row -> united.add(StepMatch.period(from, row.to())));
       }

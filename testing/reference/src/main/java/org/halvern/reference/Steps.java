@@ -71,14 +71,28 @@ final class Steps {
   }
 
   private Stream<StepMatch> periods(Pattern.Periods periods) {
-    Stream<StepMatch> lasting =
-        entries.apply(periods.entries()).flatMap(entry -> lasting(entry, periods.exits()).stream());
-    return Spans.joined(lasting, periods.gap())
+    return Spans.joined(unjoined(periods), periods.gap())
         .flatMap(
             period ->
                 periods.isClipped()
                     ? Spans.clipped(period, periods.clip(), periods.clipDates()).stream()
                     : Stream.of(period));
+  }
+
+  private Stream<StepMatch> unjoined(Pattern.Periods periods) {
+    return entries
+        .apply(periods.entries())
+        .flatMap(entry -> lasting(entry, periods.exits()).stream());
+  }
+
+  /** A period that is not clipped holds all that its parts do. */
+  private Stream<StepMatch> spans(Pattern spans) {
+    return switch (spans) {
+      case Pattern.Periods periods when !periods.isClipped() ->
+          Spans.united(unjoined(periods), periods.gap()).stream();
+      case Pattern.Alternatives(List<Pattern> branches) -> branches.stream().flatMap(this::spans);
+      default -> rows(spans, Guard.Tally.INSTANTS).stream();
+    };
   }
 
   private Optional<StepMatch> lasting(StepMatch entry, List<Exit> exits) {
@@ -110,7 +124,7 @@ final class Steps {
   private Stream<StepMatch> holding(Pattern spans, Moment from, Moment to) {
     List<StepMatch> all = united.get(spans);
     if (all == null) {
-      all = Spans.united(rows(spans, Guard.Tally.INSTANTS).stream());
+      all = Spans.united(spans(spans), 0);
       united.put(spans, all);
     }
     return all.stream().filter(span -> span.from().startsBy(from) && to.isAtOrBefore(span.to()));

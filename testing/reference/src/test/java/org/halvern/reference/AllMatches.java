@@ -1,5 +1,6 @@
 package org.halvern.reference;
 
+import com.google.common.collect.Iterables;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.HashSet;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.ToIntFunction;
 import org.halvern.model.Event;
 import org.halvern.model.query.Cohort;
 import org.halvern.model.query.Guard;
@@ -57,8 +59,16 @@ record AllMatches(List<Event> events, TimeScale scale) {
         found.addAll(matches(spanned.pattern(), previous));
         found.removeIf(match -> match.end() - match.start() > spanned.maxSeconds());
       }
-      case Pattern.Picked _, Pattern.Births _, Pattern.Periods _ ->
-          throw new IllegalArgumentException();
+      case Pattern.Births births ->
+          found.addAll(
+              new AllMatches(events.stream().filter(event -> !yields(event)).toList(), scale)
+                  .eventsOf(births.selector()));
+      case Pattern.Picked picked -> {
+        TreeSet<Long> all = starts(picked.of());
+        found.addAll(matches(picked.kept(), null));
+        found.removeIf(one -> one.start() != (picked.first() ? all.first() : all.last()));
+      }
+      case Pattern.Periods _ -> throw new IllegalArgumentException();
       case Pattern.Sequence sequence -> {
         found.addAll(matches(sequence.parts().getFirst(), previous));
         for (int i = 1; i < sequence.parts().size(); i++) {
@@ -84,8 +94,17 @@ record AllMatches(List<Event> events, TimeScale scale) {
           allows(count, instants(term).stream().filter(c -> contains(offsets, c - t)).count());
       case Guard.Between(Selector term, Guard.Count count) ->
           allows(count, instants(term).stream().filter(c -> previous < c && c < t).count());
-      case Guard.Counted _, Guard.Intervening _, Guard.During _, Guard.Timed _, Guard.Some _ ->
-          throw new IllegalArgumentException();
+      case Guard.Counted counted -> {
+        Range offsets = Iterables.getOnlyElement(counted.windows()).offsets();
+        yield allows(
+            counted.count(),
+            starts(counted.term()).stream().filter(c -> contains(offsets, c - t)).count());
+      }
+      case Guard.Intervening between ->
+          allows(
+              between.count(),
+              starts(between.term()).stream().filter(c -> previous < c && c < t).count());
+      case Guard.During _, Guard.Timed _, Guard.Some _ -> throw new IllegalArgumentException();
       case Guard.Age age -> {
         Long birth = birth();
         boolean byYear = age.turns() == Guard.Age.Turns.AT_NEW_YEAR;
@@ -98,6 +117,30 @@ record AllMatches(List<Event> events, TimeScale scale) {
             .holds(byDate && isBornBy(t) ? Math.max(0, years) : years, age.years());
       }
     };
+  }
+
+  /** Whether it is a birth of a year or month, with a more exact one inside that. */
+  private boolean yields(Event vague) {
+    List<String> precisions = List.of("year", "month", "");
+    ToIntFunction<Event> exactness =
+        event -> precisions.indexOf(event.details().tags().getOrDefault("precision", ""));
+    LocalDateTime date = utc(vague.localDate());
+    return vague.code().equals("PERSON:birth")
+        && events.stream()
+            .filter(
+                other ->
+                    other.code().equals("PERSON:birth")
+                        && exactness.applyAsInt(other) > exactness.applyAsInt(vague))
+            .map(other -> utc(other.localDate()))
+            .anyMatch(
+                other ->
+                    other.getYear() == date.getYear()
+                        && (exactness.applyAsInt(vague) == 0
+                            || other.getMonth() == date.getMonth()));
+  }
+
+  private TreeSet<Long> starts(Pattern step) {
+    return new TreeSet<>(matches(step, null).stream().map(Match::start).toList());
   }
 
   private boolean isBornBy(long t) {

@@ -95,7 +95,8 @@ public final class Evaluator {
       case Op.Keep keep -> keep(keep, isNeeded);
       case Op.Span span -> span(rows(span.of(), isNeeded), span);
       case Op.Join join -> SpanSweeps.joined(rows(join.of(), isNeeded), join.gap(), scratch);
-      case Op.United united -> SpanSweeps.united(rows(united.of(), isNeeded), scratch);
+      case Op.United united ->
+          SpanSweeps.united(rows(united.of(), isNeeded), united.gap(), scratch);
       case Op.Clip clip ->
           Clipping.clipped(rows(clip.of(), isNeeded), clip.times(), clip.dates(), scratch);
       case Op.Instants instants -> Sweeps.distinctStarts(rows(instants.of(), isNeeded), scratch);

@@ -44,16 +44,17 @@ public final class SpanSweeps {
   }
 
   /** See {@link Op.United}. */
-  static Rows united(Rows rows, Scratch scratch) {
+  static Rows united(Rows rows, long gap, Scratch scratch) {
     if (rows.datings == null) {
       long[] starts = scratch.longs(rows.size);
-      forEachRun(rows, 0, scratch, (from, to) -> Arrays.fill(starts, from, to, rows.starts[from]));
+      forEachRun(
+          rows, gap, scratch, (from, to) -> Arrays.fill(starts, from, to, rows.starts[from]));
       return new Rows(starts, rows.size, rows.endsOrStarts(), null, null, null);
     }
     RowsBuilder united = new RowsBuilder(scratch);
     forEachRun(
         rows,
-        0,
+        gap,
         scratch,
         (from, to) -> {
           long start = Keys.SENTINEL;

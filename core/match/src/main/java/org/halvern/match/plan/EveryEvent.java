@@ -15,7 +15,7 @@ import org.halvern.model.query.Selectors;
  * Forms of a pattern that has {@code "*"}. A step that must settle births is no plain one, so sites
  * would send all of its events. Only the few patients with births of two precisions need that.
  */
-final class EveryEvent implements Guard.Parts {
+public final class EveryEvent implements Guard.Parts {
   private static final Selector ALL = new Selector.Prefix("");
 
   private final UnaryOperator<Selector> change;
@@ -32,7 +32,7 @@ final class EveryEvent implements Guard.Parts {
   }
 
   /** The pattern as if no birth yielded to another. */
-  static Pattern withAllBirths(Pattern pattern) {
+  public static Pattern withAllBirths(Pattern pattern) {
     return new EveryEvent(selector -> selector).term(pattern);
   }
 

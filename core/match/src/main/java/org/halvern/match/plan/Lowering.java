@@ -3,6 +3,7 @@ package org.halvern.match.plan;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Equivalence;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -49,20 +50,35 @@ final class Lowering {
    * @param carries for each ALL WITHIN that is open, outermost first: the same rows, each ending at
    *     the nearest instant at which that can have begun
    * @param pending going backwards, the guards that count between this step and the one before it
+   * @param farthest like the last of the carries, but ending at the farthest instant; mostly null
    */
-  private record State(int rows, List<Integer> carries, List<Guard> pending) {}
+  private record State(
+      int rows, List<Integer> carries, List<Guard> pending, @Nullable Integer farthest) {
+    State(int rows, List<Integer> carries, List<Guard> pending) {
+      this(rows, carries, pending, null);
+    }
+  }
 
   /**
    * What a step follows.
    *
    * @param states none for the step that is matched first
    * @param opening how many ALL WITHINs begin with it
-   * @param limitedLater whether a later ALL WITHIN begins inside the outermost one that is open
+   * @param limitedLater whether a later ALL WITHIN that is no plain chain begins inside the
+   *     outermost one that is open
    */
   private record Link(
       List<State> states, Range gap, int opening, boolean limitedLater, boolean forward) {
     boolean isInsideLimit() {
       return opening > 0 || (!states.isEmpty() && !states.getFirst().carries().isEmpty());
+    }
+
+    /** Whether branches may have been united under the one that is open. */
+    boolean isInsideOneLimit() {
+      return opening == 0
+          && !limitedLater
+          && !states.isEmpty()
+          && states.getFirst().carries().size() == 1;
     }
   }
 
@@ -115,6 +131,9 @@ final class Lowering {
                   branches.stream().flatMap(each -> match(each, guards, link).stream()).toList(),
                   link);
       case Pattern.Sequence sequence -> sequence(sequence, link);
+      case Pattern.Spanned(Pattern.Sequence inner, long maxSeconds)
+          when isChain(inner) && link.isInsideOneLimit() ->
+          List.of(chainInsideLimit(inner, maxSeconds, link));
       case Pattern.Spanned(Pattern inner, long maxSeconds) -> {
         Link opened =
             new Link(
@@ -151,7 +170,7 @@ final class Lowering {
     for (int i = 0; i < parts.size(); i++) {
       boolean limitedLater =
           link.limitedLater()
-              || parts.subList(i + 1, parts.size()).stream().anyMatch(Lowering::hasLimit);
+              || parts.subList(i + 1, parts.size()).stream().anyMatch(Lowering::hasBranchingLimit);
       Range gap = i == 0 ? link.gap() : gaps.get(i - 1);
       states =
           match(
@@ -162,12 +181,79 @@ final class Lowering {
     return states;
   }
 
-  private static boolean hasLimit(Pattern pattern) {
+  /** Whether each part is one step with its guards, and so no OR of sequences and no ALL WITHIN. */
+  private static boolean isChain(Pattern.Sequence sequence) {
+    return sequence.parts().stream().allMatch(Lowering::isLink);
+  }
+
+  private static boolean isLink(Pattern part) {
+    return switch (part) {
+      case Pattern.Guarded guarded -> isLink(guarded.operand());
+      case Pattern.Sequence inner -> isChain(inner);
+      default -> isOneStep(part);
+    };
+  }
+
+  /**
+   * After an OR, the nearest beginning of a chain need not be the best for the limit around it. But
+   * of the beginnings that lead anywhere, all from the nearest to the farthest lead to one end.
+   */
+  private State chainInsideLimit(Pattern.Sequence chain, long maxSeconds, Link link) {
+    boolean forward = link.forward();
+    List<Pattern> parts = new ArrayList<>();
+    List<Range> gaps = new ArrayList<>();
+    flatten(chain, parts, gaps);
+    if (!forward) {
+      Collections.reverse(parts);
+      Collections.reverse(gaps);
+    }
+    State first = Iterables.getOnlyElement(match(parts.getFirst(), List.of(), link));
+    int outer = ops.shared(first.carries().getFirst(), matches(chain, !forward));
+    int begun = ops.add(new Op.Instants(outer));
+    State last = new State(begun, List.of(begun), first.pending(), begun);
+    for (int i = 1; i < parts.size(); i++) {
+      Link next = new Link(List.of(last), gaps.get(i - 1), 0, false, forward);
+      last = Iterables.getOnlyElement(match(parts.get(i), List.of(), next));
+    }
+    int farthest =
+        ops.add(
+            new Op.FindEnd(requireNonNull(last.farthest()), ops.start(), ops.start(), !forward));
+    int limit = ops.plus(ops.start(), forward ? -maxSeconds : maxSeconds);
+    int far = ops.extreme(forward, List.of(farthest, limit));
+    Window window = forward ? new Window(far, ops.end()) : new Window(ops.end(), far);
+    int kept =
+        ops.keep(
+            last.carries().getFirst(),
+            ops.add(new Op.Count(outer, window.low(), window.high(), 1)));
+    int best = ops.add(new Op.FindEnd(outer, window.low(), window.high(), forward));
+    return new State(
+        ops.add(new Op.Instants(kept)),
+        List.of(ops.add(new Op.Span(kept, ops.start(), best))),
+        last.pending());
+  }
+
+  private static void flatten(Pattern.Sequence sequence, List<Pattern> parts, List<Range> gaps) {
+    for (int i = 0; i < sequence.parts().size(); i++) {
+      if (i > 0) {
+        gaps.add(sequence.gaps().get(i - 1));
+      }
+      if (sequence.parts().get(i) instanceof Pattern.Sequence inner) {
+        flatten(inner, parts, gaps);
+      } else {
+        parts.add(sequence.parts().get(i));
+      }
+    }
+  }
+
+  private static boolean hasBranchingLimit(Pattern pattern) {
     return switch (pattern) {
-      case Pattern.Spanned _ -> true;
-      case Pattern.Sequence sequence -> sequence.parts().stream().anyMatch(Lowering::hasLimit);
-      case Pattern.Alternatives any -> any.branches().stream().anyMatch(Lowering::hasLimit);
-      case Pattern.Guarded guarded -> hasLimit(guarded.operand());
+      case Pattern.Spanned spanned ->
+          !(spanned.pattern() instanceof Pattern.Sequence inner && isChain(inner));
+      case Pattern.Sequence sequence ->
+          sequence.parts().stream().anyMatch(Lowering::hasBranchingLimit);
+      case Pattern.Alternatives any ->
+          any.branches().stream().anyMatch(Lowering::hasBranchingLimit);
+      case Pattern.Guarded guarded -> hasBranchingLimit(guarded.operand());
       case Pattern.Each _, Pattern.Edge _, Pattern.Picked _, Pattern.Births _, Pattern.Periods _ ->
           false;
     };
@@ -193,14 +279,27 @@ final class Lowering {
           ops.keep(rows, ops.add(new Op.Count(before.rows(), window.low(), window.high(), 1)));
       List<Integer> carries =
           before.carries().stream()
-              .map(
-                  carry ->
-                      ops.add(new Op.FindEnd(carry, window.low(), window.high(), link.forward())))
-              .map(nearest -> ops.add(new Op.Span(linked, ops.start(), nearest)))
+              .map(carry -> carried(carry, linked, window, link.forward()))
               .toList();
+      if (before.farthest() != null) {
+        return List.of(
+            new State(
+                linked,
+                carries,
+                pending,
+                carried(before.farthest(), linked, window, !link.forward())));
+      }
       states.add(opened(linked, carries, pending, link));
     }
     return unite(states, link);
+  }
+
+  private int carried(int carry, int rows, Window window, boolean greatest) {
+    return ops.add(
+        new Op.Span(
+            rows,
+            ops.start(),
+            ops.add(new Op.FindEnd(carry, window.low(), window.high(), greatest))));
   }
 
   private State opened(int rows, List<Integer> carries, List<Guard> pending, Link link) {

@@ -46,9 +46,10 @@ public sealed interface Op {
    * a date alone and a time on that date, each may hold what the other does not. For the same
    * reason a span is there twice if only some of those starts were clipped to a date.
    *
+   * @param gap as in a {@link Join}
    * @param hasDateEnds whether an end may be a date alone
    */
-  record United(int of, boolean hasDateEnds) implements Rows {}
+  record United(int of, long gap, boolean hasDateEnds) implements Rows {}
 
   /** Periods cut to some times, and then to some local dates. */
   record Clip(int of, Range times, Range dates) implements Rows {}

@@ -25,6 +25,14 @@ record PeriodLowering(ProgramBuilder ops, StepLowering steps, Lowering sequences
    * @param dated whether their edges need their local dates
    */
   int rows(Pattern.Periods periods, boolean dated) {
+    int joined = ops.add(new Op.Join(unjoined(periods, dated), periods.gap()));
+    return periods.isClipped()
+        ? ops.add(new Op.Clip(joined, periods.clip(), periods.clipDates()))
+        : joined;
+  }
+
+  /** Each entry until its exit. */
+  int unjoined(Pattern.Periods periods, boolean dated) {
     boolean readsEnds =
         periods.exits().stream()
             .anyMatch(exit -> exit instanceof Exit.Offset offset && offset.from() == Anchor.END);
@@ -41,11 +49,7 @@ record PeriodLowering(ProgramBuilder ops, StepLowering steps, Lowering sequences
       }
     }
     int lasting = ops.keep(entries, ops.add(new Op.Some(inTime.size(), List.copyOf(inTime))));
-    int spans = ops.add(new Op.Span(lasting, ops.start(), ops.extreme(false, exits)));
-    int joined = ops.add(new Op.Join(spans, periods.gap()));
-    return periods.isClipped()
-        ? ops.add(new Op.Clip(joined, periods.clip(), periods.clipDates()))
-        : joined;
+    return ops.add(new Op.Span(lasting, ops.start(), ops.extreme(false, exits)));
   }
 
   private int time(Exit exit, boolean dated) {

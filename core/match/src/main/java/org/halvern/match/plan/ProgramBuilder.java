@@ -55,7 +55,7 @@ final class ProgramBuilder {
     if (ops.items.size() > MOST_OPS) {
       throw new Refusal(
           ErrorCode.TOO_COSTLY,
-          "the query has too many ways to match: it has ORs of sequences, and one ALL WITHIN inside another. Split it into several queries");
+          "the query has too many ways to match: it has ORs of sequences, and inside one ALL WITHIN another that has such an OR or a third. Split it into several queries");
     }
     return ops.number(op);
   }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
+import java.util.function.ToIntBiFunction;
 import org.halvern.model.Timelines;
 import org.halvern.model.query.Anchor;
 import org.halvern.model.query.Guard;
@@ -34,6 +35,8 @@ final class StepLowering {
   /** A FIRST and a period each read their operand twice, which would double with every level. */
   private final IdentityHashMap<Pattern, Map<Need, Integer>> lowered = new IdentityHashMap<>();
 
+  private final IdentityHashMap<Pattern, Map<Need, Integer>> held = new IdentityHashMap<>();
+
   StepLowering(ProgramBuilder ops, TimeScale scale, Lowering.Reads reads, Lowering sequences) {
     this.ops = ops;
     this.scale = scale;
@@ -44,10 +47,18 @@ final class StepLowering {
 
   /** The step's matches. If nothing is needed they are distinct instants. */
   int rows(Pattern step, Need need) {
-    Map<Need, Integer> known = lowered.computeIfAbsent(step, _ -> new HashMap<>());
+    return once(lowered, step, need, this::lower);
+  }
+
+  private static int once(
+      IdentityHashMap<Pattern, Map<Need, Integer>> done,
+      Pattern step,
+      Need need,
+      ToIntBiFunction<Pattern, Need> lower) {
+    Map<Need, Integer> known = done.computeIfAbsent(step, _ -> new HashMap<>());
     Integer rows = known.get(need);
     if (rows == null) {
-      rows = lower(step, need);
+      rows = lower.applyAsInt(step, need);
       known.put(need, rows);
     }
     return rows;
@@ -268,8 +279,25 @@ final class StepLowering {
 
   /** The spans, with those that overlap as one. */
   int united(Pattern spans, boolean dated) {
-    int all = rows(spans, Need.NOTHING.withEnds(Leaf.Ends.OF_SPANS).datedIf(dated));
-    return ops.add(new Op.United(ops.keep(all, ops.inOrder(ops.start(), ops.end())), byLocalDates));
+    int all =
+        once(held, spans, Need.NOTHING.withEnds(Leaf.Ends.OF_SPANS).datedIf(dated), this::spans);
+    return ops.add(
+        new Op.United(ops.keep(all, ops.inOrder(ops.start(), ops.end())), 0, byLocalDates));
+  }
+
+  /**
+   * Periods are united and not joined, so that a further entry takes nothing from what they hold.
+   */
+  private int spans(Pattern spans, Need need) {
+    return switch (spans) {
+      case Pattern.Periods each when !each.isClipped() ->
+          ops.add(
+              new Op.United(
+                  periods.unjoined(each, need.dated() || byLocalDates), each.gap(), byLocalDates));
+      case Pattern.Alternatives any ->
+          ops.union(any.branches().stream().map(branch -> spans(branch, need)).toList());
+      default -> rows(spans, need);
+    };
   }
 
   private int age(Guard.Age age) {

@@ -44,6 +44,8 @@ final class Candidates {
     return switch (guard) {
       case Guard.Around around when around.count().atLeast() -> Stream.of(around.term());
       case Guard.Between between when between.count().atLeast() -> Stream.of(between.term());
+      case Guard.Counted counted when counted.count().atLeast() -> selectors(counted.term());
+      case Guard.Intervening between when between.count().atLeast() -> selectors(between.term());
       default -> Stream.empty();
     };
   }

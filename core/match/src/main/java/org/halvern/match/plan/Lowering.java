@@ -207,13 +207,13 @@ final class Lowering {
       Collections.reverse(parts);
       Collections.reverse(gaps);
     }
-    State first = Iterables.getOnlyElement(match(parts.getFirst(), List.of(), link));
+    State first = only(match(parts.getFirst(), List.of(), link));
     int outer = ops.shared(first.carries().getFirst(), matches(chain, !forward));
     int begun = ops.add(new Op.Instants(outer));
     State last = new State(begun, List.of(begun), first.pending(), begun);
     for (int i = 1; i < parts.size(); i++) {
       Link next = new Link(List.of(last), gaps.get(i - 1), 0, false, forward);
-      last = Iterables.getOnlyElement(match(parts.get(i), List.of(), next));
+      last = only(match(parts.get(i), List.of(), next));
     }
     int farthest =
         ops.add(
@@ -230,6 +230,10 @@ final class Lowering {
         ops.add(new Op.Instants(kept)),
         List.of(ops.add(new Op.Span(kept, ops.start(), best))),
         last.pending());
+  }
+
+  private static State only(List<State> states) {
+    return requireNonNull(Iterables.getOnlyElement(states));
   }
 
   private static void flatten(Pattern.Sequence sequence, List<Pattern> parts, List<Range> gaps) {

@@ -4,5 +4,5 @@
 - **How it showed.** A death with a date alone lay at 00:00, before that morning's result at another site. One with no date lay at its record's time, and did not move back when the last event was deleted. A stored death did not move if the delta also had an event of a later date.
 - **Cause.** A site placed a death by its own stored events and by the delta's very last one.
 - **Fix.** When the load is checked, each site reports the last of its events that a death must follow (`DealtDeaths`), and the command passes that to all. A span's timed end counts too, as in a first load.
-- **Cost.** A second check if a delta has events on or after a stored death's date. Time not measured.
+- **Cost.** A second check if a delta has events of a patient whose stored death it lacks. Time not measured.
 - **Test.** `FhirRefreshTest.aDealtDeathFollowsTheEventsOfItsDateAtOtherSites` and the two after it.

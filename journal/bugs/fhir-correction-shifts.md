@@ -8,3 +8,4 @@
 - **Test.** `FhirRefreshTest.aCorrectionStaysWithItsEventWhenTheResourceGainsOthers`, `RefreshModelTest`.
 - **What review found.** A retraction of 0.2.0 went by its place wherever no stored row had moved, also if none came after it (`aRetractionThatSaysNothingOfItsEventStopsAResourceThatHasGainedOne`).
 - **What 0.2.0 left.** A corrected event that it had stored again in another place was taken for another event, and stayed (`anEventThatWasStoredAgainBesideItsCorrectionGoes`).
+- **After `unload`.** That erases what a retracted event was, so a resource of several happenings now stops until `--yes` (`afterAnUnloadARetractionIsNotMatchedByItsPlaceAlone`).

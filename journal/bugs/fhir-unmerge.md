@@ -3,7 +3,7 @@
 - **Found by** a model testing the clients and loaders, and a model that looked for faults which users report of other systems.
 - **How it showed.** The results stayed with the wrong patient, and the next whole export was refused as another server's.
 - **Cause.** Rows were moved for good, and nothing compared a Patient's later version with the memo of its merge.
-- **Fix.** `PatientMerges` stops a load that undoes or redirects a merge while the source has events that it lacks. A whole export loads, with no option too.
-- **Cost.** A delta cannot undo a merge, since moved rows do not keep their first patient.
-- **Test.** `FhirRefreshTest.anUndoneMergeNeedsTheEventsThatItMoved`, `RefreshModelTest`.
+- **Fix.** An event that a merge files under another patient keeps a digest of the record that it names, in the tag `record`, and `PatientMerges` moves it back or on. Corrections follow.
+- **Cost.** One more tag. The load still stops if 0.2.0 made the merge, if a stay was joined or a date borrowed meanwhile, or if it lacks another record that was merged into the same survivor.
+- **Test.** `FhirRefreshTest.anUndoneMergeGivesTheEventsBack`, `RefreshModelTest`.
 - **What failed.** With `--deal`, only the site that got the Patient saw the link go. Seed 119 of the model showed that, and now every site is told (`anUndoneMergeIsSeenAtEverySite`).

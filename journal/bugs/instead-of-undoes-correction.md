@@ -7,3 +7,4 @@
 - **Cost.** A site with corrections scans them once for each load of a data set, and mixes each id once for each name. Not measured.
 - **Test.** `CorrectedRowsTest.underAnotherName`, `FhirRefreshTest.anotherServersCorrectionDoesNotCount`, `RefreshModelTest`.
 - **What review found.** A FHIR source that took the place of another server's took its corrections too. One that is of another patient and other content no longer counts (`norDoesThatOfAServerWhosePlaceIsTaken`). A new FHIR source was also taken to follow any unloaded one, and lost events to that one's retractions. Now only its corrections of the same patient count, and a retraction makes the first load ask (`theUserSaysWhetherAnUnloadedExportWasTheSameServers`). The same mends what 0.2.0's `--instead-of` undid. Corrections that 0.2.0 stored under the name that goes are kept, whether or not the load has their table (`whenStoredUnderTheNameOfADataSetThatGoes`).
+- **What a tester found then.** Only a new name's very first load asked, so one of Patients alone used the question up. Each resource that the source lacks now asks.

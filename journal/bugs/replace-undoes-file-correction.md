@@ -6,4 +6,4 @@
 - **Fix.** A load without `--replace` stores higher revisions and retractions under a second name, `lab*`, which `--replace` and `--instead-of` leave alone and `unload` empties. A source's first load keeps rows that correct nothing as its own.
 - **Cost.** None seen. What 0.2.0 stored under the source's own name cannot be told from its extract.
 - **Test.** `CorrectedRowsTest.whenLoadedUnderTheSourcesOwnName`.
-- **What review found.** The first `--replace` after the upgrade undid such corrections of 0.2.0's. It now stops if it would lower a revision. That takes a source which 0.2.0 loaded, and was shown only with that release.
+- **What review found.** The first `--replace` after the upgrade undid such corrections of 0.2.0's. It now stops if it would lower a revision. `CorrectedByLastReleaseTest` shows it.

@@ -6,4 +6,4 @@
 - **Fix.** An emptied source keeps its choice, and a load with `--instead-of` and no choice of its own takes that of the source which it replaces.
 - **Cost.** None. A choice that release 0.2.0 has already forgotten is not recovered.
 - **Test.** The case `local-ids-remembered`.
-- **What review found.** A replica that replayed 0.2.0's `unload` kept the choice, and one that had it in a checkpoint did not. The entry now says whether it is kept. Only the real release shows it, so the suite has no test.
+- **What review found.** A replica that replayed 0.2.0's `unload` kept the choice, and one that had it in a checkpoint did not. The entry now says whether it is kept. `CorrectedByLastReleaseTest` shows it.

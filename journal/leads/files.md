@@ -16,7 +16,6 @@ All of Us's tree also has 581380, 581381 and 581383 under intensive care, so the
 
 ## Open
 
-- **Visits of two sources join by their numbers.** Mixing the source into the key would part a visit from its corrections, which have no source, and from an event file that names it on purpose.
 - Instants in Parquet with no Arrow zone, INT96 among them, are UTC, so `--zone` does not move wall times that Hive or Impala wrote.
 - A floating-point `concept_code` gives `1191.0`. It cannot be told from ICD-9's `250.0`.
 - A moved date alone is exported as a time, so its copy has the same instant and local date but no longer counts as a date alone.

@@ -15,6 +15,8 @@ import org.halvern.cli.cluster.NodeProcesses;
 import org.halvern.client.Correction;
 import org.halvern.client.HalvernClient;
 import org.halvern.model.Event;
+import org.halvern.node.LoopbackLayout;
+import org.halvern.node.config.ClusterConfig;
 
 /**
  * Writes the small cluster folder that {@link KeptFolderTest} opens. Releases have kept the result,
@@ -78,6 +80,15 @@ final class KeptFolder {
     try (FileSystem zip = FileSystems.newFileSystem(archive)) {
       copy(zip.getPath("/"), root, _ -> true);
     }
+  }
+
+  static void giveFreePortsAndNewSecrets(TestCluster cluster) throws IOException {
+    ClusterConfig kept = cluster.config();
+    ClusterConfig free = LoopbackLayout.plan(kept.sites(), 1, 1, 1);
+    cluster
+        .directory()
+        .writeConfig(new ClusterConfig(kept.id(), false, free.hosts(), free.nodes()));
+    cluster.directory().createSecrets();
   }
 
   static Event result(String id, long revision, String patient, double value) {

@@ -16,8 +16,6 @@ import java.util.stream.Stream;
 import org.halvern.cli.common.ExitCode;
 import org.halvern.client.Correction;
 import org.halvern.model.Event;
-import org.halvern.node.LoopbackLayout;
-import org.halvern.node.config.ClusterConfig;
 import org.halvern.node.config.NodeConfig;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -65,7 +63,7 @@ class KeptFolderTest {
   void opensWithItsAnswersAndGoesOn(Path archive) throws IOException, InterruptedException {
     Path root = cluster.directory().root();
     KeptFolder.unpack(archive, root);
-    giveFreePortsAndNewSecrets();
+    KeptFolder.giveFreePortsAndNewSecrets(cluster);
     cluster.run("up").succeeded();
 
     Set<String> expected =
@@ -105,7 +103,7 @@ class KeptFolderTest {
     Path root = cluster.directory().root();
     KeptFolder.unpack(ARCHIVES.resolve("0.1.0.zip"), root);
     KeptFolder.unpack(ARCHIVES.resolve("0.1.0-first-manifest.zip"), root.resolve("other"));
-    giveFreePortsAndNewSecrets();
+    KeptFolder.giveFreePortsAndNewSecrets(cluster);
     Path ledger = root.resolve("data/ledger-1");
     Path a = root.resolve("data/a-1");
     Path b = root.resolve("data/b-1");
@@ -144,7 +142,7 @@ class KeptFolderTest {
   void patientsWhomOnlyTheOldLedgerNumberedSpoilNoSnapshot() throws IOException {
     Path root = cluster.directory().root();
     KeptFolder.unpack(Path.of("src/test/upgrades/0.1.0-refused-loads.zip"), root);
-    giveFreePortsAndNewSecrets();
+    KeptFolder.giveFreePortsAndNewSecrets(cluster);
     cluster.run("up").succeeded();
     String old = Files.readString(root.resolve(KeptFolder.OLD_SNAPSHOT_FILE));
     Set<String> loaded = patients(i -> i / 100 % 2 == 0);
@@ -179,15 +177,6 @@ class KeptFolderTest {
       cluster.run("accept-loss", "--site", "b").succeeded();
     }
     cluster.run("up").succeeded();
-  }
-
-  private void giveFreePortsAndNewSecrets() throws IOException {
-    ClusterConfig kept = cluster.config();
-    ClusterConfig free = LoopbackLayout.plan(kept.sites(), 1, 1, 1);
-    cluster
-        .directory()
-        .writeConfig(new ClusterConfig(kept.id(), false, free.hosts(), free.nodes()));
-    cluster.directory().createSecrets();
   }
 
   private Set<String> members(Object... options) {

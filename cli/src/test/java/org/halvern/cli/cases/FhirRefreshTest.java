@@ -1,6 +1,7 @@
 package org.halvern.cli.cases;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.halvern.cli.cases.Fhir.deletion;
 import static org.halvern.cli.cases.Fhir.mergedInto;
 import static org.halvern.cli.cases.Fhir.patient;
@@ -22,11 +23,13 @@ import org.halvern.formats.source.Original;
 import org.halvern.formats.source.RowIds;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.model.Event;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A series of FHIR exports ends with the events of the newest versions, or stops. */
@@ -148,6 +151,43 @@ final class FhirRefreshTest {
     load(patient("p1", 1, ""), result("late", "p1", "2021-03-01T20:00:00Z")).succeeded();
     load(patient("p1", 2, ",'deceasedBoolean':true"), result("early", "p1", MORNING)).succeeded();
     assertThat(deathTimes()).containsExactly(time("2021-03-01T20:00:01Z"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void aDeathMovesBackWithTheEventThatItFollowed(boolean isDealt, boolean comesAgain)
+      throws IOException {
+    Function<String, String> dead = who -> patient(who, 1, ",'deceasedDateTime':'2021-03-01'");
+    Function<String, String> earlier =
+        who -> Fhir.observation("b" + who, 2, who, "2021-03-01T07:00:00Z", Fhir.loinc("2823-3"));
+    Path first =
+        export(
+            forEight(
+                dead,
+                who -> result("a" + who, who, MORNING),
+                who -> result("b" + who, who, "2021-03-01T20:00:00Z")));
+    Path later = export(comesAgain ? forEight(dead, earlier) : forEight(earlier));
+    (isDealt ? sites.run("load", "--deal", first, later) : sites.load(first, later)).succeeded();
+    assertThat(deathTimes()).hasSize(8).containsOnly(time(MORNING) + 1);
+  }
+
+  @Test
+  void afterAnUnloadARetractionIsNotMatchedByItsPlaceAlone() throws IOException {
+    load(panel(1, "", "8480-6")).succeeded();
+    sites.write("a", retraction(sites.only("p1", "LOINC:8480-6")));
+    sites.run("unload", "--site", "a", "--source", "fhir").succeeded();
+    assertThat(load(panel(2, "", "8867-4", "8480-6")).expect(2).err()).contains("may have gained");
+  }
+
+  @Test
+  @KnownBug("the result comes first")
+  void aDealtAdmissionPrecedesOtherSitesEventsOfItsDate() throws IOException {
+    String morning = "2024-01-05T06:00:00+10:00";
+    deal(export(forEight(who -> result("a" + who, who, morning))));
+    deal(export(forEight(who -> Fhir.stay("v" + who, 1, who, "2024-01-05", "2024-01-09"))));
+    assertThat(sites.events())
+        .as("the result comes first")
+        .noneMatch(event -> event.code().equals("ADT:admission") && event.time() > time(morning));
   }
 
   @Test
@@ -331,6 +371,13 @@ final class FhirRefreshTest {
     assertThat(sites.with(POTASSIUM)).containsExactly("p2 4.0", "p3 5.0", "p3 6.0");
     load(patient("p1", 4, ""), other).succeeded();
     assertThat(sites.with(POTASSIUM)).containsExactly("p1 5.0", "p1 6.0", "p2 4.0");
+
+    // The three moves have used up the hospital's next revision, but not its last.
+    sites.write("a", corrected(wrong, wrong.time(), 6));
+    assertThatThrownBy(() -> sites.write("a", Event.retraction(wrong.id(), 3)))
+        .hasMessageContaining("already has revision 5");
+    Path fix = sites.file("id,revision,deleted", wrong.id() + ",3,true");
+    assertThat(sites.load(fix, "--source", "fixes").err()).contains("already has revision 5");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package org.halvern.cli.cases;
 
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,7 +31,6 @@ final class FhirServerModel {
   private final Map<String, String> deaths = new HashMap<>();
   private final Map<String, String> links = new TreeMap<>();
   private int day;
-  private int unmergedOn = -1;
 
   FhirServerModel(Random random) {
     this.random = random;
@@ -39,6 +39,12 @@ final class FhirServerModel {
     for (int number = 0; number < PATIENTS; number++) {
       putPatient("p" + number);
       putResult(number);
+      // Nobody's history is ever empty, which would leave a death with no date to its record.
+      String id = "a" + number;
+      String patient = "p" + number;
+      put(
+          "Observation/" + id,
+          v -> Fhir.observation(id, v, patient, "2021-03-02T08:00:00Z", Fhir.loinc("1-1")));
     }
   }
 
@@ -46,18 +52,13 @@ final class FhirServerModel {
     return day;
   }
 
-  /** Whether a delta since that day cannot say whose the earlier events are. */
-  boolean hasUnmergedAfter(int since) {
-    return unmergedOn > since;
-  }
-
   void passDay() {
     day++;
-    for (int left = 1 + random.nextInt(3); left > 0; left--) {
+    for (int left = 1 + random.nextInt(5); left > 0; left--) {
       int number = random.nextInt(3 * PATIENTS);
       // The first records only ever survive, so that no merges make a ring.
       String patient = "p" + number % PATIENTS;
-      switch (random.nextInt(9)) {
+      switch (random.nextInt(14)) {
         case 0, 1 -> putResult(number);
         case 2 ->
             put(
@@ -69,6 +70,13 @@ final class FhirServerModel {
           deaths.merge(patient, ",'deceasedDateTime':'" + DAY + "'", (_, _) -> null);
           putPatient(patient);
         }
+        case 7 -> {
+          deaths.merge(patient, ",'deceasedBoolean':true", (_, _) -> null);
+          putPatient(patient);
+        }
+        case 8, 9 -> putStay(number % PATIENTS);
+        case 10 -> putDiagnosis(number);
+        case 11 -> toggle("Encounter/v" + number % PATIENTS);
         default -> toggleMerge("p" + (2 + number % (PATIENTS - 2)));
       }
     }
@@ -104,8 +112,6 @@ final class FhirServerModel {
   private void toggleMerge(String patient) {
     if (links.remove(patient) == null) {
       links.put(patient, Fhir.mergedInto("p" + random.nextInt(2)));
-    } else {
-      unmergedOn = day;
     }
     putPatient(patient);
   }
@@ -126,6 +132,29 @@ final class FhirServerModel {
     put(
         "Observation/" + id,
         v -> Fhir.observation(id, v, "p" + number % PATIENTS, timeOf(number), parts));
+  }
+
+  /** Each patient's is in a week of its own, so that a merge joins none. */
+  private void putStay(int patient) {
+    String end =
+        admissionOf(patient).plusDays(1 + random.nextInt(4))
+            + (random.nextBoolean() ? "" : "T10:00:00Z");
+    put(
+        "Encounter/v" + patient,
+        v -> Fhir.stay("v" + patient, v, "p" + patient, admissionOf(patient) + "T14:30:00Z", end));
+  }
+
+  private void putDiagnosis(int number) {
+    int patient = number % PATIENTS;
+    String more =
+        Fhir.subject("p" + patient)
+            + ",'encounter':{'reference':'Encounter/v%d'},'onsetDateTime':'%s',%s"
+                .formatted(patient, admissionOf(patient), Fhir.loinc("2-" + number));
+    put("Condition/c" + number, v -> Fhir.resource("Condition", "c" + number, v, more));
+  }
+
+  private static LocalDate admissionOf(int patient) {
+    return LocalDate.parse(DAY).plusWeeks(1 + patient);
   }
 
   /** Each resource has a time of its own, by which its events are known. */

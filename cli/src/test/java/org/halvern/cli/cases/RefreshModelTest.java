@@ -62,7 +62,11 @@ final class RefreshModelTest {
   private abstract static class Story {
     final Random random;
     final Hospitals sites;
-    final boolean isDealt;
+    final boolean getsDealt;
+
+    /** Every other dealt source begins at one site, and gains the second later. */
+    boolean isDealt;
+
     final List<String> told = new ArrayList<>();
     int name;
     int dealSeed = 1;
@@ -70,7 +74,22 @@ final class RefreshModelTest {
     Story(long seed, Hospitals sites) {
       this.random = new Random(seed * 7919);
       this.sites = sites;
-      isDealt = seed % 2 == 1;
+      getsDealt = seed % 2 == 1;
+      isDealt = seed % 4 == 3;
+    }
+
+    /** Returns whether it has done so at this step. */
+    boolean mayAddSite(int step) {
+      boolean adds = getsDealt && !isDealt && step == STEPS / 4;
+      isDealt |= adds;
+      return adds;
+    }
+
+    void unload() {
+      for (String site : isDealt ? Hospitals.SITES : List.of("a")) {
+        sites.run("unload", "--site", site, "--source", "s" + name).succeeded();
+      }
+      told.add("unload");
     }
 
     /** Returns whether it was saved. */
@@ -134,6 +153,7 @@ final class RefreshModelTest {
     private final Map<String, Event> corrections = new HashMap<>();
 
     private int loadedThrough;
+    private boolean showsEveryCorrection = true;
 
     FhirStory(long seed, Hospitals sites, Hospitals fresh) {
       super(seed, sites);
@@ -143,7 +163,15 @@ final class RefreshModelTest {
     void tell() throws IOException {
       assertThat(load("first", export(server.whole(), false))).isTrue();
       for (int step = 0; step < STEPS; step++) {
-        switch (random.nextInt(8)) {
+        if (mayAddSite(step)) {
+          server.passDay();
+          // It may stop, since rows of a stored visit would go to the new site.
+          if (load("delta with a new site", export(server.deltaSince(loadedThrough), true))) {
+            compare();
+          }
+          replaceByWhole();
+        }
+        switch (random.nextInt(10)) {
           case 0 ->
               correctOne(-step).ifPresent(it -> corrections.put(keyOf(it.getKey()), it.getValue()));
           case 1, 2 -> load("again", exports.get(random.nextInt(exports.size())));
@@ -152,6 +180,7 @@ final class RefreshModelTest {
             replaceByWhole();
           }
           case 4 -> loadTwoDeltasInReverse();
+          case 5 -> unloadAndLoadAgain();
           default -> {
             server.passDay();
             loadDelta(export(server.deltaSince(loadedThrough), true));
@@ -161,13 +190,19 @@ final class RefreshModelTest {
       }
     }
 
-    /** Only an undone merge may stop the delta that the manual advises. */
-    private void loadDelta(Path delta) throws IOException {
-      if (load("delta", delta)) {
-        loadedThrough = server.day();
-      } else {
-        assertThat(server.hasUnmergedAfter(loadedThrough)).as(story()).isTrue();
-        replaceByWhole();
+    /** The delta that the manual advises never stops, nor does its repeat. */
+    private void loadDelta(Path delta) {
+      assertThat(load("delta", delta) && (random.nextInt(4) > 0 || load("repeat", delta)))
+          .as(story())
+          .isTrue();
+      loadedThrough = server.day();
+    }
+
+    /** An unload erases what the corrected events were, so here each must show that itself. */
+    private void unloadAndLoadAgain() throws IOException {
+      if (showsEveryCorrection) {
+        unload();
+        assertThat(load("after unload", export(server.whole(), false))).as(story()).isTrue();
       }
     }
 
@@ -201,6 +236,9 @@ final class RefreshModelTest {
       fresh.run("unload", "--site", "a", "--source", "fhir").succeeded();
       Map<Boolean, List<Event>> stored =
           sites.events().stream().collect(Collectors.partitioningBy(event -> event.revision() > 1));
+      showsEveryCorrection =
+          corrections.values().stream().noneMatch(Event::deleted)
+              && first.stream().map(FhirStory::keyOf).toList().containsAll(corrections.keySet());
       List<Event> uncorrected =
           first.stream().filter(event -> !corrections.containsKey(keyOf(event))).toList();
       assertThat(described(stored.get(false))).as(story()).isEqualTo(described(uncorrected));
@@ -215,12 +253,18 @@ final class RefreshModelTest {
             .forEach(
                 event -> assertThat(correction.patient()).as(story()).isEqualTo(event.patient()));
       }
-      if (!isDealt) {
-        for (Event death : stored.get(false)) {
-          if (death.code().equals("PERSON:death")) {
-            assertThat(stored.get(false))
-                .as(story())
-                .noneMatch(e -> e.patient().equals(death.patient()) && e.time() > death.time());
+      for (Event event : stored.get(false)) {
+        boolean isDeath = event.code().equals("PERSON:death");
+        for (Event other : stored.get(false)) {
+          boolean comesFirst =
+              isDeath
+                  ? other.localDate() == event.localDate()
+                  : other.code().equals("ADT:admission")
+                      && other.details().visit().equals(event.details().visit());
+          if (comesFirst && other.patient().equals(event.patient())) {
+            assertThat(event.time())
+                .as(event.code() + " in " + story())
+                .isGreaterThanOrEqualTo(other.time());
           }
         }
       }
@@ -230,18 +274,22 @@ final class RefreshModelTest {
       return event.time() + " " + event.code();
     }
 
-    /** A death may lie later on its date than the events that are left would put it. */
-    private static List<String> described(List<Event> events) {
+    /** A diagnosis stays where a deleted visit put it, and a death after a corrected event. */
+    private List<String> described(List<Event> events) {
       return events.stream()
           .map(
-              event ->
-                  String.join(
-                      " ",
-                      event.patient(),
-                      event.code(),
-                      Long.toString(
-                          event.code().equals("PERSON:death") ? event.localDate() : event.time()),
-                      event.details().tags().toString()))
+              event -> {
+                boolean mayBeLater =
+                    event.code().startsWith("LOINC:2-")
+                        || (event.code().equals("PERSON:death") && !corrections.isEmpty());
+                return String.join(
+                    " ",
+                    event.patient(),
+                    event.code(),
+                    Long.toString(mayBeLater ? event.localDate() : event.time()),
+                    String.valueOf(event.atEnd().map(Event::time)),
+                    event.details().tags().toString());
+              })
           .sorted()
           .toList();
     }
@@ -270,7 +318,10 @@ final class RefreshModelTest {
       IntStream.range(0, PATIENTS / 2).forEach(key -> rows.put(key, ++lastValue));
       assertThat(load("first", extract(rows))).isTrue();
       for (int step = 0; step < STEPS; step++) {
-        switch (random.nextInt(7)) {
+        if (mayAddSite(step)) {
+          refresh();
+        }
+        switch (random.nextInt(8)) {
           case 0, 1 ->
               correctOne(++lastValue).ifPresent(it -> noteCorrected(it.getKey(), it.getValue()));
           case 2 -> {
@@ -280,6 +331,14 @@ final class RefreshModelTest {
           }
           case 3 -> assertThat(load("again", extract(rows))).as(story()).isTrue();
           case 4 -> unloadAndLoadAgain();
+          case 5 -> {
+            int key = rows.ceilingKey(random.nextInt(rows.lastKey()));
+            if (!corrected.contains(rows.get(key))) {
+              assertThat(load("changed row", extract(Map.of(key, ++lastValue)), "--add"))
+                  .as(story())
+                  .isFalse();
+            }
+          }
           default -> refresh();
         }
         List<String> expected = new ArrayList<>(corrections);
@@ -298,7 +357,7 @@ final class RefreshModelTest {
       }
     }
 
-    /** It may stop only if a corrected row has changed, and at one site it then must. */
+    /** It may stop only if a corrected row has changed, and it then must. */
     private void refresh() throws IOException {
       List<Integer> keys = new ArrayList<>(rows.keySet());
       Collections.shuffle(keys, random);
@@ -307,16 +366,14 @@ final class RefreshModelTest {
         rows.remove(keys.getLast());
       }
       Path extract = extract(rows);
-      boolean isSaved = isDealt ? replace(extract, "--yes") : replace(extract);
-      assertThat(isSaved && !isDealt && changesCorrected).as(story()).isFalse();
+      boolean isSaved = replace(extract);
+      assertThat(isSaved && changesCorrected).as(story()).isFalse();
       assertThat(isSaved || changesCorrected || hasForgotten).as(story()).isTrue();
       assertThat(isSaved || replace(extract, "--yes")).as(story()).isTrue();
     }
 
     private void unloadAndLoadAgain() throws IOException {
-      for (String site : isDealt ? Hospitals.SITES : List.of("a")) {
-        sites.run("unload", "--site", site, "--source", "s" + name).succeeded();
-      }
+      unload();
       name += random.nextInt(2);
       hasForgotten |= !rows.values().containsAll(corrected);
       Path extract = extract(rows);

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.halvern.cli.Run;
@@ -29,6 +30,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** {@code --instead-of legacy} keeps all that was done to the events of release 0.1. */
 final class UpgradeReloadTest {
@@ -188,6 +191,68 @@ final class UpgradeReloadTest {
             },
             () -> sites.write("a", retraction(old)));
     assertThat(sites.events()).isEmpty();
+  }
+
+  /** {@code -Drefresh.seeds=N} makes a longer run. */
+  @ParameterizedTest
+  @MethodSource("org.halvern.cli.cases.RefreshModelTest#seeds")
+  void anyCorrectionsRetractionsAndMovesAreKept(long seed) throws IOException {
+    var random = new Random(seed * 7919);
+    boolean isDealt = seed % 2 == 1;
+    List<String> expected = new ArrayList<>();
+    List<String> results = new ArrayList<>();
+    for (int row = 0; row < 12; row++) {
+      int site = isDealt ? random.nextInt(2) : 0;
+      Event old = oldResult(Hospitals.SITES.get(site), row, 7);
+      int act = random.nextInt(5);
+      double value = act == 0 ? 4 : act == 1 ? 5 : 7;
+      results.add(row + ",p" + row + "," + (act == 1 ? value : 7));
+      if (act == 0) {
+        sites.write(Hospitals.SITES.get(site), corrected(old, old.time(), value));
+      } else if (act == 2 || act == 3) {
+        sites.write(Hospitals.SITES.get(site), retraction(old));
+      }
+      if (act == 3) {
+        sites.write(Hospitals.SITES.get(1 - site), old);
+      }
+      if (act != 2) {
+        expected.add("p" + row + " " + value);
+      }
+    }
+    List<String> visits = new ArrayList<>();
+    for (int row = 0; row < 8; row += 2) {
+      String who = "v" + row;
+      visits.addAll(List.of(row + "," + who + ",10,15", (row + 1) + "," + who + ",12,28"));
+      List<Event> first = oldVisit(row, who, "10", "15");
+      List<Event> second = oldVisit(row + 1, who, "12", "28");
+      int act = random.nextInt(4);
+      if (act == 0) {
+        sites.write("a", corrected(first.get(1), time("2020-01-11"), Double.NaN));
+      } else if (act < 3) {
+        sites.write(
+            "a",
+            (act == 1 ? first : second).stream().map(Hospitals::retraction).toArray(Event[]::new));
+      }
+      // The days of the admissions and discharges. Visits that nobody has touched are joined.
+      for (String day : List.of("10 11 12 28", "12 28", "10 15", "10 28").get(act).split(" ", -1)) {
+        expected.add(who + " 2020-01-" + day);
+      }
+    }
+    Path data = visits(visits.toArray(String[]::new));
+    Files.copy(sites.omop(results).resolve("measurement.csv"), data.resolve("measurement.csv"));
+    Files.writeString(data.resolve("concept.csv"), CONCEPTS + "3023103,LOINC,2823-3\n");
+    for (String options :
+        List.of("--instead-of legacy --yes", "--seed 1", "--replace --seed 2 --yes")) {
+      String words = "load " + (isDealt ? "--deal " : "--site a ") + options;
+      sites
+          .run(Stream.concat(Stream.of(words.split(" ", -1)), Stream.of(data)).toArray())
+          .succeeded();
+      assertThat(
+              Stream.of(POTASSIUM, "ADT:admission", "ADT:discharge")
+                  .flatMap(code -> sites.with(code).stream()))
+          .as(options)
+          .containsExactlyInAnyOrderElementsOf(expected);
+    }
   }
 
   private Run reload(Path data) {

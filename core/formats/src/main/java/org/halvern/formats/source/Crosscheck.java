@@ -9,20 +9,22 @@ import java.util.Map;
  * What the sites of a dealt load must know of each other's rows. Each reports its share when the
  * load is checked, and the command gives all of it to every site.
  *
+ * @param isReported whether the sites have reported, which they do only in a dealt load
  * @param leftRows the corrected rows that the extract no longer has
  * @param movedStays binary event streams of the stored stays that get another patient
  * @param deathDates by patient, the date of a stored death that the load's events may move
  * @param lastEvents by patient, the last of the events that a death must follow
- * @param lostEvents likewise the last of those that go, if the death has no date
+ * @param lostEvents likewise the last of those that go
  */
 public record Crosscheck(
+    boolean isReported,
     List<LeftRow> leftRows,
     List<byte[]> movedStays,
     Map<String, Long> deathDates,
     Map<String, Last> lastEvents,
     Map<String, Last> lostEvents) {
   public static final Crosscheck NONE =
-      new Crosscheck(List.of(), List.of(), Map.of(), Map.of(), Map.of());
+      new Crosscheck(false, List.of(), List.of(), Map.of(), Map.of(), Map.of());
 
   /**
    * A row that was corrected by id.
@@ -42,6 +44,7 @@ public record Crosscheck(
   public static Crosscheck of(List<Crosscheck> sites) {
     var all =
         new Crosscheck(
+            true,
             new ArrayList<>(),
             new ArrayList<>(),
             new HashMap<>(),

@@ -13,6 +13,7 @@ import org.halvern.formats.source.HolderRows;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.RowIds;
+import org.halvern.formats.source.SkippedRevisions;
 import org.halvern.formats.source.SourceNames;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.model.Details;
@@ -204,7 +205,11 @@ final class BatchComparison {
       }
       return;
     }
-    if (event.revision() < stored.revision()) {
+    if (SkippedRevisions.has(event, stored, id -> finder.find(id).map(Row::event))) {
+      throw new Refusal(
+          Refusal.Kind.CONFLICT,
+          new BatchOutcome.Conflict(event.id(), stored.revision()).message());
+    } else if (event.revision() < stored.revision()) {
       findings.outranked += event.deleted() && request.isDataSet() ? 0 : 1;
     } else if (!event.sameContent(stored)) {
       // Found now, the conflict leaves none of the load's patients linked to the site.

@@ -120,7 +120,7 @@ final class ChangedRows {
           left.add(new LeftRow(request.site(), original.id(), key));
           // With no option, the load may be a further part of the table.
           if (newcomers.containsKey(key)
-              || (request.replaces() && !ofAnySource.contains(original.id()))) {
+              || (request.removesRows() && !ofAnySource.contains(original.id()))) {
             corrections.note(original.asLeft());
           }
         });

@@ -148,13 +148,18 @@ final class CorrectedResource {
     // A place is sure only if a stored row after it is where it was.
     boolean mayHaveMoved =
         unknown.stream()
-            .anyMatch(slot -> hasShifted || (knowsStoredRows && slot.ordinal > lastStoredOrdinal));
+            .anyMatch(
+                slot ->
+                    hasShifted
+                        || (knowsStoredRows
+                            ? slot.ordinal > lastStoredOrdinal
+                            : slot.code() == null && !isOneHappening()));
     if (hasShifted && open.size() <= unknown.size()) {
       unknown.subList(0, open.size()).forEach(slot -> take(open.getFirst(), slot));
     } else if (mayHaveMoved && open.size() > unknown.size() && !request.order().confirmed()) {
       throw new Refusal(
           Refusal.Kind.BAD_INPUT,
-          ("at site %s, the event %s was corrected by id, and its %s has gained events since, so"
+          ("at site %s, the event %s was corrected by id, and its %s may have gained events since, so"
                   + " nothing says which of them it was. With --yes the load leaves out the one in"
                   + " the same place; check that resource's events afterwards")
               .formatted(

@@ -22,7 +22,6 @@ import org.halvern.formats.source.Withdrawals;
 import org.halvern.model.End;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
-import org.halvern.model.Times;
 import org.halvern.storage.NewestRows.Row;
 import org.halvern.storage.PatientTable;
 import org.jspecify.annotations.Nullable;
@@ -185,10 +184,7 @@ final class DataSetEvents {
     Row stored = storedAs(event, ids).orElse(null);
     boolean keepsDates = stored != null && !request.replaces();
     if (DatedDeaths.isOne(event)) {
-      // The events that moved the stored one may be at another site.
-      Event death =
-          stored != null && keepsDates ? StoredDates.laterOf(event, stored.event()) : event;
-      postpone(death, ids, stored, findings.datedDeaths);
+      postpone(event, ids, stored, findings.datedDeaths);
     } else if (ids.isUndated()
         && request.addsToDataSet()
         && UndatedDeaths.isOne(event)
@@ -233,7 +229,7 @@ final class DataSetEvents {
     } else {
       batch.keep(stored);
     }
-    if (stored == null || !stored.event().equals(death)) {
+    if (stored == null || !stored.event().equals(StoredDates.laterOf(death, stored.event()))) {
       noteChange(death, ids);
     }
     pending.add(new PendingDeath(death, stored));
@@ -428,9 +424,10 @@ final class DataSetEvents {
     switch (notice) {
       case LAST_EVENT -> {
         findings.undatedDeaths.noteDealt(patient, sent);
-        shared.datedDeaths().storedDate(patient).stream()
-            .filter(date -> date <= sent.localDate() + Times.SECONDS_PER_DAY)
-            .forEach(date -> findings.dealtDeaths.noteStored(name, date));
+        shared
+            .datedDeaths()
+            .storedDate(patient)
+            .ifPresent(date -> findings.dealtDeaths.noteStored(name, date));
       }
       case DEATH -> {
         findings.undatedDeaths.noteDeath(patient);

@@ -1,17 +1,22 @@
 package org.halvern.site.source;
 
 import com.carrotsearch.hppc.IntLongHashMap;
+import com.google.common.collect.Sets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.halvern.formats.dataset.DatesAlone;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.source.Crosscheck;
+import org.halvern.formats.source.Crosscheck.Last;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.storage.NewestRows;
+import org.halvern.storage.NewestRows.Row;
 import org.halvern.storage.PatientTable;
 import org.halvern.storage.SourceRows;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Keeps a death that has a date alone after the timed events of that date, whichever loads bring
@@ -83,29 +88,42 @@ final class DatedDeaths {
       BatchComparison.Shared shared,
       Difference difference) {
     PatientTable patients = shared.patients();
-    Crosscheck elsewhere = shared.request().order().crosscheck();
-    elsewhere
-        .lastEvents()
-        .forEach(
-            (name, last) -> {
-              int patient = patients.numberOf(name);
-              if (elsewhere.deathDates().containsKey(name) && storedDates.containsKey(patient)) {
-                findings.noteBeforeDeath(patient, last.time());
-              }
-            });
-    if (!findings.beforeDeath.isEmpty()) {
+    RoaringBitmap receding = receding(findings, shared);
+    List<PendingDeath> pending = new ArrayList<>();
+    for (PendingDeath death : findings.datedDeaths) {
+      Row stored = death.stored();
+      boolean staysLate =
+          !shared.request().replaces()
+              && !receding.contains(patients.numberOf(death.event().patient()));
+      pending.add(
+          stored != null && staysLate
+              ? new PendingDeath(StoredDates.laterOf(death.event(), stored.event()), stored)
+              : death);
+    }
+    if (!findings.beforeDeath.isEmpty() || !receding.isEmpty()) {
       difference.scanStanding(
           shared,
           DatedDeaths::mayBeOne,
-          findings.beforeDeath::containsKey,
+          patient -> findings.beforeDeath.containsKey(patient) || receding.contains(patient),
           row -> {
-            if (isOne(row.event())) {
-              difference.settle(row, after(findings.beforeDeath, row.event(), patients));
+            Event death = row.event();
+            if (isOne(death)) {
+              long from =
+                  receding.contains(patients.numberOf(death.patient()))
+                      ? death.localDate()
+                      : death.time();
+              pending.add(
+                  new PendingDeath(
+                      after(
+                          findings.beforeDeath,
+                          DatesAlone.movedTo(death, death.localDate(), from),
+                          patients),
+                      row));
             }
           });
     }
     var dates = new IntLongHashMap();
-    for (PendingDeath death : findings.datedDeaths) {
+    for (PendingDeath death : pending) {
       dates.put(patients.numberOf(death.event().patient()), death.event().localDate());
     }
     dates.remove(PatientTable.ABSENT);
@@ -121,12 +139,33 @@ final class DatedDeaths {
         };
     if (!dates.isEmpty()) {
       moved.forEach(note);
-      difference.scanStanding(
-          shared, _ -> true, dates::containsKey, row -> note.accept(row.event()));
+      difference.scanHistory(shared, dates::containsKey, note);
     }
-    for (PendingDeath death : findings.datedDeaths) {
+    for (PendingDeath death : pending) {
       difference.settle(death.stored(), after(lastTimes, death.event(), patients));
     }
+  }
+
+  /** The patients who lose an event that their stored death followed, at whichever site. */
+  private RoaringBitmap receding(Differences findings, BatchComparison.Shared shared) {
+    Crosscheck sites = shared.request().order().crosscheck();
+    if (!sites.isReported()) {
+      return findings.losingBeforeDeath;
+    }
+    var receding = new RoaringBitmap();
+    for (String name : Sets.union(sites.lastEvents().keySet(), sites.lostEvents().keySet())) {
+      int patient = shared.patients().numberOf(name);
+      Last last = sites.lastEvents().get(name);
+      if (last != null
+          && sites.deathDates().containsKey(name)
+          && storedDates.containsKey(patient)) {
+        findings.noteBeforeDeath(patient, last.time());
+      }
+      if (sites.lostEvents().containsKey(name) && storedDates.containsKey(patient)) {
+        receding.add(patient);
+      }
+    }
+    return receding;
   }
 
   private static Event after(IntLongHashMap lastTimes, Event death, PatientTable patients) {

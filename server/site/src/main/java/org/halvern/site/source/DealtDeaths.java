@@ -1,10 +1,11 @@
 package org.halvern.site.source;
 
 import com.carrotsearch.hppc.ObjectLongHashMap;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.source.Crosscheck;
 import org.halvern.formats.source.Crosscheck.Last;
@@ -24,6 +25,7 @@ final class DealtDeaths {
 
   private final Map<String, Long> storedDates = new HashMap<>();
   private final Map<String, Last> lastEvents = new HashMap<>();
+  private final Map<String, Last> lostEvents = new HashMap<>();
 
   void noteTold(String patient, Event notice) {
     if (notice.details().dateAlone()) {
@@ -42,13 +44,33 @@ final class DealtDeaths {
   void noteGained(Event event, Crosscheck asked) {
     Long date = asked.deathDates().get(event.patient());
     if (date != null) {
-      noteIfBefore(date, event);
+      note(event, date, lastEvents);
     }
   }
 
-  private void noteIfBefore(long date, Event event) {
-    DatedDeaths.timeBefore(date, event)
-        .ifPresent(time -> lastEvents.merge(event.patient(), new Last(date, time), Last::or));
+  /** Only once all batches are added. */
+  void noteLost(Event event, Crosscheck asked) {
+    noteIfWanted(event, asked, lostEvents);
+  }
+
+  private void noteIfWanted(Event event, Crosscheck asked, Map<String, Last> lasts) {
+    Long date = asked.deathDates().get(event.patient());
+    if (date != null) {
+      note(event, date, lasts);
+    } else if (told.containsKey(event.patient())) {
+      note(event, told.get(event.patient()), lasts);
+    }
+  }
+
+  private static void note(Event event, long deathDate, Map<String, Last> lasts) {
+    if (event.deleted() || UndatedDeaths.isDeath(event)) {
+      return;
+    } else if (deathDate == NO_DATE) {
+      lasts.merge(event.patient(), UndatedDeaths.lastOf(event), Last::or);
+    } else {
+      DatedDeaths.timeBefore(deathDate, event)
+          .ifPresent(time -> lasts.merge(event.patient(), new Last(deathDate, time), Last::or));
+    }
   }
 
   void add(DealtDeaths more) {
@@ -66,25 +88,20 @@ final class DealtDeaths {
       BatchComparison.Shared shared,
       Difference difference) {
     PatientTable patients = shared.patients();
-    Crosscheck report = difference.crosscheck();
+    Crosscheck asked = shared.request().order().crosscheck();
     var known = new RoaringBitmap();
-    for (var death : told) {
-      int patient = patients.numberOf(death.key);
-      if (patient != PatientTable.ABSENT) {
-        known.add(patient);
-      }
-      if (patient != PatientTable.ABSENT && death.value == NO_DATE) {
-        undated.lastGone(patient).ifPresent(last -> report.lostEvents().put(death.key, last));
-      }
-    }
-    moved.forEach(this::noteStanding);
+    Streams.concat(
+            Streams.stream(told).map(death -> death.key), asked.deathDates().keySet().stream())
+        .mapToInt(patients::numberOf)
+        .filter(patient -> patient != PatientTable.ABSENT)
+        .forEach(known::add);
+    moved.forEach(event -> noteIfWanted(event, asked, lastEvents));
     if (!known.isEmpty()) {
-      difference.scanStanding(shared, _ -> true, known::contains, row -> noteStanding(row.event()));
+      difference.scanHistory(
+          shared, known::contains, event -> noteIfWanted(event, asked, lastEvents));
     }
     // The load's own events count too, wherever they are dealt.
-    for (String name :
-        Stream.concat(lastEvents.keySet().stream(), report.lostEvents().keySet().stream())
-            .toList()) {
+    for (String name : List.copyOf(Sets.union(lastEvents.keySet(), lostEvents.keySet()))) {
       if (told.get(name) == NO_DATE) {
         undated
             .lastStanding(patients.numberOf(name))
@@ -92,19 +109,11 @@ final class DealtDeaths {
       }
     }
     storedDates.keySet().removeIf(name -> undated.isToldAgain(patients.numberOf(name)));
+    Crosscheck report = difference.crosscheck();
     report.deathDates().putAll(storedDates);
     report.lastEvents().putAll(lastEvents);
-  }
-
-  private void noteStanding(Event event) {
-    if (event.deleted() || UndatedDeaths.isDeath(event) || !told.containsKey(event.patient())) {
-      return;
-    }
-    long date = told.get(event.patient());
-    if (date == NO_DATE) {
-      lastEvents.merge(event.patient(), UndatedDeaths.lastOf(event), Last::or);
-    } else {
-      noteIfBefore(date, event);
-    }
+    // A whole extract places its deaths afresh, and may lose many events.
+    lostEvents.keySet().removeIf(name -> shared.request().replaces() && told.containsKey(name));
+    report.lostEvents().putAll(lostEvents);
   }
 }

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.halvern.formats.EventSource;
 import org.halvern.formats.Pipeline;
 import org.halvern.formats.dataset.Spool;
+import org.halvern.formats.source.CorrectedIds;
 import org.halvern.formats.source.Crosscheck;
 import org.halvern.formats.source.HolderRows;
 import org.halvern.formats.source.LoadOrder;
@@ -30,7 +31,6 @@ import org.halvern.site.proto.SourceChange;
 import org.halvern.storage.EventStore;
 import org.halvern.storage.NewestRows;
 import org.halvern.storage.NewestRows.Row;
-import org.halvern.storage.PatientTable;
 import org.halvern.storage.SourceRows;
 import org.jspecify.annotations.Nullable;
 
@@ -112,7 +112,7 @@ public final class Difference implements Closeable {
       } else {
         legacyComparison = legacy.remove(request, findings, this::list);
       }
-      Consumer<Row> lose = row -> lose(row, shared.patients());
+      Consumer<Row> lose = row -> lose(row, shared);
       shared.overtaken().forEachNotIn(shared.kept(), lose);
       shared.kept().addAll(shared.overtaken());
       if (request.replaces()) {
@@ -329,6 +329,24 @@ public final class Difference implements Closeable {
     scanRest(shared, notReplaced().and(details), patient, action);
   }
 
+  /** Likewise their events, and the corrections that stand for those which a delta lacks. */
+  void scanHistory(BatchComparison.Shared shared, IntPredicate patient, Consumer<Event> action) {
+    scanStanding(shared, _ -> true, patient, row -> action.accept(row.event()));
+    if (request.addsToDataSet() && !shared.corrections().isEmpty()) {
+      shared
+          .stored()
+          .scanCorrections(
+              id -> CorrectedIds.mayBeOfDataSet(id) && !shared.corrections().wasMet(id),
+              row -> {
+                Event event = row.event();
+                if (!event.deleted() && patient.test(shared.patients().numberOf(event.patient()))) {
+                  action.accept(event);
+                }
+              },
+              _ -> {});
+    }
+  }
+
   /** Passes on the source's rows that the load has neither kept nor overtaken. */
   private void scanRest(
       BatchComparison.Shared shared,
@@ -390,19 +408,19 @@ public final class Difference implements Closeable {
   }
 
   /** Removes a row that others may have depended on. */
-  private void lose(Row row, PatientTable patients) {
+  private void lose(Row row, BatchComparison.Shared shared) {
     remove(row);
     Event event = row.event();
     if (request.isDataSet() && !event.deleted()) {
-      noteTakenFrom(patients.numberOf(event.patient()), event);
+      noteLost(event, shared);
       findings.borrowedDates.noteGone(
           event, Objects.requireNonNullElse(request.successorOf(event.patient()), event.patient()));
     }
   }
 
-  /** A death with no date need no longer follow the event. */
-  void noteTakenFrom(int patient, Event event) {
-    findings.undatedDeaths.noteGone(patient, event);
+  /** The event's patient no longer has it. */
+  void noteLost(Event event, BatchComparison.Shared shared) {
+    findings.noteLost(event, shared);
   }
 
   void remove(Row row) {

@@ -60,6 +60,19 @@ final class Differences {
   /** By patient, the last time among the events that a stored death must follow. */
   final IntLongHashMap beforeDeath = new IntLongHashMap();
 
+  /** The patients who lose such an event. */
+  final RoaringBitmap losingBeforeDeath = new RoaringBitmap();
+
+  /** A death need no longer follow the event. Only once all batches are added. */
+  void noteLost(Event event, BatchComparison.Shared shared) {
+    int patient = shared.patients().numberOf(event.patient());
+    undatedDeaths.noteGone(patient, event);
+    dealtDeaths.noteLost(event, shared.request().order().crosscheck());
+    if (shared.datedDeaths().timeBeforeStored(patient, event).isPresent()) {
+      losingBeforeDeath.add(patient);
+    }
+  }
+
   /** An event that the patient has after the load, and did not have among the stored ones. */
   void noteGained(int patient, Event event, BatchComparison.Shared shared) {
     undatedDeaths.noteStanding(patient, event);

@@ -218,7 +218,7 @@ final class PatientMerges {
     Event moved = Records.onto(ofPatient(old, old.revision(), filing.patient), filing.record);
     shared.kept().add(row);
     if (shared.request().successorOf(old.patient()) == null) {
-      difference.noteTakenFrom(shared.patients().numberOf(old.patient()), old);
+      difference.noteLost(old, shared);
     }
     // The record that lives on has a birth and a sex of its own.
     difference.settle(
@@ -283,7 +283,7 @@ final class PatientMerges {
       return Optional.empty();
     }
     Event moved = ofPatient(correction, correction.revision() + 1, patient);
-    corrections.note(original.ofPatientOf(moved));
+    corrections.noteMoved(correction, original.ofPatientOf(moved));
     return Optional.of(moved);
   }
 

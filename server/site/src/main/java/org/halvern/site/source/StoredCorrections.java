@@ -15,6 +15,7 @@ import org.halvern.formats.source.HolderRows;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.Records;
 import org.halvern.formats.source.RowIds;
+import org.halvern.formats.source.SkippedRevisions;
 import org.halvern.formats.source.SourceNames;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.model.Details;
@@ -43,6 +44,8 @@ public final class StoredCorrections {
 
   /** What is to be stored, by the id of the correction. */
   private final Map<String, Original> originals = new ConcurrentHashMap<>();
+
+  private final Map<String, Event> moved = new ConcurrentHashMap<>();
 
   StoredCorrections(LoadRequest request, NewestRows stored) {
     this.request = request;
@@ -147,6 +150,12 @@ public final class StoredCorrections {
     return met.contains(id);
   }
 
+  /** A merge gives the correction its next revision. */
+  void noteMoved(Event correction, Original now) {
+    moved.put(correction.id(), correction);
+    note(now);
+  }
+
   void note(Original original) {
     originals.put(original.id(), original);
   }
@@ -198,6 +207,12 @@ public final class StoredCorrections {
         original
             .rowAfter(finder.find(Original.rowIdOf(original.id())).map(Row::event))
             .ifPresent(action);
+        Event correction = moved.get(original.id());
+        if (correction != null) {
+          action.accept(
+              SkippedRevisions.rowFor(
+                  correction, original.source(), id -> finder.find(id).map(Row::event)));
+        }
       }
     }
   }

@@ -103,10 +103,6 @@ final class UndatedDeaths {
     return standing.of(patient);
   }
 
-  Optional<Last> lastGone(int patient) {
-    return gone.of(patient);
-  }
-
   void noteDeath(int patient) {
     toldAgain.add(patient);
   }

@@ -1,14 +1,20 @@
 package org.halvern.site.state;
 
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import org.halvern.formats.source.CorrectedIds;
 import org.halvern.formats.source.Original;
+import org.halvern.formats.source.SkippedRevisions;
 import org.halvern.formats.source.SourceNames;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.model.Event;
+import org.halvern.storage.BatchOutcome;
 import org.halvern.storage.EventStore;
 import org.halvern.storage.NewestRows;
 import org.halvern.storage.NewestRows.Row;
@@ -18,30 +24,37 @@ import org.halvern.storage.NewestRows.Row;
  *
  * @param rows the {@link Original}s to store with the write
  * @param sources those that have an event corrected
+ * @param conflicts the stored events that a merge has raised past a revision of the write
  */
-record Originals(List<Event> rows, Set<String> sources) {
-  static final Originals NONE = new Originals(List.of(), Set.of());
+record Originals(List<Event> rows, Set<String> sources, List<BatchOutcome.Conflict> conflicts) {
+  static final Originals NONE = new Originals(List.of(), Set.of(), List.of());
 
   static Originals of(List<Event> write, EventStore store) {
-    List<String> ids =
-        write.stream()
-            .filter(event -> event.revision() > 1 && CorrectedIds.mayBeOfDataSet(event.id()))
-            .map(Event::id)
-            .distinct()
-            .toList();
-    if (ids.isEmpty()) {
+    Map<String, Event> highest = new LinkedHashMap<>();
+    write.stream()
+        .filter(event -> event.revision() > 1 && CorrectedIds.mayBeOfDataSet(event.id()))
+        .forEach(
+            event ->
+                highest.merge(
+                    event.id(),
+                    event,
+                    BinaryOperator.maxBy(Comparator.comparingLong(Event::revision))));
+    if (highest.isEmpty()) {
       return NONE;
     }
-    var found = new Originals(new ArrayList<>(), new TreeSet<>());
+    var found = new Originals(new ArrayList<>(), new TreeSet<>(), new ArrayList<>());
     try (NewestRows stored = store.newestRows();
         NewestRows.Finder finder = stored.new Finder()) {
-      ids.forEach(id -> finder.find(id).ifPresent(row -> found.note(row.event(), finder)));
+      highest.forEach(
+          (id, sent) -> finder.find(id).ifPresent(row -> found.note(sent, row.event(), finder)));
     }
     return found;
   }
 
-  private void note(Event old, NewestRows.Finder finder) {
-    if (StoredIds.isLegacy(old)) {
+  private void note(Event sent, Event old, NewestRows.Finder finder) {
+    if (SkippedRevisions.has(sent, old, id -> finder.find(id).map(Row::event))) {
+      conflicts.add(new BatchOutcome.Conflict(old.id(), old.revision()));
+    } else if (StoredIds.isLegacy(old)) {
       sources.add(SourceNames.LEGACY);
     } else if (Original.isDue(old)) {
       sources.add(old.details().source());

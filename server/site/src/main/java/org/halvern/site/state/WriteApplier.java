@@ -161,7 +161,9 @@ final class WriteApplier {
       long stamp, int format, List<Event> events, Function<List<Event>, Verdict> save) {
     Originals originals =
         format <= Commands.SECOND_FORMAT ? Originals.NONE : Originals.of(events, store);
-    if (originals.sources().isEmpty()) {
+    if (!originals.conflicts().isEmpty()) {
+      return verdict(originals.conflicts().getFirst());
+    } else if (originals.sources().isEmpty()) {
       return save.apply(events);
     }
     events.addAll(originals.rows());

@@ -1,0 +1,9 @@
+# Two sources shared a visit by its number
+
+- **Found by** reading the code.
+- **How it showed.** `IN THE SAME VISIT` joined a diagnosis of 2015 with another system's of 2024.
+- **Cause.** A visit was known by its patient and id alone.
+- **Fix.** Where another data set has the id on other days, the site adds the visit's first date to it, and later loads keep that (`VisitNumbers`). If most of the visits that both name lie on the same days, the systems share their ids on purpose, and none is parted.
+- **Cost.** At a site with two data sets, a load is first written to disk, and its patients' rows are read. Not measured. Two visits with one id, a day apart or less, stay one. A lone late row that names another source's visit on purpose is parted from it.
+- **Test.** The case `visits-of-two-sources`.
+- **What was rejected.** Mixing the source into every key would part a visit from its corrections, and from a feed that names it.

@@ -145,6 +145,7 @@ final class CorrectedResource {
     if (isOneHappening()) {
       recoded.forEach(slot -> take(slot.ordinal, slot));
     }
+    boolean mayBeErased = request.source().getEmptiedAt() > 0 || request.followsUnload();
     // A place is sure only if a stored row after it is where it was.
     boolean mayHaveMoved =
         unknown.stream()
@@ -153,7 +154,7 @@ final class CorrectedResource {
                     hasShifted
                         || (knowsStoredRows
                             ? slot.ordinal > lastStoredOrdinal
-                            : slot.code() == null && !isOneHappening()));
+                            : mayBeErased && slot.code() == null && !isOneHappening()));
     if (hasShifted && open.size() <= unknown.size()) {
       unknown.subList(0, open.size()).forEach(slot -> take(open.getFirst(), slot));
     } else if (mayHaveMoved && open.size() > unknown.size() && !request.order().confirmed()) {

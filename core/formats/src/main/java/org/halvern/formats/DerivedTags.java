@@ -6,15 +6,21 @@ import com.google.common.hash.Hashing;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.halvern.formats.dataset.Tags;
+import org.halvern.formats.omop.OmopCodes;
 import org.halvern.model.AsWritten;
 import org.halvern.model.End;
 import org.halvern.model.Event;
 import org.halvern.model.NewerTags;
+import org.halvern.model.Qualifiers;
 
 /**
  * The tags that ATLAS definitions read in place of an OMOP event's own fields. A correction that is
@@ -28,10 +34,33 @@ public final class DerivedTags {
   private static final int DIGEST_CHARS = 8;
   private static final Pattern MARK_FORM = Pattern.compile("( ?[0-9a-f]{8}-[0-9a-f]{8})+");
 
-  /** Tags, and the field that they follow from. Its word in a mark has a digest of each. */
-  private record Group(Function<Event, String> field, List<String> keys) {
+  private static final Set<String> TABLES_WITH_VALUES =
+      Set.of("measurement", "observation", "dose_era");
+
+  /**
+   * Tags, and the field that they follow from. Its word in a mark has a digest of each.
+   *
+   * @param applies to a row's tags
+   * @param renew gives what stands for the tags once they are dropped
+   */
+  private record Group(
+      Function<Event, String> field,
+      List<String> keys,
+      Predicate<Map<String, String>> applies,
+      BiConsumer<Event, Map<String, String>> renew) {
+    Group(
+        Function<Event, String> field,
+        List<String> keys,
+        BiConsumer<Event, Map<String, String>> renew) {
+      this(field, keys, tags -> keys.stream().anyMatch(tags::containsKey), renew);
+    }
+
+    Group(Function<Event, String> field, List<String> keys) {
+      this(field, keys, (_, _) -> {});
+    }
+
     boolean isIn(Map<String, String> tags) {
-      return keys.stream().anyMatch(tags::containsKey);
+      return applies.test(tags);
     }
 
     String head(Event event) {
@@ -50,13 +79,23 @@ public final class DerivedTags {
     }
   }
 
-  private static final Group IDS =
-      new Group(Event::code, List.of(NewerTags.STANDARD_ID, NewerTags.SOURCE_ID));
-
   private static final List<Group> GROUPS =
       Stream.concat(
               Stream.of(
-                  IDS,
+                  new Group(
+                      Event::code,
+                      List.of(NewerTags.STANDARD_ID, NewerTags.SOURCE_ID),
+                      (_, tags) -> dropIds(tags)),
+                  new Group(Event::code, List.of(Tags.STANDARD), DerivedTags::map),
+                  new Group(
+                      event -> Boolean.toString(hasSourceCode(event)),
+                      List.of(Tags.SOURCE),
+                      DerivedTags::renewSource),
+                  new Group(
+                      Event::unit,
+                      List.of(Tags.UNIT, AsWritten.idOf(Tags.UNIT)),
+                      tags -> TABLES_WITH_VALUES.contains(tags.getOrDefault(Tags.TABLE, "")),
+                      DerivedTags::renewUnit),
                   new Group(event -> Long.toString(event.time()), List.of(AsWritten.DATE)),
                   new Group(DerivedTags::endOf, List.of(AsWritten.END, NewerTags.EMPTY_END)),
                   new Group(
@@ -88,7 +127,8 @@ public final class DerivedTags {
   }
 
   /**
-   * The event without its mark, and without the tags that have stayed while their field changed.
+   * The event without its mark, and without or with new tags for those that have stayed while their
+   * field changed.
    */
   public static Event unmarked(Event event) {
     String mark = event.details().tags().get(MARK);
@@ -99,17 +139,55 @@ public final class DerivedTags {
     tags.remove(MARK);
     for (String word : Splitter.on(' ').split(mark)) {
       for (Group group : GROUPS) {
-        if (group.isIn(tags)
+        if (group.isIn(event.details().tags())
             && word.startsWith(group.head(event))
             && !word.equals(group.word(event))) {
           group.keys.forEach(tags::remove);
-          if (group.equals(IDS)) {
-            tags.replace(NewerTags.HAS_IDS, NewerTags.NO);
-          }
+          group.renew.accept(event, tags);
         }
       }
     }
     return with(event, tags);
+  }
+
+  /** Definitions then go by the row's codes. */
+  private static void dropIds(Map<String, String> tags) {
+    tags.remove(NewerTags.STANDARD_ID);
+    tags.remove(NewerTags.SOURCE_ID);
+    tags.replace(NewerTags.HAS_IDS, NewerTags.NO);
+  }
+
+  /** A row that had no standard concept has its new code for one. */
+  private static void map(Event event, Map<String, String> tags) {
+    dropIds(tags);
+    tags.replace(Tags.COLUMN, Tags.STANDARD);
+  }
+
+  private static boolean hasSourceCode(Event event) {
+    return codesOf(event).contains(event.details().tags().getOrDefault(Tags.SOURCE, ""));
+  }
+
+  /** A row lists its standard code first, and then its source's. */
+  private static void renewSource(Event event, Map<String, String> tags) {
+    dropIds(tags);
+    List<String> codes = codesOf(event);
+    if (hasSourceCode(event)) {
+      tags.put(Tags.SOURCE, event.details().tags().getOrDefault(Tags.SOURCE, ""));
+    } else if (codes.size() > 1 || Tags.SOURCE.equals(event.details().tags().get(Tags.COLUMN))) {
+      tags.put(Tags.SOURCE, codes.get(Math.min(1, codes.size() - 1)));
+    }
+  }
+
+  private static List<String> codesOf(Event event) {
+    List<String> codes = event.details().rowCodes();
+    return (codes.isEmpty() ? List.of(event.code()) : codes)
+        .stream().map(code -> code.substring(Qualifiers.of(code).length())).toList();
+  }
+
+  private static void renewUnit(Event event, Map<String, String> tags) {
+    if (!event.unit().isEmpty()) {
+      tags.put(Tags.UNIT, OmopCodes.of("UCUM", event.unit()));
+    }
   }
 
   private static Event with(Event event, Map<String, String> tags) {

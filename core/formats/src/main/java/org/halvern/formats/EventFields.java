@@ -99,7 +99,7 @@ public final class EventFields {
   /** An export's mark is no content, so it must not enter a derived id. */
   private static Event unmarked(Event sent, String id) {
     Details details = DerivedTags.unmarked(sent).details();
-    return details.tags().size() == sent.details().tags().size()
+    return details.tags().equals(sent.details().tags())
         ? sent
         : of(
             id,

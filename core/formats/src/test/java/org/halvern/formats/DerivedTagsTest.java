@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.EnumMap;
 import java.util.Map;
 import org.halvern.model.Event;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,6 +32,37 @@ class DerivedTagsTest {
         .containsExactlyElementsOf(
             STORED.details().tags().keySet().stream().filter(key -> !lost.contains(key)).toList());
     assertThat(tags).containsEntry("has_ids", field == Field.CODE ? "no" : "yes");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "UNIT, mmol/L, unit=UCUM:mg/dL;unit_id=OMOP:7, has_ids=yes;unit=UCUM:mmol/L",
+    "UNIT, mmol/L, '', has_ids=yes;unit=UCUM:mmol/L",
+    "ROW_CODES, A;T, column=standard;source=S;source_id=OMOP:2;standard_id=OMOP:1, column=standard;has_ids=no;source=T",
+    "ROW_CODES, A;S;X, column=standard;source=S;source_id=OMOP:2, column=standard;has_ids=yes;source=S;source_id=OMOP:2",
+    "CODE, S, column=source;standard=OMOP:0, column=standard;has_ids=no"
+  })
+  void aCorrectionRenewsTheTagsThatAtlasFallsBackOn(
+      Field field, String text, String before, String after) {
+    Map<Field, String> row = new EnumMap<>(Map.of(Field.ROW_CODES, "A;S", Field.UNIT, "mg/dL"));
+    row.put(Field.TAGS, before + ";has_ids=yes;table=measurement");
+    row.put(Field.TAGS, tagsOf(DerivedTags.marked(parse(row))));
+    row.put(field, text);
+
+    assertThat(parse(row).details().tags())
+        .isEqualTo(DetailTexts.parseTags(after + ";table=measurement"));
+  }
+
+  @Test
+  @KnownBug("the old date stays")
+  void aCorrectionOfAnEarlierReleasesRowLosesItsWrittenDate() {
+    Event old = parse(Map.of(Field.TAGS, "table=drug_exposure;written_date=1900-01-01"));
+    Event fix =
+        parse(Map.of(Field.TAGS, tagsOf(DerivedTags.marked(old)), Field.TIME, "2024-01-03"));
+
+    assertThat(fix.details().tags())
+        .withFailMessage("the old date stays")
+        .doesNotContainKey("written_date");
   }
 
   @Test

@@ -155,6 +155,36 @@ public final class EventFields {
     return normal.equals(event) ? event : check(normal);
   }
 
+  /**
+   * What release 0.1 made of an event file's row, if its accents were apart. It read no details
+   * that are text.
+   */
+  public static Event decomposed(Event event) {
+    String patient = Texts.decomposed(event.patient());
+    String code = Texts.decomposed(event.code());
+    String unit = Texts.decomposed(event.unit());
+    String id = Texts.decomposed(event.id());
+    if (!(patient.equals(event.patient()) && code.equals(event.code()) && unit.equals(event.unit()))
+        && id.equals(derivedId(event, event.patient(), event.code(), event.unit()))) {
+      id = derivedId(event, patient, code, unit);
+    }
+    return new Event(
+        id,
+        event.revision(),
+        event.deleted(),
+        patient,
+        code,
+        event.time(),
+        event.value(),
+        unit,
+        event.details());
+  }
+
+  private static String derivedId(Event event, String patient, String code, String unit) {
+    return deriveId(
+        event.details().contentBytes(), patient, code, event.time(), event.value(), unit);
+  }
+
   private static Details normal(Details details) {
     if (details.isNone()) {
       return details;

@@ -63,6 +63,10 @@ public record Event(
     return new Event(newId, revision, deleted, patient, code, time, value, unit, details);
   }
 
+  public Event withPatient(String newPatient) {
+    return new Event(id, revision, deleted, newPatient, code, time, value, unit, details);
+  }
+
   public Event withCode(String newCode) {
     return new Event(id, revision, deleted, patient, newCode, time, value, unit, details);
   }

@@ -25,11 +25,20 @@ public final class Texts {
         : text;
   }
 
-  /** That spelling, and those in which an earlier release may have stored it: as given, and NFD. */
+  /** With each accent apart from its letter: NFD. */
+  public static String decomposed(String text) {
+    return reaches(text, FIRST_ACCENTED_LETTER)
+        ? Normalizer.normalize(text, Normalizer.Form.NFD)
+        : text;
+  }
+
+  /**
+   * The stored spelling, and those in which an earlier release may have stored it: as given, and
+   * NFD.
+   */
   public static Stream<String> spellings(String text) {
     return reaches(text, FIRST_ACCENTED_LETTER)
-        ? Stream.of(composed(text), text, Normalizer.normalize(text, Normalizer.Form.NFD))
-            .distinct()
+        ? Stream.of(composed(text), text, decomposed(text)).distinct()
         : Stream.of(text);
   }
 

@@ -27,6 +27,7 @@ import org.halvern.formats.EventStream;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.site.NodeClient.Reply;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -128,7 +129,7 @@ class WritePathTest {
     a.part("old", List.of("a"), ofPart).expect(200);
     assertThat(live(a, "old-"))
         .containsExactlyInAnyOrder(
-            event("old-patient", 2, "old"),
+            event("old-patient", 2, "old" + padded),
             event(ofPart.id(), 2, "new"),
             event("old-new", 1, "new"));
   }
@@ -146,6 +147,89 @@ class WritePathTest {
     b.part("waits", BOTH, event("waits", 1, "q")).expect(200);
 
     assertThat(live(a, "waits")).isEmpty();
+  }
+
+  @Test
+  void aPatientKeepsTheSpellingUnderWhichTheSiteHasThem() {
+    String padded = "kept\u00a0";
+    a.loadLiterally(List.of(event("kept1", 1, padded), event("kept4", 1, "kept"))).expect(200);
+    Event noId = EventFields.of("", 1, padded, "KEPT:x", 0, 1, "mg\u00a0").withId("");
+
+    for (int repeat = 0; repeat < 2; repeat++) {
+      a.write(event("kept2", 1, padded), event("kept4", 1, padded), noId).expect(200);
+      a.load(List.of(event("kept3", 1, padded))).expect(200);
+    }
+    a.write(event("kept1", 2, "kept"), noId.withPatient("kept")).expect(200);
+
+    assertThat(live(a, "kept"))
+        .containsExactlyInAnyOrder(
+            event("kept1", 2, "kept"),
+            event("kept2", 1, padded),
+            event("kept3", 1, padded),
+            event("kept4", 1, "kept"));
+    assertThat(a.export().events())
+        .filteredOn(event -> event.code().equals("KEPT:x"))
+        .extracting(Event::patient)
+        .containsExactlyInAnyOrder(padded, "kept");
+  }
+
+  @Test
+  @KnownBug("one patient at both sites")
+  void aPaddedPatientIsTheSameAtASiteThatIsNewToThem() {
+    a.loadLiterally(List.of(event("far", 1, "far\u00a0"))).expect(200);
+
+    b.write(event("far", 1, "far\u00a0")).expect(200);
+
+    assertThat(live(b, "far")).as("one patient at both sites").isEqualTo(live(a, "far"));
+  }
+
+  @Test
+  void aWriteReachesTheCopiesOfBothEarlierReleases() {
+    for (String id : List.of("copy1", "copy2", "copy3")) {
+      a.loadLiterally(List.of(event(id + "\u00e9", 1, "p"))).expect(200);
+      a.loadLiterally(List.of(event(id + "e\u0301", 1, "p"))).expect(200);
+    }
+    a.write(Event.retraction("copy2\u00e9", 2)).expect(200);
+    assertThat(live(a, "copy")).hasSize(5);
+
+    a.write(Event.retraction("copy1e\u0301", 2), Event.retraction("copy2e\u0301", 2)).expect(200);
+    for (int repeat = 0; repeat < 2; repeat++) {
+      a.part("copy", List.of("a"), event("copy3e\u0301", 2, "q"), event("copy4", 1, "q"))
+          .expect(200);
+    }
+
+    assertThat(live(a, "copy"))
+        .containsExactlyInAnyOrder(event("copy3\u00e9", 2, "q"), event("copy4", 1, "q"));
+  }
+
+  @Test
+  void aFileFindsWhatWasStoredWithItsAccentsApart() throws IOException {
+    Event derived = EventFields.of("", 1, "p", "APART:e\u0301", 0, 1, "");
+    a.loadLiterally(
+            List.of(derived, event("apart1e\u0301", 1, "p"), event("apart2", 1, "pe\u0301")))
+        .expect(200);
+    List<Event> before = a.export().events();
+
+    Event composed = EventFields.of("", 1, "p", "APART:\u00e9", 0, 1, "");
+    a.loadLiterally(List.of(composed, event("apart2", 1, "p\u00e9"))).expect(200);
+    a.loadInto("apart", composed, event("apart1\u00e9", 1, "p")).expect(200);
+    assertThat(a.export().events()).containsExactlyInAnyOrderElementsOf(before);
+
+    a.loadLiterally(List.of(Event.retraction("apart1\u00e9", 2), event("apart2", 2, "p\u00e9")))
+        .expect(200);
+    assertThat(live(a, "apart")).containsExactly(event("apart2", 2, "p\u00e9"));
+  }
+
+  @Test
+  @KnownBug("left by the file's retraction")
+  void aFileRetractsTheCopiesOfBothEarlierReleases() {
+    a.loadLiterally(List.of(event("alike\u00e9", 1, "p"))).expect(200);
+    a.loadLiterally(List.of(event("alikee\u0301", 1, "p"))).expect(200);
+
+    // The command sends either spelling like this.
+    a.loadLiterally(List.of(Event.retraction("alike\u00e9", 2))).expect(200);
+
+    assertThat(live(a, "alike")).as("left by the file's retraction").isEmpty();
   }
 
   private static Event omop(String id, long revision, String concept) {

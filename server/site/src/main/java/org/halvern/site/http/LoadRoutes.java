@@ -92,7 +92,7 @@ final class LoadRoutes {
               EventSource sent = new EventStreamReader(body);
               // The command names a source, and has applied the rules of files, which can keep text
               // literal.
-              return loader.add(site, change, source == null ? normal(sent) : sent);
+              return loader.add(site, change, source == null ? normal(sent) : ofFile(sent));
             });
     Json.send(
         request,
@@ -103,7 +103,12 @@ final class LoadRoutes {
 
   private EventSource normal(EventSource sent) {
     FormerSpellings former = spellings.get();
-    return sent.map(event -> former.choose(EventFields.normal(event), List.of(event)));
+    // One reading has one id, so it entails no other event.
+    return sent.map(event -> former.choose(EventFields.normal(event), List.of(event)).getFirst());
+  }
+
+  private EventSource ofFile(EventSource sent) {
+    return sent.map(spellings.get()::chooseForFile);
   }
 
   private void list(Context request) {
@@ -141,9 +146,12 @@ final class LoadRoutes {
         upload(
             request,
             LoadOrder.MEDIA_TYPE,
-            body ->
-                loader.load(
-                    site, change, LoadOrder.read(body), new EventStreamReader(body), extent));
+            body -> {
+              LoadOrder order = LoadOrder.read(body);
+              EventSource sent = new EventStreamReader(body);
+              boolean isFile = order.kind() == LoadOrder.Kind.EVENTS;
+              return loader.load(site, change, order, isFile ? ofFile(sent) : sent, extent);
+            });
     Json.send(request, outcome.held() == null ? 200 : 202, outcome);
   }
 

@@ -29,14 +29,20 @@ import org.halvern.site.write.EncodedEvents;
  * The body of {@code POST /v1/events}. An unknown key is an error, since a misspelt "revision" or
  * "correction" would otherwise change the meaning of the request without a word.
  *
- * @param respelled by their places, the events whose text was not normal, as release 0.2 read them
+ * @param respelled by their places, what was sent for the events whose text was not normal, as
+ *     release 0.2 read it; empty for an event that the admission added
  */
 record WriteRequest(
-    EncodedEvents events, Map<Integer, Event> respelled, Optional<CorrectionScope> correction) {
-  /** Gives what is kept of each event. It may refuse the request. */
+    EncodedEvents events,
+    Map<Integer, Optional<Event>> respelled,
+    Optional<CorrectionScope> correction) {
+  /**
+   * Gives what is kept of each event, and then any events that it entails. It may refuse the
+   * request.
+   */
   @FunctionalInterface
   interface Admission {
-    Event admit(Event event, List<Event> formerReadings);
+    List<Event> admit(Event event, List<Event> formerReadings);
   }
 
   static final int MAX_EVENTS = 100_000;
@@ -61,7 +67,7 @@ record WriteRequest(
     try (JsonParser json = PARSERS.createParser(body)) {
       require(json.nextToken() == JsonToken.START_OBJECT, "the body must be a JSON object");
       EncodedEvents events = null;
-      Map<Integer, Event> respelled = new HashMap<>();
+      Map<Integer, Optional<Event>> respelled = new HashMap<>();
       Optional<CorrectionScope> correction = Optional.empty();
       for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
         switch (key) {
@@ -97,14 +103,17 @@ record WriteRequest(
     return () ->
         Streams.mapWithIndex(
                 Streams.stream(events),
-                (event, index) -> respelled.getOrDefault((int) index, event))
+                (event, index) -> respelled.getOrDefault((int) index, Optional.ofNullable(event)))
+            .flatMap(Optional::stream)
             .iterator();
   }
 
   private static EncodedEvents readEvents(
-      JsonParser json, Admission admission, Map<Integer, Event> respelled) throws IOException {
+      JsonParser json, Admission admission, Map<Integer, Optional<Event>> respelled)
+      throws IOException {
     require(json.nextToken() == JsonToken.START_ARRAY, "\"events\" must be an array");
     var events = new EncodedEvents.Builder();
+    int place = 0;
     for (int index = 0; json.nextToken() != JsonToken.END_ARRAY; index++) {
       if (index == MAX_EVENTS) {
         throw new Refusal(
@@ -116,9 +125,15 @@ record WriteRequest(
         Event event = sent.read();
         EventFields.checkNamesSomeone(event.patient());
         List<Event> former = sent.formerReadings();
-        events.add(admission.admit(event, former));
-        if (!former.isEmpty()) {
-          respelled.put(index, former.getFirst());
+        Optional<Event> asSent =
+            former.isEmpty() ? Optional.empty() : Optional.of(former.getFirst());
+        for (Event admitted : admission.admit(event, former)) {
+          events.add(admitted);
+          if (!former.isEmpty()) {
+            respelled.put(place, asSent);
+          }
+          asSent = Optional.empty();
+          place++;
         }
       } catch (BadField e) {
         throw bad("events[" + index + "]: " + e.getMessage());

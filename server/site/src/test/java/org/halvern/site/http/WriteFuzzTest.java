@@ -25,6 +25,7 @@ class WriteFuzzTest {
             List.of(Refusal.class, JsonProcessingException.class, CharConversionException.class))
         .decode(
             List.of(body),
-            bytes -> WriteRequest.parse(new ByteArrayInputStream(bytes), (event, _) -> event));
+            bytes ->
+                WriteRequest.parse(new ByteArrayInputStream(bytes), (event, _) -> List.of(event)));
   }
 }

@@ -11,6 +11,7 @@ import com.google.common.collect.ImmutableSortedSet;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.List;
 import org.halvern.model.Bound;
 import org.halvern.model.Details;
 import org.halvern.model.End;
@@ -121,6 +122,7 @@ class WriteRequestTest {
   }
 
   private static WriteRequest parse(String body) throws IOException {
-    return WriteRequest.parse(new ByteArrayInputStream(body.getBytes(UTF_8)), (event, _) -> event);
+    return WriteRequest.parse(
+        new ByteArrayInputStream(body.getBytes(UTF_8)), (event, _) -> List.of(event));
   }
 }

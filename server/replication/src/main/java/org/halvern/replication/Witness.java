@@ -43,11 +43,10 @@ public interface Witness {
   }
 
   /**
-   * Whether the group may be formed again without a majority of its members, who have left the
-   * configuration. They may hold entries that the others lack, and may return. So the floor must
-   * cover all that the group acknowledges, or an admin must have given up the rest.
+   * Whether an admin lets the group be formed again without a majority of its members, who have
+   * left the configuration. They may hold entries that the others lack, and may still be running.
    */
-  default boolean standsInForMajority() {
+  default boolean givesUpRemovedNodes() {
     return false;
   }
 

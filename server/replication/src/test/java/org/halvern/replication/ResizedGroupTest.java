@@ -156,9 +156,9 @@ class ResizedGroupTest {
   }
 
   @Test
-  void aGroupWhoseWitnessSeesEveryWriteIsCutToOneAtOnce() throws IOException {
+  void anAdminCanGiveUpTheRemovedMajority() throws IOException {
     try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
-      group.witnessSeesEveryWrite = true;
+      group.givesUpRemovedNodes = true;
       group.kill(THREE);
       group.network.group = List.of("a");
       group.start("a");

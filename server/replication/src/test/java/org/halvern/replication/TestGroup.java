@@ -60,8 +60,8 @@ public final class TestGroup implements AutoCloseable {
   /** Then the witness's best effort knows nothing, and its thorough answer fails. */
   volatile boolean witnessCutOff;
 
-  /** As a site's witness does, and the ledger's does not. */
-  volatile boolean witnessSeesEveryWrite;
+  /** As a rebuild of the ledger does. */
+  volatile boolean givesUpRemovedNodes;
 
   /** Given the node that asks. */
   volatile Consumer<String> beforeWitnessAnswers = _ -> {};
@@ -302,8 +302,8 @@ public final class TestGroup implements AutoCloseable {
       }
 
       @Override
-      public boolean standsInForMajority() {
-        return witnessSeesEveryWrite;
+      public boolean givesUpRemovedNodes() {
+        return givesUpRemovedNodes;
       }
 
       @Override

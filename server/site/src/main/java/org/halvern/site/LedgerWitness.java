@@ -52,12 +52,6 @@ record LedgerWitness(
         });
   }
 
-  /** A site acknowledges nothing that the ledger has not covered. */
-  @Override
-  public boolean standsInForMajority() {
-    return Floors.isKnown(standing());
-  }
-
   private Standing standing() {
     Deadline deadline = Deadline.after(TIMEOUT);
     Standing standing = deadline.await(ledger.standing(), SILENT);

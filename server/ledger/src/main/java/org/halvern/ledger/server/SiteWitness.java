@@ -128,9 +128,8 @@ final class SiteWitness implements Witness {
             .anyMatch(seen -> seen.getEpoch() > machine.epoch());
   }
 
-  /** No site need have seen a pin, a token or a vocabulary, so only a rebuild can do without. */
   @Override
-  public boolean standsInForMajority() {
+  public boolean givesUpRemovedNodes() {
     return isWaived();
   }
 

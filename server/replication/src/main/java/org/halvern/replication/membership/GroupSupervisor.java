@@ -248,7 +248,7 @@ final class GroupSupervisor {
       boolean holdsFloor = member.isPresent() && member.get().floorGate().passes();
       boolean chosen = survey.refounder().equals(Optional.of(context.peers().self()));
       if (holdsFloor && chosen) {
-        if (removed.isPresent() && !context.witness().standsInForMajority()) {
+        if (removed.isPresent() && !context.witness().givesUpRemovedNodes()) {
           obstacle.setNoLeader(removed.get());
         } else if (member.get().floorGate().passesAfresh()) {
           restart(starter::refound);

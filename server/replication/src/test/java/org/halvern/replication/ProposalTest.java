@@ -3,18 +3,27 @@ package org.halvern.replication;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.halvern.replication.TestGroup.PATIENCE;
 import static org.halvern.replication.TestGroup.await;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.halvern.model.Refusal;
 import org.halvern.replication.peers.Waits;
 import org.halvern.replication.state.Tuning;
@@ -92,6 +101,48 @@ class ProposalTest {
       group.network.heal();
       group.awaitAgreement();
       assertThat(group.notebook(deposed).notes()).doesNotContain("note-2");
+    }
+  }
+
+  /** Each request comes just as the follower would grant it, which is before its own timeout. */
+  @Test
+  void aCandidateThatHearsNothingDoesNotKeepTheOthersFromAnElection() throws Exception {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT);
+        ScheduledExecutorService asker = Executors.newSingleThreadScheduledExecutor()) {
+      String deaf = group.leader();
+      List<String> others = group.followers();
+      RequestVoteRequestProto.Builder request =
+          RequestVoteRequestProto.newBuilder()
+              .setPreVote(true)
+              .setCandidateTerm(group.member(deaf).term());
+      request.getCandidateLastEntryBuilder().setTerm(request.getCandidateTerm()).setIndex(1000);
+      request
+          .getServerRequestBuilder()
+          .setRequestorId(RaftPeerId.valueOf(group.memberId(deaf)).toByteString())
+          .getRaftGroupIdBuilder()
+          .setId(RaftGroupId.valueOf(new UUID(0, 1)).toByteString());
+      AtomicInteger answered = new AtomicInteger();
+      for (String node : others) {
+        request
+            .getServerRequestBuilder()
+            .setReplyId(RaftPeerId.valueOf(group.memberId(node)).toByteString());
+        ByteString message = ByteString.copyFrom(request.build().toByteArray());
+        Runnable ask =
+            () -> {
+              var _ =
+                  catchThrowable(
+                      () -> {
+                        group.member(node).inbox().vote(deaf, message);
+                        answered.incrementAndGet();
+                      });
+            };
+        var _ = asker.scheduleWithFixedDelay(ask, 0, 1, TimeUnit.MILLISECONDS);
+      }
+
+      group.kill(deaf);
+
+      group.writeAt(others.getFirst(), PATIENCE);
+      assertThat(answered).hasPositiveValue();
     }
   }
 

@@ -3,7 +3,9 @@ package org.halvern.replication.ratis;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -21,6 +23,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
 import org.halvern.node.rpc.Failures;
+import org.halvern.replication.peers.MemberIds;
 import org.halvern.replication.peers.Timing;
 import org.halvern.replication.peers.Waits;
 
@@ -32,7 +35,16 @@ import org.halvern.replication.peers.Waits;
 final class RaftCalls {
   private static final Duration TRUNCATION_TIMEOUT = Duration.ofSeconds(5);
 
+  /** All that the answer to a pre-vote depends on, while no leader is heard. */
+  private record PreVote(
+      String candidate, long term, TermIndex last, long ownTerm, TermIndex ownLast) {}
+
+  private record Grant(PreVote asked, RequestVoteReplyProto reply) {}
+
   private final RatisMember member;
+
+  /** The last to each node. */
+  private final Map<String, Grant> grants = new ConcurrentHashMap<>();
 
   /** Held from the check of the term until the vote is cast, or the entries are synced. */
   private final ReentrantLock turn = new ReentrantLock(/* fair= */ true);
@@ -43,7 +55,7 @@ final class RaftCalls {
 
   RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
     if (request.getPreVote()) {
-      return member.server().requestVote(forKnownMember(request)); // It changes nothing.
+      return preVote(request);
     }
     takeTurn(Votes.TIMEOUT);
     try {
@@ -51,6 +63,30 @@ final class RaftCalls {
     } finally {
       turn.unlock();
     }
+  }
+
+  /**
+   * Ratis restarts its election timer at each pre-vote that it grants, so a candidate that hears no
+   * answers could keep the others from ever standing. A repeat gets the first grant again.
+   */
+  private RequestVoteReplyProto preVote(RequestVoteRequestProto request) throws IOException {
+    String candidate = MemberIds.node(request.getServerRequest().getRequestorId().toStringUtf8());
+    PreVote asked =
+        new PreVote(
+            request.getServerRequest().getRequestorId().toStringUtf8(),
+            request.getCandidateTerm(),
+            TermIndex.valueOf(request.getCandidateLastEntry()),
+            member.term(),
+            member.entries().last());
+    Grant earlier = grants.get(candidate);
+    if (earlier != null && earlier.asked().equals(asked) && !member.hasLeader()) {
+      return earlier.reply();
+    }
+    RequestVoteReplyProto reply = member.server().requestVote(forKnownMember(request));
+    if (reply.getServerReply().getSuccess()) {
+      grants.put(candidate, new Grant(asked, reply));
+    }
+    return reply;
   }
 
   /** Keeps this member from asking for votes while it casts one: see {@link #forKnownMember}. */

@@ -52,6 +52,10 @@ record Groups(ConceptSets sets, boolean mayLackEnd) {
 
   private String demographic(Fields fields) {
     List<String> guards = ofPerson(fields);
+    if (guards.isEmpty()) {
+      // Circe joins the person's row even where it tests nothing of it.
+      guards.add("\"PERSON:sex:*\" WITH \"table=person\" AT ANY TIME");
+    }
     Stream.of("OccurrenceStartDate", "OccurrenceEndDate")
         .filter(fields::has)
         .forEach(name -> guards.add(dated(fields, name)));

@@ -43,5 +43,6 @@ All were on a shared machine of 32 cores, with `--sites 2 --slips 1 --pace 0.5`.
 | 3101 | 8, and a loss of the ledger | With the guard against a removed majority | 2.19 | Every promise held |
 | 3102 | 10, likewise | With second names for the log at a start | Not noted | Every promise held |
 | 3103 | 12, likewise | With the log copied to added nodes | Not noted | Every promise held |
+| 3104 | 12, likewise | With repeated pre-votes answered outside Ratis | Not noted | Every promise held |
 
 A tester's random I/O errors on ten kinds of file call, under whole groups, ran for 150 s. After each of 21 spells service was back within 5 s, and nothing was lost.

@@ -16,7 +16,7 @@ A model listed 30 places where the manual differed from the brief, the contract 
 | 10 | Stays and visits across loads | Mended: a load that has part of one stops, and says what to send. |
 | 11 | Rows that are not saved | The columns that are not loaded are a limit. **Still skipped:** periods of people with no other row, FHIR codes that are only text, and resources with a `modifierExtension`. |
 | 12 | Date-only ends | [Mended](bugs/its-end-a-day-late.md): they hold their local day. |
-| 13 | Partial births | [Mended](bugs/vague-birth-in-an-or.md) for prefixes and ORs. For `"*"`, see the README's known issues. |
+| 13 | Partial births | [Mended](bugs/vague-birth-in-an-or.md). |
 | 14 | One code for a concept | A code and its `OMOP:id` match each other, in [searches](bugs/search-misses-concept-id.md) too. Prefixes and tags still match stored text. |
 | 15 | ATLAS departs from Circe | Mended in part, in the `atlas-` files. What is left is in [the manual](../docs/atlas.md) and the known issues. |
 | 16 | Units and typos for `counts` tokens | A limit, which [guards against a leak](bugs/note-reveals-one-value.md). |

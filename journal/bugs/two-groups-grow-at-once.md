@@ -6,4 +6,6 @@
 
 **Cause, by reading.** `Continuity` counts a majority of the configured nodes, so two unbroken ones of five look like a restart. The site is then in doubt until three of its five replicas serve. Its new replicas need a leader for that, and it elects none while it is in doubt.
 
-**Not fixed.** It was found too late to try. Counting seats, and not configured nodes, may end it, but changes the quorums that guard against a rollback. It has no test yet.
+**Not fixed.** It was found too late to try. Counting seats, and not configured nodes, may end it, but changes the quorums that guard against a rollback.
+
+**Test.** `GrowingGroupsTest`, marked as a known bug.

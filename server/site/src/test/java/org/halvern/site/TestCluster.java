@@ -48,7 +48,7 @@ final class TestCluster implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   final ClusterDirectory directory;
-  final ClusterConfig config;
+  volatile ClusterConfig config;
 
   /** The room that the sites' replicas see on their disk. */
   final AtomicLong freeBytes = new AtomicLong(DISK_BYTES);
@@ -96,6 +96,16 @@ final class TestCluster implements AutoCloseable {
                   sites.merge(name, new SiteNode(context, settings, disk), (_, next) -> next);
       running.put(name, Node.start(directory, name, role));
     }
+  }
+
+  /** Adds nodes to the configuration, up to five in each site and in the ledger. */
+  void growToFive() throws IOException {
+    List<NodeConfig> nodes = new ArrayList<>(config.nodes());
+    LoopbackLayout.plan(config.sites(), 5, 5, 1).nodes().stream()
+        .filter(node -> config.node(node.name()).isEmpty())
+        .forEach(nodes::add);
+    config = new ClusterConfig(config.id(), false, config.hosts(), nodes);
+    directory.writeConfig(config);
   }
 
   void stop(String... names) {

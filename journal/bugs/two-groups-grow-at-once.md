@@ -8,4 +8,4 @@
 
 **Not fixed.** It was found too late to try. Counting seats, and not configured nodes, may end it, but changes the quorums that guard against a rollback.
 
-**Test.** `GrowingGroupsTest`, marked as a known bug.
+**Test.** `GrowingGroupsTest`, marked as a known bug. It showed in one run of three, since the test does not force the order.

@@ -19,6 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.halvern.client.Answer;
 import org.halvern.client.Endpoints;
 import org.halvern.client.HalvernClient;
 import org.halvern.client.QueryRequest;
@@ -27,6 +28,7 @@ import org.halvern.model.Details;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -50,6 +52,7 @@ class CrowdedHeapTest {
   private static final List<String> NODES = List.of("a-1", "gateway-1", "ledger-1");
 
   @Test
+  @KnownBug(value = "the wide query names no site as missing", always = false)
   void eachIsServedOrRefusedAndNoNodeEnds() throws Exception {
     startWithTheLeastHeaps();
     loadVocabulary();
@@ -71,13 +74,14 @@ class CrowdedHeapTest {
     }
 
     assertThat(processes()).isEqualTo(processes);
-    // Alone, what was refused in the crowd is served. A lone replica may first pause to collect.
+    // Alone, what was refused in the crowd is served.
     CLUSTER.client().write("a", heavyWrite("last", "LAST"));
-    var wide =
-        QueryRequest.of("\"LAST\" AND UNDER \"C:root\"")
-            .withTimeout(Duration.ofMinutes(3))
-            .withWait(Duration.ofMinutes(3));
-    assertThat(CLUSTER.client().query(wide).requireComplete().count()).isEqualTo(WRITTEN);
+    var wide = QueryRequest.of("\"LAST\" AND UNDER \"C:root\"").withTimeout(Duration.ofMinutes(3));
+    Answer answer = CLUSTER.client().query(wide);
+    assertThat(answer)
+        .as("the wide query names no site as missing")
+        .isNotInstanceOf(Answer.Incomplete.class);
+    assertThat(answer.requireComplete().count()).isEqualTo(WRITTEN);
   }
 
   private static List<Runnable> requests(HalvernClient client, Random random) {

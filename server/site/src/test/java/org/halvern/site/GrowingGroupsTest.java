@@ -13,7 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class GrowingGroupsTest {
   @Test
-  @KnownBug("four replicas of five take a write")
+  @KnownBug(value = "four replicas of five take a write", always = false)
   void aSiteAndTheLedgerGrowAtOnceWithTheirLeadersDown(@TempDir Path root) throws Exception {
     try (var cluster = new TestCluster(root, List.of("a"), 3, 3, TestCluster.SMALL)) {
       NodeClient follower = cluster.at(cluster.followersOf("a").getFirst());

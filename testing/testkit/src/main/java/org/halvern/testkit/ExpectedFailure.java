@@ -16,6 +16,12 @@ public final class ExpectedFailure implements InvocationInterceptor {
    * @param reason text in the message of the failure, or of one of its causes
    */
   public static void run(String reason, Executable test) throws Throwable {
+    skipIfItShows(reason, test);
+    throw new AssertionError(
+        "The known bug is gone. Remove its mark, and its line in the README: " + reason);
+  }
+
+  private static void skipIfItShows(String reason, Executable test) throws Throwable {
     try {
       test.execute();
     } catch (Throwable failure) {
@@ -26,15 +32,18 @@ public final class ExpectedFailure implements InvocationInterceptor {
       }
       throw failure;
     }
-    throw new AssertionError(
-        "The known bug is gone. Remove its mark, and its line in the README: " + reason);
   }
 
   @Override
   public void interceptTestMethod(
       Invocation<Void> test, ReflectiveInvocationContext<Method> call, ExtensionContext context)
       throws Throwable {
-    run(call.getExecutable().getAnnotation(KnownBug.class).value(), test::proceed);
+    KnownBug bug = call.getExecutable().getAnnotation(KnownBug.class);
+    if (bug.always()) {
+      run(bug.value(), test::proceed);
+    } else {
+      skipIfItShows(bug.value(), test::proceed);
+    }
   }
 
   @Override

@@ -15,4 +15,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 public @interface KnownBug {
   /** Text in the failure that the bug causes. */
   String value();
+
+  /** False for a bug that shows only in some runs, whose test may therefore pass. */
+  boolean always() default true;
 }

@@ -162,9 +162,14 @@ public final class LedgerCluster implements AutoCloseable {
 
   HttpResponse<String> http(String node, String method, String path, String body, RequestKey key)
       throws IOException {
+    return httpAs(shared.readAdminToken(), node, method, path, body, key);
+  }
+
+  HttpResponse<String> httpAs(
+      String token, String node, String method, String path, String body, RequestKey key) {
     HttpRequest request =
         HttpRequest.newBuilder(config.url(config.node(node).orElseThrow()).resolve(path))
-            .header("Authorization", "Bearer " + shared.readAdminToken())
+            .header("Authorization", "Bearer " + token)
             .header(RequestKey.HEADER, key.text())
             .method(method, HttpRequest.BodyPublishers.ofString(body))
             .build();

@@ -1,11 +1,13 @@
 package org.halvern.ledger.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.halvern.ledger.server.LedgerCluster.GATEWAY;
 import static org.halvern.ledger.server.LedgerCluster.LEDGERS;
 import static org.halvern.ledger.server.LedgerCluster.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,7 +16,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
+import org.halvern.ledger.RequestKey;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
@@ -24,6 +28,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Whom a ledger must hear once most of its nodes have restarted. */
 @Timeout(120)
 class RestartedLedgerTest {
+  private static final String ADA = "hv1_" + "a".repeat(43);
+
   @TempDir Path folder;
 
   @Test
@@ -211,10 +217,27 @@ class RestartedLedgerTest {
     return cluster.status(cluster.leader()).path("missingSites");
   }
 
+  @Test
+  @KnownBug("a revoked token's request for status")
+  void aNodeThatIsCutOffRefusesARevokedTokenItsStatus() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "b", "c"))) {
+      createToken(cluster);
+      IntSupplier status =
+          () ->
+              cluster.httpAs(ADA, "a-1", "GET", "/v1/status", "", RequestKey.fresh()).statusCode();
+      await(() -> status.getAsInt() == 200);
+      cluster.isolate("a-1");
+      assertThat(revoke(cluster)).isEqualTo(200);
+
+      assertThat(status.getAsInt()).as("a revoked token's request for status").isNotEqualTo(200);
+    }
+  }
+
   private static void createToken(LedgerCluster cluster) throws IOException {
     String token =
-        "{\"hash\": \"%s\", \"roles\": [\"counts\"], \"expires\": \"%s\"}"
-            .formatted("0".repeat(64), Instant.now().plus(Duration.ofDays(1)));
+        "{\"hash\": \"%s\", \"roles\": [\"status\"], \"expires\": \"%s\"}"
+            .formatted(
+                Hashing.sha256().hashString(ADA, UTF_8), Instant.now().plus(Duration.ofDays(1)));
     assertThat(cluster.http(cluster.leader(), "PUT", "/v1/admin/tokens/ada", token).statusCode())
         .isEqualTo(200);
   }

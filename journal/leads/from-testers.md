@@ -1,0 +1,33 @@
+# Testers' leads that nobody has settled
+
+Each was seen once or comes from reading. None has a script.
+
+## Loading again
+
+- A repeated HTTP write may bring its event back once the file that corrected it is unloaded.
+- A write below an extract's revision may get no hold, and go with that source. Holders at any revision may have mended it.
+- A corrected birth stayed under a merged-away id. A retracted FHIR death also hid a real one two years later. A retracted open stay got a lone discharge.
+- A FHIR source that was loaded under a new name before the old was unloaded lost its retractions.
+- A ward outside its parent's period became a second stay when the same delta merged its patient. A stored ward was not joined again when its parent turned inpatient.
+- A third data set's result joined the wrong one of two visits with one number.
+- After 4,096 later changes, the repeat of a plain file's load may be told that nothing was saved (`FinishedChanges.note`).
+- A changed event that is sent in binary with its `as_exported` mark was not tried.
+- A correction that has a stale `standard_id` and no mark keeps the old concept for ATLAS.
+
+## The upgrade
+
+- With random corrections under 0.2.0, some retracted codes of Encounters were live after the reload with `--yes`.
+- The reload said of an unchanged Observation that it had gained events, perhaps as a code's accent is normalized.
+- A FHIR retraction of 0.2.0 seemed to stop OMOP's first `--replace` at the same site, and its `--yes` lifts every other guard.
+- A `--replace` of one table may turn the guards on 0.2.0's corrections off for the whole source.
+- A padded `visit_key` probably splits as a padded patient did.
+
+## Others
+
+- Just after a group shrinks, an export without the ledger counts only today's replicas (`Witnessing.covered`), and may be stale. A ledger cut from four or five nodes to two was not tried.
+- Writes once stopped for 8 s just after the ledger grew, and a new network of four hosts with TLS once did not serve within 60 s.
+- R turned a carriage return in a pseudonym into a line feed.
+- A reply to the workbench that stalls after its headers has no time limit.
+- A `counts` token might average the noise over the stages of attrition.
+- ATLAS's `includeMapped` without descendants is refused when there is no hierarchy.
+- `TagSieve` scans every series' tags for each criterion, so the library's definition 1318 can pass its minute on a crowded machine. Alone it took 7.6 s.

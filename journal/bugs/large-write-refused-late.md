@@ -11,3 +11,5 @@
 **Cost.** One call to the ledger for each write of 2 MiB or more. If the ledger is lost while the write is being logged, those 9 s start only when that ends.
 
 **Tests.** `FailureTest.aLargeWriteIsRefusedInTimeWithoutTheLedger` and `aCommandWithAFarDeadlineIsRefusedSoonAfterTheMajorityIsLost`.
+
+On a real cluster a write of 100,000 events was refused after 7.7 s without the ledger.

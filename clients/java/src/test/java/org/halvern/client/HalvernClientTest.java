@@ -373,18 +373,21 @@ class HalvernClientTest {
 
   @Test
   void anOverloadIsTakenToAnotherGatewayWhileThereIsTime() throws IOException {
-    var queries = new AtomicInteger();
-    HttpHandler overloaded =
+    List<Integer> asked = new CopyOnWriteArrayList<>();
+    HttpHandler overloadedOnce =
         exchange -> {
-          queries.incrementAndGet();
-          Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(250));
-          reply(exchange, 503, "{\"error\":\"busy\",\"code\":\"overloaded\"}");
+          asked.add(exchange.getLocalAddress().getPort());
+          if (asked.size() == 1) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(600));
+            reply(exchange, 503, "{\"error\":\"busy\",\"code\":\"overloaded\"}");
+          } else {
+            reply(exchange, 400, "{\"error\":\"the second\",\"code\":\"bad_input\"}");
+          }
         };
-    try (var client = client(node(overloaded), node(overloaded))) {
-      var query = QueryRequest.of("x").withTimeout(Duration.ofSeconds(4));
-      assertThatThrownBy(() -> client.query(query)).hasMessage("busy");
+    try (var client = client(node(overloadedOnce), node(overloadedOnce))) {
+      assertThatThrownBy(() -> client.query(QueryRequest.of("x"))).hasMessage("the second");
     }
-    assertThat(queries).hasValueGreaterThan(1);
+    assertThat(asked).hasSize(2).doesNotHaveDuplicates();
   }
 
   @Test

@@ -70,9 +70,10 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
     }
   }
 
-  private static final class FreeKeys implements BlurKeys {
+  private final class FreeKeys implements BlurKeys {
     @Override
     public Future<Grant> spendQuery(String token, long question) {
+      chargedQueries.incrementAndGet();
       return CompletableFuture.completedFuture(new Grant(ByteString.copyFromUtf8("key"), false));
     }
 
@@ -106,6 +107,7 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
   /** The shares that have reached the second gateway. */
   final AtomicInteger helpedShares = new AtomicInteger();
 
+  final AtomicInteger chargedQueries = new AtomicInteger();
   final AtomicInteger offers = new AtomicInteger();
   final AtomicInteger heldCalls = new AtomicInteger();
   final AtomicInteger finds = new AtomicInteger();

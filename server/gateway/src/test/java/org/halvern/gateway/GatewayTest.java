@@ -25,6 +25,7 @@ import org.halvern.model.Refusal;
 import org.halvern.node.auth.Principal;
 import org.halvern.node.auth.TokenRole;
 import org.halvern.reference.Reference;
+import org.halvern.testkit.KnownBug;
 import org.halvern.testkit.MemorySites;
 import org.halvern.testkit.QueryGenerator;
 import org.halvern.testkit.SiteEvent;
@@ -213,6 +214,20 @@ class GatewayTest {
     var admin = Optional.of(Principal.permanent("issued", TokenRole.ADMIN));
     var _ = ledger.completeOnTimeout(admin, 500, TimeUnit.MILLISECONDS);
     assertExact(cluster.query(body));
+  }
+
+  @Test
+  @KnownBug("the daily queries spent")
+  void aQueryThatIsRefusedForOverloadIsNotCharged(@TempDir Path folder) throws IOException {
+    cluster.close();
+    var noQueue = new FlowSettings(16, /* queueLength= */ 0, 200, 64 << 20, 10);
+    cluster = new FakeCluster(folder, new MemorySites(EVENTS), noQueue);
+    var counter = Principal.permanent("counter", TokenRole.parse("counts").orElseThrow());
+    cluster.gateway("gateway-1").http().alsoAccept((_, _) -> Optional.of(counter));
+    cluster.token = "issued";
+    assertThat(cluster.query(Map.of("query", QUERY)).body().path("code").asText())
+        .isEqualTo("overloaded");
+    assertThat(cluster.chargedQueries).as("the daily queries spent").hasValue(0);
   }
 
   @Test

@@ -1,0 +1,38 @@
+# Answers that are due
+
+What was run after nodes began to [warm up](bugs/cold-node-serves.md). All of it was on one machine of 32 cores that other work shared, and *load* is that machine's.
+
+## The fault checker
+
+Each seed had [its old options](checking-the-second-release.md#every-run), and was pinned to 8 cores that others could use too. No run gave a wrong cohort or lost a write. **No new seed was run.**
+
+| Seed | Code | Load: median, most | Faults | Outcome |
+| --- | --- | --- | --- | --- |
+| 181, with CI's options, not pinned | The warm-up | 32, 39 | 9 | Passed |
+| 1150 | About 09aa5014 | 34, 80 | 24 | Passed |
+| 1152 | The same | 24, 42 | 41 | **8 refusals**, at 0.7 threads a core |
+| 1101 | The same | 31, 49 | 37 | **16 refusals**, at 1.2 |
+| 1152 | About b9363ab8 | 68, 96 | 41 | **6 refusals**, at 2.2 |
+| 1101 | The same | 147, 239 | 37 | **6 refusals**, at 4.6 |
+
+Every refusal came as one site returned from a kill while another lacked the newest version. Each had an answer in hand that lacked a site which was back, and [so could not be given](bugs/working-site-named-missing.md).
+The first two failures had [a defect behind them](bugs/turn-kept-for-another-site.md), and each seed ran once more after its fix. In those runs the refused queries had 4 s. Most had begun a fuller run that nothing stalled, and it did not end in time; the others never got a turn.
+In 1152 both sites were back, and the first of some 35 waiting queries at a gateway ended 1.4 s later. We put that down to the lack of cores. **That is not shown**, since no quiet machine was to be had. Turns are not given by deadline, which would be the next thing to try.
+
+Under the checker a warm-up took 1.5 to 11.3 s, with a median of 5.3 s in the first three seeds and 7.8 s in the second run of 1152. The judge excuses a node until 5 s after it serves, so its excuses are that much longer.
+
+## The brief's rate, on a small network
+
+Three sites of three replicas, a ledger node, two gateways and 100,000 synthetic patients, with every link through a proxy. Each row is one run of `bench`, and no answer was checked. Full size was not run again.
+
+| Setting | Load | Refused | Median, slowest |
+| --- | --- | --- | --- |
+| Just restarted; 2,000 an hour with attrition, and 5,000 writes a second | 51 | 0 of 34 | 0.13 s, 1.5 s |
+| Only wide queries, 2,000 an hour with attrition; the largest site 540 ms away, at 4 MB a second a connection | 35 | 0 of 67 | 1.7 s, 3.2 s |
+| 400 at once, after 10 s of queries | 110 | 0 of 400 | 2.7 s, 6.9 s |
+
+The largest summaries were 8 MB, so one connection's speed refused nothing here, and replies are still not spread over more connections. At full size they are some 300 times larger. The kernel could not delay packets, so TCP's own windows and slow start were not tested.
+
+## Not run again
+
+Hundreds of cold sites under ten times the brief's rate; surges and fault runs on two cores; fresh nodes at 12,500 writes a second; the restart of a full-size site; and pauses of writes over far links.

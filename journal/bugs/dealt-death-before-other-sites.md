@@ -6,3 +6,4 @@
 - **Fix.** When the load is checked, each site reports the last of its events that a death must follow (`DealtDeaths`), and the command passes that to all. A span's timed end counts too, as in a first load.
 - **Cost.** A second check if a delta has events of a patient whose stored death it lacks. Time not measured.
 - **Test.** `FhirRefreshTest.aDealtDeathFollowsTheEventsOfItsDateAtOtherSites` and the two after it.
+- **What the model found.** A death that the server had taken back still stopped deltas (`aDealtDeathThatWasTakenBackStopsNoDelta`).

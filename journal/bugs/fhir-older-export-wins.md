@@ -6,3 +6,4 @@
 - **Fix.** Such a copy has the tag `updated`. The source also remembers its newest manifest, and stops an older export that changes what nothing else orders.
 - **Cost.** As for [long versions](fhir-long-version.md). The first load after 0.2.0 stores these events anew.
 - **Test.** `FhirRefreshTest.longVersionsAndTimesOrderCopies` and `anOlderManifestStopsWhatNoVersionOrders`.
+- **What the model found.** After `--instead-of`, an older export brought a deleted resource back. That load, and the first after an `unload`, now count as whole (`anOlderExportBringsNothingBackUnderANewName`).

@@ -7,3 +7,4 @@
 - **Cost.** One more tag. The load still stops if 0.2.0 made the merge, if a stay was joined or a date borrowed meanwhile, or if it lacks another record that was merged into the same survivor.
 - **Test.** `FhirRefreshTest.anUndoneMergeGivesTheEventsBack`, `RefreshModelTest`.
 - **What failed.** With `--deal`, only the site that got the Patient saw the link go. Seed 119 of the model showed that, and now every site is told (`anUndoneMergeIsSeenAtEverySite`).
+- **Still open**, found by a model reviewing this fix: a `replaces` link that goes undoes nothing if the load lacks the old Patient, since a merge's memo is found only by that one's id (`aMergeIsUndoneWhenTheSurvivorsLinkGoes`, marked). No fix was tried.

@@ -7,3 +7,4 @@
 - **Cost.** At a site with two data sets, a load is first written to disk, and its patients' rows are read. Not measured. Two visits with one id, a day apart or less, stay one. A lone late row that names another source's visit on purpose is parted from it.
 - **Test.** The case `visits-of-two-sources`.
 - **What was rejected.** Mixing the source into every key would part a visit from its corrections, and from a feed that names it.
+- **What review found.** A delta of one late result was judged alone, and parted from its visit. Up to 1,000 stored patients now count too, and `--replace` joins such visits again.

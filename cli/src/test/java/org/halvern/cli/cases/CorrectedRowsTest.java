@@ -19,6 +19,7 @@ import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.RowIds;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -203,6 +204,50 @@ final class CorrectedRowsTest {
     }
     assertThat(sites.run("load", "--deal", "--add", person(8532, "2024-07-01")).expect(2).err())
         .contains("may be the same one");
+  }
+
+  @Test
+  void aDeltaStopsAtACorrectedRowsCodeOnItsDate() throws IOException {
+    sites.load(sites.omop("1,p1,7.1")).succeeded();
+    sites.write("a", retraction(sites.only("p1", POTASSIUM)));
+    assertThat(sites.load(sites.omop("1,p1,7.2"), "--add").expect(2).err())
+        .contains("may be the same one");
+    sites.load(redated(sites.omop("2,p1,4")), "--add").succeeded();
+  }
+
+  @Test
+  void aDeltasDeathReplacesThatOfPersonAndNoOtherCause() throws IOException {
+    sites
+        .load(
+            table(
+                "person",
+                "person_id,gender_concept_id,year_of_birth,death_datetime\np1,8507,1960,2024-05-01\n"))
+        .succeeded();
+    String deaths = "person_id,death_date,cause_concept_id\np1,2024-05-01,";
+    sites.load(table("death", deaths + "1\n"), "--add").succeeded();
+    assertThat(sites.with("PERSON:death")).hasSize(1);
+    assertThat(sites.load(table("death", deaths + "2\n"), "--add").expect(2).err())
+        .contains("further cause");
+  }
+
+  @Test
+  @KnownBug("the row is doubled")
+  void aDeltaStopsAtARedatedRowAmongMany() throws IOException {
+    sites.load(sites.omop("0,p1,7")).succeeded();
+    Path many =
+        redated(sites.omop(IntStream.range(0, 300).mapToObj(key -> key + ",p1,7").toList()));
+    assertThat(sites.load(many, "--add").exitCode()).as("the row is doubled").isEqualTo(2);
+  }
+
+  private static Path redated(Path extract) throws IOException {
+    Path rows = extract.resolve("measurement.csv");
+    Files.writeString(rows, Files.readString(rows).replace("2024-01-01", "2024-02-01"));
+    return extract;
+  }
+
+  private Path table(String name, String text) throws IOException {
+    return sites.folder(
+        "concept.csv", "concept_id,vocabulary_id,concept_code\n", name + ".csv", text);
   }
 
   private Path person(int gender, String death) throws IOException {

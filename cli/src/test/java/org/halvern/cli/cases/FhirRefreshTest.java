@@ -321,6 +321,27 @@ final class FhirRefreshTest {
   }
 
   @Test
+  void anOlderExportBringsNothingBackUnderANewName() throws IOException {
+    Path old = delta(1, potassium("k1", 1, "p1", 7.1));
+    sites.load(old).succeeded();
+    sites
+        .load(delta(2, potassium("k2", 1, "p2", 4)), "--source", "new", "--instead-of", "fhir")
+        .succeeded();
+    assertThat(sites.load(old, "--source", "new").expect(2).err()).contains("older");
+  }
+
+  @Test
+  void aDealtDeathThatWasTakenBackStopsNoDelta() throws IOException {
+    deal(
+        export(
+            forEight(
+                who -> patient(who, 1, ",'deceasedBoolean':true"),
+                who -> result("a" + who, who, MORNING))));
+    deal(delta(100, forEight(who -> patient(who, 2, ""), who -> deletion("Observation/a" + who))));
+    assertThat(deathTimes()).isEmpty();
+  }
+
+  @Test
   void aRestoredResourceOutlivesItsDeletionSentAgain() throws IOException {
     Object[] undated = {
       export(potassium("k1", 1, "p1", 7.1)),
@@ -378,6 +399,17 @@ final class FhirRefreshTest {
         .hasMessageContaining("already has revision 5");
     Path fix = sites.file("id,revision,deleted", wrong.id() + ",3,true");
     assertThat(sites.load(fix, "--source", "fixes").err()).contains("already has revision 5");
+  }
+
+  @Test
+  @KnownBug("the result stays with the survivor")
+  void aMergeIsUndoneWhenTheSurvivorsLinkGoes() throws IOException {
+    String link = mergedInto("old").replace("replaced-by", "replaces");
+    load(patient("p1", 1, link), potassium("k", 1, "old", 7)).succeeded();
+    load(patient("p1", 2, "")).succeeded();
+    assertThat(sites.with(POTASSIUM))
+        .as("the result stays with the survivor")
+        .containsExactly("old 7.0");
   }
 
   @Test

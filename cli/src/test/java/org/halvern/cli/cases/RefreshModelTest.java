@@ -169,7 +169,10 @@ final class RefreshModelTest {
           if (load("delta with a new site", export(server.deltaSince(loadedThrough), true))) {
             compare();
           }
-          replaceByWhole();
+          assertThat(load("new site", export(server.whole(), false), "--replace", "--yes"))
+              .as(story())
+              .isTrue();
+          loadedThrough = server.day();
         }
         switch (random.nextInt(10)) {
           case 0 ->
@@ -226,7 +229,15 @@ final class RefreshModelTest {
     private Path export(String resources, boolean isDelta) throws IOException {
       exports.add(
           sites.folder(
-              "all.ndjson", resources, "manifest.json", Fhir.manifest(server.day(), isDelta)));
+              "all.ndjson",
+              resources,
+              // An empty file says that the server has none of that type.
+              "Encounter.ndjson",
+              "",
+              "Condition.ndjson",
+              "",
+              "manifest.json",
+              Fhir.manifest(server.day(), isDelta)));
       return exports.getLast();
     }
 
@@ -319,7 +330,7 @@ final class RefreshModelTest {
       assertThat(load("first", extract(rows))).isTrue();
       for (int step = 0; step < STEPS; step++) {
         if (mayAddSite(step)) {
-          refresh();
+          assertThat(load("new site", extract(rows), "--replace", "--yes")).as(story()).isTrue();
         }
         switch (random.nextInt(8)) {
           case 0, 1 ->
@@ -368,7 +379,9 @@ final class RefreshModelTest {
       Path extract = extract(rows);
       boolean isSaved = replace(extract);
       assertThat(isSaved && changesCorrected).as(story()).isFalse();
-      assertThat(isSaved || changesCorrected || hasForgotten).as(story()).isTrue();
+      // Another seed may also halve a site's share.
+      boolean halves = isDealt && told.getLast().contains("would leave");
+      assertThat(isSaved || changesCorrected || hasForgotten || halves).as(story()).isTrue();
       assertThat(isSaved || replace(extract, "--yes")).as(story()).isTrue();
     }
 

@@ -2,6 +2,7 @@ package org.halvern.formats.source;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,7 +18,7 @@ import org.halvern.model.Event;
  *
  * @param id that of the corrected event
  * @param patient whom the source last gave it to
- * @param aliases the row's other codes, and the ids of its concepts
+ * @param aliases first its code with its date; then the row's other codes, and its concepts' ids
  * @param content its date and value
  * @param record see {@link Records}
  * @param hasLeft whether its row has left the extract
@@ -112,7 +113,8 @@ public record Original(
   /** Another {@code concept} table gives the same row other codes, and the same ids. */
   public static List<String> aliasesOf(Event event) {
     Map<String, String> tags = event.details().tags();
-    return Stream.concat(
+    return Streams.concat(
+            Stream.of(event.code() + " " + event.localDate()),
             Stream.of(Tags.STANDARD_ID, Tags.SOURCE_ID).filter(tags::containsKey).map(tags::get),
             event.details().rowCodes().stream().filter(code -> !code.equals(event.code())))
         .map(Original::digest)

@@ -77,9 +77,6 @@ final class ChangedRows {
     if (original != null
         && !original.hasLeft()
         && request.isOwn(original)
-        // A delta's other rows stand beside the earlier ones.
-        && (request.order().mode() != LoadOrder.Mode.ADD
-            || Notice.TABLES_OF_PATIENTS.contains(original.table()))
         && (original.table().isEmpty() || request.order().tables().contains(original.table()))) {
       for (String key : keysOf(original)) {
         corrected.put(key, original);
@@ -87,10 +84,18 @@ final class ChangedRows {
     }
   }
 
-  private static List<String> keysOf(Original row) {
-    return Stream.concat(Stream.of(row.code()), row.aliases().stream())
+  /** A delta's new result of another date is just that. */
+  private List<String> keysOf(Original row) {
+    return (mayStandBeside(row)
+            ? row.aliases().stream().limit(1)
+            : Stream.concat(Stream.of(row.code()), row.aliases().stream()))
         .map(code -> row.patient() + code)
         .toList();
+  }
+
+  private boolean mayStandBeside(Original row) {
+    return request.order().mode() == LoadOrder.Mode.ADD
+        && !Notice.TABLES_OF_PATIENTS.contains(row.table());
   }
 
   /** Any thread may call it. */
@@ -119,7 +124,7 @@ final class ChangedRows {
           }
           left.add(new LeftRow(request.site(), original.id(), key));
           // With no option, the load may be a further part of the table.
-          if (newcomers.containsKey(key)
+          if ((newcomers.containsKey(key) && !mayStandBeside(original))
               || (request.removesRows() && !ofAnySource.contains(original.id()))) {
             corrections.note(original.asLeft());
           }

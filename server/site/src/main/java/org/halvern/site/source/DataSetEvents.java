@@ -352,6 +352,7 @@ final class DataSetEvents {
   private void noteIfUnmerged(Event event) {
     if (request.holdsRows() && Differences.tableOf(event).equals("Patient")) {
       String patient = request.patientOf(event);
+      findings.undatedDeaths.noteRecord(shared.patients().numberOf(patient));
       Optional<Row> memo = memoOfMerge(patient);
       if (memo.isPresent()) {
         findings.merges.noteUnmerged(patient);

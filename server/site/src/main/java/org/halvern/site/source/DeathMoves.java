@@ -69,7 +69,13 @@ record DeathMoves(BatchComparison.Shared shared, UndatedDeaths deaths, Differenc
               }
             });
       }
-      if (!shared.request().order().confirmed() && dealt.stream().anyMatch(deaths::losesLast)) {
+      if (!shared.request().order().confirmed()
+          && dealt.stream()
+              .anyMatch(
+                  patient ->
+                      deaths.losesLast(patient)
+                          && !deaths.hasRecord(patient)
+                          && !shared.request().order().successors().containsKey(idOf(patient)))) {
         throw Omissions.refusal(
             shared.request(),
             "removes the last events of a patient whose death has no date, and was dealt",

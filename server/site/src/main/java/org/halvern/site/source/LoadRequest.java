@@ -74,8 +74,9 @@ public record LoadRequest(
     if (order.kind() == LoadOrder.Kind.RESOURCES) {
       ExportTimes.Builder times = source().getExports().toBuilder();
       long time = order.exportedAt();
+      // What an earlier name or life of the source had deleted has left no trace either.
       change.setExports(
-          replaces()
+          removesRows() || (!holdsRows() && source().getEmptiedAt() > 0)
               ? times.setNewest(time).setReplacing(time)
               : times.setNewest(Math.max(time, times.getNewest())));
     }

@@ -1,5 +1,6 @@
 package org.halvern.site.source;
 
+import com.carrotsearch.hppc.IntLongHashMap;
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.halvern.formats.dataset.Spool;
+import org.halvern.formats.source.Notice;
 import org.halvern.formats.source.RowIds;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.model.Event;
@@ -28,6 +30,8 @@ final class RowKeys implements Closeable {
   /** Each test takes a hash, so among more keys of a patient only those of one date are tested. */
   private static final int FEW_KEYS = 256;
 
+  private static final String DEATHS = "death";
+
   /** A patient's rows of one table, and of one date unless that is null. */
   private record Group(String patient, String table, @Nullable Long date) {}
 
@@ -36,6 +40,7 @@ final class RowKeys implements Closeable {
   private final StoredIds ids;
   private final Path folder;
   private final Map<String, RoaringBitmap> patientsByTable = new HashMap<>();
+  private final IntLongHashMap deathDates = new IntLongHashMap();
   private @Nullable Spool notices;
 
   RowKeys(LoadRequest request, PatientTable patients, Path folder) {
@@ -46,6 +51,9 @@ final class RowKeys implements Closeable {
   }
 
   synchronized void noteRowOfPatient(int patient, Event notice) {
+    if (Differences.tableOf(notice).equals(DEATHS)) {
+      deathDates.put(patient, notice.localDate());
+    }
     patientsByTable
         .computeIfAbsent(Differences.tableOf(notice), _ -> new RoaringBitmap())
         .add(patient);
@@ -65,17 +73,36 @@ final class RowKeys implements Closeable {
 
   /** Where the patient is the key, the later row takes the earlier one's place. */
   synchronized void overtakeRowsOfPatients(BatchComparison.Shared shared, Difference difference) {
-    patientsByTable.forEach(
-        (table, some) ->
-            difference.scanStanding(
-                shared,
-                row -> Differences.tableOf(row).equals(table),
-                some::contains,
-                row -> {
-                  if (!row.event().deleted()) {
-                    shared.overtaken().add(row);
-                  }
-                }));
+    RoaringBitmap some = RoaringBitmap.or(patientsByTable.values().iterator());
+    if (some.isEmpty()) {
+      return;
+    }
+    difference.scanStanding(
+        shared,
+        row -> Notice.TABLES_OF_PATIENTS.contains(Differences.tableOf(row)),
+        some::contains,
+        row -> {
+          if (!row.event().deleted() && isOvertaken(row.event())) {
+            shared.overtaken().add(row);
+          }
+        });
+  }
+
+  private boolean isOvertaken(Event stored) {
+    String table = Differences.tableOf(stored);
+    int patient = patients.numberOf(stored.patient());
+    if (!UndatedDeaths.isDeath(stored) || !deathDates.containsKey(patient)) {
+      return patientsByTable.containsKey(table) && patientsByTable.get(table).contains(patient);
+    }
+    boolean mayBeAnotherCause =
+        table.equals(DEATHS)
+            && stored.localDate() == deathDates.get(patient)
+            && !stored.details().rowCodes().isEmpty();
+    if (mayBeAnotherCause && !request.order().confirmed()) {
+      throw Omissions.refusal(
+          request, "has a death on the date of a stored one, which may be a further cause", DEATHS);
+    }
+    return !mayBeAnotherCause;
   }
 
   /** Any other key may have been given to a new row, so only the user can tell. */

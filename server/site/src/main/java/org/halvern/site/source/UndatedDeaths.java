@@ -59,6 +59,7 @@ final class UndatedDeaths {
   private final LastEvents gone = new LastEvents();
   private final RoaringBitmap toldAgain = new RoaringBitmap();
   private final RoaringBitmap dealt = new RoaringBitmap();
+  private final RoaringBitmap withRecord = new RoaringBitmap();
 
   /** A death whose stored date is not the written one had no sound date. */
   static boolean mayBeOne(Details details) {
@@ -103,6 +104,15 @@ final class UndatedDeaths {
     return standing.of(patient);
   }
 
+  /** The load has the Patient, and so any death that they still have. */
+  void noteRecord(int patient) {
+    withRecord.add(patient);
+  }
+
+  boolean hasRecord(int patient) {
+    return withRecord.contains(patient);
+  }
+
   void noteDeath(int patient) {
     toldAgain.add(patient);
   }
@@ -114,6 +124,7 @@ final class UndatedDeaths {
     }
     toldAgain.or(more.toldAgain);
     dealt.or(more.dealt);
+    withRecord.or(more.withRecord);
   }
 
   boolean isEmpty() {

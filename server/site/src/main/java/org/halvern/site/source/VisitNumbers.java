@@ -1,5 +1,6 @@
 package org.halvern.site.source;
 
+import com.carrotsearch.hppc.IntHashSet;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import com.google.common.hash.Hashing;
 import java.io.Closeable;
@@ -32,6 +33,8 @@ final class VisitNumbers implements Closeable {
   private static final Pattern DATED = Pattern.compile("@\\d{4}-\\d\\d-\\d\\d$");
   private static final int MAX_WRITTEN_CHARS = EventFields.MAX_TEXT_CHARS - "@2024-01-01".length();
 
+  private static final int SAMPLE_PATIENTS = 1000;
+
   /** The first and last dates of some events, or of none. */
   private static final class Dates {
     long first = Times.LATEST;
@@ -57,6 +60,7 @@ final class VisitNumbers implements Closeable {
     final Dates own = new Dates();
     final Dates others = new Dates();
     boolean isTaken;
+    boolean hasStandingRows;
 
     /** The id under which the source has it already. */
     @Nullable String stored;
@@ -103,6 +107,7 @@ final class VisitNumbers implements Closeable {
       noteSent(event);
     }
     sent.finish();
+    addStoredPatients();
     scan(SourceRows.named(request.name()), this::noteOwn);
     others.forEach(source -> scan(source, VisitNumbers::noteOther));
     long shared = 0;
@@ -117,6 +122,23 @@ final class VisitNumbers implements Closeable {
       Event event = again.next();
       return event == null ? null : keptApart(event, sharesIds);
     };
+  }
+
+  /** A small delta alone does not show whether two systems share their ids. */
+  private void addStoredPatients() {
+    if (withVisits.isEmpty()) {
+      return;
+    }
+    var some = new IntHashSet();
+    stored.scan(
+        SourceRows.named(request.name()),
+        stored.new Marks(),
+        patient -> some.size() < SAMPLE_PATIENTS && some.add(patient),
+        row -> {
+          if (!row.event().deleted()) {
+            withVisits.add(patients.numberOf(row.event().patient()));
+          }
+        });
   }
 
   private void noteSent(Event event) {
@@ -143,6 +165,7 @@ final class VisitNumbers implements Closeable {
     String id = row.details().visit();
     boolean stands = !request.replaces(Differences.tableOf(row));
     if (stands) {
+      visit.hasStandingRows = true;
       visit.own.note(row);
     }
     if (!id.equals(asWritten(id)) || (stands && visit.stored == null)) {
@@ -174,7 +197,7 @@ final class VisitNumbers implements Closeable {
     Visit visit = namesVisit(sent) ? visits.get(keyOf(request.patient(sent.patient()), id)) : null;
     if (visit == null || !id.equals(asWritten(id))) {
       return sent;
-    } else if (visit.stored != null) {
+    } else if (visit.stored != null && (visit.hasStandingRows || !sharesIds)) {
       return visit.stored.equals(asWritten(visit.stored))
           ? sent
           : sent.with(sent.details().withVisit(visit.stored));

@@ -31,3 +31,5 @@ Each was seen once or comes from reading. None has a script.
 - A `counts` token might average the noise over the stages of attrition.
 - ATLAS's `includeMapped` without descendants is refused when there is no hierarchy.
 - `TagSieve` scans every series' tags for each criterion, so the library's definition 1318 can pass its minute on a crowded machine. Alone it took 7.6 s.
+- On an idle machine with TLS, a restart of a site's three replicas once took 25 s to serve, and one killed replica 18 s.
+- `HedgingTest.aReplicaThatAnswersPingsButLagsItsRoundIsHedged` once took 1,029 ms of its 1,000, at four runnable threads a core.

@@ -1,0 +1,32 @@
+# What the fixes since 0.2.0 cost, and a check of the result
+
+## Time
+
+Release 0.2.0 (c98a0e6e) and 73ca4ccb ran alternately, three times each, on an otherwise idle machine of 32 AMD EPYC cores.
+Four sites of three replicas held 40,000 synthetic patients. `bench` ran for 20 s after 10 s of warm-up, at 60,000 queries an hour and 5,000 written events a second.
+Each run timed 334 queries and checked 15 answers by brute force; none was refused or wrong. The file had 6,000 synthetic patients, and went to a new cluster of one site.
+
+| | 0.2.0 | 73ca4ccb |
+| --- | --- | --- |
+| Query, median, ms | 35.0, 35.8, 39.7 | 35.3, 36.2, 36.7 |
+| Query, p99, ms | 134, 156, 147 | **213, 194, 233** |
+| Write, p99, ms | 81, 78, 80 | 78, 78, 78 |
+| `generate`, s | 9.1, 7.8, 8.1 | 8.2, 8.7, 8.8 |
+| Loading the event file, s | 5.3, 5.9, 5.7 | **6.5, 7.0, 6.6** |
+| `up`, s | 6.4, 4.8, 5.2 | **11.3, 11.2, 12.1** |
+
+`up` now waits for the nodes to warm up. The slower p99 and load were not profiled, and a p99 of 334 queries rests on three or four of them.
+An earlier comparison, of 8a64f722 with 15 s of warm-up, gave a p99 of 159, 168 and 151 ms against 157, 115 and 113, and a median of 35.3, 34.9 and 32.0 ms against 34.6, 30.6 and 30.4.
+Loads of data sets, failovers and the full size were not timed.
+
+## Promises
+
+A model that wrote none of the code recorded clients under faults, with TLS, and judged the record with its own checker. Each seed ran once.
+
+| Commit | Seed | Faults | Writes; queries | Result |
+| --- | --- | --- | --- | --- |
+| 54ad2c31 | 7101 to 7103 | 104 | 1.9 million events | Nothing lost or wrong. Writes once stopped for 8 s just after the ledger grew |
+| dac704d4 | 9311 | 26 | 2,372; 668 | Nothing lost or wrong. At 2 to 7 runnable threads a core, 366 of 9,122 replies took over 10 s and 15 due answers were refused |
+| 73ca4ccb | 9427 | 31 | 2,926; 498 | Every check held. It had no power cut of all nodes, no resizing and no long one-way cut |
+
+These runs left out restoring, rebuilding the ledger, data sets, upgrades, scale and most of the language.

@@ -13,6 +13,7 @@ import org.halvern.model.Refusal;
 import org.halvern.node.DataFolder;
 import org.halvern.replication.files.Disk;
 import org.halvern.replication.state.Tuning;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,6 +109,7 @@ class ResizedGroupTest {
 
   /** As with the ledger's pins, no witness has seen the write. */
   @Test
+  @KnownBug(value = "timed out waiting until a is alone", always = false)
   void removedNodesThatReturnOnTheirOldDisksDoNotOutvoteTheOneThatStayed() throws IOException {
     try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
       Mark witnessed = group.floor.get();

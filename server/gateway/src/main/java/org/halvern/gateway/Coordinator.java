@@ -79,20 +79,10 @@ record Coordinator(
       long startNanos,
       BooleanSupplier abandoned)
       throws InterruptedException {
-    long timeoutNanos = request.timeout().toNanos();
-    Deadline deadline =
-        new Deadline(startNanos + timeoutNanos - Math.min(DELIVERY_NANOS, timeoutNanos / 10));
     ParsedQuery written = request.atlas().isPresent() ? null : parse(request.text(), memory);
-    long parsed = System.nanoTime();
-    Act act = Act.query(asker.name(), request.text(), request.options());
-    Snapshots.Found found = joined(snapshots.take(request.snapshot(), act, deadline.left()));
-    Snapshot snapshot = found.snapshot();
-    CompletableFuture<Directory> directory = directories.covering(snapshot, deadline.left());
-    // A gateway that is far behind refuses at once, so that the client tries another.
-    if (directory.isCompletedExceptionally()) {
-      var _ = joined(directory);
-    }
-    long ready = System.nanoTime();
+    Attempt attempt = begin(request, asker, startNanos);
+    Snapshot snapshot = attempt.found.snapshot();
+    Deadline deadline = attempt.deadline;
 
     ParsedQuery query =
         (written != null
@@ -112,13 +102,68 @@ record Coordinator(
     Question question = asker.plan(query, request, snapshot, deadline);
     // Only now that the query is paid for, or a token could draw until it got little.
     memory.charge(asker.ballastBytes());
+    return finish(attempt, question, memory, abandoned);
+  }
+
+  /**
+   * Runs an answer's question again on its snapshot. A second plan would need room that waiting
+   * queries, each holding its first, might never leave each other.
+   *
+   * @param memory is also charged with the new answer's members
+   */
+  QueryResult answerAgain(
+      QueryResult earlier,
+      QueryBody request,
+      Asker asker,
+      MemoryBudget.Account memory,
+      long startNanos,
+      BooleanSupplier abandoned)
+      throws InterruptedException {
+    Attempt attempt = begin(request.at(earlier.snapshot().id()), asker, startNanos);
+    return finish(attempt, earlier.question(), memory, abandoned);
+  }
+
+  /** One try at a request, once it has its snapshot. */
+  private record Attempt(
+      QueryBody request,
+      Asker asker,
+      long startNanos,
+      Deadline deadline,
+      Snapshots.Found found,
+      CompletableFuture<Directory> directory,
+      long snapshotNanos) {}
+
+  private Attempt begin(QueryBody request, Asker asker, long startNanos) {
+    long timeoutNanos = request.timeout().toNanos();
+    Deadline deadline =
+        new Deadline(startNanos + timeoutNanos - Math.min(DELIVERY_NANOS, timeoutNanos / 10));
+    long asked = System.nanoTime();
+    Act act = Act.query(asker.name(), request.text(), request.options());
+    Snapshots.Found found = joined(snapshots.take(request.snapshot(), act, deadline.left()));
+    CompletableFuture<Directory> directory =
+        directories.covering(found.snapshot(), deadline.left());
+    // A gateway that is far behind refuses at once, so that the client tries another.
+    if (directory.isCompletedExceptionally()) {
+      var _ = joined(directory);
+    }
+    return new Attempt(
+        request, asker, startNanos, deadline, found, directory, System.nanoTime() - asked);
+  }
+
+  private QueryResult finish(
+      Attempt attempt, Question question, MemoryBudget.Account memory, BooleanSupplier abandoned)
+      throws InterruptedException {
+    Asker asker = attempt.asker;
+    Snapshots.Found found = attempt.found;
+    Snapshot snapshot = found.snapshot();
+    Deadline deadline = attempt.deadline;
     Setting setting =
         new Setting(
             question.plan(),
             question.listsMembers(),
             SALTS.nextLong(),
             snapshot,
-            directory,
+            attempt.directory,
             new Deadline(deadline.endNanos() + RUN_PAST_DEADLINE_NANOS));
     long queued = System.nanoTime();
     Demand demand =
@@ -133,7 +178,8 @@ record Coordinator(
     long planBytes = memory.heldBytes();
     FlowControl.Outcome<Findings> outcome = await(run(demand, setting, memory), abandoned);
     Findings findings = Findings.sum(outcome.parts());
-    if (!outcome.missingSites().isEmpty() && !(request.members() && asker.seesCertainMembers())) {
+    if (!outcome.missingSites().isEmpty()
+        && !(attempt.request.members() && asker.seesCertainMembers())) {
       findings = findings.withoutMembers();
     }
     memory.shrinkTo(planBytes + findings.memberBytes());
@@ -146,8 +192,8 @@ record Coordinator(
             findings,
             new QueryResult.Timing(
                 NANOSECONDS.toMillis(outcome.startNanos() - queued),
-                NANOSECONDS.toMillis(ready - parsed),
-                NANOSECONDS.toMillis(System.nanoTime() - startNanos))));
+                NANOSECONDS.toMillis(attempt.snapshotNanos),
+                NANOSECONDS.toMillis(System.nanoTime() - attempt.startNanos))));
   }
 
   /**

@@ -110,7 +110,7 @@ public final class GatewayNode implements AutoCloseable {
             scheduler,
             flow,
             new PartSender(node, merger, memory));
-    Waiting waiting = new Waiting(coordinator, sites -> !health.downAmong(sites).isEmpty());
+    Waiting waiting = new Waiting(coordinator, health::downAmong);
     new QueryRoute(coordinator, totals, blurKeys, waiting, memory, metrics).addTo(node.http());
     node.http()
         .get(

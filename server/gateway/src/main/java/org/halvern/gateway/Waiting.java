@@ -1,10 +1,12 @@
 package org.halvern.gateway;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.halvern.gateway.flow.Jam;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
@@ -12,13 +14,18 @@ import org.halvern.node.http.TokenCheck;
 import org.halvern.node.work.MemoryBudget;
 
 /**
- * Finishes an incomplete answer by asking again on its snapshot once its sites are back. It holds
- * no place at the gateway meanwhile.
+ * Finishes an incomplete answer by asking again on its snapshot whenever one of its missing sites
+ * is back, or is lost for good. It holds no place at the gateway meanwhile.
  *
- * @param anyDown whether asking some sites now is sure to fail
+ * @param downAmong those of some sites that it is no use asking now
  */
-record Waiting(Coordinator coordinator, Predicate<Set<String>> anyDown) {
+record Waiting(Coordinator coordinator, UnaryOperator<Set<String>> downAmong) {
   private static final Duration POLL_PERIOD = Duration.ofMillis(200);
+
+  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(10);
+
+  /** How often the ledger is asked whether a site that stays down has been given up. */
+  private static final Duration LOSS_PERIOD = Duration.ofSeconds(3);
 
   /** A request that has taken longer has its token checked again before it is answered. */
   private static final Duration LONG_REQUEST = Duration.ofSeconds(10);
@@ -39,29 +46,29 @@ record Waiting(Coordinator coordinator, Predicate<Set<String>> anyDown) {
       BooleanSupplier abandoned)
       throws InterruptedException {
     Deadline deadline = new Deadline(startNanos + request.siteWait().toNanos());
-    long bodyBytes = memory.heldBytes();
     QueryResult answer = coordinator.answer(request, asker, memory, startNanos, abandoned);
     asker.noteOutcome(answer.canBeFinished());
     // Each attempt is a whole query, so one that fails though its sites are up makes the next wait.
     Duration pause = POLL_PERIOD;
     Deadline next = Deadline.now();
+    Deadline nextLook = Deadline.after(LOSS_PERIOD);
+    Set<String> wasDown = answer.missingSites();
     while (answer.canBeFinished() && !deadline.passed() && !abandoned.getAsBoolean()) {
       Thread.sleep(deadline.leftAtMost(POLL_PERIOD));
-      if (next.passed() && !anyDown.test(answer.missingSites())) {
-        long before = memory.heldBytes();
-        long attemptNanos = System.nanoTime();
-        try {
-          token.repeat(Deadline.after(request.timeout()));
-          QueryBody again = request.at(answer.snapshot().id());
-          answer = coordinator.answer(again, asker, memory, attemptNanos, abandoned);
-          memory.shrinkTo(bodyBytes + memory.heldBytes() - before);
-        } catch (Refusal refusal) {
-          memory.shrinkTo(before);
-          if (refusal.code().retry() == ErrorCode.Retry.NEVER) {
-            throw refusal;
-          }
-        }
-        pause = Comparators.min(pause.multipliedBy(2), Duration.ofSeconds(10));
+      Set<String> down = downAmong.apply(answer.missingSites());
+      boolean due = !down.containsAll(answer.missingSites()) && next.passed();
+      if (!down.containsAll(Sets.intersection(wasDown, answer.missingSites()))) {
+        due = true;
+        pause = POLL_PERIOD;
+      }
+      wasDown = down;
+      if (!due && nextLook.passed()) {
+        due = hasLostSites(answer, deadline);
+        nextLook = Deadline.after(LOSS_PERIOD);
+      }
+      if (due) {
+        answer = askAgain(answer, request, asker, memory, token, abandoned);
+        pause = Comparators.min(pause.multipliedBy(2), LONGEST_PAUSE);
         next = Deadline.after(pause);
       }
     }
@@ -70,6 +77,47 @@ record Waiting(Coordinator coordinator, Predicate<Set<String>> anyDown) {
           answer, token, new Deadline(deadline.endNanos() + request.timeout().toNanos()));
     }
     return answer;
+  }
+
+  /** The new answer, or the old one if a later attempt may do better. */
+  private QueryResult askAgain(
+      QueryResult old,
+      QueryBody request,
+      Asker asker,
+      MemoryBudget.Account memory,
+      TokenCheck token,
+      BooleanSupplier abandoned)
+      throws InterruptedException {
+    long before = memory.heldBytes();
+    long oldBytes = old.findings().memberBytes();
+    long startNanos = System.nanoTime();
+    try {
+      token.repeat(Deadline.after(request.timeout()));
+      QueryResult answer =
+          coordinator.answerAgain(old, request, asker, memory, startNanos, abandoned);
+      memory.shrinkTo(memory.heldBytes() - oldBytes);
+      return answer;
+    } catch (Refusal refusal) {
+      memory.shrinkTo(before);
+      // If several kept what they hold and waited for more, none would finish.
+      boolean isInTheWay =
+          refusal instanceof Jam || (refusal.code() == ErrorCode.SHORT_OF_MEMORY && oldBytes > 0);
+      if (isInTheWay || refusal.code().retry() == ErrorCode.Retry.NEVER) {
+        throw refusal;
+      }
+      return old;
+    }
+  }
+
+  private boolean hasLostSites(QueryResult answer, Deadline deadline) {
+    Deadline soon = Deadline.after(deadline.leftAtMost(LOSS_PERIOD));
+    try {
+      var found = coordinator.snapshots().find(answer.snapshot().id(), soon.left());
+      return !soon.await(found, "the ledger is slow").lostSites().isEmpty();
+    } catch (Refusal refusal) {
+      // An attempt tells the caller of a snapshot that has expired.
+      return refusal.code().retry() == ErrorCode.Retry.NEVER;
+    }
   }
 
   /**

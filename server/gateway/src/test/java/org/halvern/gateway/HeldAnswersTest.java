@@ -3,6 +3,7 @@ package org.halvern.gateway;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableSet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -99,6 +100,11 @@ class HeldAnswersTest {
     return reply;
   }
 
+  /** Only a query that has its first answer looks its snapshot up. */
+  private void awaitWaiting() throws InterruptedException {
+    await(() -> cluster.finds.get() > 0);
+  }
+
   private void mend() {
     cluster.rewoundSites.clear();
     cluster.findsNoLedger = false;
@@ -110,6 +116,57 @@ class HeldAnswersTest {
     mend();
     assertThat(reply.join().body().path("members")).hasSize(PATIENTS);
     await(() -> charged() == 0);
+  }
+
+  @Test
+  void aWaitUsesASiteThatReturnsWhileAnotherStaysDown() throws Exception {
+    cluster.stopSite("b");
+    cluster.stopSite("c");
+    CompletableFuture<Reply> reply = cluster.submit(WAITING);
+    awaitWaiting();
+    cluster.startSite("b");
+    await(() -> charged() >= CERTAIN_BYTES);
+
+    cluster.goneSites = ImmutableSet.of("c");
+    assertThat(reply.get().body().path("missingSites")).hasToString("[\"c\"]");
+  }
+
+  @Test
+  void aWaitEndsWhenASiteThatIsDownIsRetired() throws Exception {
+    cluster.stopSite("c");
+    CompletableFuture<Reply> reply = cluster.submit(WAITING);
+    awaitWaiting();
+    cluster.goneSites = ImmutableSet.of("c");
+    assertThat(reply.get().body().path("lostSites")).hasToString("[\"c\"]");
+  }
+
+  @Test
+  void aWaitNeedsNoRoomForASecondPlan() throws Exception {
+    cluster.rewoundSites.add("c");
+    cluster.findsNoLedger = true;
+    CompletableFuture<Reply> reply = cluster.submit(weighing(2_400_000));
+    await(() -> cluster.finds.get() > 0 || reply.isDone());
+    mend();
+    assertThat(reply.get().body().path("count").asInt()).isEqualTo(PATIENTS);
+  }
+
+  @Test
+  void aQueryWhosePlanLeavesNoRoomForItsMergeIsRefusedLongBeforeItsLimit() throws Exception {
+    cluster.gateway("gateway-2").close();
+    int status = 200;
+    // Ever less is left, until the merge is short before the plan is.
+    for (int bytes = (4 << 20) - 80_000; status == 200; bytes += 1000) {
+      status = cluster.submit(weighing(bytes)).get().status();
+    }
+    assertThat(status).isEqualTo(503);
+    await(() -> charged() == 0);
+  }
+
+  /** A waiting count that is charged about so much before it runs. */
+  private static Map<String, Object> weighing(int bytes) {
+    int codes = 2500;
+    String query = "\"A\"" + " OR \"A\"".repeat(codes) + " ".repeat((bytes - 872 * codes) / 8);
+    return Map.of("query", query, "timeoutMs", HOUR, "waitMs", HOUR);
   }
 
   @Test

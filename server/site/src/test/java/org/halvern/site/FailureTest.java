@@ -104,6 +104,36 @@ class FailureTest {
   }
 
   @Test
+  void andIfTheLedgerIsLostWhileItIsBeingLogged() throws Exception {
+    cluster = new TestCluster(root, List.of("a"), 1, TestCluster.SMALL);
+    NodeClient a = cluster.at("a-1");
+    List<Event> large = Events.many("long".repeat(24), 100_000);
+    var logging = new CompletableFuture<Boolean>();
+    var diskIsBack = new CompletableFuture<Boolean>();
+    cluster.atDisk =
+        () -> {
+          if (StackWalker.getInstance()
+              .walk(calls -> calls.anyMatch(call -> call.getMethodName().equals("commitLarge")))) {
+            logging.complete(true);
+            diskIsBack.join();
+          }
+        };
+    try {
+      var reply = CompletableFuture.supplyAsync(() -> a.write(large), Thread::startVirtualThread);
+      logging.get(1, TimeUnit.MINUTES);
+      cluster.stop(TestCluster.LEDGER);
+
+      // The logging never ends by itself, so the limit can allow for a busy machine.
+      assertThat(reply.get(15, TimeUnit.SECONDS).expect(503).error()).contains("ledger");
+    } finally {
+      diskIsBack.complete(true);
+    }
+    cluster.start(TestCluster.LEDGER);
+    a.persistently(node -> node.write(large)).expect(200);
+    assertThat(a.export().events()).hasSameSizeAs(large);
+  }
+
+  @Test
   void aCommandWithAFarDeadlineIsRefusedSoonAfterTheMajorityIsLost() throws Exception {
     cluster = new TestCluster(root, List.of("a"), 3, TestCluster.SMALL);
     Replica leader = cluster.site(cluster.leaderOf("a")).replica();

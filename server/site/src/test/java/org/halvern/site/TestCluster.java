@@ -56,6 +56,9 @@ final class TestCluster implements AutoCloseable {
   /** The nodes, of any role, that see no room at all. */
   final Set<String> fullDisks = ConcurrentHashMap.newKeySet();
 
+  /** Run whenever a site's replica looks at its disk, which a test can thus make slow. */
+  volatile Runnable atDisk = () -> {};
+
   private final SiteSettings settings;
   private final Map<String, Node> running = new ConcurrentHashMap<>();
   private final Map<String, SiteNode> sites = new ConcurrentHashMap<>();
@@ -86,7 +89,7 @@ final class TestCluster implements AutoCloseable {
 
   void start(String... names) throws IOException {
     for (String name : names) {
-      LongSupplier room = node(name).role() == Role.LEDGER ? () -> DISK_BYTES : freeBytes::get;
+      LongSupplier room = node(name).role() == Role.LEDGER ? () -> DISK_BYTES : this::lookAtDisk;
       DiskSpace disk =
           new DiskSpace(DISK_BYTES, () -> fullDisks.contains(name) ? 0 : room.getAsLong());
       NodeRole role =
@@ -96,6 +99,11 @@ final class TestCluster implements AutoCloseable {
                   sites.merge(name, new SiteNode(context, settings, disk), (_, next) -> next);
       running.put(name, Node.start(directory, name, role));
     }
+  }
+
+  private long lookAtDisk() {
+    atDisk.run();
+    return freeBytes.get();
   }
 
   /** Adds nodes to the configuration, up to five in each site and in the ledger. */

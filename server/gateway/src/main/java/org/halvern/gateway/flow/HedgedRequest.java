@@ -67,6 +67,7 @@ final class HedgedRequest<R> {
   /** A node once for each time that its handler threw. */
   private final List<Peer> faults = new ArrayList<>(0);
 
+  private int jams;
   private long pauseEnd;
   private long lastSign;
   private boolean open;
@@ -292,6 +293,11 @@ final class HedgedRequest<R> {
                 "the query failed at %s, whose log has the fault".formatted(peer.node.name())));
         return;
       }
+    }
+    // By the second time, the other gateways have been tried.
+    if (failure instanceof Jam && going.isEmpty() && ++jams > 1) {
+      batch.end(failure);
+      return;
     }
     switch (failure) {
       case Refusal refusal when refusal.code() == ErrorCode.INTERNAL && peer.isSelf -> {

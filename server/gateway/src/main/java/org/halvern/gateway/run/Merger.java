@@ -11,11 +11,13 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import org.halvern.gateway.flow.Assignment;
 import org.halvern.gateway.flow.FlowControl;
+import org.halvern.gateway.flow.Jam;
 import org.halvern.gateway.flow.Progress;
 import org.halvern.gateway.flow.Rounds;
 import org.halvern.match.merge.Findings;
@@ -93,6 +95,7 @@ public final class Merger {
   private final Caller caller;
   private final Scheduler scheduler;
   private final MemoryBudget budget;
+  private final AtomicInteger merges = new AtomicInteger();
 
   public Merger(FlowControl flow, Caller caller, Scheduler scheduler, MemoryBudget budget) {
     this.flow = flow;
@@ -135,6 +138,7 @@ public final class Merger {
     }
 
     void run(Part part) {
+      merges.incrementAndGet();
       try (memory) {
         Merge merge =
             new Merge(
@@ -149,6 +153,8 @@ public final class Merger {
         event.commit();
       } catch (Throwable failure) {
         findings.completeExceptionally(Failures.unwrap(failure));
+      } finally {
+        merges.decrementAndGet();
       }
     }
 
@@ -252,7 +258,7 @@ public final class Merger {
         return true;
       } catch (Refusal shortage) {
         rounds.ranShortOfMemory();
-        findings.completeExceptionally(shortage);
+        findings.completeExceptionally(merges.get() > 1 ? shortage : new Jam(shortage));
         return false;
       }
     }

@@ -78,12 +78,17 @@ public final class MemoryBudget {
     return Math.max(0, limitBytes - lentBytes.getAsLong());
   }
 
-  private long largeLimit() {
+  /** What large accounts may now hold together. */
+  public long largeLimit() {
     return room() / 4 * 3;
   }
 
+  public boolean isLarge(long heldBytes) {
+    return heldBytes > limitBytes / LARGE_PART;
+  }
+
   private long largePart(long heldBytes) {
-    return heldBytes > limitBytes / LARGE_PART ? heldBytes : 0;
+    return isLarge(heldBytes) ? heldBytes : 0;
   }
 
   /** What one request holds, all of which closing gives back. */
@@ -91,7 +96,7 @@ public final class MemoryBudget {
     private final AtomicLong tokenBytes;
     private final @Nullable Account inShared = shared == null ? null : shared.open();
     private long heldBytes;
-    private boolean closed;
+    private int holders = 1;
 
     private Account(AtomicLong tokenBytes) {
       this.tokenBytes = tokenBytes;
@@ -103,7 +108,7 @@ public final class MemoryBudget {
      * @throws Refusal if the budget cannot cover it
      */
     public synchronized void charge(long bytes) {
-      if (closed) {
+      if (holders <= 0) {
         return;
       }
       long others = tokenBytes.get() - heldBytes;
@@ -170,10 +175,17 @@ public final class MemoryBudget {
       }
     }
 
+    /** For work that may outlast its request: one more {@link #close} is then needed. */
+    public synchronized Account share() {
+      holders++;
+      return this;
+    }
+
     @Override
     public synchronized void close() {
-      shrinkTo(0);
-      closed = true;
+      if (--holders == 0) {
+        shrinkTo(0);
+      }
     }
   }
 }

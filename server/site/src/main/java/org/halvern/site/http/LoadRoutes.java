@@ -17,6 +17,7 @@ import org.halvern.formats.EventStreamReader;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadReport;
 import org.halvern.formats.source.SourceNames;
+import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
 import org.halvern.node.NodeContext;
 import org.halvern.node.auth.Permission;
@@ -203,7 +204,10 @@ final class LoadRoutes {
       RequestBody.skip(request, MAX_LOAD_BYTES);
       return outcome;
     } catch (Refusal refusal) {
-      if (refusal.kind() != Refusal.Kind.UNAVAILABLE) {
+      // A client that is cut off tries another replica sooner, but never learns the reason.
+      if (refusal.kind() != Refusal.Kind.UNAVAILABLE
+          || refusal.code() == ErrorCode.SHORT_OF_MEMORY
+          || refusal.code() == ErrorCode.OVERLOADED) {
         RequestBody.skip(request, MAX_LOAD_BYTES);
       }
       throw refusal;

@@ -75,10 +75,7 @@ public final class WriteRoutes {
       body.correction().ifPresent(this::checkSites);
       replica.requireRoom();
       Deadline deadline = EventWriter.deadlineFrom(ClientWatch.arrivalNanos(request));
-      Receipt receipt =
-          body.correction().isPresent()
-              ? writer.writePart(body.correction().get(), body.events(), body.asSent(), deadline)
-              : writer.write(body.events(), deadline);
+      Receipt receipt = writer.watching(body.events(), account, () -> save(body, deadline));
       if (replica.isLeader()) {
         request.header(Addressee.LEADER_HEADER, "true");
       }
@@ -90,6 +87,12 @@ public final class WriteRoutes {
     } catch (RuntimeException e) {
       throw refusalIfDamaged(e);
     }
+  }
+
+  private Receipt save(WriteRequest body, Deadline deadline) {
+    return body.correction().isPresent()
+        ? writer.writePart(body.correction().get(), body.events(), body.asSent(), deadline)
+        : writer.write(body.events(), deadline);
   }
 
   private WriteRequest read(Context request, MemoryBudget.Account account) throws IOException {

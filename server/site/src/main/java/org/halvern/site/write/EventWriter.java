@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import org.halvern.ledger.wire.Outcome;
 import org.halvern.ledger.wire.Standing;
 import org.halvern.model.Event;
@@ -14,6 +15,7 @@ import org.halvern.node.Deadline;
 import org.halvern.node.config.Role;
 import org.halvern.node.rpc.RpcMethod;
 import org.halvern.node.work.Batcher;
+import org.halvern.node.work.MemoryBudget;
 import org.halvern.replication.Applied;
 import org.halvern.replication.LeaderCall;
 import org.halvern.replication.Mark;
@@ -98,6 +100,18 @@ public final class EventWriter {
 
   public FormerSpellings formerSpellings() {
     return new FormerSpellings(log, state);
+  }
+
+  /**
+   * Runs a {@link #write} or {@link #writePart} so that the loss of the ledger is told in time.
+   *
+   * @param memory is charged with the events, and stays so for as long as they are held
+   */
+  public Receipt watching(
+      EncodedEvents events, MemoryBudget.Account memory, Supplier<Receipt> write) {
+    return events.bytes().size() < LARGE_BYTES
+        ? write.get()
+        : new LedgerWatch(log.ledger()).during(write, memory.share()::close);
   }
 
   /** Saves all of the events or none. After {@code UNAVAILABLE} it is unknown which. */

@@ -3,8 +3,6 @@ package org.halvern.site.write;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.concurrent.Semaphore;
-import org.halvern.model.ErrorCode;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 import org.halvern.model.VariantNumbers;
@@ -38,15 +36,14 @@ final class VariedLoads {
   private static final long CHARGE_STEP_BYTES = 1 << 20;
   private static final Duration PAUSE = Duration.ofMillis(100);
 
-  private final MemoryBudget budget;
-  private final Semaphore turns;
+  private final LoadShares shares;
   private final long variedBytes;
   private final long mostNameBytes;
   private final Duration patience;
 
   VariedLoads(long heapBytes, MemoryBudget budget, Duration patience) {
-    this.budget = budget;
-    turns = new Semaphore(Math.clamp(heapBytes / HEAP_BYTES_PER_TURN, 1, Integer.MAX_VALUE), true);
+    int turns = Math.clamp(heapBytes / HEAP_BYTES_PER_TURN, 1, Integer.MAX_VALUE);
+    shares = new LoadShares(budget, MOST_HELD_BYTES, turns);
     variedBytes = heapBytes / VARIED_PART;
     mostNameBytes = heapBytes / NAMES_PART;
     this.patience = patience;
@@ -60,7 +57,7 @@ final class VariedLoads {
     private @Nullable VariantNumbers seen = new VariantNumbers();
 
     private long seenBytes;
-    private final MemoryBudget.Account memory = budget.open();
+    private final LoadShares.Share share = shares.new Share();
     private final RoaringBitmap seriesHashes = new RoaringBitmap();
     private final RoaringBitmap patientHashes = new RoaringBitmap();
     private long codeBytes;
@@ -74,7 +71,7 @@ final class VariedLoads {
     @Override
     public @Nullable Event next() throws IOException {
       Event event = events.next();
-      if (event != null && chargedFor < MOST_HELD_BYTES) {
+      if (event != null && seen != null && chargedFor < MOST_HELD_BYTES) {
         charge(event);
       }
       if (event != null
@@ -84,7 +81,8 @@ final class VariedLoads {
         seen.add(event.details());
         seenBytes += event.details().variant().heapBytes();
         if (seenBytes > variedBytes) {
-          take();
+          await(share::takeTurn);
+          seen = null;
         }
       }
       return event;
@@ -97,18 +95,18 @@ final class VariedLoads {
       if (nameBytes < mostNameBytes && patientHashes.checkedAdd(event.patient().hashCode())) {
         nameBytes += PatientTable.heapBytesOf(event.patient());
       }
-      long bytes = seen == null ? MOST_HELD_BYTES : seenBytes + codeBytes + nameBytes;
+      long bytes = seenBytes + codeBytes + nameBytes;
       if (bytes >= chargedFor + CHARGE_STEP_BYTES) {
-        awaitMemory(bytes);
+        await(() -> share.growTowards(bytes));
         chargedFor = bytes;
       }
     }
 
-    private void awaitMemory(long bytes) {
+    private void await(Runnable step) {
       Deadline deadline = Deadline.after(patience);
       while (true) {
         try {
-          memory.growTowards(bytes);
+          step.run();
           return;
         } catch (Refusal shortage) {
           if (deadline.passed()) {
@@ -119,22 +117,9 @@ final class VariedLoads {
       }
     }
 
-    private void take() {
-      if (!Uninterruptibles.tryAcquireUninterruptibly(turns, patience)) {
-        throw new Refusal(
-            ErrorCode.SHORT_OF_MEMORY,
-            "other loads with many distinct tags fill this replica's heap; try again");
-      }
-      seen = null;
-    }
-
     @Override
     public void close() {
-      memory.close();
-      if (seen == null) {
-        seen = new VariantNumbers();
-        turns.release();
-      }
+      share.close();
     }
   }
 }

@@ -1,0 +1,87 @@
+package org.halvern.site.write;
+
+import java.util.HashSet;
+import java.util.LongSummaryStatistics;
+import java.util.Set;
+import org.halvern.model.ErrorCode;
+import org.halvern.model.Refusal;
+import org.halvern.node.work.MemoryBudget;
+
+/**
+ * Divides the heap for large work among loads. A load keeps what it holds while it waits for more,
+ * so, as in the banker's algorithm, the others always leave room for the largest to finish.
+ */
+final class LoadShares {
+  private final MemoryBudget budget;
+  private final long mostBytes;
+  private final Set<Share> open = new HashSet<>();
+  private int freeTurns;
+
+  /**
+   * @param mostBytes the most that one load holds
+   * @param turns how many loads may {@link Share#takeTurn take a turn} at once
+   */
+  LoadShares(MemoryBudget budget, long mostBytes, int turns) {
+    this.budget = budget;
+    this.mostBytes = mostBytes;
+    this.freeTurns = turns;
+  }
+
+  /** What one load holds. A step that is refused changes nothing, and may be tried again. */
+  final class Share implements AutoCloseable {
+    private final MemoryBudget.Account memory = budget.open();
+    private boolean hasTurn;
+
+    void growTowards(long bytes) {
+      synchronized (LoadShares.this) {
+        long room = budget.largeLimit();
+        long most = Math.min(mostBytes, room / 2);
+        long wanted = Math.min(bytes, most);
+        long held = memory.heldBytes();
+        if (wanted <= held) {
+          return;
+        }
+        LongSummaryStatistics others =
+            open.stream()
+                .filter(other -> other != this)
+                .mapToLong(other -> other.memory.heldBytes())
+                .summaryStatistics();
+        if (held >= others.getMax()) {
+          // New patients may have shrunk the room since the others got theirs.
+          wanted = Math.min(wanted, room - others.getSum());
+        } else if (budget.isLarge(wanted)
+            && others.getSum() + wanted - Math.max(others.getMax(), wanted) > room - most) {
+          throw shortage("other large loads");
+        }
+        memory.growTowards(wanted);
+        open.add(this);
+      }
+    }
+
+    /** It comes with all the memory that a load can need, so that its holder never waits. */
+    void takeTurn() {
+      synchronized (LoadShares.this) {
+        if (freeTurns == 0) {
+          throw shortage("other loads with many distinct tags");
+        }
+        growTowards(mostBytes);
+        freeTurns--;
+        hasTurn = true;
+      }
+    }
+
+    @Override
+    public void close() {
+      synchronized (LoadShares.this) {
+        memory.close();
+        open.remove(this);
+        freeTurns += hasTurn ? 1 : 0;
+        hasTurn = false;
+      }
+    }
+  }
+
+  private static Refusal shortage(String holders) {
+    return new Refusal(ErrorCode.SHORT_OF_MEMORY, holders + " fill this replica's heap; try again");
+  }
+}

@@ -11,12 +11,12 @@ import org.halvern.ledger.wire.Holdings;
 import org.halvern.ledger.wire.LedgerMethods;
 import org.halvern.ledger.wire.Names;
 import org.halvern.ledger.wire.Nothing;
-import org.halvern.ledger.wire.Point;
 import org.halvern.ledger.wire.Seen;
 import org.halvern.ledger.wire.Testimony;
 import org.halvern.node.NodeContext;
 import org.halvern.node.config.Role;
 import org.halvern.replication.Mark;
+import org.halvern.replication.Replica;
 import org.jspecify.annotations.Nullable;
 
 /** A node's way to the ledger. Make one for each node, while its role starts. */
@@ -52,8 +52,7 @@ public final class LedgerClient implements AutoCloseable {
     lateAudit = new LateAudit(ledger, audit, node.dataDir().resolve(LATE_AUDIT_FILE));
     node.http().alsoAccept(tokens);
     node.rpcServer()
-        .handleBlocking(
-            LedgerMethods.TESTIFY, (_, _) -> testimony.get().setSeen(witnessing.seen()).build());
+        .handleBlocking(LedgerMethods.TESTIFY, (_, _) -> witnessing.complete(testimony.get()));
     node.rpcServer()
         .handleBlocking(
             LedgerMethods.CALL_BACK,
@@ -65,7 +64,8 @@ public final class LedgerClient implements AutoCloseable {
   }
 
   /** Sets what this node tells a ledger that checks itself, besides the marks that it has seen. */
-  public void testify(Supplier<Testimony.Builder> testimony) {
+  public void testify(Supplier<Testimony.Builder> testimony, Replica replica) {
+    witnessing.countBy(replica::seating);
     this.testimony = testimony;
   }
 
@@ -91,8 +91,7 @@ public final class LedgerClient implements AutoCloseable {
    * For a site with no ledger: all that it has acknowledged. Refuses if too few replicas can say.
    */
   public Mark acknowledged() {
-    Point covered = witnessing.covered();
-    return new Mark(covered.getPosition(), covered.getHash());
+    return witnessing.covered();
   }
 
   /** Whether the ledger knows of every write that the site has acknowledged. */

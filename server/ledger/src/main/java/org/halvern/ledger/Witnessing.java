@@ -1,20 +1,26 @@
 package org.halvern.ledger;
 
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BinaryOperator;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Floors;
 import org.halvern.ledger.wire.LedgerMethods;
 import org.halvern.ledger.wire.Nothing;
-import org.halvern.ledger.wire.Point;
 import org.halvern.ledger.wire.Reply;
+import org.halvern.ledger.wire.Seatings;
 import org.halvern.ledger.wire.Seen;
 import org.halvern.ledger.wire.Standing;
 import org.halvern.ledger.wire.Testimony;
@@ -25,6 +31,8 @@ import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
 import org.halvern.node.rpc.RpcCall;
 import org.halvern.node.work.KeptThreads;
+import org.halvern.replication.Mark;
+import org.halvern.replication.Seating;
 
 /**
  * A node's part in keeping the ledger from forgetting what it has answered.
@@ -43,7 +51,9 @@ final class Witnessing {
   private final boolean atSite;
   private final HighestSeen seen;
 
-  /** The siblings that last made a majority. */
+  private volatile Supplier<Seating> seating = () -> Seating.NONE;
+
+  /** The replicas that last made a majority. */
   private volatile Set<String> quickest = Set.of();
 
   /**
@@ -103,70 +113,84 @@ final class Witnessing {
     seen.sync();
   }
 
+  void countBy(Supplier<Seating> seating) {
+    this.seating = seating;
+  }
+
+  /** Adds the marks and the seats, which are read last since the rest vouches for them. */
+  Testimony complete(Testimony.Builder testimony) {
+    return testimony.setSeen(seen.get()).setSeats(Seatings.encode(seating.get())).build();
+  }
+
   /**
    * A place in the site's log that covers all that the site has acknowledged. Each such place was
    * synced on most replicas, so it takes most of them that cannot have forgotten one, or else all.
+   * Those that have left the configuration count until they have lost their seats.
    */
-  Point covered() {
-    List<CompletableFuture<Testimony>> asked =
-        siblings().stream()
-            .map(
-                sibling ->
-                    node.rpcClient()
-                        .callDirect(
-                            sibling,
-                            LedgerMethods.RECALL,
-                            Nothing.getDefaultInstance(),
-                            TELL_TIMEOUT))
-            .toList();
-    List<Testimony> heard = new ArrayList<>(List.of(recall()));
-    asked.forEach(
-        answer ->
-            answer
-                .thenApply(Optional::of)
-                .exceptionally(_ -> Optional.empty())
-                .join()
-                .ifPresent(heard::add));
-    int replicas = asked.size() + 1;
-    if (heard.size() < replicas
-        && heard.stream().filter(Testimony::getCounts).count() <= replicas / 2) {
+  Mark covered() {
+    List<NodeConfig> siblings = siblings();
+    Map<String, Testimony> heard = new ConcurrentHashMap<>();
+    siblings.stream()
+        .map(
+            sibling ->
+                node.rpcClient()
+                    .callDirect(
+                        sibling, LedgerMethods.RECALL, Nothing.getDefaultInstance(), TELL_TIMEOUT)
+                    .thenAccept(testimony -> heard.put(sibling.name(), testimony))
+                    .exceptionally(_ -> null))
+        .toList()
+        .forEach(CompletableFuture::join);
+    heard.put(node.self().name(), recall());
+    Seating seats = Seatings.newest(heard.values()).orElse(Seating.NONE);
+    Set<String> replicas = Sets.union(withSelf(siblings), seats.nodes());
+    if (!heard.keySet().containsAll(replicas)
+        && !areMost(Seatings.counting(heard), siblings, seats)) {
       throw new Refusal(
           Refusal.Kind.UNAVAILABLE,
           ("%s cannot tell whether it has all that its site acknowledged: the ledger cannot say,"
                   + " and only %d of the site's %d replicas answer. Start the others, or the ledger")
-              .formatted(node.self().name(), heard.size(), replicas));
+              .formatted(node.self().name(), heard.size(), replicas.size()));
     }
-    return heard.stream()
+    // What was acknowledged under earlier seats may have been told to none of these replicas.
+    return heard.values().stream()
         .map(testimony -> testimony.getSeen().getCovered())
-        .max(Comparator.comparingLong(Point::getPosition))
-        .orElseThrow();
+        .map(point -> new Mark(point.getPosition(), point.getHash()))
+        .reduce(seats.applied(), BinaryOperator.maxBy(Comparator.comparingLong(Mark::position)));
   }
 
   private Testimony recall() {
-    // The flag is read first, since it is set after the mark that it vouches for.
-    return Testimony.newBuilder().setCounts(hasHeardFloor).setSeen(seen.get()).build();
+    return complete(Testimony.newBuilder().setCounts(hasHeardFloor));
+  }
+
+  /** Whether they are most of the configured replicas, and most of those that have seats. */
+  private static boolean areMost(Set<String> replicas, List<NodeConfig> siblings, Seating seats) {
+    return replicas.size() > (siblings.size() + 1) / 2 && seats.isQuorum(replicas);
+  }
+
+  private Set<String> withSelf(List<NodeConfig> siblings) {
+    return Stream.concat(Stream.of(node.self()), siblings.stream())
+        .map(NodeConfig::name)
+        .collect(Collectors.toCollection(HashSet::new));
   }
 
   /** Tells a mark to just enough siblings, and to the others only if those are slow or fail. */
   private final class Telling {
     private final Seen mark;
     private final List<NodeConfig> siblings = siblings();
+    private final Seating seats = seating.get();
     private final Set<String> first = quickest;
-    private final Set<String> synced = new HashSet<>();
+    private final Set<String> synced = withSelf(List.of());
+    private final Set<String> notFailed = withSelf(siblings);
     private final CompletableFuture<Set<String>> majority = new CompletableFuture<>();
-    private final int needed = (siblings.size() + 1) / 2;
-    private int failures;
 
     Telling(Seen mark) {
       this.mark = mark;
+      decide();
       siblings.stream().filter(sibling -> first.contains(sibling.name())).forEach(this::ask);
     }
 
     void awaitMajority() {
-      if (needed == 0) {
-        return;
-      }
-      if (first.size() < needed || !isDoneSoon()) {
+      if (!majority.isDone() && (!areMost(first, siblings, seats) || !isDoneSoon())) {
         siblings.stream().filter(sibling -> !first.contains(sibling.name())).forEach(this::ask);
       }
       quickest = Deadline.after(TELL_TIMEOUT).await(majority, UNTOLD);
@@ -186,9 +210,18 @@ final class Witnessing {
     }
 
     private synchronized void count(NodeConfig sibling, boolean hasSynced) {
-      if (hasSynced && synced.add(sibling.name()) && synced.size() == needed) {
+      if (hasSynced) {
+        synced.add(sibling.name());
+      } else {
+        notFailed.remove(sibling.name());
+      }
+      decide();
+    }
+
+    private synchronized void decide() {
+      if (areMost(synced, siblings, seats)) {
         majority.complete(Set.copyOf(synced));
-      } else if (!hasSynced && ++failures > siblings.size() - needed) {
+      } else if (!areMost(notFailed, siblings, seats)) {
         majority.completeExceptionally(new Refusal(Refusal.Kind.UNAVAILABLE, UNTOLD));
       }
     }

@@ -81,6 +81,8 @@ public interface Replica extends AutoCloseable {
 
   ReplicaStatus status();
 
+  Seating seating();
+
   /** Refuses while this replica's disk is nearly full. Call it before and during large writes. */
   void requireRoom();
 

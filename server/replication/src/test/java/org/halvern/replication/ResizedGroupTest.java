@@ -6,14 +6,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.halvern.replication.TestGroup.await;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.halvern.model.Refusal;
 import org.halvern.node.DataFolder;
 import org.halvern.replication.files.Disk;
 import org.halvern.replication.state.Tuning;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,7 +114,6 @@ class ResizedGroupTest {
 
   /** As with the ledger's pins, no witness has seen the write. */
   @Test
-  @KnownBug(value = "timed out waiting until a is alone", always = false)
   void removedNodesThatReturnOnTheirOldDisksDoNotOutvoteTheOneThatStayed() throws IOException {
     try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
       Mark witnessed = group.floor.get();
@@ -133,6 +137,91 @@ class ResizedGroupTest {
       group.start("b", "c");
       TestGroup.never("the two that were removed elect a leader", group::hasLeader);
       group.start("a");
+      group.write(1);
+      group.awaitAgreement();
+    }
+  }
+
+  /** A change of members is two entries, and the one that stays gets only the first. */
+  @Test
+  void aGroupIsCutToOneJustAfterItWasCutToTwo() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      String leader = group.leader();
+      String staying = beginCutToTwo(group, leader);
+      long change = group.network.standingOf(leader).getLastIndex();
+      var write = CompletableFuture.supplyAsync(() -> group.writeAt(leader, TestGroup.PATIENCE));
+      await("the write is logged", () -> group.network.standingOf(leader).getLastIndex() > change);
+      group.network.lost = packet -> carries(packet, members -> members.getOldPeersCount() == 0);
+      var _ = write.join();
+      group.kill(leader);
+      group.network.heal();
+      assertThat(group.network.standingOf(staying).getOutgoingMembersList()).hasSize(3);
+
+      group.network.group = List.of(staying);
+
+      group.write(1);
+      group.awaitAgreement();
+    }
+  }
+
+  /** The other two may not have the change, and could then elect each other. */
+  @Test
+  void aCutToTwoThatNobodyElseHasIsNoStepTowardsOne() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      String leader = group.leader();
+      String other = beginCutToTwo(group, leader);
+      for (String node : List.of(leader, other)) {
+        assertThat(group.replica(node).status().detail()).contains("still have seats");
+      }
+      group.kill(other);
+
+      group.network.group = List.of(leader);
+
+      await(
+          "it names the two",
+          () -> group.replica(leader).status().detail().contains("are needed for a majority"));
+    }
+  }
+
+  /** Leaves the change in the leader's log alone, and returns the follower that stays. */
+  private static String beginCutToTwo(TestGroup group, String leader) {
+    List<String> followers = group.followers();
+    group.kill(followers.getLast());
+    group.network.lost = packet -> carries(packet, _ -> true);
+    group.network.group = List.of(leader, followers.getFirst());
+    await("the change is logged", () -> hasSeats(group, leader, 2));
+    return followers.getFirst();
+  }
+
+  private static boolean carries(
+      TestNetwork.Packet packet, Predicate<RaftConfigurationProto> change) {
+    try {
+      return AppendEntriesRequestProto.parseFrom(
+              packet.request().getAppend().getRaft().toByteArray())
+          .getEntriesList()
+          .stream()
+          .filter(LogEntryProto::hasConfigurationEntry)
+          .map(LogEntryProto::getConfigurationEntry)
+          .anyMatch(change);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4", "5"})
+  void twoThatStayOfFourOrFiveElectNobody(int size) throws IOException {
+    try (TestGroup group = TestGroup.found(root, size, Tuning.DEFAULT)) {
+      group.kill(group.nodes);
+      group.network.group = List.of("a", "b");
+      group.start("a", "b");
+      await(
+          "one names the others",
+          () -> group.describe().contains("are needed for a majority") || group.hasLeader());
+      assertThat(group.hasLeader()).isFalse();
+
+      group.network.group = group.nodes;
+      group.start(group.nodes.subList(2, size));
       group.write(1);
       group.awaitAgreement();
     }

@@ -108,7 +108,7 @@ public final class SiteNode implements AutoCloseable {
     new BackupRoute(node, replica, ledgerClient, witness, eraser, scratch).serve();
     AuditRoutes.serve(node, ledgerClient.audit());
     ledgerClient.showHoldings(this::holdings, reporter::holds);
-    ledgerClient.testify(this::testimony);
+    ledgerClient.testify(this::testimony, replica);
     SiteStatus status =
         new SiteStatus(
             replica, state, reporter, memory, new SiteProbe(node, replica, ledger, views));

@@ -112,8 +112,19 @@ final class TestCluster implements AutoCloseable {
     LoopbackLayout.plan(config.sites(), 5, 5, 1).nodes().stream()
         .filter(node -> config.node(node.name()).isEmpty())
         .forEach(nodes::add);
+    configure(nodes);
+  }
+
+  /** Takes nodes out of the configuration. */
+  void remove(String... names) throws IOException {
+    configure(
+        config.nodes().stream().filter(node -> !List.of(names).contains(node.name())).toList());
+  }
+
+  private void configure(List<NodeConfig> nodes) throws IOException {
     config = new ClusterConfig(config.id(), false, config.hosts(), nodes);
     directory.writeConfig(config);
+    running.values().forEach(node -> node.config().refresh());
   }
 
   void stop(String... names) {

@@ -43,6 +43,23 @@ class WithoutLedgerTest {
   }
 
   @Test
+  void removedReplicasCountUntilTheyHaveLostTheirSeats() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, List.of("a"), 3, TestCluster.SMALL)) {
+      NodeClient stale = cluster.at("a-1");
+      stale.persistently(node -> node.write(FIRST)).expect(200);
+      cluster.stop("a-1");
+      cluster.at("a-2").persistently(node -> node.write(MISSED)).expect(200);
+      cluster.stop("a-2", "a-3", LEDGER);
+      cluster.remove("a-2", "a-3");
+      cluster.start("a-1");
+      TestCluster.eventually("a-1 serves", cluster.site("a-1").replica()::isServing);
+
+      assertThat(stale.export().expect(503).error()).contains("only 1 of the site's 3");
+      stale.send("GET", "/v1/backup", "").expect(503);
+    }
+  }
+
+  @Test
   void mostReplicasThatHaveRunSinceTheLedgerAnsweredAreEnough() throws Exception {
     try (TestCluster cluster = new TestCluster(root, List.of("a"), 3, TestCluster.SMALL)) {
       String leader = cluster.leaderOf("a");

@@ -48,7 +48,8 @@ public final class LedgerNode {
     machine.onDamage(replica::reportDamage);
     CommandQueue commands = new CommandQueue(replica::propose);
     LedgerClient client = new LedgerClient(node);
-    client.testify(() -> Testimony.newBuilder().setCounts(continuity.isUnbroken()));
+    continuity.countBy(replica::seating);
+    client.testify(() -> Testimony.newBuilder().setCounts(continuity.isUnbroken()), replica);
     Reviewer reviewer = new Reviewer(node, replica, machine, commands, continuity, client);
     node.rpcServer()
         .handleBlocking(

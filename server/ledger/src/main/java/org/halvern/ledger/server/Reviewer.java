@@ -1,10 +1,13 @@
 package org.halvern.ledger.server;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,6 +19,7 @@ import org.halvern.ledger.wire.Doubts;
 import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.Result;
 import org.halvern.ledger.wire.Review;
+import org.halvern.ledger.wire.Seatings;
 import org.halvern.ledger.wire.Testimony;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
@@ -221,7 +225,11 @@ final class Reviewer implements AutoCloseable {
             vouching.add(witness.name());
           }
         });
-    Set<String> confirmed = SiteWitness.heardSites(cluster, vouching);
+    Set<String> confirmed = new TreeSet<>(SiteWitness.heardSites(cluster, vouching));
+    SiteWitness.heardSites(cluster, heard.keySet().stream().map(NodeConfig::name).collect(toSet()))
+        .stream()
+        .filter(site -> haveMostSeats(vouching, cluster.replicas(site), heard))
+        .forEach(confirmed::add);
     Set<String> witnessing = new HashSet<>(confirmed);
     cluster.sites().stream()
         .filter(
@@ -234,6 +242,14 @@ final class Reviewer implements AutoCloseable {
         .addAllConfirmedSites(confirmed)
         .setWitnessed(new WitnessQuorum(node, machine).sufficesToTrust(witnessing))
         .build();
+  }
+
+  /** Added replicas answer, but cannot serve until their site is confirmed and has a leader. */
+  private static boolean haveMostSeats(
+      Set<String> vouching, List<NodeConfig> replicas, Map<NodeConfig, Testimony> heard) {
+    return Seatings.newest(replicas.stream().map(heard::get).filter(Objects::nonNull).toList())
+        .filter(seats -> seats.isQuorum(vouching))
+        .isPresent();
   }
 
   /** Returns once this replica has applied the command. */

@@ -15,6 +15,7 @@ import org.halvern.replication.LeaderCall;
 import org.halvern.replication.Mark;
 import org.halvern.replication.Replica;
 import org.halvern.replication.ReplicaStatus;
+import org.halvern.replication.Seating;
 import org.halvern.replication.files.CheckpointFolder;
 import org.halvern.replication.files.MarkHistory;
 import org.halvern.replication.peers.Waits;
@@ -144,6 +145,11 @@ public final class GroupReplica implements Replica {
         isLeader(),
         member.flatMap(RatisMember::leaderNode),
         applied());
+  }
+
+  @Override
+  public Seating seating() {
+    return supervisor.seating();
   }
 
   @Override

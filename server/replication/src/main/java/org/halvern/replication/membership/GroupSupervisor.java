@@ -10,6 +10,7 @@ import org.halvern.node.Deadline;
 import org.halvern.node.Problem;
 import org.halvern.node.ProblemRefusal;
 import org.halvern.replication.ReplicaStatus;
+import org.halvern.replication.Seating;
 import org.halvern.replication.peers.Waits;
 import org.halvern.replication.ratis.RatisMember;
 import org.halvern.replication.state.GroupSurvey;
@@ -65,6 +66,10 @@ final class GroupSupervisor {
 
   List<Problem> problems() {
     return status.problems(state());
+  }
+
+  Seating seating() {
+    return status.seating();
   }
 
   Standing standing() {
@@ -272,7 +277,11 @@ final class GroupSupervisor {
 
   /** What to say if the group cannot safely be formed again without nodes that were taken out. */
   private Optional<Problem> needOfRemovedNodes(GroupSurvey survey) throws IOException {
-    List<String> electors = survey.removedElectors(standing(), context.peers().group());
+    Standing.Builder own = standing().toBuilder();
+    if (member().filter(RatisMember::areMembersCommitted).isPresent()) {
+      own.clearOutgoingMembers(); // They can no longer elect anyone by themselves.
+    }
+    List<String> electors = survey.removedElectors(own.build(), context.peers().group());
     if (electors.isEmpty() || starter.replacesItsGroup()) {
       return Optional.empty();
     }

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.halvern.node.Problem;
 import org.halvern.replication.ReplicaStatus;
+import org.halvern.replication.Seating;
 import org.halvern.replication.ratis.RatisMember;
 import org.halvern.replication.state.ReplicaContext;
 import org.halvern.replication.wire.Standing;
@@ -49,11 +50,34 @@ record StatusReader(ReplicaContext context, MemberStarter starter, Obstacle obst
                 .filter(RatisMember::isTrusted)
                 .flatMap(member -> member.inbox().lagProblem()),
             starter.member().flatMap(member -> member.floorGate().problem()),
+            removedSeats().filter(_ -> state == SERVING),
             context.space().problem(),
             context.digests().problem(),
             context.provenance().asideProblem())
         .flatMap(Optional::stream)
         .toList();
+  }
+
+  /** A further cut must wait until this one is complete. */
+  private Optional<Problem> removedSeats() {
+    List<String> group = context.peers().group();
+    List<String> removed =
+        seating().nodes().stream().filter(node -> !group.contains(node)).toList();
+    String text =
+        removed + " are not in its cluster.yaml, but still have seats; take no other node out yet";
+    return Optional.of(new Problem(Problem.Cause.OTHER, text)).filter(_ -> !removed.isEmpty());
+  }
+
+  Seating seating() {
+    try {
+      return starter
+          .member()
+          .filter(RatisMember::isTrusted)
+          .map(RatisMember::seating)
+          .orElse(Seating.NONE);
+    } catch (IllegalStateException logClosed) {
+      return Seating.NONE;
+    }
   }
 
   Standing standing() {

@@ -23,8 +23,10 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.halvern.node.Deadline;
 import org.halvern.node.work.NodeThreads;
 import org.halvern.replication.Mark;
+import org.halvern.replication.Seating;
 import org.halvern.replication.peers.MemberIds;
 import org.halvern.replication.peers.Timing;
+import org.halvern.replication.state.Applier;
 import org.halvern.replication.state.FloorGate;
 import org.halvern.replication.state.ReplicaContext;
 import org.halvern.replication.wire.LogEnd;
@@ -248,6 +250,23 @@ public final class RatisMember implements FloorGate.Candidate, AutoCloseable {
     List<String> outgoing = RaftPeers.ids(members.getPreviousPeers());
     return RaftPeers.ids(members.getCurrentPeers()).contains(id)
         && (outgoing.isEmpty() || outgoing.contains(id));
+  }
+
+  /** Whether every later leader is sure to have the last change of members in its log. */
+  public boolean areMembersCommitted() {
+    long change = configuration().getLogEntryIndex();
+    return change <= log().getLastCommittedIndex()
+        || entries.indexHolding(floorGate.lastFloor()).stream().anyMatch(index -> change <= index);
+  }
+
+  public Seating seating() {
+    Applier.Progress applied = context.applier().progress();
+    TermIndex last = entries.last();
+    return new Seating(
+        RaftPeers.nodeLists(configuration(), applied.configuration()),
+        last.getTerm(),
+        last.getIndex(),
+        applied.history().mark());
   }
 
   /** Ends this run. The next one starts from the checkpoint and the log. */

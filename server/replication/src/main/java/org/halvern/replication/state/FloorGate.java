@@ -41,6 +41,7 @@ public final class FloorGate {
   private volatile Deadline staleAt = Deadline.now();
   private volatile Deadline calledUntil = Deadline.now();
   private volatile boolean below;
+  private volatile Mark lastFloor = Mark.START;
   private volatile Optional<Problem> problem = Optional.empty();
 
   public FloorGate(ReplicaContext context, Candidate member) {
@@ -51,6 +52,11 @@ public final class FloorGate {
   /** Whether the last check that got an answer failed. */
   public boolean isBelow() {
     return below;
+  }
+
+  /** The last answer that was checked. Some replica has applied it, so it is committed. */
+  public Mark lastFloor() {
+    return lastFloor;
   }
 
   /** Why the last check failed; empty if it passed. */
@@ -110,6 +116,7 @@ public final class FloorGate {
     if (context.applier().progress().history().contradicts(mark) && member.isTrusted()) {
       context.signals().distrust("its history differs from the acknowledged one");
     }
+    lastFloor = mark;
     below = !member.hasLogged(mark);
     String lack = "cannot lead, since its log lacks acknowledged position " + mark.position();
     problem = below ? Optional.of(new Problem(Problem.Cause.OTHER, lack)) : Optional.empty();

@@ -85,11 +85,14 @@ public record GroupSurvey(List<Standing> answers, Map<String, Problem> unheard) 
       covered.removeIf(
           peer -> peer.getKind() == Standing.Kind.STARTING || !reaches(own, peer.getLogEnd()));
       covered.add(own);
+      Set<String> unbroken =
+          covered.stream()
+              .filter(peer -> peer.hasFirstHeard() && reaches(own, peer.getFirstHeard()))
+              .map(Standing::getMemberId)
+              .collect(Collectors.toSet());
       if (covered.size() > replies.size()
-          || covered.stream()
-                  .filter(peer -> peer.hasFirstHeard() && reaches(own, peer.getFirstHeard()))
-                  .count()
-              >= peers.majority()) {
+          || unbroken.size() >= peers.majority()
+          || isQuorum(unbroken, own)) {
         return true;
       } else if (last) {
         return false;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
@@ -32,6 +33,7 @@ public final class Planner {
 
   private final ProgramBuilder ops = new ProgramBuilder();
   private final UnitPlanner unitPlanner;
+  private final SureMatches sureMatches;
   private final List<Unit> units = new ArrayList<>();
   private final IdentityHashMap<Pattern, Formula> counted = new IdentityHashMap<>();
 
@@ -39,6 +41,7 @@ public final class Planner {
 
   private Planner(TimeScale scale, ToDoubleFunction<Selector> eventsPerPatient) {
     unitPlanner = new UnitPlanner(ops, scale, eventsPerPatient);
+    sureMatches = new SureMatches(scale);
   }
 
   /**
@@ -101,8 +104,16 @@ public final class Planner {
   private List<Formula> goals(List<Pattern> stages) {
     int unit = add(unitPlanner.counted(stages)).unit();
     return IntStream.range(0, stages.size())
-        .<Formula>mapToObj(goal -> new Formula.Met(unit, goal))
+        .mapToObj(goal -> new Formula.Met(unit, goal))
+        .map(met -> met.goal() + 1 < stages.size() ? met : withSureMatches(stages.getLast(), met))
         .toList();
+  }
+
+  /** The same cohort, of which more members are certain while a site is missing. */
+  private Formula withSureMatches(Pattern pattern, Formula.Met met) {
+    return (isMonotone(met) ? Optional.<Pattern>empty() : sureMatches.apartFromTheRest(pattern))
+        .<Formula>map(sure -> new Formula.Any(List.of(formula(sure, Output.NONE), met)))
+        .orElse(met);
   }
 
   /**
@@ -173,11 +184,11 @@ public final class Planner {
       return new Formula.Any(branches.stream().map(branch -> formula(branch, output)).toList());
     }
     if (output != Output.NONE) {
-      return add(unitPlanner.indexed(pattern, output, listsPeriods));
+      return withSureMatches(pattern, add(unitPlanner.indexed(pattern, output, listsPeriods)));
     }
     Formula known = counted.get(whole);
     if (known == null) {
-      known = add(unitPlanner.counted(List.of(pattern)));
+      known = withSureMatches(pattern, add(unitPlanner.counted(List.of(pattern))));
       counted.put(whole, known);
     }
     return known;

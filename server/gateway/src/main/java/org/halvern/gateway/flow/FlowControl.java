@@ -2,9 +2,7 @@ package org.halvern.gateway.flow;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Multiset;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -33,12 +31,7 @@ public final class FlowControl {
   final Hedger calls;
   final Hedger parts;
   final Admission admission;
-
-  /** The sites that an answer lacks, and the version that it needs of them. */
-  record Lack(Set<String> sites, long version) {}
-
-  /** The parts of queries that have an answer in hand, and run only for a fuller one. */
-  final Multiset<Lack> partsTryingForMore = HashMultiset.create();
+  final Turns turns;
 
   /**
    * @param self this gateway's name, which the nodes must include
@@ -56,6 +49,7 @@ public final class FlowControl {
     load = new Load(loop);
     health = new Health(loop, random, pinger, self);
     admission = new Admission(loop, settings);
+    turns = new Turns(loop, settings.surePlaces());
     ReplyWindow window = new ReplyWindow(loop, settings.windowBytes());
     calls = new Hedger(loop, health, window, true, counter(metrics, "halvern.gateway.site.calls"));
     parts = new Hedger(loop, health, window, false, counter(metrics, "halvern.gateway.parts"));

@@ -10,6 +10,8 @@ import static org.halvern.gateway.flow.FlowSettings.REDIAL;
 import static org.halvern.gateway.flow.FlowSettings.STALL_SHARE;
 import static org.halvern.gateway.flow.FlowSettings.STUCK;
 import static org.halvern.gateway.flow.FlowSettings.TICK;
+import static org.halvern.gateway.flow.Turns.State.GRANTED;
+import static org.halvern.gateway.flow.Turns.State.WAITING;
 
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
@@ -130,8 +132,8 @@ final class Supervisor<R> {
   /** Oldest first, and at most one for each set of missing sites. */
   private final List<Run> runs = new ArrayList<>();
 
-  /** The sites that its answer in hand lacked when it got its turn to try for a fuller one. */
-  private @Nullable Set<String> triesFor;
+  /** For a turn to try for a fuller answer than the one in hand. */
+  private Turns.@Nullable Claim claim;
 
   private boolean ended;
 
@@ -169,9 +171,9 @@ final class Supervisor<R> {
   }
 
   private void endTurn() {
-    if (triesFor != null) {
-      flow.partsTryingForMore.remove(lackOf(triesFor), partCount);
-      triesFor = null;
+    if (claim != null) {
+      claim.end();
+      claim = null;
     }
   }
 
@@ -218,51 +220,54 @@ final class Supervisor<R> {
           new Refusal(
               ErrorCode.OUT_OF_TIME,
               "the query did not finish within its time limit; narrow it, or raise \"timeoutMs\""));
-    } else if (mayGoOn(down)) {
-      startUnlessCovered(down, priority);
-      startWithoutThoseStillFailing(down);
-      startFallback(down);
-      trim(down);
     } else {
-      runs.forEach(run -> run.parts.cancel());
-      runs.removeIf(run -> !run.answered);
+      goOn(down);
     }
   }
 
   /**
-   * A query with an answer in hand leaves its place to those that have none. Only some at a time go
-   * on for a fuller one, or all that waited for a site would fall upon it as it returns. Those that
-   * wait for other sites do not count, so a turn ends with a fuller answer.
+   * A query with an answer in hand leaves its place to those that have none, and needs one of the
+   * {@link Turns} to go on. A turn ends with a fuller answer.
    */
-  private boolean mayGoOn(Set<String> down) {
-    Optional<Set<String>> lacking =
+  private void goOn(Set<String> down) {
+    Set<String> lacking =
         runs.stream()
             .filter(run -> run.answered && failed.containsAll(run.missing))
             .map(run -> run.missing)
-            .min(Comparator.comparingInt(Set::size));
-    if (!lacking.equals(Optional.ofNullable(triesFor))) {
+            .min(Comparator.comparingInt(Set::size))
+            .orElse(null);
+    if (claim != null
+        && (!claim.sites.equals(lacking) || (claim.state != GRANTED && isAnswered(down)))) {
       endTurn();
     }
-    if (triesFor != null || lacking.isEmpty()) {
-      return true;
+    if (lacking == null) {
+      startRuns(down, priority, down);
+      return;
     }
     givePlaceUp.run();
-    if (!isAnswered(down) && partsAheadOf(lackOf(lacking.get())) < flow.settings.surePlaces()) {
-      triesFor = lacking.get();
-      flow.partsTryingForMore.add(lackOf(triesFor), partCount);
+    if (claim == null && !isAnswered(down)) {
+      claim = flow.turns.new Claim(lacking, demand, partCount, step);
     }
-    return triesFor != null;
+    Set<String> failing = stillFailing(lacking, down);
+    boolean wouldBeRefused =
+        !Sets.difference(lacking, failing).stream().allMatch(this::returnedLateOrNever);
+    if (claim == null || claim.state == WAITING) {
+      runs.forEach(run -> run.parts.cancel());
+      runs.removeIf(run -> !run.answered);
+    } else if (claim.state == GRANTED) {
+      // Only what can be had now: a run that is bound to stall would double the work.
+      startRuns(isAnswered(failing) ? down : failing, wouldBeRefused ? urgent() : priority, down);
+    }
+    if (claim != null) {
+      claim.report(
+          wouldBeRefused, runs.stream().allMatch(run -> run.answered || !run.stalled.isEmpty()));
+    }
   }
 
-  private FlowControl.Lack lackOf(Set<String> sites) {
-    return new FlowControl.Lack(sites, demand.versionOf(sites));
-  }
-
-  /** Sites that cannot serve a newer version may well have this one. */
-  private long partsAheadOf(FlowControl.Lack own) {
-    return flow.partsTryingForMore.stream()
-        .filter(other -> other.sites().equals(own.sites()) && other.version() <= own.version())
-        .count();
+  private void startRuns(Set<String> missing, Priority priority, Set<String> down) {
+    startUnlessCovered(missing, priority);
+    startFallback(down);
+    trim(down);
   }
 
   private boolean mayNameMissing(Run run) {
@@ -291,14 +296,12 @@ final class Supervisor<R> {
   }
 
   /** If each query had to see a stall for itself, the turns would be too slow for all. */
-  private void startWithoutThoseStillFailing(Set<String> down) {
-    if (triesFor != null) {
-      Set<String> missing = new TreeSet<>(triesFor);
-      missing.removeIf(site -> !flow.health.hasFailedSince(site, loop.now() - TICK));
-      missing.addAll(Sets.intersection(triesFor, stalled()));
-      missing.addAll(down);
-      startUnlessCovered(missing, priority);
-    }
+  private Set<String> stillFailing(Set<String> lacking, Set<String> down) {
+    Set<String> failing = new TreeSet<>(lacking);
+    failing.removeIf(site -> !flow.health.hasFailedSince(site, loop.now() - TICK));
+    failing.addAll(Sets.intersection(lacking, stalled()));
+    failing.addAll(down);
+    return failing;
   }
 
   /** Not while a run is making headway without some of them: each run adds to the load. */
@@ -323,11 +326,20 @@ final class Supervisor<R> {
     }
   }
 
-  /** A first answer goes before the backlog that a failed site has caused at all other nodes. */
   private Priority fallbackPriority(Set<String> missing) {
     return failed.containsAll(missing) && runs.stream().noneMatch(run -> run.answered)
-        ? new Priority(priority.startNanos() - DOWN, priority.costNanos())
+        ? urgent()
         : priority;
+  }
+
+  /**
+   * A run that saves a query from being refused goes before the backlog that a failed site has
+   * caused at all nodes, and the further the less time it has.
+   */
+  private Priority urgent() {
+    long left = demand.deadlineNanos() - priority.startNanos();
+    return new Priority(
+        priority.startNanos() - Math.max(DOWN, 3 * DOWN - left), priority.costNanos());
   }
 
   private void startUnlessCovered(Set<String> missing, Priority priority) {

@@ -81,6 +81,7 @@ class Meaning(unittest.TestCase):
         self.assertFalse(aged(sign="<"))
         self.assertTrue(aged("1960-01-01T00:00", sign="<"))
         self.assertFalse(aged("1960-01-01T00:00", sign="<", partial=True))
+        self.assertFalse(aged("1950-01-01T00:00", partial=True))
 
     def test_attrition_has_a_row_for_each_step_and_guard(self) -> None:
         expected = ['"ZQ:A"', '"ZQ:A" THEN "ZQ:B"', '"ZQ:A" THEN "ZQ:B" AND NOT "ZQ:D" BEFORE IT']

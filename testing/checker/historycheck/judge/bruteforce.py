@@ -28,16 +28,13 @@ class Timeline:
         return self.index(cohort) is not None
 
     def may_hold(self, cohort: Json) -> bool:
-        """A missing site could supply any pattern, but cannot take away one that is subtracted.
-
-        An age is the exception: that site may know the birth more exactly.
-        """
+        """A missing site could supply any pattern, but cannot take away a sure match of one that is subtracted."""
         if not self.partial:
             return self.holds(cohort)
         if cohort["op"] == "by-day":
             return self._by_day().may_hold(cohort["of"])
         if cohort["op"] == "and":
-            subtracted = [each for each, negated in _signed(cohort) if negated and "'age'" not in str(each)]
+            subtracted = [each for each, negated in _signed(cohort) if negated]
             return not any(map(self.holds, subtracted))
         return True
 
@@ -141,9 +138,9 @@ class Timeline:
         return True
 
     def _aged(self, guard: Json, instant: int) -> bool:
-        """A missing site may hold an earlier birth, which can only raise the age."""
+        """A missing site may know the birth more exactly, which can raise the age or lower it."""
         births = [event.time for event in self.events if event.code == BIRTH_CODE]
-        if not births or (self.partial and guard["sign"] not in (">", ">=")):
+        if not births or self.partial:
             return False
         born, now = (datetime.fromtimestamp(each, UTC).timetuple()[:3] for each in (min(births), instant))
         age = now[0] - born[0] - (not guard["by_year"] and now[1:] < born[1:])

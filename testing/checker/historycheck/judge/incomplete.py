@@ -1,19 +1,14 @@
 """What an answer that misses a site may say: bounds that are true, and as tight as the other sites allow."""
 
-import re
 from bisect import bisect_left
 from collections.abc import Iterator
 from math import inf
 
 from ..history import Answer, History, Json, LedgerLoss
-from ..queries import text_of
 from .contents import Contents
 from .counts import least, most, shows
 from .eras import may_lack_a_site
 from .visibility import Visibility
-
-_NOT_MONOTONE = re.compile(r"\b(NOT|AT MOST|FIRST|LAST|AGE|LASTING)\b")
-"""Only without these is a match at the other sites promised to be certain."""
 
 
 class IncompleteJudge:
@@ -72,8 +67,6 @@ class IncompleteJudge:
         # The directory may know a patient from any write that was sent, applied or not.
         known = {patient for site in missing for patient in self._known_by(site, answer.end)}
         decided = self._contents.decided_without(tree, missing)
-        if _NOT_MONOTONE.search(text_of(tree)):
-            decided = {patient: member for patient, member in decided.items() if not member}
         sure = (exact - known) | {patient for patient, member in decided.items() if member}
         certain, undetermined = body["certainCount"], body["undeterminedCount"]
         if not sure <= set(members := body.get("certainMembers", sure)):

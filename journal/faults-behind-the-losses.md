@@ -23,7 +23,10 @@ The first try of seed 4001 broke off on two mistakes of the checker: a wrong fie
 | Any loss of the ledger excused other noise | Restored: only if no folder and no backup kept the key. |
 | No time was demanded under a slow leader | Restored. A half-connected leader is still excused. |
 | An export with no snapshot was not judged | It must hold every acknowledged plain write. |
-| Certain members are demanded only of monotone patterns | Stays. With the old rule, 2 of seed 181's 153 incomplete answers fail; the one examined had `AGE BY YEAR >= 65`. A missing site may know the birth more exactly, so that member is not certain and the old rule was wrong there. A match in the monotone branch of an OR could be certain and is not. The bounds are true, and the contract asks no more. |
+| Certain members are demanded only of monotone patterns | Restored, and it [found a bug](bugs/sure-branch-left-in-doubt.md). A match with `AGE` is not demanded: a missing site may know the birth more exactly, so the old rule was wrong there. |
 | A common code may be called unmatched for 30 s | Stays: it guards against a leak, and totals after the first have no promised time. |
 | A waiting query's snapshot dates from the query's start | Stays: that is when it is made. |
-| A snapshot with a mistaken site name is owed no bound; a slip or a loss excuses the groups that it touches; a node is excused until 5 s after it serves | Not restored. |
+| A node is excused until 5 s after it serves | Now 1 s, the time between pings. A fault that leaves it running keeps the 5 s, since no node says when that is over. The rule was never stricter. |
+| A slip or a loss excuses the groups that it touches | Stays, for time only. It came with those faults, and the promise for them is "mistakes cost time, not answers". |
+| A snapshot with a mistaken site name is owed no upper bound | Stays. A restarted ledger cannot tell that name from a site which it has forgotten, and which may know anyone; the contract forbids a bound there. Its certain members are still judged. |
+| A blank ledger's snapshot is placed before all others | Stays. It has no versions to order by, and may only call every site missing. |

@@ -202,6 +202,8 @@ class Fault:
     hit_leader: bool = False
     during: str = ""
     detail: str = ""
+    said_serving: bool = False
+    """Its nodes had stopped, and `recovered` is when all of them said that they served again."""
 
 
 @dataclass

@@ -33,6 +33,13 @@ def a_dead_site_stops_another(story: Story, planted: bool) -> None:
     site_a_pauses(story, 8)
 
 
+@plants(Planted, "writes-resume", faults_known=True)
+def a_restarted_site_says_that_it_serves_and_takes_no_write(story: Story, planted: bool) -> None:
+    story.fault("down", GROUPS["a"], 2)
+    story.history.all(Fault)[0].said_serving = planted
+    site_a_pauses(story, 9)
+
+
 @plants(Planted, "needs-majority", faults_known=True)
 def a_lone_replica_acknowledges(story: Story, planted: bool) -> None:
     story.fault("down", ["a-1", "a-2"][: 1 + planted], 20)

@@ -15,7 +15,7 @@ from ..history import (
     History,
 )
 from .eras import is_leaving, lost_versions, may_lack_a_site, surely_lost_versions
-from .outages import SETTLE_SECONDS, Outages
+from .outages import SETTLE_SECONDS, Outages, excused_until
 from .visibility import Visibility
 
 WRITE_RECOVERY_SECONDS = 5
@@ -92,7 +92,7 @@ class AvailabilityJudge:
             if following - last <= WRITE_RECOVERY_SECONDS:
                 continue
             faults = outages.touching(nodes, last, following)
-            starts = [time for fault in faults for time in (fault.applied, fault.recovered + SETTLE_SECONDS + 0.001)]
+            starts = [time for fault in faults for time in (fault.applied, excused_until(fault) + 0.001)]
             for start in sorted(time for time in [last, *starts] if last <= time < following - WRITE_RECOVERY_SECONDS):
                 if owed(start, start + WRITE_RECOVERY_SECONDS):
                     detail = f"site {site} acknowledged nothing for {following - start:.1f} s, with both majorities up"

@@ -6,7 +6,13 @@ from ..history import Act, Fault, History
 
 RECOVERY_SECONDS = 60
 SETTLE_SECONDS = 5
-"""A node keeps its excuse this long after it serves again, while its peers reconnect and it catches up."""
+"""A node keeps its excuse this long after a fault is undone, while its peers reconnect and it catches up."""
+PING_SECONDS = 1
+"""Once a restarted node says that it serves, the others need only to hear that."""
+
+
+def excused_until(fault: Fault) -> float:
+    return fault.recovered + (PING_SECONDS if fault.said_serving else SETTLE_SECONDS)
 
 
 class Outages:
@@ -24,9 +30,7 @@ class Outages:
         return [
             fault
             for fault in self.faults
-            if fault.start <= end
-            and start <= fault.recovered + SETTLE_SECONDS
-            and not set(nodes).isdisjoint(fault.nodes)
+            if fault.start <= end and start <= excused_until(fault) and not set(nodes).isdisjoint(fault.nodes)
         ]
 
     def sound(self, node: str, start: float, end: float) -> bool:

@@ -91,7 +91,7 @@ class Nemesis:
     def _note_recoveries(self) -> None:
         for fault in list(self._undone):
             if all(map(self._cluster.serves, fault.nodes)):
-                fault.recovered = self._history.now()
+                fault.recovered, fault.said_serving = self._history.now(), True
                 self._undone.remove(fault)
 
     def _inject(self, planned: Planned, faults: list[Fault], catching_up: list[str] | None = None) -> None:

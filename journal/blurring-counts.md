@@ -38,6 +38,8 @@ The error is a root mean square, in patients. Always guessing none would be righ
 Rewording stalls at an error of 3, which is the members' part. But it does tell none from some, since that part cancels exactly when nobody is added; the design had been expected to gain less there.
 Changing the cohort removes both parts, as theory says (6.6 over the root of the pairs). So a day's 500 queries buy about one small count, and it is the limit and the audit trail that protect, not the noise alone.
 
+Each row of attrition is such a query too. Two tables of 125 rows gave an error of 0.6, and two of 5 rows 2.8, so [long tables count as several queries](bugs/attrition-averages-noise.md).
+
 ## A search past its limit
 
 It used to answer without the rarest codes, where a rare disease could show no patients. It is now refused, unless it asks for `partial`, as completion does, so one site's bad load still does not end that for everyone.

@@ -49,10 +49,32 @@ def report(gateway: Gateway, *, other_cohorts: bool) -> None:
         results = [(mean(trial[:pairs]), truth) for trial, truth in zip(trials, SECRETS, strict=True)]
         print(
             f"{'other cohorts' if other_cohorts else 'rewording':14} {2 * pairs:4} queries:",
-            f"error {sqrt(mean((guess - truth) ** 2 for guess, truth in results)):.1f},",
-            f"exactly right {mean(max(0, round(guess)) == truth for guess, truth in results):.0%},",
-            f"none or some right {mean(is_some(guess, other_cohorts) == (truth > 0) for guess, truth in results):.0%}",
+            scores(results, other_cohorts=other_cohorts),
         )
+
+
+def by_attrition(gateway: Gateway, number: int, rows: int) -> float:
+    """Two tables, with the secret and without it, each row of which is another cohort."""
+    narrowing = "".join(f' AND NOT "BASE:{base}"' for base in random.Random(number).sample(range(BASES), rows - 1))
+    with_it, without = (
+        gateway.ask(first + narrowing, attrition=True)["attrition"]
+        for first in (f'("BASE:*" OR "SECRET:{number}")', '"BASE:*"')
+    )
+    return mean(one["count"] - other["count"] for one, other in zip(with_it, without, strict=True))
+
+
+def report_attrition(gateway: Gateway) -> None:
+    for rows in (5, 125):
+        results = [(by_attrition(gateway, number, rows), truth) for number, truth in enumerate(SECRETS)]
+        print(f"2 tables of {rows:3} rows:", scores(results, other_cohorts=True))
+
+
+def scores(results: list[tuple[float, int]], *, other_cohorts: bool) -> str:
+    return (
+        f"error {sqrt(mean((guess - truth) ** 2 for guess, truth in results)):.1f}, "
+        f"exactly right {mean(max(0, round(guess)) == truth for guess, truth in results):.0%}, "
+        f"none or some right {mean(is_some(guess, other_cohorts) == (truth > 0) for guess, truth in results):.0%}"
+    )
 
 
 def is_some(guess: float, other_cohorts: bool) -> bool:
@@ -66,3 +88,4 @@ else:
     asked = Gateway(sys.argv[1], Path(sys.argv[2]).read_text())
     report(asked, other_cohorts=False)
     report(asked, other_cohorts=True)
+    report_attrition(asked)

@@ -13,8 +13,9 @@ class Gateway:
         self._headers = {"Authorization": f"Bearer {token.strip()}"}
         self._local = threading.local()
 
-    def ask(self, query: str) -> dict[str, Any]:
+    def ask(self, query: str, **options: bool) -> dict[str, Any]:
         if not hasattr(self._local, "connection"):
             self._local.connection = http.client.HTTPConnection(self._address)
-        self._local.connection.request("POST", "/v1/queries", json.dumps({"query": query}).encode(), self._headers)
+        body = json.dumps({"query": query, **options}).encode()
+        self._local.connection.request("POST", "/v1/queries", body, self._headers)
         return json.load(self._local.connection.getresponse())

@@ -9,5 +9,5 @@
 - **Cause.** The replica that took the request dropped stale tags by comparing with its own newest row, before the log, and only for codes.
 - **Fix.** An export adds the tag `as_exported`, with digests of each field and of the tags that follow from it. Every way in removes it, and with it the tags that stayed while their field changed (`DerivedTags`). Nothing stored is read.
 - **Not taken.** Deciding when the entry is applied would still depend on the order of revisions. Storing the digests would give each row its own set of tags, and sets take memory.
-- **Cost.** An exported OMOP row is about 30 characters longer; the time was not measured. Rows that 0.2.0 loaded get no mark, so that an upgrade changes no export. Until they are loaded again, their corrections keep the `written_` tags that they are sent with, as under 0.2.0.
+- **Cost.** An exported OMOP row is about 30 characters longer; the time was not measured. Rows that 0.2.0 loaded [got the mark later](atlas-ignores-correction-of-old-row.md).
 - **Test.** `DerivedTagsTest`, `WritePathTest.whatACorrectionKeepsOfAnOmopRowDependsOnNoStoredRow`, and the case `atlas-corrected-code`, which now corrects a real load from its real export.

@@ -1,13 +1,13 @@
-# A refusal for overload spends a daily query
-
-**Open.**
+# A refusal for overload spent a daily query
 
 **Found by** a model testing [the clients' restored retries](overload-refusals-final.md).
 
 **How it showed.** In an overload, 6 commands with a `counts` token spent 12 of its daily queries.
 
-**Cause.** A query is charged when it is planned, before it queues. A refusal was always charged, and the clients now try again. Each try has a new snapshot, so it does not count as finishing the last.
+**Cause.** A query is charged when it is planned, before it queues. Each of a client's tries has a new snapshot, so it does not count as finishing the last.
 
-**Not tried**, for lack of time: the ledger must give a query back, or charge it only on admission. The retries stay, since without them every kind of token loses answers.
+**Fix.** The gateway has the ledger give the query back, once. Other refusals can turn on patients' data, and are still paid for. Charging only on admission would have let a token draw [its ballast](memory-limit-tells-size.md) for free.
 
-**Test.** `GatewayTest.aQueryThatIsRefusedForOverloadIsNotCharged`, marked.
+**Cost.** One more ledger command for each such refusal, which waits for it at most 100 ms. If the gateway dies just then, the query stays spent.
+
+**Test.** `GatewayTest.aQueryThatIsRefusedForOverloadIsNotCharged`.

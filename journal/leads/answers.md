@@ -4,7 +4,6 @@
 
 - **A clipped period, and `IN THE SAME SPAN OF` without `BY DAY`, are never taken for monotone.** The bounds are true, only wider than they mostly need be.
 - **An ATLAS definition reads the tags of every series once for each criterion** (`TagSieve`), since concept sets go by id. The library's 1318, with 32 sets, spent 477 of a site's 509 samples there, and took 7.6 s on 285,000 events at a load average of 180 on 32 cores. At 215, beside seven other definitions, it passed `AtlasLibraryTest`'s minute. Its rows are right, and holding each set twice is not the cost. An index from a tag's value to its series would end it.
-- **ATLAS's attrition counts an entry with no exit as lost at a rule.** With an exit at its end, a row that ends before it starts leaves at the last rule, and with no limit or censoring a visit with no end leaves at the entry. Circe's rules still count them. The rows and the count are right.
 - **`AS WRITTEN` builds whole events** wherever it needs ends. One patient of 200,000 amended rows can pass the deadline. It is linear, and cancellable.
 - **A count of many distinct keys** under `ENDING`, `ITS END` or a visit costs that many for each step. `AT LEAST 50000 CODES OF` on a patient with so many is slow. From the code alone.
 - **An inner `ALL WITHIN` that holds an OR of sequences or a third limit** still [doubles the plan with each OR](../bugs/nested-all-within.md), and about a dozen are refused as `too_costly`.
@@ -14,3 +13,5 @@
 
 - **A period that ends after the year 9999 counts as open.** No time or date could show its end, and no event can follow it. The manual now says so.
 - **The history checker's brute force** writes only times in UTC and already keeps an open end open, so the changed meanings do not reach it.
+- **A changed event that is sent in binary with its mark** loses its stale tags like any other. `WritePathTest` now tries it.
+- **A correction with a `standard_id` and no mark** is stored as it is stated. Every export marks such a row, so only its sender can have removed the mark.

@@ -11,8 +11,6 @@ Each was seen once or comes from reading. None has a script.
 - A ward outside its parent's period became a second stay when the same delta merged its patient. A stored ward was not joined again when its parent turned inpatient.
 - A third data set's result joined the wrong one of two visits with one number.
 - After 4,096 later changes, the repeat of a plain file's load may be told that nothing was saved (`FinishedChanges.note`).
-- A changed event that is sent in binary with its `as_exported` mark was not tried.
-- A correction that has a stale `standard_id` and no mark keeps the old concept for ATLAS.
 
 ## The upgrade
 
@@ -28,8 +26,6 @@ Each was seen once or comes from reading. None has a script.
 - Writes once stopped for 8 s just after the ledger grew, and a new network of four hosts with TLS once did not serve within 60 s.
 - R turned a carriage return in a pseudonym into a line feed.
 - A reply to the workbench that stalls after its headers has no time limit.
-- A `counts` token might average the noise over the stages of attrition.
-- ATLAS's `includeMapped` without descendants is refused when there is no hierarchy.
 - `TagSieve` scans every series' tags for each criterion, so the library's definition 1318 can pass its minute on a crowded machine. Alone it took 7.6 s.
 - On an idle machine with TLS, a restart of a site's three replicas once took 25 s to serve, and one killed replica 18 s.
 - `HedgingTest.aReplicaThatAnswersPingsButLagsItsRoundIsHedged` once took 1,029 ms of its 1,000, at four runnable threads a core.

@@ -153,6 +153,25 @@ class SecurityTest {
   }
 
   @Test
+  void aLongTableOfAttritionCountsAsSeveralQueries() throws Exception {
+    String limited =
+        as(
+            CLUSTER
+                .run("token create", "averager", "--role=counts", "--queries-per-day=5")
+                .succeeded()
+                .out());
+    String fiveRows = "\"W\"" + " AND NOT \"NONE\"".repeat(4);
+    String elevenRows = "\"W\"" + " AND NOT \"NONE\"".repeat(10);
+    CLUSTER.run("query", limited, "--attrition", elevenRows).succeeded();
+    assertThat(
+            CLUSTER.run("query", limited, "--attrition", elevenRows).expect(ExitCode.FAILED).err())
+        .contains("counts as 3 queries, and this token has 2 left");
+    CLUSTER.run("query", limited, elevenRows).succeeded();
+    CLUSTER.run("query", limited, "--attrition", fiveRows).succeeded();
+    CLUSTER.run("query", limited, "\"W\"").expect(ExitCode.FAILED);
+  }
+
+  @Test
   void anIncompleteAnswersBlurredBoundsHold() throws Exception {
     String counts = as(token("partial", "counts"));
     CLUSTER.run("codes").succeeded();

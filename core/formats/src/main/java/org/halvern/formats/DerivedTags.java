@@ -34,29 +34,35 @@ public final class DerivedTags {
   private static final int DIGEST_CHARS = 8;
   private static final Pattern MARK_FORM = Pattern.compile("( ?[0-9a-f]{8}-[0-9a-f]{8})+");
 
+  private static final String GENDER = "gender";
+  private static final List<String> IDS = List.of(NewerTags.STANDARD_ID, NewerTags.SOURCE_ID);
+
   private static final Set<String> TABLES_WITH_VALUES =
       Set.of("measurement", "observation", "dose_era");
 
   /**
    * Tags, and the field that they follow from. Its word in a mark has a digest of each.
    *
+   * @param label tells its word from that of another group with the same tags
    * @param applies to a row's tags
    * @param renew gives what stands for the tags once they are dropped
    */
   private record Group(
+      String label,
       Function<Event, String> field,
       List<String> keys,
       Predicate<Map<String, String>> applies,
       BiConsumer<Event, Map<String, String>> renew) {
     Group(
+        String label,
         Function<Event, String> field,
         List<String> keys,
         BiConsumer<Event, Map<String, String>> renew) {
-      this(field, keys, tags -> keys.stream().anyMatch(tags::containsKey), renew);
+      this(label, field, keys, tags -> keys.stream().anyMatch(tags::containsKey), renew);
     }
 
     Group(Function<Event, String> field, List<String> keys) {
-      this(field, keys, (_, _) -> {});
+      this("", field, keys, (_, _) -> {});
     }
 
     boolean isIn(Map<String, String> tags) {
@@ -71,7 +77,7 @@ public final class DerivedTags {
           tags.add(key + "=" + value);
         }
       }
-      return digest(tags.toString()) + "-";
+      return digest(label + tags) + "-";
     }
 
     String word(Event event) {
@@ -82,20 +88,33 @@ public final class DerivedTags {
   private static final List<Group> GROUPS =
       Stream.concat(
               Stream.of(
+                  new Group("", Event::code, IDS, (_, tags) -> dropIds(tags)),
+                  // A row's other events have its ids too.
                   new Group(
-                      Event::code,
-                      List.of(NewerTags.STANDARD_ID, NewerTags.SOURCE_ID),
+                      "row ", event -> codesOf(event).getFirst(), IDS, (_, tags) -> dropIds(tags)),
+                  new Group(
+                      "source ",
+                      event -> event.details().tags().getOrDefault(Tags.SOURCE, ""),
+                      List.of(NewerTags.SOURCE_ID),
                       (_, tags) -> dropIds(tags)),
-                  new Group(Event::code, List.of(Tags.STANDARD), DerivedTags::map),
+                  new Group("", Event::code, List.of(Tags.STANDARD), DerivedTags::map),
                   new Group(
+                      "",
                       event -> Boolean.toString(hasSourceCode(event)),
                       List.of(Tags.SOURCE),
                       DerivedTags::renewSource),
                   new Group(
+                      "",
                       Event::unit,
                       List.of(Tags.UNIT, AsWritten.idOf(Tags.UNIT)),
                       tags -> TABLES_WITH_VALUES.contains(tags.getOrDefault(Tags.TABLE, "")),
                       DerivedTags::renewUnit),
+                  new Group(
+                      "sex ",
+                      Event::code,
+                      List.of(GENDER, AsWritten.idOf(GENDER)),
+                      tags -> "person".equals(tags.get(Tags.TABLE)),
+                      DerivedTags::renewGender),
                   new Group(event -> Long.toString(event.time()), List.of(AsWritten.DATE)),
                   new Group(DerivedTags::endOf, List.of(AsWritten.END, NewerTags.EMPTY_END)),
                   new Group(
@@ -111,10 +130,10 @@ public final class DerivedTags {
     return GROUPS.stream().anyMatch(group -> group.isIn(tags));
   }
 
-  /** The event as an export shows it. What earlier releases stored is shown as they showed it. */
+  /** The event as an export shows it. */
   public static Event marked(Event event) {
     Map<String, String> tags = event.details().tags();
-    if (!tags.containsKey(NewerTags.HAS_IDS)
+    if (!(tags.containsKey(NewerTags.HAS_IDS) || isRowOfLastRelease(tags))
         || tags.size() >= EventFields.MAX_TAGS
         || !areAmong(tags)) {
       return event;
@@ -137,17 +156,26 @@ public final class DerivedTags {
     }
     var tags = new TreeMap<>(event.details().tags());
     tags.remove(MARK);
-    for (String word : Splitter.on(' ').split(mark)) {
-      for (Group group : GROUPS) {
-        if (group.isIn(event.details().tags())
-            && word.startsWith(group.head(event))
-            && !word.equals(group.word(event))) {
-          group.keys.forEach(tags::remove);
-          group.renew.accept(event, tags);
-        }
+    List<String> words = Splitter.on(' ').splitToList(mark);
+    for (Group group : GROUPS) {
+      if (group.isIn(event.details().tags())
+          && !words.contains(group.word(event))
+          && words.stream().anyMatch(word -> word.startsWith(group.head(event)))) {
+        group.keys.forEach(tags::remove);
+        group.renew.accept(event, tags);
       }
     }
     return with(event, tags);
+  }
+
+  /** Release 0.2 wrote no {@code has_ids}. A hospital's own event may name a table too. */
+  private static boolean isRowOfLastRelease(Map<String, String> tags) {
+    String table = tags.getOrDefault(Tags.TABLE, "");
+    return AsWritten.isOfOmop(table)
+        && (table.equals("death")
+            || table.equals("person")
+            || Stream.of(Tags.COLUMN, AsWritten.DATE, AsWritten.END, AsWritten.VALUE)
+                .anyMatch(tags::containsKey));
   }
 
   /** Definitions then go by the row's codes. */
@@ -188,6 +216,10 @@ public final class DerivedTags {
     if (!event.unit().isEmpty()) {
       tags.put(Tags.UNIT, OmopCodes.of("UCUM", event.unit()));
     }
+  }
+
+  private static void renewGender(Event event, Map<String, String> tags) {
+    OmopCodes.genderOf(event.code()).ifPresent(id -> tags.put(GENDER, OmopCodes.unlisted(id)));
   }
 
   private static Event with(Event event, Map<String, String> tags) {

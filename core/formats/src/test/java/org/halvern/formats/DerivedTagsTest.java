@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.EnumMap;
 import java.util.Map;
 import org.halvern.model.Event;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,6 +39,8 @@ class DerivedTagsTest {
     "UNIT, mmol/L, '', has_ids=yes;unit=UCUM:mmol/L",
     "ROW_CODES, A;T, column=standard;source=S;source_id=OMOP:2;standard_id=OMOP:1, column=standard;has_ids=no;source=T",
     "ROW_CODES, A;S;X, column=standard;source=S;source_id=OMOP:2, column=standard;has_ids=yes;source=S;source_id=OMOP:2",
+    "ROW_CODES, B;A, column=source;standard_id=OMOP:1, column=source;has_ids=no",
+    "PATIENT, q, source=S;source_id=OMOP:2, has_ids=yes;source=S;source_id=OMOP:2",
     "CODE, S, column=source;standard=OMOP:0, column=standard;has_ids=no"
   })
   void aCorrectionRenewsTheTagsThatAtlasFallsBackOn(
@@ -53,16 +54,50 @@ class DerivedTagsTest {
         .isEqualTo(DetailTexts.parseTags(after + ";table=measurement"));
   }
 
-  @Test
-  @KnownBug("the old date stays")
-  void aCorrectionOfAnEarlierReleasesRowLosesItsWrittenDate() {
-    Event old = parse(Map.of(Field.TAGS, "table=drug_exposure;written_date=1900-01-01"));
-    Event fix =
-        parse(Map.of(Field.TAGS, tagsOf(DerivedTags.marked(old)), Field.TIME, "2024-01-03"));
+  @ParameterizedTest
+  @CsvSource({
+    "TIME, 2024-01-03, table=drug_exposure;written_date=1900-01-01, table=drug_exposure",
+    "END, 2024-02-01, table=observation_period;written_end=none, table=observation_period",
+    "VALUE, 7, table=measurement;written_value=none, table=measurement",
+    "UNIT, g, column=standard;table=measurement;unit=UCUM:mg, column=standard;table=measurement;unit=UCUM:g",
+    "CODE, B, column=source;standard=OMOP:0;table=specimen, column=standard;table=specimen",
+    "PATIENT, q, table=drug_exposure;written_date=1900-01-01, table=drug_exposure;written_date=1900-01-01"
+  })
+  void aCorrectionOfAnEarlierReleasesRowCountsToo(
+      Field field, String text, String before, String after) {
+    Event old = parse(Map.of(Field.TAGS, before));
+    String exported = tagsOf(DerivedTags.marked(old));
 
-    assertThat(fix.details().tags())
-        .withFailMessage("the old date stays")
-        .doesNotContainKey("written_date");
+    assertThat(tagsOf(parse(Map.of(Field.TAGS, exported, field, text)))).isEqualTo(after);
+    assertThat(parse(Map.of(Field.TAGS, exported))).isEqualTo(old);
+  }
+
+  @Test
+  void aSourceCodeThatIsReplacedInItsTagTooLosesItsId() {
+    String tags = "has_ids=yes;source=S;source_id=OMOP:2;standard_id=OMOP:1";
+    String exported =
+        tagsOf(DerivedTags.marked(parse(Map.of(Field.TAGS, tags, Field.ROW_CODES, "A;S"))));
+
+    Event fix = parse(Map.of(Field.TAGS, exported.replace("=S", "=T"), Field.ROW_CODES, "A;T"));
+
+    assertThat(tagsOf(fix)).isEqualTo("has_ids=no;source=T");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "gender=GENDER:M;gender_id=OMOP:8507;has_ids=no;, female, gender=OMOP:8532;has_ids=no;",
+    "gender=GENDER:M;, other, gender=OMOP:8521;",
+    "gender=GENDER:M;, unknown, ''",
+    "gender=GENDER:M;, male, gender=GENDER:M;",
+    "'', female, gender=OMOP:8532;"
+  })
+  void aCorrectedSexIsThePersonsGender(String before, String sex, String after) {
+    Event stored =
+        parse(Map.of(Field.TAGS, before + "table=person", Field.CODE, "PERSON:sex:male"));
+    String exported = tagsOf(DerivedTags.marked(stored));
+
+    assertThat(tagsOf(parse(Map.of(Field.TAGS, exported, Field.CODE, "PERSON:sex:" + sex))))
+        .isEqualTo(after + "table=person");
   }
 
   @Test
@@ -79,10 +114,10 @@ class DerivedTagsTest {
   }
 
   @Test
-  void anEarlierReleasesRowIsExportedAsItWas() {
-    Event old = parse(Map.of(Field.TAGS, "table=drug_exposure;written_end=none"));
+  void aHospitalsOwnEventIsExportedAsItWasSent() {
+    Event own = parse(Map.of(Field.TAGS, "source=lab;table=measurement"));
 
-    assertThat(DerivedTags.marked(old)).isEqualTo(old);
+    assertThat(DerivedTags.marked(own)).isEqualTo(own);
   }
 
   @Test

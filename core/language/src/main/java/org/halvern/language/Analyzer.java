@@ -15,6 +15,7 @@ import org.halvern.language.grammar.QueryParser.FilterContext;
 import org.halvern.language.grammar.QueryParser.LinkContext;
 import org.halvern.language.grammar.QueryParser.OperandContext;
 import org.halvern.language.grammar.QueryParser.QueryContext;
+import org.halvern.model.AsWritten;
 import org.halvern.model.query.Cohort;
 import org.halvern.model.query.Pattern;
 import org.halvern.model.query.Patterns;
@@ -82,6 +83,9 @@ final class Analyzer {
       Meaning periods = new Exits(this, filters.scale()).apply(entries, chain, clause.getStart());
       if (periods.asCohort().periods().filter(Exits::canRemove).isPresent()) {
         rows.add(() -> source.excerpt(clause.getStart(), chain.getStop()), periods);
+      } else if (filters.asWritten()
+          && periods.asCohort().periods().filter(Exits::followsOwnEnds).isPresent()) {
+        rows.add(() -> AsWritten.HAS_EXIT, periods);
       } else {
         rows.replaceLast(periods);
       }

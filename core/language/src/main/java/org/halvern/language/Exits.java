@@ -38,6 +38,11 @@ record Exits(Analyzer analyzer, TimeScale scale) {
             .anyMatch(exit -> exit instanceof Exit.Offset offset && offset.seconds() < 0);
   }
 
+  /** Whether a row that ends before it starts may be left with none. */
+  static boolean followsOwnEnds(Pattern.Periods periods) {
+    return periods.exits().stream().anyMatch(Exit::followsOwnEnd);
+  }
+
   Meaning apply(Meaning entries, CohortContext chain, Token at) {
     List<Exit> exits = new ArrayList<>();
     Size size = entries.size();

@@ -56,10 +56,12 @@ final class Reading {
   private final TimeWords times;
   private final Origins origins;
   private final TimeScale scale;
+  private final boolean asWritten;
 
   private Reading(Analysis analysis) {
     origins = analysis.origins();
     scale = analysis.scale();
+    asWritten = analysis.asWritten();
     selectors = new SelectorWords(analysis.origins());
     times = new TimeWords(analysis.byDay());
   }
@@ -190,6 +192,11 @@ final class Reading {
                 depth + 2,
                 "- the next time (the same %s counts) of ".formatted(times.tick()));
       }
+    }
+    if (asWritten && periods.censorsBackwardRows()) {
+      add(
+          depth + 1,
+          "where a row that ends before it starts is kept if the earliest of its other exits is a next time");
     }
     add(
         depth + 1,

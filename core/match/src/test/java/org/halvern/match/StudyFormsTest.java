@@ -36,7 +36,10 @@ class StudyFormsTest {
   /** It spreads the tiny domain up to about the year 9800. */
   private static final int WIDEST_STRETCH = 190_000;
 
-  /** A negative seed asks about clipped spans, or about all events. */
+  /** The seeds below this ask about rows that end before they start. */
+  private static final int CENSORED = -1_000_000;
+
+  /** Another negative seed asks about clipped spans, or about all events. */
   private record Case(int seed, ParsedQuery query, List<SiteEvent> events) {
     static Optional<Case> of(int seed) {
       StudyGenerator generator =
@@ -45,9 +48,11 @@ class StudyFormsTest {
       String text =
           seed >= 0
               ? generator.query()
-              : seed % 2 == 0
-                  ? generator.queryOfClippedSpans()
-                  : generator.query().replace("\"A\"", "\"*\"");
+              : seed < CENSORED
+                  ? generator.queryOfCensoredRows()
+                  : seed % 2 == 0
+                      ? generator.queryOfClippedSpans()
+                      : generator.query().replace("\"A\"", "\"*\"");
       try {
         ParsedQuery query =
             ParsedQuery.parse(text)
@@ -92,7 +97,9 @@ class StudyFormsTest {
   }
 
   private static Stream<Case> cases(int share) {
-    return IntStream.range(-SEEDS / share / 3, SEEDS / share)
+    return IntStream.concat(
+            IntStream.range(CENSORED - SEEDS / share / 5, CENSORED),
+            IntStream.range(-SEEDS / share / 3, SEEDS / share))
         .parallel()
         .mapToObj(Case::of)
         .flatMap(Optional::stream);

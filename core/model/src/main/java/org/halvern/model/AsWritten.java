@@ -42,6 +42,12 @@ public final class AsWritten {
   /** The written date, end or value of a row that had none. */
   public static final String NONE = "none";
 
+  /**
+   * The row of attrition for entries whose own end gives them no exit. Tidy data has none, so it is
+   * shown only where the count falls.
+   */
+  public static final String HAS_EXIT = "Has an exit date";
+
   /** The tables whose rows have a concept and a date. */
   public static final Set<String> TABLES =
       Set.of(
@@ -68,6 +74,11 @@ public final class AsWritten {
       Set.of("condition_occurrence", "drug_exposure", "device_exposure");
 
   private AsWritten() {}
+
+  /** Whether the loader of OMOP gives events this table. */
+  public static boolean isOfOmop(String table) {
+    return TABLES.contains(table) || table.equals("observation_period") || table.equals("person");
+  }
 
   /** The tag that keeps the concept as {@code OMOP:id}, unless that is its code too. */
   public static String idOf(String conceptTag) {

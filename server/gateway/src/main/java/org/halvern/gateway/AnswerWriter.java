@@ -6,8 +6,10 @@ import java.util.Collection;
 import java.util.List;
 import org.halvern.formats.EventTimes;
 import org.halvern.gateway.privacy.Disclosure;
+import org.halvern.language.Stage;
 import org.halvern.match.merge.Findings;
 import org.halvern.match.merge.Member;
+import org.halvern.model.AsWritten;
 
 /** Writes an answer as JSON. The lists of patients come last, and are never held as text. */
 record AnswerWriter(QueryBody request, QueryResult answer, Asker asker, JsonGenerator json) {
@@ -117,10 +119,22 @@ record AnswerWriter(QueryBody request, QueryResult answer, Asker asker, JsonGene
 
   private void attrition() throws IOException {
     List<Object> counts = disclosure().stages(new Tallies(answer).stages());
+    List<String> labels = answer.query().stages().stream().map(Stage::label).toList();
     json.writeArrayFieldStart("attrition");
     for (int stage = 0; stage < counts.size(); stage++) {
+      String label = labels.get(stage);
+      if (stage > 0 && label.equals(AsWritten.HAS_EXIT)) {
+        Object before = counts.get(stage - 1);
+        // A definition's visits with no end leave by a guard, and its other rows by the exit.
+        while (stage + 1 < counts.size() && labels.get(stage + 1).equals(label)) {
+          stage++;
+        }
+        if (counts.get(stage).equals(before)) {
+          continue;
+        }
+      }
       json.writeStartObject();
-      json.writeStringField("after", answer.query().stages().get(stage).label());
+      json.writeStringField("after", label);
       count("count", counts.get(stage));
       json.writeEndObject();
     }

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.halvern.gateway.codes.CommonCodes;
 import org.halvern.gateway.codes.KnownTotals;
@@ -48,6 +49,12 @@ final class Asker {
   /** The mean of {@link #ballastBytes}: that of a few thousand members. */
   private static final int MEAN_BALLAST_BYTES = 256 << 10;
 
+  /**
+   * Each row of attrition has noise of its own, so a long table can be averaged like as many
+   * queries. An everyday one counts as one.
+   */
+  private static final int ROWS_PER_QUERY = 5;
+
   private static final SecureRandom BALLAST = new SecureRandom();
 
   private final Principal principal;
@@ -61,7 +68,7 @@ final class Asker {
 
   private CompletableFuture<?> noted = CompletableFuture.completedFuture(true);
 
-  private record Blurring(Disclosure disclosure, CommonCodes common, long question) {}
+  private record Blurring(Disclosure disclosure, CommonCodes common, long question, int paid) {}
 
   Asker(Principal principal, Planner.Output output, KnownTotals totals, BlurKeys keys) {
     this.output = output;
@@ -76,7 +83,8 @@ final class Asker {
    * @param query as the snapshot reads it, and expanded
    */
   Question plan(ParsedQuery query, QueryBody request, Snapshot snapshot, Deadline deadline) {
-    UnaryOperator<Plan> adapt = adapter(request, snapshot, deadline);
+    int weight = request.attrition() ? Math.ceilDiv(query.stages().size(), ROWS_PER_QUERY) : 1;
+    UnaryOperator<Plan> adapt = adapter(request, weight, snapshot, deadline);
     CompletableFuture<Question> planned = new CompletableFuture<>();
     Runnable planning =
         () ->
@@ -98,29 +106,36 @@ final class Asker {
     }
   }
 
-  private UnaryOperator<Plan> adapter(QueryBody request, Snapshot snapshot, Deadline deadline) {
+  private UnaryOperator<Plan> adapter(
+      QueryBody request, int weight, Snapshot snapshot, Deadline deadline) {
     if (!Disclosure.blursFor(principal)) {
       return plan -> plan;
     }
-    CommonCodes common = startBlurring(request, snapshot, deadline).common;
+    CommonCodes common = startBlurring(request, weight, snapshot, deadline).common;
     return plan -> plan.forBlurring(common.limit(plan.probes(), deadline));
   }
 
   /** A request that waits for a site is one query, however often it is tried. */
-  private Blurring startBlurring(QueryBody request, Snapshot snapshot, Deadline deadline) {
+  private Blurring startBlurring(
+      QueryBody request, int weight, Snapshot snapshot, Deadline deadline) {
     if (blurring == null) {
       long question =
           Hashing.sha256()
               .hashUnencodedChars(snapshot.id() + request.options() + request.text())
               .asLong();
-      Future<BlurKeys.Grant> asked = keys.spendQuery(principal.name(), question);
+      Future<BlurKeys.Grant> asked = keys.spendQuery(principal.name(), question, weight);
       NetworkCodes codes =
           totals.renewedFor(
               snapshot, Comparators.min(MOST_WAIT_FOR_TOTALS, deadline.left().dividedBy(8)));
       BlurKeys.Grant grant = BlurKeys.await(asked, deadline);
       isUnfinished = grant.wasUnfinished();
       Disclosure disclosure = Disclosure.blurred(grant.key().toByteArray());
-      blurring = new Blurring(disclosure, codes.common(disclosure.threshold()), question);
+      blurring =
+          new Blurring(
+              disclosure,
+              codes.common(disclosure.threshold()),
+              question,
+              isUnfinished ? 0 : weight);
     }
     return blurring;
   }
@@ -132,10 +147,19 @@ final class Asker {
     }
     isUnfinished = unfinished;
     long question = blurring.question;
-    noted =
-        noted
-            .handle((_, _) -> true)
-            .thenCompose(_ -> keys.noteOutcome(name(), question, unfinished));
+    tellLedger(() -> keys.noteOutcome(name(), question, unfinished));
+  }
+
+  /** For a refusal that tells nothing of any patient. */
+  void refund() {
+    int paid = blurring == null ? 0 : blurring.paid;
+    if (paid > 0) {
+      tellLedger(() -> keys.refund(name(), paid));
+    }
+  }
+
+  private void tellLedger(Supplier<CompletableFuture<Boolean>> note) {
+    noted = noted.handle((_, _) -> true).thenCompose(_ -> note.get());
     try {
       Deadline.after(MOST_WAIT_TO_NOTE).await(noted, "the ledger is slow");
     } catch (Refusal _) {

@@ -73,7 +73,12 @@ public final class PracticeGateway implements AutoCloseable {
   /** An admin's counts are not blurred. */
   private static final class NoKeys implements BlurKeys {
     @Override
-    public Future<Grant> spendQuery(String token, long question) {
+    public CompletableFuture<Boolean> refund(String token, int weight) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Future<Grant> spendQuery(String token, long question, int weight) {
       throw new UnsupportedOperationException();
     }
 

@@ -72,8 +72,14 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
 
   private final class FreeKeys implements BlurKeys {
     @Override
-    public Future<Grant> spendQuery(String token, long question) {
-      chargedQueries.incrementAndGet();
+    public CompletableFuture<Boolean> refund(String token, int weight) {
+      chargedQueries.addAndGet(-weight);
+      return CompletableFuture.completedFuture(true);
+    }
+
+    @Override
+    public Future<Grant> spendQuery(String token, long question, int weight) {
+      chargedQueries.addAndGet(weight);
       return CompletableFuture.completedFuture(new Grant(ByteString.copyFromUtf8("key"), false));
     }
 

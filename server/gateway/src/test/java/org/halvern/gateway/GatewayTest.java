@@ -25,7 +25,6 @@ import org.halvern.model.Refusal;
 import org.halvern.node.auth.Principal;
 import org.halvern.node.auth.TokenRole;
 import org.halvern.reference.Reference;
-import org.halvern.testkit.KnownBug;
 import org.halvern.testkit.MemorySites;
 import org.halvern.testkit.QueryGenerator;
 import org.halvern.testkit.SiteEvent;
@@ -217,7 +216,6 @@ class GatewayTest {
   }
 
   @Test
-  @KnownBug("the daily queries spent")
   void aQueryThatIsRefusedForOverloadIsNotCharged(@TempDir Path folder) throws IOException {
     cluster.close();
     var noQueue = new FlowSettings(16, /* queueLength= */ 0, 200, 64 << 20, 10);

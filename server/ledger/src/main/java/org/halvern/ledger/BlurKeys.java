@@ -19,8 +19,12 @@ public interface BlurKeys {
    *
    * @param question a hash of the query and its snapshot; one that is unfinished is not counted
    *     again
+   * @param weight how many queries it counts as, at least one
    */
-  Future<Grant> spendQuery(String token, long question);
+  Future<Grant> spendQuery(String token, long question, int weight);
+
+  /** Gives back what was spent on a query that never ran. */
+  CompletableFuture<Boolean> refund(String token, int weight);
 
   /** Notes whether a question that the token has paid for has yet to be finished. */
   CompletableFuture<Boolean> noteOutcome(String token, long question, boolean unfinished);

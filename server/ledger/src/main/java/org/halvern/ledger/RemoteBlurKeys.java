@@ -8,8 +8,8 @@ import org.halvern.ledger.wire.Result;
 /** Asks the ledger, which keeps each token's day. */
 record RemoteBlurKeys(Ledger ledger) implements BlurKeys {
   @Override
-  public Future<Grant> spendQuery(String token, long question) {
-    return call(Command.newBuilder().setSpendQuery(token).setQuestion(question))
+  public Future<Grant> spendQuery(String token, long question, int weight) {
+    return call(Command.newBuilder().setSpendQuery(token).setQuestion(question).setWeight(weight))
         .thenApply(result -> new Grant(result.getData(), result.getWasUnfinished()));
   }
 
@@ -17,6 +17,12 @@ record RemoteBlurKeys(Ledger ledger) implements BlurKeys {
   public CompletableFuture<Boolean> noteOutcome(String token, long question, boolean unfinished) {
     Command.Builder command = Command.newBuilder().setQuestion(question);
     return call(unfinished ? command.setNoteUnfinished(token) : command.setNoteFinished(token))
+        .thenApply(Result::hasDone);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> refund(String token, int weight) {
+    return call(Command.newBuilder().setRefundQuery(token).setWeight(weight))
         .thenApply(Result::hasDone);
   }
 

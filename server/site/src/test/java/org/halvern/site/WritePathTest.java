@@ -81,6 +81,10 @@ class WritePathTest {
     a.part("ids", List.of("a"), revised(exported, 4)).expect(200);
     a.write(Event.retraction("ids", 5)).expect(200);
     a.part("ids", List.of("a"), revised(exported, 4)).expect(200);
+
+    a.load(List.of(revised(exported, 6).withCode("X:2"))).expect(200);
+    assertThat(live(a, "ids").iterator().next().details().tags())
+        .isEqualTo(Map.of("has_ids", "no"));
   }
 
   @Test

@@ -2,6 +2,7 @@ package org.halvern.reference;
 
 import static org.halvern.model.Times.FOREVER;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -102,7 +103,27 @@ final class Steps {
             .toList();
     return ends.stream().allMatch(entry.from()::isAtOrBefore)
         ? Moment.extreme(ends, end -> end, false).map(end -> StepMatch.period(entry.from(), end))
-        : Optional.empty();
+        : censored(entry, exits);
+  }
+
+  /** A row that ends before it starts, if the earliest of its other exits is a next event. */
+  private Optional<StepMatch> censored(StepMatch entry, List<Exit> exits) {
+    if (exits.stream()
+        .filter(Exit::followsOwnEnd)
+        .flatMap(exit -> end(entry, exit).stream())
+        .allMatch(entry.from()::isAtOrBefore)) {
+      return Optional.empty();
+    }
+    List<Moment> censors = new ArrayList<>();
+    List<Moment> others = new ArrayList<>();
+    exits.stream()
+        .filter(exit -> !exit.followsOwnEnd())
+        .forEach(
+            exit ->
+                end(entry, exit).ifPresent((exit instanceof Exit.Next ? censors : others)::add));
+    return Moment.extreme(censors, end -> end, false)
+        .filter(censor -> others.stream().allMatch(censor::isAtOrBefore))
+        .map(censor -> StepMatch.period(entry.from(), censor));
   }
 
   private Optional<Moment> end(StepMatch entry, Exit exit) {

@@ -94,6 +94,17 @@ public final class StudyGenerator {
     return settings + "(" + entries + ")" + (random.nextBoolean() ? exits(2) : "");
   }
 
+  /** One in which a row that ends before it starts may be censored, which is as rare. */
+  public String queryOfCensoredRows() {
+    return "AS WRITTEN; %s%s LASTING UNTIL THE EARLIEST OF (%sITS END, THE NEXT %s%s)"
+        .formatted(
+            pick("", "BY DAY; "),
+            pick(code(), code(), "(" + pattern(1) + ")"),
+            pick("", "", "1 DAY AFTER "),
+            operand(0),
+            pick("", ", " + exit(1), ", THE END OF " + code()));
+  }
+
   /** One that asks what a clipped span holds, which {@link #query} seldom does. */
   public String queryOfClippedSpans() {
     String clipped = "(%s CLIPPED FROM \"%s\")".formatted(pick("\"A\"", "\"B\"", "\"D*\""), date());

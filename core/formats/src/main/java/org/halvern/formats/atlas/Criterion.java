@@ -139,7 +139,9 @@ final class Criterion {
         fields.has("PeriodType")
             ? TableRows.having(Tags.TYPE, sets.among(fields, "PeriodType"))
             : "";
-    return "(" + QueryPhrases.OBSERVED + typed + " JOINED WITHIN 0 DAYS)";
+    String rows = QueryPhrases.OBSERVED + typed;
+    // One that ends before it starts holds nothing, but is a row all the same.
+    return "(%s OR (%s AND ITS END EVER BEFORE IT))".formatted(QueryPhrases.joined(rows), rows);
   }
 
   /** The periods that hold the given dates, cut to them. The guards so far apply before that. */

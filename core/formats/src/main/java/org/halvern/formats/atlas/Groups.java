@@ -103,7 +103,14 @@ record Groups(ConceptSets sets, boolean mayLackEnd) {
                         && (window.low != null || window.high != null || isClipped(fields)));
     Criterion.Step step =
         fields.part("Criteria", holder -> Criterion.read(holder, role, byItsEnd, this));
-    String what = QueryPhrases.enclosed(step.text()) + " " + places(fields, windows);
+    String rows = QueryPhrases.enclosed(step.text());
+    if (isClipped(fields) && windows.stream().anyMatch(each -> each.ofEnd && each.low == null)) {
+      // The open bound is the period's start, which a row that ends before it starts can miss.
+      rows =
+          "(%s AND NOT %s EVER AFTER ITS END ON OR BEFORE IT)"
+              .formatted(rows, QueryPhrases.joined(QueryPhrases.OBSERVED));
+    }
+    String what = rows + " " + places(fields, windows);
     String counted = occurrence.count + " " + (step.isOnce() ? "" : occurrence.tally) + what;
     String atLeast = occurrence.count == 1 ? what : "AT LEAST " + counted;
     String atMost = occurrence.count == 0 ? "NOT " + what : "AT MOST " + counted;

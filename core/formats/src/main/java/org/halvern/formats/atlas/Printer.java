@@ -41,13 +41,7 @@ final class Printer {
         QueryPhrases.OBSERVED,
         QueryPhrases.quoted(AsWritten.PERIOD) + " WITH \"table=observation_period\"");
     String exits = exits(fields);
-    // Under a limit, an entry with no end still keeps the others out.
-    boolean dropsEndless =
-        needsOwnEnd
-            && censoring.isEmpty()
-            && keepsAll(fields, "ExpressionLimit")
-            && (!fields.mentions("AdditionalCriteria") || keepsAll(fields, "QualifiedLimit"));
-    String entry = fields.part("PrimaryCriteria", primary -> entry(primary, dropsEndless));
+    String entry = fields.part("PrimaryCriteria", this::entry);
     if (fields.mentions("AdditionalCriteria")) {
       entry =
           limited(
@@ -73,16 +67,14 @@ final class Printer {
     List<String> ways = new ArrayList<>(List.of(QueryPhrases.HAS_END));
     censoring.forEach(
         step -> ways.add(step + " ON OR AFTER IT IN THE SAME SPAN OF " + QueryPhrases.OBSERVED));
-    return QueryPhrases.group("ANY", ways) + " CALLED \"Has an exit date\"";
+    return QueryPhrases.group("ANY", ways) + " CALLED " + QueryPhrases.quoted(AsWritten.HAS_EXIT);
   }
 
-  private String entry(Fields primary, boolean dropsEndless) {
+  private String entry(Fields primary) {
     boolean keepsAll = keepsAll(primary, "PrimaryCriteriaLimit");
     List<Criterion.Step> entries =
         primary.list(
-            "CriteriaList",
-            holder ->
-                Criterion.read(holder, Criterion.Role.ENTRY, dropsEndless && keepsAll, groups));
+            "CriteriaList", holder -> Criterion.read(holder, Criterion.Role.ENTRY, false, groups));
     groups = groups.around(entries.stream().anyMatch(Criterion.Step::mayLackEnd));
     List<String> criteria = entries.stream().map(Criterion.Step::text).toList();
     if (criteria.isEmpty()) {
@@ -179,20 +171,24 @@ final class Printer {
     return days == 0 ? anchor : QueryPhrases.offset(days) + " " + anchor;
   }
 
-  /** A row is found by its standard or its source concept, as in Circe. */
+  /**
+   * As in Circe, a row is found by its standard or its source concept, and the gap is added to each
+   * row and then taken from the era. So a row that ends before it starts can still prolong one.
+   */
   private String era(Fields era) {
-    long days = era.natural("Offset");
+    long gap = era.natural("GapDays");
+    long days = era.natural("Offset") + gap;
     String end =
         era.has("DaysSupplyOverride")
             ? after(era.natural("DaysSupplyOverride") + days, "IT")
             : after(days, "ITS END");
+    String padded =
+        new TableRows("drug_exposure").withEither(sets.named(era, "DrugCodesetId"))
+            + "\n  LASTING UNTIL "
+            + end;
     define(
         "era",
-        "%s\n  LASTING UNTIL %s JOINED WITHIN %s DAYS"
-            .formatted(
-                new TableRows("drug_exposure").withEither(sets.named(era, "DrugCodesetId")),
-                end,
-                era.natural("GapDays")));
+        gap == 0 ? padded : "(%s)\n  LASTING UNTIL %s".formatted(padded, after(-gap, "ITS END")));
     return "THE END OF era";
   }
 

@@ -35,6 +35,11 @@ final class QueryPhrases {
     return text.matches("\\w+|\"[^\"]*\"") ? text : "(" + text + ")";
   }
 
+  /** Spans that overlap as one. */
+  static String joined(String spans) {
+    return "(" + spans + " JOINED WITHIN 0 DAYS)";
+  }
+
   static String either(List<String> operands) {
     return operands.size() == 1
         ? operands.getFirst()

@@ -161,11 +161,7 @@ final class EventMaker {
         tags.put(pairs.get(i), pairs.get(i + 1));
       }
     }
-    boolean isOfOmop =
-        AsWritten.TABLES.contains(sources.table)
-            || sources.table.equals("observation_period")
-            || sources.table.equals("person");
-    if (isOfOmop
+    if (AsWritten.isOfOmop(sources.table)
         && (DerivedTags.areAmong(tags) || !Collections.disjoint(tags.keySet(), Tags.OUTSIDE_IDS))) {
       tags.putIfAbsent(Tags.HAS_IDS, NewerTags.NO);
     }

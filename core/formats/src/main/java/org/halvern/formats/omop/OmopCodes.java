@@ -1,8 +1,11 @@
 package org.halvern.formats.omop;
 
+import com.google.common.collect.ImmutableBiMap;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.halvern.formats.dataset.CodeSystems;
+import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.table.CellText;
 import org.halvern.formats.table.Row;
 
@@ -11,7 +14,20 @@ public final class OmopCodes {
   /** Concepts that a team made itself have the like of "OMOP generated" in place of a code. */
   private static final Pattern PLACEHOLDER = Pattern.compile("(?i).* generated( .*)?");
 
+  private static final ImmutableBiMap<Long, String> SEXES =
+      ImmutableBiMap.of(8507L, Codes.MALE, 8532L, Codes.FEMALE, 8521L, Codes.OTHER_SEX);
+
   private OmopCodes() {}
+
+  /** The code of the event that a gender's concept gives. */
+  static String sexOf(long gender) {
+    return SEXES.getOrDefault(gender, Codes.UNKNOWN_SEX);
+  }
+
+  /** The reverse, where only one concept gives that code. */
+  public static Optional<Long> genderOf(String sex) {
+    return Optional.ofNullable(SEXES.inverse().get(sex));
+  }
 
   /** For example {@code RXNORM:83367}, from {@code vocabulary_id} and {@code concept_code}. */
   public static String of(String vocabularyId, String conceptCode) {

@@ -21,9 +21,6 @@ record People(Concepts concepts) {
 
   private static final OmopTimes PERIOD_END = new OmopTimes("observation_period_end");
   private static final RowCodes CAUSE = new RowCodes("cause");
-  private static final long MALE = 8507;
-  private static final long FEMALE = 8532;
-  private static final long OTHER_SEX = 8521;
 
   void person(Row row, Entry entry) {
     long gender = row.whole("gender_concept_id");
@@ -36,7 +33,7 @@ record People(Concepts concepts) {
       entry.note("the birth lacks its day or month; the first is taken");
     }
     entry.birth(birth).formerly(former, Double.NaN, "");
-    String sex = sex(gender);
+    String sex = OmopCodes.sexOf(gender);
     entry
         .sex(gender == 0 ? Codes.sex(row.text("gender_source_value")) : sex)
         .formerCode(sex)
@@ -80,13 +77,6 @@ record People(Concepts concepts) {
 
   private static @Nullable When dateOf(@Nullable When when) {
     return when != null && when.isTimed() ? When.day(when.date()) : when;
-  }
-
-  private static String sex(long gender) {
-    if (gender == MALE || gender == FEMALE) {
-      return gender == MALE ? Codes.MALE : Codes.FEMALE;
-    }
-    return gender == OTHER_SEX ? Codes.OTHER_SEX : Codes.UNKNOWN_SEX;
   }
 
   private static @Nullable When birth(Row row) {

@@ -8,7 +8,6 @@ import org.halvern.model.query.Anchor;
 import org.halvern.model.query.Exit;
 import org.halvern.model.query.Guard;
 import org.halvern.model.query.Pattern;
-import org.halvern.model.query.Patterns;
 import org.halvern.model.query.Range;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Selectors;
@@ -36,8 +35,10 @@ final class Counting {
       return pattern;
     }
     Pattern entries = periods.entries();
-    // Only a row as written can end before it starts.
-    boolean mayEndEarly = Patterns.heads(entries).anyMatch(Selector.Written.class::isInstance);
+    boolean mayEndEarly = periods.mayEndEarly();
+    if (mayEndEarly && periods.censorsBackwardRows()) {
+      return pattern;
+    }
     List<Guard> lasting = new ArrayList<>();
     for (Exit exit : periods.exits()) {
       if (exit instanceof Exit.Offset(Anchor from, long seconds)

@@ -48,8 +48,27 @@ record PeriodLowering(ProgramBuilder ops, StepLowering steps, Lowering sequences
         inTime.add(ops.inOrder(ops.start(), exits.getLast()));
       }
     }
-    int lasting = ops.keep(entries, ops.add(new Op.Some(inTime.size(), List.copyOf(inTime))));
-    return ops.add(new Op.Span(lasting, ops.start(), ops.extreme(false, exits)));
+    int lasts = ops.add(new Op.Some(inTime.size(), List.copyOf(inTime)));
+    int lasting =
+        ops.add(new Op.Span(ops.keep(entries, lasts), ops.start(), ops.extreme(false, exits)));
+    return periods.censorsBackwardRows() && periods.mayEndEarly()
+        ? ops.union(
+            List.of(lasting, censored(ops.keep(entries, ops.not(lasts)), periods.exits(), dated)))
+        : lasting;
+  }
+
+  /** See {@link Pattern.Periods#censorsBackwardRows}. */
+  private int censored(int dropped, List<Exit> exits, boolean dated) {
+    List<Integer> censors = new ArrayList<>();
+    List<Integer> others = new ArrayList<>(List.of(ops.fixed(FOREVER)));
+    for (Exit exit : exits) {
+      if (!exit.followsOwnEnd()) {
+        (exit instanceof Exit.Next ? censors : others).add(time(exit, dated));
+      }
+    }
+    int censor = ops.extreme(false, censors);
+    int isEarliest = ops.inOrder(censor, ops.extreme(false, others));
+    return ops.add(new Op.Span(ops.keep(dropped, isEarliest), ops.start(), censor));
   }
 
   private int time(Exit exit, boolean dated) {

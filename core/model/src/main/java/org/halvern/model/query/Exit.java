@@ -10,4 +10,9 @@ public sealed interface Exit {
 
   /** The term's first instant at or after the entry. */
   record Next(Pattern term) implements Exit {}
+
+  /** Whether it lies at or after the entry's own end. */
+  default boolean followsOwnEnd() {
+    return this instanceof Offset(Anchor from, long seconds) && from == Anchor.END && seconds >= 0;
+  }
 }

@@ -65,5 +65,19 @@ public sealed interface Pattern {
     public boolean isClipped() {
       return !clip.equals(Range.ALWAYS) || !clipDates.equals(Range.ALWAYS);
     }
+
+    /** Only a row as written can end before it starts. */
+    public boolean mayEndEarly() {
+      return Patterns.heads(entries).anyMatch(Selector.Written.class::isInstance);
+    }
+
+    /**
+     * Whether such a row could lose its period by its own end, and have one all the same: as in
+     * OHDSI's tools, it does if the earliest of its other exits is a {@link Exit.Next}.
+     */
+    public boolean censorsBackwardRows() {
+      return exits.stream().anyMatch(Exit::followsOwnEnd)
+          && exits.stream().anyMatch(Exit.Next.class::isInstance);
+    }
   }
 }

@@ -169,7 +169,7 @@ public final class CodeRoutes {
       Disclosure disclosure =
           Disclosure.blursFor(principal)
               ? Disclosure.blurred(
-                  BlurKeys.await(keys.spendQuery("", 0), deadline).key().toByteArray())
+                  BlurKeys.await(keys.spendQuery("", 0, 1), deadline).key().toByteArray())
               : Disclosure.EXACT;
       Catalogue catalogue =
           new Catalogue(

@@ -342,10 +342,11 @@ public final class LedgerState implements AutoCloseable {
         if (trustedTokens().isUnfinished(command.getSpendQuery(), command.getQuestion())) {
           result.setWasUnfinished(true);
         } else {
-          tokens.spendQuery(command.getSpendQuery(), ageMillis());
+          tokens.spendQuery(command.getSpendQuery(), Math.max(1, command.getWeight()), ageMillis());
         }
         result.setData(TokenTable.blurKey(genesis().orElseThrow()));
       }
+      case REFUND_QUERY -> tokens.refund(command.getRefundQuery(), command.getWeight());
       case NOTE_UNFINISHED ->
           tokens.noteOutcome(command.getNoteUnfinished(), command.getQuestion(), true);
       case NOTE_FINISHED ->

@@ -140,13 +140,13 @@ final class TokenTable {
   }
 
   /** A token's day starts with its first query after the last one ended, by the ledger's age. */
-  void spendQuery(String name, long ageMillis) {
+  void spendQuery(String name, int weight, long ageMillis) {
     StoredToken token = store.get(KeySpace.TOKENS.key(name), StoredToken.parser());
     if (token == null) {
       return;
     }
     byte[] dayEnd = KeySpace.HEAD.key("day's end of token " + name);
-    byte[] spent = KeySpace.HEAD.key("queries of token " + name);
+    byte[] spent = spentKey(name);
     if (ageMillis >= store.getLong(dayEnd)) {
       store.putLong(dayEnd, ageMillis + TimeUnit.DAYS.toMillis(1));
       store.putLong(spent, 0);
@@ -159,7 +159,22 @@ final class TokenTable {
                   BlurKeys.queriesPerDay(token),
                   Math.ceilDiv(store.getLong(dayEnd) - ageMillis, TimeUnit.HOURS.toMillis(1))));
     }
-    store.putLong(spent, store.getLong(spent) + 1);
+    long left = BlurKeys.queriesPerDay(token) - store.getLong(spent);
+    if (weight > left) {
+      throw new Refusal(
+          ErrorCode.DAILY_LIMIT,
+          "so long a table of attrition counts as %d queries, and this token has %d left for the day; ask without attrition"
+              .formatted(weight, left));
+    }
+    store.putLong(spent, store.getLong(spent) + weight);
+  }
+
+  void refund(String name, int weight) {
+    store.putLong(spentKey(name), Math.max(0, store.getLong(spentKey(name)) - weight));
+  }
+
+  private static byte[] spentKey(String name) {
+    return KeySpace.HEAD.key("queries of token " + name);
   }
 
   /** It tells nothing of the key that checks snapshot ids. */

@@ -1,12 +1,12 @@
-# A patient whom 0.2.0 stored with padding became two at the upgrade
-
-**Mended at the sites that have the patient. Open elsewhere.**
+# A patient whom a release stored with padding or accents apart became two at the upgrade
 
 - **Found by** a model testing the fix of [padded writes](padded-write-doubled.md).
-- **How it showed.** A feed wrote its patient with a no-break space. After the upgrade its new events went to the trimmed name, so `a THEN b` missed him and `a AND NOT b` took him.
-- **Cause.** Writes are now trimmed, and `FormerSpellings` looked only for the event's id.
-- **Fix.** A write keeps the patient's spelling that its event has, or else that which the site's patient table has, 0.2.0's before 0.1.0's. Normal text is never respelt, so a correction can join the two.
-- **Still open.** A site that has never had the patient stores the normal name, and so do files and data sets. So a FHIR delta splits him, until the whole export is loaded with `--replace`. A site has no call that looks a name up at the ledger, and none was tried.
-- **Not taken.** Undoing the trimming brings back [two patients for one text](padding-splits-patient.md), on new clusters too. Refusing an unknown padded patient stops feeds that worked.
-- **Cost.** One look-up in the patient table for each event whose text is not normal.
-- **Test.** `WritePathTest.aPatientKeepsTheSpellingUnderWhichTheSiteHasThem`. `aPaddedPatientIsTheSameAtASiteThatIsNewToThem` is marked as a known bug.
+- **How it showed.** A feed wrote its patient with a no-break space. After the upgrade its new events went to the trimmed name, so `a THEN b` missed him and `a AND NOT b` took him. A padded `visit_key` split likewise, and so did a FHIR delta's patient.
+- **Cause.** New text was normalized, and stored text was not.
+- **Fix.** One rule, `NormalText`, for both. Before a site's first entry of format 3 takes effect, each replica stores every such event anew, with the same id and revision (`TextUpgrade`, `OldSpellings`). Old snapshots keep the old rows. The leader logs an entry for this at once, which gives no version if nothing changes. The ledger marks a site with such a pseudonym as unknown until it has reported that, or a site that started late would split patients whom 0.2.0 had whole.
+- **What failed.** The first fix kept a patient's old spelling in writes. That worked only at a site which had the patient, and not for files or data sets.
+- **Not taken.** Comparing normal names in the directory cannot join two spellings at one site, which 0.1.0 and 0.2.0 made of one file. A table of old spellings at the ledger would have to be known to every load, and to outlive erasure and rebuilds.
+- **A trap.** An event whose id was derived from its old text would pass for a data set's of 0.1.0, and go with `unload --source legacy`. It gets a source that no user sees (`SourceNames.NOT_LEGACY`).
+- **Cost.** A site's first start reads its dictionaries and visits, and writes wait while it changes rows. With 3 million events on three replicas of 512 MB, on a busy machine, `up` took 19 s if none had to change, as long as any restart, and 76 s if all had. Old and new rows both take room until the old snapshots expire. Patients whom a release held apart only by spelling are one from then on. An event that 0.2.0 doubled by composing its text stays doubled.
+- **What is left.** A part that waited through the upgrade is changed when its site logs the decision, which follows the ledger's by about half a second if the site is up. A snapshot from between has that part's events under the old name. An event of 0.1.0 whose code changes, and whose row has changed too, is listed as kept by `--instead-of legacy`.
+- **Test.** `SpelledByEarlierReleasesTest`, on a folder of both releases, and `SiteStateTest.storedTextIsMadeNormalBeforeTheFirstEntryOfThisRelease` with the three after it.

@@ -18,7 +18,6 @@ Each was seen once or comes from reading. None has a script.
 - The reload said of an unchanged Observation that it had gained events, perhaps as a code's accent is normalized.
 - A FHIR retraction of 0.2.0 seemed to stop OMOP's first `--replace` at the same site, and its `--yes` lifts every other guard.
 - A `--replace` of one table may turn the guards on 0.2.0's corrections off for the whole source.
-- A padded `visit_key` probably splits as a padded patient did.
 
 ## Others
 

@@ -141,7 +141,8 @@ record EventFileLoad(
             event -> {
               Details details = event.details();
               stream.write(event.with(details.isNone() ? onlySource : details.withSource(source)));
-            });
+            },
+            stream);
         if (!rows.ignoredColumns().isEmpty()) {
           remarks.add(file.name + ": ignored columns: " + String.join(", ", rows.ignoredColumns()));
         }

@@ -7,6 +7,7 @@ import com.google.common.collect.ImmutableSortedMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.halvern.model.End;
@@ -101,13 +102,15 @@ public final class DetailTexts {
       if (equals <= 0) {
         throw new BadField(Field.TAGS, pair, "is no pair; write them like key=value;key=value");
       }
-      String key = pair.substring(0, equals).strip();
-      String value = pair.substring(equals + 1).strip();
-      if (!value.isEmpty() && !tags.computeIfAbsent(key, _ -> value).equals(value)) {
-        throw new BadField(Field.TAGS, key, "has two values");
-      }
+      putTag(tags, pair.substring(0, equals).strip(), pair.substring(equals + 1).strip());
     }
     return ImmutableSortedMap.copyOfSorted(tags);
+  }
+
+  static void putTag(Map<String, String> tags, String key, String value) {
+    if (!value.isEmpty() && !tags.computeIfAbsent(key, _ -> value).equals(value)) {
+      throw new BadField(Field.TAGS, key, "has two values");
+    }
   }
 
   static String formatTags(ImmutableSortedMap<String, String> tags) {

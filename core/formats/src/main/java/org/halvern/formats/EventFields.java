@@ -4,14 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
-import com.google.common.collect.ImmutableSortedMap;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import org.halvern.formats.table.CellText;
@@ -132,78 +130,6 @@ public final class EventFields {
   /** Text as every way in stores it: without padding of any kind, and composed. */
   public static String normal(String text) {
     return composed(CellText.trim(text));
-  }
-
-  /** The event with the rules on text applied, for one that came ready-made. Its id stays. */
-  public static Event normal(Event event) {
-    if (event.deleted()) {
-      return event;
-    }
-    String patient = normal(event.patient());
-    checkNamesSomeone(patient);
-    var normal =
-        new Event(
-            event.id(),
-            event.revision(),
-            false,
-            patient,
-            normal(event.code()),
-            event.time(),
-            event.value(),
-            normal(event.unit()),
-            normal(event.details()));
-    return normal.equals(event) ? event : check(normal);
-  }
-
-  /**
-   * What release 0.1 made of an event file's row, if its accents were apart. It read no details
-   * that are text.
-   */
-  public static Event decomposed(Event event) {
-    String patient = Texts.decomposed(event.patient());
-    String code = Texts.decomposed(event.code());
-    String unit = Texts.decomposed(event.unit());
-    String id = Texts.decomposed(event.id());
-    if (!(patient.equals(event.patient()) && code.equals(event.code()) && unit.equals(event.unit()))
-        && id.equals(derivedId(event, event.patient(), event.code(), event.unit()))) {
-      id = derivedId(event, patient, code, unit);
-    }
-    return new Event(
-        id,
-        event.revision(),
-        event.deleted(),
-        patient,
-        code,
-        event.time(),
-        event.value(),
-        unit,
-        event.details());
-  }
-
-  private static String derivedId(Event event, String patient, String code, String unit) {
-    return deriveId(
-        event.details().contentBytes(), patient, code, event.time(), event.value(), unit);
-  }
-
-  private static Details normal(Details details) {
-    if (details.isNone()) {
-      return details;
-    }
-    var tags = new TreeMap<String, String>();
-    details.tags().forEach((key, value) -> tags.put(normal(key), normal(value)));
-    var normal =
-        new Details(
-            details.dayShift(),
-            details.dateAlone(),
-            details.offset(),
-            details.end(),
-            details.bound(),
-            ImmutableSortedMap.copyOfSorted(tags),
-            normal(details.visit()),
-            details.rowCodes().stream().map(EventFields::normal).toList(),
-            details.source());
-    // Events that shared their details go on sharing them.
-    return normal.equals(details) ? details : normal;
   }
 
   /** Refuses a word for "missing", which would join everyone who lacks a pseudonym. */

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.halvern.formats.table.CellText;
 import org.halvern.formats.table.DelimitedRows;
 import org.halvern.formats.table.Row;
@@ -43,10 +44,22 @@ public final class EventFileReader implements Closeable {
 
   /** Reads rows on several threads. The sink gets their events in order, one at a time. */
   public void transferTo(EventSink sink) throws IOException {
+    transferTo(sink, _ -> {});
+  }
+
+  /** Likewise, and each event follows the {@link FormerReadings#hint hints} of its other ids. */
+  public void transferTo(EventSink sink, EventSink hints) throws IOException {
     var rows = DelimitedRows.open(input, name, notation, LABELS, /* bareTabs= */ false);
     columns = rows.columns();
     readHeader(rows);
-    rows.read(RowEvents::new, (Event event, long _) -> sink.write(event));
+    rows.read(
+        RowEvents::new,
+        (Read row, long _) -> {
+          for (String id : row.formerIds) {
+            hints.write(FormerReadings.hint(id));
+          }
+          sink.write(row.event);
+        });
   }
 
   /** The header's other columns, among which a misspelt one may hide. */
@@ -90,21 +103,38 @@ public final class EventFileReader implements Closeable {
     }
   }
 
+  private record Read(Event event, List<String> formerIds) {}
+
   /** Makes the events of some rows, on one thread. */
-  private final class RowEvents implements Table.Conversion<Event> {
+  private final class RowEvents implements Table.Conversion<Read> {
     /** A visit's events follow one another, and share their time. */
     private @Nullable String lastTimeText;
 
     private DatedTime lastTime = new DatedTime(0, 0, false);
+    private boolean wasReadOtherwise;
+    private final UnaryOperator<String> presentRule =
+        cell -> {
+          wasReadOtherwise |= FormerReadings.differFor(cell);
+          return EventFields.normal(cell);
+        };
 
     @Override
-    public Event convert(Row row) {
-
+    public Read convert(Row row) {
+      wasReadOtherwise = false;
       try {
-        return EventFields.parse(field -> text(row, field), this::time, row.numbers()::parse);
+        Event event = read(row, presentRule);
+        return new Read(
+            event,
+            wasReadOtherwise
+                ? FormerReadings.otherIds(event, FormerReadings.of(rule -> read(row, rule)))
+                : List.of());
       } catch (BadField e) {
         throw row.bad(Math.max(0, position(e.field())), String.valueOf(e.getMessage()));
       }
+    }
+
+    private Event read(Row row, UnaryOperator<String> rule) {
+      return EventFields.parse(field -> text(row, field, rule), this::time, row.numbers()::parse);
     }
 
     private DatedTime time(String text) {
@@ -119,13 +149,13 @@ public final class EventFileReader implements Closeable {
   /**
    * Empty for no value. A space before a text keeps it literal; {@link EventFileWriter} uses it.
    */
-  private String text(Row row, Field field) {
+  private String text(Row row, Field field, UnaryOperator<String> rule) {
     int position = position(field);
     if (position < 0) {
       return "";
     }
     String cell = row.cell(position);
-    return isOrdinary(cell) ? cell : cleaned(field, cell);
+    return isOrdinary(cell) ? cell : cleaned(field, cell, rule);
   }
 
   /** A quick test that most cells pass, and then skip {@link #cleaned}. */
@@ -138,8 +168,7 @@ public final class EventFileReader implements Closeable {
     return ordinary || cell.isEmpty();
   }
 
-  private String cleaned(Field field, String cell) {
-
+  private String cleaned(Field field, String cell, UnaryOperator<String> rule) {
     if (cell.charAt(0) == ' ' && !padded && field.isText()) {
       return cell;
     }
@@ -156,7 +185,7 @@ public final class EventFileReader implements Closeable {
           case END, TAGS, VISIT_KEY, ROW_CODES -> CellText.meansNothing(text);
           default -> CellText.isNullOrNotAvailable(text);
         };
-    return missing ? "" : field.isText() ? EventFields.composed(text) : text;
+    return missing ? "" : field.isText() ? rule.apply(cell) : text;
   }
 
   @SuppressWarnings("EnumOrdinal") // Read for every cell, and never stored.

@@ -16,7 +16,32 @@ public final class Texts {
   public static final CharMatcher PADDING =
       CharMatcher.whitespace().or(CharMatcher.anyOf("\0\u200B\uFEFF"));
 
+  /** Begins a pseudonym that only one site knows, and is followed by that site and a colon. */
+  public static final String LOCAL_PREFIX = "local:";
+
   private Texts() {}
+
+  /** Whether the text is in its stored spelling. */
+  public static boolean isNormal(String text) {
+    return text.isEmpty()
+        || (!isPadding(text.charAt(0))
+            && !isPadding(text.charAt(text.length() - 1))
+            && composed(text).equals(text));
+  }
+
+  /** Likewise for a pseudonym, in which a site's own id has edges of its own. */
+  public static boolean isNormalName(String name) {
+    return isNormal(name) && isNormal(name.substring(startOfLocalId(name)));
+  }
+
+  /** 0 for a pseudonym of the network. */
+  public static int startOfLocalId(String name) {
+    return name.startsWith(LOCAL_PREFIX) ? name.indexOf(':', LOCAL_PREFIX.length()) + 1 : 0;
+  }
+
+  private static boolean isPadding(char c) {
+    return (c <= ' ' || c > '~') && PADDING.matches(c);
+  }
 
   /** The one spelling in which text is stored: NFC. */
   public static String composed(String text) {
@@ -26,7 +51,7 @@ public final class Texts {
   }
 
   /** With each accent apart from its letter: NFD. */
-  public static String decomposed(String text) {
+  private static String decomposed(String text) {
     return reaches(text, FIRST_ACCENTED_LETTER)
         ? Normalizer.normalize(text, Normalizer.Form.NFD)
         : text;

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 import org.halvern.storage.bulk.PendingSegments;
@@ -26,6 +27,7 @@ import org.halvern.storage.state.StoreState;
 import org.halvern.storage.state.Tail;
 import org.halvern.storage.state.Visibility;
 import org.halvern.storage.write.LiveBatch;
+import org.halvern.storage.write.OldSpellings;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -128,7 +130,7 @@ public final class EventStore implements AutoCloseable {
 
   /** Stores a batch, whose patients are registered, whole or not at all. Stamps may be shared. */
   public BatchOutcome apply(long stamp, List<Event> events) {
-    return store(stamp, events, false);
+    return store(stamp, events, false, LiveBatch::new);
   }
 
   /**
@@ -136,7 +138,7 @@ public final class EventStore implements AutoCloseable {
    * settled it reserves its revisions against other content, but never counts as stored.
    */
   public BatchOutcome applyPart(long stamp, List<Event> events) {
-    return store(stamp, events, true);
+    return store(stamp, events, true, LiveBatch::new);
   }
 
   /** What {@link #apply} would refuse the batch for. Its patients need not be registered. */
@@ -147,14 +149,30 @@ public final class EventStore implements AutoCloseable {
     }
   }
 
-  private BatchOutcome store(long stamp, List<Event> events, boolean isPart) {
+  /**
+   * Stores anew, with the same id and revision, each stored event whose text is not normal and
+   * which the function changes. Earlier versions keep the old spelling, and so do waiting parts.
+   * Returns how many those were.
+   */
+  public long respell(long stamp, UnaryOperator<Event> normal) {
+    try (StoreHead.Pin pin = head.pin()) {
+      return new OldSpellings(pin.state, patients, normal)
+          .restate(batch -> store(stamp, batch, false, LiveBatch::restating));
+    }
+  }
+
+  private interface Judge {
+    LiveBatch judge(StoreState state, PatientTable patients, EventBatch events);
+  }
+
+  private BatchOutcome store(long stamp, List<Event> events, boolean isPart, Judge judge) {
     flushIfBehind();
     synchronized (head) {
       if (isPart && stamp == head.state().stamp()) {
         throw new IllegalArgumentException("a part needs a stamp of its own, not " + stamp);
       }
       StoreState state = head.state().at(stamp);
-      var batch = new LiveBatch(state, patients, EventBatch.of(events));
+      LiveBatch batch = judge.judge(state, patients, EventBatch.of(events));
       if (batch.outcome() instanceof BatchOutcome.Applied) {
         state = batch.store();
         state = isPart ? state.withParts(state.waiting().with(stamp), state.withdrawn()) : state;

@@ -35,6 +35,11 @@ public record SiteReport(
 
     /** Empty for the arrival of a part that was settled by the position. */
     Optional<Note> note(long number, long position);
+
+    /** False while the version there may spell a patient as an earlier release did. */
+    default boolean hasNormalTextAt(long position) {
+      return true;
+    }
   }
 
   public SiteReport(
@@ -101,6 +106,7 @@ public record SiteReport(
             .setNoteCount(noteCount)
             .setRowsChanged(rowsChanged)
             .setExpiredBefore(expiredBefore)
+            .setHasNormalText(facts.hasNormalTextAt(position))
             .setFirstPatient(firstPatient)
             .setNames(names.build())
             .setFirstNote(Math.min(standing.getNoteCount(), noteCount));

@@ -111,7 +111,7 @@ public final class SiteNode implements AutoCloseable {
     ledgerClient.testify(this::testimony, replica);
     SiteStatus status =
         new SiteStatus(
-            replica, state, reporter, memory, new SiteProbe(node, replica, ledger, views));
+            replica, state, reporter, memory, new SiteProbe(node, replica, ledger, views, state));
     node.reportStatus(status::get);
     status.addGaugesTo(node.metrics());
     replica.start();

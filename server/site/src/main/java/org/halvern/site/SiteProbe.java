@@ -18,6 +18,7 @@ import org.halvern.node.rpc.Codec;
 import org.halvern.node.rpc.RpcException;
 import org.halvern.node.rpc.RpcMethod;
 import org.halvern.replication.Replica;
+import org.halvern.site.state.SiteState;
 import org.halvern.site.state.SiteViews;
 import org.halvern.storage.StoreView;
 
@@ -34,10 +35,13 @@ final class SiteProbe {
   private final Replica replica;
   private final SiteLedger ledger;
   private final SiteViews views;
+  private final SiteState state;
   private final Probe probe = new Probe(this::takeSteps);
   private volatile long latestEventTime = -Times.FOREVER;
 
-  SiteProbe(NodeContext node, Replica replica, SiteLedger ledger, SiteViews views) {
+  SiteProbe(
+      NodeContext node, Replica replica, SiteLedger ledger, SiteViews views, SiteState state) {
+    this.state = state;
     this.node = node;
     this.replica = replica;
     this.ledger = ledger;
@@ -60,6 +64,10 @@ final class SiteProbe {
     reachLeader(deadline);
     try (StoreView view = views.open(newest, deadline.left())) {
       latestEventTime = view.latestTime();
+    }
+    if (state.contents().mayHaveOldSpellingsAt(newest.position())) {
+      throw new Refusal(
+          Refusal.Kind.UNAVAILABLE, "is normalizing the text that an earlier release stored");
     }
   }
 

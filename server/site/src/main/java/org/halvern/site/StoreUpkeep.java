@@ -45,6 +45,9 @@ final class StoreUpkeep {
   }
 
   private void doWhatIsDue() {
+    if (state.contents().takeWishForCheckpoint()) {
+      replica.requestCheckpoint();
+    }
     if (nextCheckpoint.passed()) {
       nextCheckpoint = Deadline.after(CHECKPOINT_SPACING);
       checkpointIfOutdated();

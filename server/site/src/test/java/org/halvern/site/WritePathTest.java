@@ -27,7 +27,6 @@ import org.halvern.formats.EventStream;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.site.NodeClient.Reply;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -116,7 +115,7 @@ class WritePathTest {
             event("old-id" + padded, 1, "old"),
             event("old-e\u0301", 1, "old"),
             event("old-patient", 1, "old" + padded));
-    // A load by the command keeps text literal, as earlier releases' writes did.
+    // A load keeps its ids, as earlier releases' writes did.
     a.loadLiterally(Stream.concat(old.stream(), Stream.of(ofPart)).toList()).expect(200);
     List<Event> before = a.export().events();
 
@@ -133,7 +132,7 @@ class WritePathTest {
     a.part("old", List.of("a"), ofPart).expect(200);
     assertThat(live(a, "old-"))
         .containsExactlyInAnyOrder(
-            event("old-patient", 2, "old" + padded),
+            event("old-patient", 2, "old"),
             event(ofPart.id(), 2, "new"),
             event("old-new", 1, "new"));
   }
@@ -151,40 +150,6 @@ class WritePathTest {
     b.part("waits", BOTH, event("waits", 1, "q")).expect(200);
 
     assertThat(live(a, "waits")).isEmpty();
-  }
-
-  @Test
-  void aPatientKeepsTheSpellingUnderWhichTheSiteHasThem() {
-    String padded = "kept\u00a0";
-    a.loadLiterally(List.of(event("kept1", 1, padded), event("kept4", 1, "kept"))).expect(200);
-    Event noId = EventFields.of("", 1, padded, "KEPT:x", 0, 1, "mg\u00a0").withId("");
-
-    for (int repeat = 0; repeat < 2; repeat++) {
-      a.write(event("kept2", 1, padded), event("kept4", 1, padded), noId).expect(200);
-      a.load(List.of(event("kept3", 1, padded))).expect(200);
-    }
-    a.write(event("kept1", 2, "kept"), noId.withPatient("kept")).expect(200);
-
-    assertThat(live(a, "kept"))
-        .containsExactlyInAnyOrder(
-            event("kept1", 2, "kept"),
-            event("kept2", 1, padded),
-            event("kept3", 1, padded),
-            event("kept4", 1, "kept"));
-    assertThat(a.export().events())
-        .filteredOn(event -> event.code().equals("KEPT:x"))
-        .extracting(Event::patient)
-        .containsExactlyInAnyOrder(padded, "kept");
-  }
-
-  @Test
-  @KnownBug("one patient at both sites")
-  void aPaddedPatientIsTheSameAtASiteThatIsNewToThem() {
-    a.loadLiterally(List.of(event("far", 1, "far\u00a0"))).expect(200);
-
-    b.write(event("far", 1, "far\u00a0")).expect(200);
-
-    assertThat(live(b, "far")).as("one patient at both sites").isEqualTo(live(a, "far"));
   }
 
   @Test
@@ -207,33 +172,13 @@ class WritePathTest {
   }
 
   @Test
-  void aFileFindsWhatWasStoredWithItsAccentsApart() throws IOException {
-    Event derived = EventFields.of("", 1, "p", "APART:e\u0301", 0, 1, "");
-    a.loadLiterally(
-            List.of(derived, event("apart1e\u0301", 1, "p"), event("apart2", 1, "pe\u0301")))
-        .expect(200);
-    List<Event> before = a.export().events();
+  void theHighestRevisionUnderAnySpellingOfAnIdCounts() {
+    a.loadLiterally(List.of(event("high\u00e9", 3, "p"), event("highe\u0301", 1, "q"))).expect(200);
 
-    Event composed = EventFields.of("", 1, "p", "APART:\u00e9", 0, 1, "");
-    a.loadLiterally(List.of(composed, event("apart2", 1, "p\u00e9"))).expect(200);
-    a.loadInto("apart", composed, event("apart1\u00e9", 1, "p")).expect(200);
-    assertThat(a.export().events()).containsExactlyInAnyOrderElementsOf(before);
+    a.write(event("highe\u0301", 2, "r")).expect(200);
+    assertThat(live(a, "high")).containsExactly(event("high\u00e9", 3, "p"));
 
-    a.loadLiterally(List.of(Event.retraction("apart1\u00e9", 2), event("apart2", 2, "p\u00e9")))
-        .expect(200);
-    assertThat(live(a, "apart")).containsExactly(event("apart2", 2, "p\u00e9"));
-  }
-
-  @Test
-  @KnownBug("left by the file's retraction")
-  void aFileRetractsTheCopiesOfBothEarlierReleases() {
-    a.loadLiterally(List.of(event("alike\u00e9", 1, "p"))).expect(200);
-    a.loadLiterally(List.of(event("alikee\u0301", 1, "p"))).expect(200);
-
-    // The command sends either spelling like this.
-    a.loadLiterally(List.of(Event.retraction("alike\u00e9", 2))).expect(200);
-
-    assertThat(live(a, "alike")).as("left by the file's retraction").isEmpty();
+    a.write(Event.retraction("highe\u0301", 3)).expect(409);
   }
 
   private static Event omop(String id, long revision, String concept) {

@@ -13,6 +13,9 @@ public final class SourceNames {
   /** No name that a user gives has it. */
   private static final String OF_CORRECTIONS = "*";
 
+  /** Stored in place of no source, where a row would else pass for one of {@link #LEGACY}. */
+  public static final String NOT_LEGACY = OF_CORRECTIONS;
+
   private SourceNames() {}
 
   /**

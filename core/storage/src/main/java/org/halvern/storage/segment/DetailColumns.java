@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.halvern.model.Details;
 import org.halvern.model.End;
 import org.halvern.storage.codec.Bitsets;
@@ -112,6 +113,10 @@ public final class DetailColumns {
     long behind = shiftedLanes.getLong(2 * block);
     long ahead = shiftedLanes.getLong(2 * block + 1);
     return days == 0 ? ~(behind | ahead) : days < 0 ? behind : ahead;
+  }
+
+  Stream<String> words() {
+    return variants.words();
   }
 
   public int formCount(int series) {

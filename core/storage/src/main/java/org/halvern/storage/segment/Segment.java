@@ -12,6 +12,7 @@ import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.halvern.model.Details;
+import org.halvern.model.Texts;
 import org.halvern.storage.codec.IdColumn;
 import org.halvern.storage.codec.KeyIndex;
 import org.halvern.storage.codec.PackedColumn;
@@ -290,6 +291,14 @@ public final class Segment extends RowSource {
   @Override
   public int patient(int row) {
     return patients.get(row);
+  }
+
+  /** Whether no code, unit, tag or visit has padding or accents apart. */
+  public boolean hasOnlyNormalText() {
+    return IntStream.range(0, series.size())
+            .allMatch(at -> Texts.isNormal(series.codes.get(at)) && Texts.isNormal(series.unit(at)))
+        && (details == null || details.words().allMatch(Texts::isNormal))
+        && (visits == null || visits.ids().allMatch(Texts::isNormal));
   }
 
   public long time(int row) {

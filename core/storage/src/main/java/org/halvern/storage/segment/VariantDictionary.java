@@ -1,5 +1,6 @@
 package org.halvern.storage.segment;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Lists;
@@ -10,6 +11,7 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.halvern.model.Bound;
 import org.halvern.model.Details;
 import org.halvern.model.NameTable;
@@ -58,6 +60,13 @@ public final class VariantDictionary {
         .distinct()
         .mapToObj(words::get)
         .collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** Every source, row code, key and value. A text with an equals sign comes in pieces too. */
+  Stream<String> words() {
+    return IntStream.range(0, words.size())
+        .mapToObj(words::get)
+        .flatMap(word -> Stream.concat(Stream.of(word), Splitter.on('=').splitToStream(word)));
   }
 
   Details get(int variant) {

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.halvern.model.NameTable;
 import org.halvern.model.Timelines;
 import org.halvern.storage.codec.IdColumn;
@@ -61,6 +63,10 @@ public final class VisitColumns {
   /** The place of a patient's visit among all of the segment's. */
   int indexOf(int slot, int number) {
     return (int) firstOfSlot.get(slot) + number - 1;
+  }
+
+  Stream<String> ids() {
+    return IntStream.range(0, ids.size()).mapToObj(this::id);
   }
 
   String id(int index) {

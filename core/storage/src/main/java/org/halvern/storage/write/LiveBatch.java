@@ -30,8 +30,18 @@ public final class LiveBatch {
 
   /** The batch will be born at the state's stamp. */
   public LiveBatch(StoreState state, PatientTable patients, EventBatch events) {
+    this(state, patients, events, new RevisionRules(state));
+  }
+
+  /** For stored events in another spelling, each of which takes the place of its own revision. */
+  public static LiveBatch restating(StoreState state, PatientTable patients, EventBatch events) {
+    return new LiveBatch(state, patients, events, RevisionRules.forRestating(state));
+  }
+
+  private LiveBatch(
+      StoreState state, PatientTable patients, EventBatch events, RevisionRules admission) {
     this.state = state;
-    admission = new RevisionRules(state);
+    this.admission = admission;
     Event conflicting;
     try (admission) {
       conflicting = admit(events, patients);

@@ -34,6 +34,7 @@ public final class RevisionRules implements AutoCloseable {
   private final IdLookup lookup;
   private final StandingRows standing;
   private long storedRevision;
+  private boolean restates;
 
   /** Closing it ends the judging. The kills stay. */
   public RevisionRules(StoreState state) {
@@ -42,10 +43,19 @@ public final class RevisionRules implements AutoCloseable {
     standing = new StandingRows(state);
   }
 
+  /** Rules by which the stored revision is new again, whatever its content. */
+  static RevisionRules forRestating(StoreState state) {
+    var rules = new RevisionRules(state);
+    rules.restates = true;
+    return rules;
+  }
+
   public Verdict judge(EventId id, long revision, Content content) {
     findHistory(id);
     if (revision < storedRevision) {
       return Verdict.STALE;
+    } else if (restates) {
+      return Verdict.NEW;
     }
     for (Found found : history) {
       if (found.revision == revision

@@ -35,6 +35,7 @@ public final class LedgerState implements AutoCloseable {
 
   private static final int FIRST_FORMAT = 1;
   private static final byte[] FORMAT_KEY = KeySpace.HEAD.key("format");
+  private static final int RULES_OF_NORMAL_TEXT = 2;
   private static final byte[] RULES_KEY = KeySpace.HEAD.key("rules");
   private static final byte[] GENESIS = KeySpace.HEAD.key("genesis");
 
@@ -144,6 +145,9 @@ public final class LedgerState implements AutoCloseable {
           "the query rules of a ledger entry", rules, Snapshot.CURRENT_RULES);
     }
     if (rules > rules()) {
+      if (rules() < RULES_OF_NORMAL_TEXT) {
+        sites.all().forEach(site -> site.hasOldSpellings = directory.hasOldSpellings(site));
+      }
       store.putLong(RULES_KEY, rules);
     }
   }
@@ -389,7 +393,13 @@ public final class LedgerState implements AutoCloseable {
         site.blankedBeforePosition =
             Math.max(site.blankedBeforePosition, report.getExpiredBefore());
       }
-      if (wasUnheard && !site.unheard) {
+      boolean isRespelled =
+          site.hasOldSpellings
+              && report.getHasNormalText()
+              && !site.behind
+              && report.getPoint().getPosition() <= site.point.getPosition();
+      site.hasOldSpellings &= !isRespelled;
+      if (isRespelled || (wasUnheard && !site.unheard)) {
         publish();
       }
     }

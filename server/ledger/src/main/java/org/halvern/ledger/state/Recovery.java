@@ -92,7 +92,10 @@ final class Recovery {
         boolean neverHeard =
             site.version.getVersion() == 0 && doubts.containsDoubtedFrom(site.name);
         boolean unknown =
-            waitsOnUnheard || neverHeard || doubts.getForgottenSitesList().contains(site.name);
+            waitsOnUnheard
+                || neverHeard
+                || site.hasOldSpellings
+                || doubts.getForgottenSitesList().contains(site.name);
         versions.put(
             site.name, unknown ? site.version.toBuilder().setUnknown(true).build() : site.version);
       }

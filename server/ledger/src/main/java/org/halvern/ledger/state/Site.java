@@ -52,6 +52,12 @@ final class Site {
   /** False while all that is known of it comes from release 0.1.0. */
   boolean upgraded;
 
+  /**
+   * It has a pseudonym that is not normal, and has yet to report that it has changed that. Other
+   * sites may have done so, so this one may know a patient under another name than theirs.
+   */
+  boolean hasOldSpellings;
+
   /** An added site stays out of snapshots until it first reports, or it would count as missing. */
   boolean joining;
 
@@ -107,6 +113,7 @@ final class Site {
     behind = standing.getBehind();
     unheard = stored.getUnheard();
     upgraded = stored.getUpgraded();
+    hasOldSpellings = stored.getHasOldSpellings();
     joining = standing.getJoining();
     retired = standing.getRetired();
     abandoning = stored.getAbandoning();
@@ -289,6 +296,7 @@ final class Site {
         .addAllLossList(lossList)
         .setUnheard(unheard)
         .setUpgraded(upgraded)
+        .setHasOldSpellings(hasOldSpellings)
         .setLossPending(lossPending)
         .setLossPosition(lossPosition)
         .setLossSequence(lossSequence)

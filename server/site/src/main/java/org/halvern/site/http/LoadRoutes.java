@@ -6,7 +6,6 @@ import com.google.common.primitives.Longs;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
@@ -14,6 +13,7 @@ import org.halvern.formats.EventFields;
 import org.halvern.formats.EventSource;
 import org.halvern.formats.EventStream;
 import org.halvern.formats.EventStreamReader;
+import org.halvern.formats.NormalText;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadReport;
 import org.halvern.formats.source.SourceNames;
@@ -91,9 +91,7 @@ final class LoadRoutes {
             EventStream.MEDIA_TYPE,
             body -> {
               EventSource sent = new EventStreamReader(body);
-              // The command names a source, and has applied the rules of files, which can keep text
-              // literal.
-              return loader.add(site, change, source == null ? normal(sent) : ofFile(sent));
+              return loader.add(site, change, source == null ? ofProgram(sent) : ofFile(sent));
             });
     Json.send(
         request,
@@ -102,14 +100,17 @@ final class LoadRoutes {
             "version", report.version(), "events", report.events(), "stored", report.stored()));
   }
 
-  private EventSource normal(EventSource sent) {
-    FormerSpellings former = spellings.get();
-    // One reading has one id, so it entails no other event.
-    return sent.map(event -> former.choose(EventFields.normal(event), List.of(event)).getFirst());
+  /** The command names a source, and its files can keep a word for "missing" literal. */
+  private static EventSource ofProgram(EventSource sent) {
+    return sent.map(
+        event -> {
+          EventFields.checkNamesSomeone(EventFields.normal(event.patient()));
+          return NormalText.of(event);
+        });
   }
 
   private EventSource ofFile(EventSource sent) {
-    return sent.map(spellings.get()::chooseForFile);
+    return spellings.get().chooseInFile(sent);
   }
 
   private void list(Context request) {

@@ -9,14 +9,11 @@ import org.halvern.formats.BadField;
 import org.halvern.formats.DetailTexts;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.Field;
+import org.halvern.formats.FormerReadings;
 import org.halvern.model.Event;
 
 /** One event of a write, with its text as it was sent. */
 final class SentEvent {
-  /** What releases 0.2 and 0.1 did to such text, besides {@link String#strip}. */
-  private static final List<UnaryOperator<String>> FORMER_RULES =
-      List.of(EventFields::composed, UnaryOperator.identity());
-
   private final Map<Field, String> texts = new EnumMap<>(Field.class);
   private final List<Map.Entry<String, String>> tags = new ArrayList<>();
   private boolean isNormal = true;
@@ -38,22 +35,11 @@ final class SentEvent {
 
   /** As earlier releases read it, the later first. Empty if the text is normal as it stands. */
   List<Event> formerReadings() {
-    if (isNormal) {
-      return List.of();
-    }
-    List<Event> readings = new ArrayList<>();
-    for (UnaryOperator<String> rule : FORMER_RULES) {
-      try {
-        readings.add(read(rule));
-      } catch (BadField _) {
-        // That release refused it, and so stored nothing.
-      }
-    }
-    return readings;
+    return isNormal ? List.of() : FormerReadings.of(this::read);
   }
 
   private String noted(String text) {
-    isNormal &= EventFields.normal(text).equals(text.strip());
+    isNormal &= !FormerReadings.differFor(text);
     return text;
   }
 

@@ -125,11 +125,10 @@ record WriteRequest(
         Event event = sent.read();
         EventFields.checkNamesSomeone(event.patient());
         List<Event> former = sent.formerReadings();
-        Optional<Event> asSent =
-            former.isEmpty() ? Optional.empty() : Optional.of(former.getFirst());
+        Optional<Event> asSent = Optional.of(former.isEmpty() ? event : former.getFirst());
         for (Event admitted : admission.admit(event, former)) {
           events.add(admitted);
-          if (!former.isEmpty()) {
+          if (asSent.filter(admitted::equals).isEmpty()) {
             respelled.put(place, asSent);
           }
           asSent = Optional.empty();

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.halvern.formats.FormerReadings;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
 import org.halvern.node.NodeContext;
@@ -106,7 +107,7 @@ public final class WriteRoutes {
             localIds.check(event);
             account.chargeUpToLargest(event.heapBytes());
             former.stream().limit(1).forEach(kept -> account.chargeUpToLargest(kept.heapBytes()));
-            return spellings.choose(event, former);
+            return spellings.choose(event, FormerReadings.otherIds(event, former));
           });
     } catch (Refusal | JsonProcessingException | CharConversionException refused) {
       account.close();

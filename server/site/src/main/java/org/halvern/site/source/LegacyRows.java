@@ -16,6 +16,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.halvern.formats.EventFields;
+import org.halvern.formats.NormalText;
 import org.halvern.formats.dataset.Spool;
 import org.halvern.formats.source.LegacyClaim;
 import org.halvern.model.Event;
@@ -122,7 +123,9 @@ final class LegacyRows implements Closeable {
       return;
     }
     try {
-      origins.read().transferTo(claim -> test(claim, unclaimed.get(claim.patient())));
+      origins
+          .read()
+          .transferTo(claim -> test(claim, unclaimed.get(NormalText.ofPatient(claim.patient()))));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -136,7 +139,7 @@ final class LegacyRows implements Closeable {
       if ((testsAll || old.time() == claim.time())
           && EventFields.importedId(
                   LegacyClaim.textOf(claim),
-                  old.patient(),
+                  claim.patient(),
                   old.code(),
                   old.time(),
                   old.value(),

@@ -3,10 +3,11 @@ package org.halvern.site.source;
 import org.halvern.formats.EventSource;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
+import org.halvern.model.Texts;
 
 /** The names of patients whom only one site can know. */
 public record LocalIds(String site) {
-  private static final String PREFIX = "local:";
+  private static final String PREFIX = Texts.LOCAL_PREFIX;
 
   /** An export and a correction spell a stored name in full, so that is not prefixed again. */
   String nameOf(String id) {

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.halvern.ledger.SiteReport;
 import org.halvern.ledger.wire.Enrolment;
 import org.halvern.model.SiteVersion;
@@ -46,6 +47,7 @@ public final class Contents {
   private volatile SiteReport reportable;
   private volatile SiteVersion newestVersion;
   private volatile boolean replaced;
+  private final AtomicBoolean isCostlyToReplay = new AtomicBoolean();
 
   /** The size of the staged loads in the newest checkpoint. */
   private volatile long savedStagedBytes;
@@ -144,6 +146,11 @@ public final class Contents {
     return facts.isUpgraded();
   }
 
+  /** Whether the version at this position may have text as an earlier release spelled it. */
+  public boolean mayHaveOldSpellingsAt(long position) {
+    return position > 0 && !facts.text.holdsAt(position);
+  }
+
   /** All entries that are fully applied, less the parts that the log had not settled by then. */
   public SiteVersion newestVersion() {
     return newestVersion;
@@ -175,6 +182,11 @@ public final class Contents {
     return store.outdatedCheckpointBytes() + savedStagedBytes;
   }
 
+  /** True once after stored text was made normal, which a restart should not have to repeat. */
+  public boolean takeWishForCheckpoint() {
+    return isCostlyToReplay.getAndSet(false);
+  }
+
   /** Whether a restore has begun to put other contents in the place of these. */
   public boolean isReplaced() {
     return replaced;
@@ -186,6 +198,11 @@ public final class Contents {
     if (command.getFormat() > Commands.FIRST_FORMAT && !facts.isUpgraded()) {
       facts.upgrade(stamp);
     }
+    long respelled = facts.text.before(stamp, command.getFormat(), store);
+    facts.countChanged(respelled);
+    if (respelled > 0) {
+      isCostlyToReplay.set(true);
+    }
     List<Verdict> verdicts = new ArrayList<>();
     switch (command.getKindCase()) {
       case WRITES -> {
@@ -193,7 +210,11 @@ public final class Contents {
           verdicts.add(writes.write(stamp, command.getFormat(), write));
         }
       }
-      case PART -> verdicts.add(writes.writePart(stamp, command.getFormat(), command.getPart()));
+      case PART ->
+          verdicts.add(
+              respelled > 0 // A part needs a stamp of its own.
+                  ? WriteApplier.tryAgain("the site was being upgraded; send the part again")
+                  : writes.writePart(stamp, command.getFormat(), command.getPart()));
       case DECISIONS -> writes.decide(stamp, command.getDecisions());
       case SETTLEMENTS -> {
         writes.settleOldParts(stamp, command.getSettlements().getReleasedStampsList(), true);
@@ -216,7 +237,7 @@ public final class Contents {
           throw new UnknownFormatException("entry " + stamp + " is from a later release");
     }
     publish(entry.mark());
-    if (!command.hasExpireBefore()) {
+    if (!command.hasExpireBefore() || respelled > 0) {
       reportable = progress;
     }
     return verdicts;

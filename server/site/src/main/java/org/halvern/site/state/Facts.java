@@ -25,6 +25,7 @@ import org.halvern.storage.PatientTable;
  */
 final class Facts implements SiteReport.Facts {
   final SiteNotes notes = new SiteNotes();
+  final TextUpgrade text;
 
   /** The unsettled parts by stamp, while entries of the first format are replayed. */
   final Map<Long, CorrectionPart> oldParts;
@@ -37,6 +38,7 @@ final class Facts implements SiteReport.Facts {
 
   Facts(SiteCheckpoint checkpoint, PatientTable patients) throws IOException {
     this.patients = patients;
+    text = new TextUpgrade(checkpoint);
     SiteFacts saved = checkpoint.getFacts();
     oldParts = new ConcurrentHashMap<>(checkpoint.getUnsettledPartsMap());
     for (ByteString note : saved.getNotesList()) {
@@ -108,6 +110,7 @@ final class Facts implements SiteReport.Facts {
   }
 
   void saveTo(SiteCheckpoint.Builder checkpoint) {
+    text.saveTo(checkpoint);
     checkpoint
         .putAllUnsettledParts(oldParts)
         .setFacts(
@@ -117,6 +120,11 @@ final class Facts implements SiteReport.Facts {
                 .setUpgradedAt(upgradedAt)
                 .setInheritedPatients(inheritedPatients)
                 .setRowsChanged(rowsChanged));
+  }
+
+  @Override
+  public boolean hasNormalTextAt(long position) {
+    return text.holdsAt(position);
   }
 
   @Override

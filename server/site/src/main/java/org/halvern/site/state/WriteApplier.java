@@ -109,13 +109,18 @@ final class WriteApplier {
   }
 
   void decide(long stamp, Decisions decisions) throws IOException {
+    long oldestReleased = Long.MAX_VALUE;
     for (ByteString bytes : decisions.getOutcomesList()) {
       var decision = org.halvern.ledger.wire.Outcome.parseFrom(bytes);
       if (facts.notes.addDecision(stamp, decision)) {
         store.settle(stamp, decision.getStamp(), decision.getState() == RELEASED);
         facts.countChanged(facts.notes.rowsOf(decision.getStamp()));
+        if (decision.getState() == RELEASED && decision.getStamp() > 0) {
+          oldestReleased = Math.min(oldestReleased, decision.getStamp());
+        }
       }
     }
+    facts.countChanged(facts.text.afterRelease(stamp, oldestReleased, store));
   }
 
   private Verdict apply(long stamp, int format, Write write, Function<List<Event>, Verdict> save)

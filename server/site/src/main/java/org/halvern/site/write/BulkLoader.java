@@ -131,6 +131,7 @@ public final class BulkLoader {
     try (NewestRows rows = state.contents().store().newestRows()) {
       return rows.sources().stream()
           .map(SourceNames::shown)
+          .filter(name -> !name.isEmpty())
           .collect(Collectors.toCollection(TreeSet::new));
     }
   }

@@ -55,6 +55,7 @@ public final class LeaderChores {
       Deadline deadline = Deadline.after(EventWriter.TIMEOUT);
       dropOrphans(contents.loads().preparedIds(), deadline);
       report(contents, deadline);
+      respell(contents, deadline);
     } else {
       idleReport = Deadline.now();
     }
@@ -83,6 +84,17 @@ public final class LeaderChores {
         log.record(Command.newBuilder().setExpireBefore(oldest), deadline);
       }
       idleReport = Deadline.after(IDLE_REPORT_INTERVAL);
+    }
+  }
+
+  /** Any entry of this release does it. This one gives no version unless some text changes. */
+  private void respell(Contents contents, Deadline deadline) {
+    if (contents.mayHaveOldSpellingsAt(contents.progress().position())) {
+      idleReport = Deadline.now();
+      Mark mark =
+          log.record(Command.newBuilder().setExpireBefore(contents.expiredBefore()), deadline);
+      log.replica().await(mark, deadline.left());
+      report(contents, deadline);
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.halvern.site.Events.event;
 
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,10 +15,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.halvern.formats.EventStream;
 import org.halvern.ledger.SiteReport;
 import org.halvern.ledger.wire.Outcome;
+import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.model.Ranges;
 import org.halvern.model.SiteVersion;
@@ -48,6 +52,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Feeds the state machine the repeated and delayed entries that a cluster makes only rarely. */
 class SiteStateTest {
@@ -88,9 +93,88 @@ class SiteStateTest {
     apply(writes(write(event("e2", 1, "p2"), event("e1", 1, "p3"))));
     assertThat(state.contents().store().patients().nextNumber()).isEqualTo(1);
 
-    Command old = writes(write(event("e1", 1, "p4"))).setFormat(Commands.SECOND_FORMAT).build();
-    state.apply(new LogEntry(next(), ByteBuffer.wrap(old.toByteArray()), List.of()));
+    applyOld(writes(write(event("e1", 1, "p4"))));
     assertThat(state.contents().store().patients().nextNumber()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storedTextIsMadeNormalBeforeTheFirstEntryOfThisRelease(boolean inSegments)
+      throws IOException {
+    Event plain = event("", 1, "p");
+    List<UnaryOperator<String>> spellings =
+        List.of(text -> text + "\u00e9", text -> "\u200b" + text + "e\u0301\u00a0");
+    List<Function<UnaryOperator<String>, Event>> kinds =
+        List.of(
+            spelt -> plain.withPatient(spelt.apply("p")),
+            spelt -> plain.withPatient("local:a:" + spelt.apply("7")),
+            spelt -> plain.withCode(spelt.apply("X:")),
+            spelt -> new Event("", 1, false, "p", "X:1", 0, 1, spelt.apply("g")),
+            spelt -> plain.with(Details.NONE.withVisit(spelt.apply("v"))),
+            spelt ->
+                plain.with(Details.NONE.withTags(ImmutableSortedMap.of(spelt.apply("k"), "v"))),
+            spelt ->
+                plain.with(Details.NONE.withTags(ImmutableSortedMap.of("k", spelt.apply("v")))),
+            spelt ->
+                plain.with(Details.NONE.withRowCodes(List.of(plain.code(), spelt.apply("Y:")))));
+    // Each kind is alone in its store, since one odd text has all of a segment read.
+    for (Function<UnaryOperator<String>, Event> kind : kinds) {
+      state.restore(folder, Mark.START);
+      Event old = kind.apply(spellings.getLast()).withId("e\u00a0");
+      Event gone = old.withId("gone");
+      applyOld(writes(write(old, gone), write(Event.retraction("gone", 2))));
+      long before = position;
+      if (inSegments) {
+        state.contents().store().compact();
+      }
+      restartFromCheckpoint();
+
+      Event normal = kind.apply(spellings.getFirst()).withId(old.id());
+      assertThat(apply(writes(write(normal))).getFirst().hasConflict()).isFalse();
+      restartFromCheckpoint();
+
+      assertThat(live()).containsExactly(normal);
+      assertThat(liveAt(before, List.of())).containsExactly(old);
+      assertThat(state.contents().mayHaveOldSpellingsAt(before)).isTrue();
+      assertThat(state.contents().mayHaveOldSpellingsAt(position)).isFalse();
+    }
+  }
+
+  @Test
+  void textThatCannotBeMadeNormalStays() throws IOException {
+    Event nobody = event("e1", 1, "NA\u00a0");
+    Event noCode = event("e2", 1, "p\u00a0").withCode("\u00a0");
+    applyOld(writes(write(nobody, noCode)));
+
+    apply(Command.newBuilder().setExpireBefore(0));
+
+    assertThat(live()).containsExactlyInAnyOrder(nobody, noCode.withPatient("p"));
+    assertThat(state.contents().reportable().position()).isEqualTo(position);
+  }
+
+  @Test
+  void aSiteWhoseTextIsNormalGetsNoNewVersionFromTheUpgrade() throws IOException {
+    applyOld(writes(write(event("e1", 1, "Jos\u00e9"))));
+
+    apply(Command.newBuilder().setExpireBefore(0));
+
+    assertThat(state.contents().reportable().position()).isEqualTo(position - 1);
+    assertThat(state.contents().mayHaveOldSpellingsAt(position - 1)).isFalse();
+  }
+
+  @Test
+  void partsThatWaitThroughTheUpgradeEndAsTheyWouldHave() throws IOException {
+    applyOld(writes(write(event("e1", 1, "p\u00a0"), event("e2", 1, "p\u00a0"))));
+    applyOld(part("released", event("e1", 2, "q\u00a0")));
+    applyOld(part("dropped", Event.retraction("e2", 2)));
+    long dropped = position;
+
+    assertThat(apply(part("new", event("e3", 1, "p"))).getFirst().hasTryAgain()).isTrue();
+    assertThat(live()).containsExactlyInAnyOrder(event("e1", 1, "p"), event("e2", 1, "p"));
+
+    apply(decide(Outcome.newBuilder().setStamp(dropped - 1).setState(Outcome.State.RELEASED)));
+    apply(decide(Outcome.newBuilder().setStamp(dropped).setState(Outcome.State.DROPPED)));
+    assertThat(live()).containsExactlyInAnyOrder(event("e1", 2, "q"), event("e2", 1, "p"));
   }
 
   @Test
@@ -346,6 +430,11 @@ class SiteStateTest {
   private List<Verdict> apply(Command.Builder command) throws IOException {
     LogEntry entry = new LogEntry(next(), ByteBuffer.wrap(Commands.encode(command)), List.of());
     return Verdicts.parseFrom(state.apply(entry)).getVerdictsList();
+  }
+
+  private void applyOld(Command.Builder command) throws IOException {
+    byte[] bytes = command.setFormat(Commands.SECOND_FORMAT).build().toByteArray();
+    state.apply(new LogEntry(next(), ByteBuffer.wrap(bytes), List.of()));
   }
 
   private Mark next() {

@@ -1,0 +1,146 @@
+package org.halvern.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.halvern.client.Correction;
+import org.halvern.model.Event;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A folder in which releases 0.1.0 and then 0.2.0 stored text with no-break spaces and with accents
+ * apart. Each test says what they stored for it, at site a unless it says otherwise.
+ */
+class SpelledByEarlierReleasesTest {
+  private static final TestCluster CLUSTER = new TestCluster();
+  private static final long LATER = 20_000L * 86_400;
+  private static JsonNode whileSiteBWasDown;
+
+  @BeforeAll
+  static void start() throws IOException {
+    CLUSTER.useFreshFolder(SpelledByEarlierReleasesTest.class);
+    KeptFolder.unpack(Path.of("src/test/upgrades/0.2.0-spellings.zip"), CLUSTER.directory().root());
+    KeptFolder.giveFreePortsAndNewSecrets(CLUSTER);
+    CLUSTER.run("up", "--node", "ledger-1,a-1,gateway-1").succeeded();
+    whileSiteBWasDown =
+        CLUSTER.run("query", "--json", "--members", "\"BOTH:a\" AND NOT \"BOTH:b\"").json();
+    CLUSTER.run("up").succeeded();
+  }
+
+  @AfterAll
+  static void stop() throws InterruptedException {
+    CLUSTER.stop();
+  }
+
+  /** 0.2.0 had a padded patient written at both sites. */
+  @Test
+  void aPatientOfTwoSitesStaysOneThoughTheyStartInTurn() throws IOException {
+    String old = Files.readString(CLUSTER.directory().root().resolve(KeptFolder.OLD_SNAPSHOT_FILE));
+
+    assertThat(whileSiteBWasDown.required("status").asText()).isEqualTo("incomplete");
+    assertThat(whileSiteBWasDown.required("certainMembers")).isEmpty();
+    assertThat(members("\"BOTH:a\" THEN \"BOTH:b\"")).containsExactly("both");
+    assertThat(members("\"BOTH:a\" THEN \"BOTH:b\"", "--snapshot", old))
+        .containsExactly("both\u00a0");
+  }
+
+  /** 0.2.0 had FAR:a written for a padded patient. */
+  @Test
+  void aPatientIsTheSameAtAnotherSiteByAWriteOrAFile() throws IOException {
+    CLUSTER.client().write("b", List.of(event("far", "far\u00a0", "FAR:b")));
+    load("b", "patient,code,time\nfar\u00a0,FAR:c,2030-01-01\n");
+
+    assertThat(members("\"FAR:a\" THEN \"FAR:b\" THEN \"FAR:c\"")).containsExactly("far");
+  }
+
+  /** 0.2.0 had VISIT:a written with a padded visit. */
+  @Test
+  void aVisitStaysOne() throws IOException {
+    load("a", "patient,code,time,visit_key\nvisitor,VISIT:b,2024-01-10,v1\u00a0\n");
+
+    assertThat(members("\"VISIT:a\" AND \"VISIT:b\" IN THE SAME VISIT")).containsExactly("visitor");
+  }
+
+  /** 0.2.0 loaded a FHIR Condition of a patient with accents apart. */
+  @Test
+  void aDeltaAddsToTheStoredPatient() {
+    CLUSTER.run("load", "--site", "a", input("delta")).succeeded();
+
+    assertThat(members("\"SNOMED:1\" THEN \"SNOMED:2\"")).containsExactly("Ren\u00e9");
+  }
+
+  /** 0.1.0 loaded no-ids.csv, whose accents are apart, and 0.2.0 had the other event written. */
+  @Test
+  void anEventWithADerivedIdIsNeitherDoubledNorTakenForADataSets() throws IOException {
+    CLUSTER.run("unload", "--site", "a", "--source", "legacy").succeeded();
+    assertThat(members("\"NOID:*\"")).containsExactlyInAnyOrder("Jos\u00e9", "written");
+
+    CLUSTER.run("load", "--site", "a", input("no-ids.csv")).succeeded();
+    load("a", "patient,code,time\nwritten\u00a0,NOID:x,2024-01-10\n");
+    assertThat(rowsWith("NOID:")).isEqualTo(2);
+  }
+
+  /** Each release loaded a file with the id that has an accent, and 0.2.0 had the other written. */
+  @Test
+  void aFileRetractsEverySpellingOfItsIds() throws IOException {
+    assertThat(rowsWith("WRONG:")).isEqualTo(3);
+
+    load("a", "id,revision,deleted\nre\u0301f,2,true\npad\u00a0,2,true\n");
+
+    assertThat(members("\"WRONG:x\"")).isEmpty();
+  }
+
+  /** 0.2.0 had LATE:a written for a padded patient, and LATE:b in a part that still waits. */
+  @Test
+  void aPartThatWaitedJoinsItsPatient() {
+    var correction = new Correction("late", List.of("a", "b"));
+    CLUSTER.client().writePart("b", List.of(event("late", "other", "LATE:c")), correction);
+    CLUSTER.client().writePart("a", List.of(event("late", "late\u00a0", "LATE:b")), correction);
+    // Its version covers the entry that settled the part.
+    CLUSTER.client().write("a", List.of(event("after", "other", "LATE:c")));
+
+    assertThat(members("\"LATE:a\" THEN \"LATE:b\"")).containsExactly("late");
+  }
+
+  /** At site b, 0.1.0 loaded OMOP for a person with accents apart. The row has changed since. */
+  @Test
+  void aDataSetStillReplacesWhatTheFirstReleaseMadeOfIt() {
+    CLUSTER
+        .run("load", "--site", "b", input("omop"), "--instead-of", "legacy", "--yes")
+        .succeeded();
+
+    assertThat(members("\"LOINC:2823-3\" > 4")).containsExactly("Zo\u00eb");
+    assertThat(members("\"LOINC:2823-3\" < 4")).isEmpty();
+  }
+
+  private static Event event(String id, String patient, String code) {
+    return new Event(id, 1, false, patient, code, LATER, Double.NaN, "");
+  }
+
+  private static void load(String site, String rows) throws IOException {
+    CLUSTER.run("load", "--site", site, CLUSTER.file(rows.hashCode() + ".csv", rows)).succeeded();
+  }
+
+  private static long rowsWith(String text) {
+    String export = CLUSTER.run("export", "--site", "a").succeeded().out();
+    return export.lines().filter(row -> row.contains(text)).count();
+  }
+
+  private static Path input(String name) {
+    return CLUSTER.directory().root().resolve("inputs").resolve(name);
+  }
+
+  private static List<String> members(String query, Object... options) {
+    Object[] words =
+        Stream.concat(Stream.of(options), Stream.of("--json", "--members", query)).toArray();
+    JsonNode answer = CLUSTER.run("query", words).succeeded().json();
+    return answer.required("members").valueStream().map(JsonNode::asText).toList();
+  }
+}

@@ -4,7 +4,9 @@
 - **How it showed.** `--add` gave a patient two sexes, two deaths and two values of one result.
 - **Cause.** A changed row has a new id, and `--add` looked no further.
 - **Fix.** A row of `person`, `death` or Synthea's `patients` takes the stored one's place. For other tables the command sends each key, and the site hashes it with the patient's stored rows. A match stops the load, since the key may also have been given to a new row (`RowKeys`).
-- **Cost.** One more message for each row of a delta to each site. Among over 256 rows of one patient and table, only those of the same date are tested. A corrected row is known only by its patient, code and date.
+- **Cost.** One more message for each row of a delta to each site, and a hash for each pair of a key and a stored row of one patient and table. Past ten billion such pairs the load stops. A corrected row's content stays at the site, without its pseudonym, until the source is unloaded.
 - **Test.** `CorrectedRowsTest.aDeltaReplacesAPersonAndStopsAtAnyOtherChangedRow`, `RefreshModelTest`.
 - **What review found.** A corrected row came back in changed form, a further cause of death replaced the first, and a death in `person` stayed. The first two now stop the load, and the last is replaced (`aDeltaStopsAtACorrectedRowsCodeOnItsDate`, `aDeltasDeathReplacesThatOfPersonAndNoOtherCause`).
-- **Still open.** A row whose date has changed too, if it was corrected or is one of over 256 (`aDeltaStopsAtARedatedRowAmongMany`, marked). Testing every key against every row is quadratic; storing a digest of the key was not tried.
+- **What a second review found.** A row whose date had changed too was doubled if it was one of over 256, or had been corrected. Now every key is tested, on several cores, by changing only the key's bytes (`RowContent`), and a correction keeps those bytes (`aDeltaStopsAtARedatedRowAmongMany`, `aDeltaStopsAtARedatedRowThatWasCorrected`). Where they are not known, as of 0.2.0's corrections, a delta stops as a whole extract does (`CorrectedByLastReleaseTest`).
+- **What was rejected.** A digest of the key on every event, which the rows of 0.2.0 lack. Stopping at every new row of a corrected patient and code, which would stop most later deltas.
+- **What cannot be known.** A delta's row with a stored key and another patient is taken for a new row, since keys get renumbered.

@@ -52,8 +52,11 @@ class CorrectedByLastReleaseTest {
   /** The patient "wrong" had their result retracted. */
   @Test
   void aRetractedRowThatIsRenumberedStopsTheLoad() {
-    assertThat(load("renumbered", "results", "--replace").expect(2).err())
-        .contains("retracted under release 0.2.0");
+    for (Run load :
+        List.of(
+            load("renumbered", "results", "--replace"), load("renumbered", "results", "--add"))) {
+      assertThat(load.expect(2).err()).contains("retracted under release 0.2.0");
+    }
     load("results", "results", "--replace", "--yes").succeeded();
     assertThat(load("renumbered", "results", "--replace").expect(2).err())
         .contains("may be the same one");

@@ -19,7 +19,6 @@ import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.RowIds;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -231,12 +230,32 @@ final class CorrectedRowsTest {
   }
 
   @Test
-  @KnownBug("the row is doubled")
   void aDeltaStopsAtARedatedRowAmongMany() throws IOException {
     sites.load(sites.omop("0,p1,7")).succeeded();
     Path many =
         redated(sites.omop(IntStream.range(0, 300).mapToObj(key -> key + ",p1,7").toList()));
-    assertThat(sites.load(many, "--add").exitCode()).as("the row is doubled").isEqualTo(2);
+    assertThat(sites.load(many, "--add").expect(2).err()).contains("key and patient");
+    sites
+        .load(sites.omop(IntStream.range(1, 300).mapToObj(key -> key + ",p1,7").toList()), "--add")
+        .succeeded();
+  }
+
+  @Test
+  void aDeltaStopsAtARedatedRowThatWasCorrected() throws IOException {
+    sites.load(sites.omop("1,p1,7.1", "2,p2,7.1"), "--ids", "local").succeeded();
+    Event first = sites.only("local:a:p1", POTASSIUM);
+    Event second = sites.only("local:a:p2", POTASSIUM);
+    sites.write("a", retraction(first));
+    Path fix = sites.file(HEADER, second.id() + ",2,,local:a:p2,K,2024-01-01,4");
+    sites.load(fix, "--source", "fixes").succeeded();
+
+    assertThat(sites.load(redated(sites.omop("1,p1,7.1")), "--add").expect(2).err())
+        .contains("key and patient", first.id());
+    assertThat(sites.load(redated(sites.omop("2,p2,4")), "--add").expect(2).err())
+        .contains("key and patient", second.id());
+    sites.load(sites.omop("1,p1,7.1", "2,p2,7.1"), "--add").succeeded();
+    sites.load(redated(sites.omop("2,p1,5", "1,p2,6")), "--add").succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("local:a:p1 5.0", "local:a:p2 6.0");
   }
 
   private static Path redated(Path extract) throws IOException {

@@ -12,9 +12,9 @@ import org.halvern.model.Details;
 import org.halvern.model.Event;
 
 /**
- * What a data set's event was when it was corrected by id, as digests. An id alone does not say,
- * and later loads must recognize the event when its row has changed. It is stored as a retraction,
- * among the {@link SourceNames#correctionsOf corrections} of the event's source.
+ * What a data set's event was when it was corrected by id, mostly as digests. An id alone does not
+ * say, and later loads must recognize the event when its row has changed. It is stored as a
+ * retraction, among the {@link SourceNames#correctionsOf corrections} of the event's source.
  *
  * @param id that of the corrected event
  * @param patient whom the source last gave it to
@@ -22,6 +22,7 @@ import org.halvern.model.Event;
  * @param content its date and value
  * @param record see {@link Records}
  * @param hasLeft whether its row has left the extract
+ * @param row its {@link RowContent} as text, or empty
  */
 public record Original(
     String id,
@@ -32,8 +33,10 @@ public record Original(
     List<String> aliases,
     String content,
     String record,
-    boolean hasLeft) {
+    boolean hasLeft,
+    String row) {
   private static final String TAG = "original";
+  private static final String ROW_TAG = "row";
   private static final String ID_END = "!";
   private static final String SEX = "PERSON:sex:";
   private static final int DIGEST_CHARS = 8;
@@ -52,7 +55,10 @@ public record Original(
         aliasesOf(event),
         contentOf(event),
         Records.of(event),
-        false);
+        false,
+        RowContent.of(event, new StoredIds(event.details().source()))
+            .map(RowContent::toText)
+            .orElse(""));
   }
 
   /** Whether a higher revision of this stored row corrects a data set's event. */
@@ -90,11 +96,21 @@ public record Original(
             Splitter.fixedLength(DIGEST_CHARS).omitEmptyStrings().splitToList(words.get(2)),
             words.get(3),
             words.get(4),
-            Boolean.parseBoolean(words.get(5))));
+            Boolean.parseBoolean(words.get(5)),
+            row.details().tags().getOrDefault(ROW_TAG, "")));
   }
 
   public static String patientOf(Event event) {
     return digest(event.patient());
+  }
+
+  public static String digestOf(String patientName) {
+    return digest(patientName);
+  }
+
+  /** Empty unless a key can be tested against its table's row. */
+  public Optional<RowContent> rowContent() {
+    return RowContent.parse(row);
   }
 
   public boolean isOf(String patientName) {
@@ -128,16 +144,17 @@ public record Original(
   }
 
   public Original ofRecord(String newRecord) {
-    return new Original(id, source, table, patient, code, aliases, content, newRecord, hasLeft);
+    return new Original(
+        id, source, table, patient, code, aliases, content, newRecord, hasLeft, row);
   }
 
   public Original asLeft() {
-    return new Original(id, source, table, patient, code, aliases, content, record, true);
+    return new Original(id, source, table, patient, code, aliases, content, record, true, "");
   }
 
   public Original ofPatientOf(Event moved) {
     return new Original(
-        id, source, table, patientOf(moved), code, aliases, content, record, hasLeft);
+        id, source, table, patientOf(moved), code, aliases, content, record, hasLeft, row);
   }
 
   /**
@@ -160,6 +177,9 @@ public record Original(
             content,
             record,
             Boolean.toString(hasLeft)));
+    if (!row.isEmpty()) {
+      tags.put(ROW_TAG, row);
+    }
     if (!table.isEmpty()) {
       tags.put(Declared.TABLE_TAG, table);
     }

@@ -48,7 +48,8 @@ public final class RowIds {
 
   static final Splitter WORDS = Splitter.on(BEFORE_FORMER);
 
-  private static final Hasher128 HASH = Hashing.murmur3_128();
+  static final int BYTES_BEFORE_TEXTS = 6 * Long.BYTES + 1;
+  static final Hasher128 HASH = Hashing.murmur3_128();
 
   private RowIds() {}
 
@@ -59,19 +60,20 @@ public final class RowIds {
    * @param rowKey tells the row from others of its table with the same content
    * @param tags {@link #hashOfTags} of the event's tags, which name its table
    */
-  @SuppressWarnings("EnumOrdinal") // The kinds' order is fixed.
   public static String ofContent(String rowKey, Event event, HashValue128 tags) {
+    byte[] content = content(rowKey, event.patient(), event, tags);
+    return OF_CONTENT + digits(HASH.hashBytesTo128Bits(content), CONTENT_CHARS);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The kinds' order is fixed.
+  static byte[] content(String rowKey, String patient, Event event, HashValue128 tags) {
     Details details = event.details();
     End end = details.end();
     // A hasher takes one array several times faster than as many small pieces.
     var texts = new StringBuilder(128);
-    for (String text :
-        List.of(rowKey, event.patient(), event.code(), event.unit(), details.visit())) {
-      texts.append(text.length()).append(':').append(text);
-    }
-    details.rowCodes().forEach(code -> texts.append(code.length()).append(':').append(code));
-    byte[] utf8 = texts.toString().getBytes(UTF_8);
-    ByteBuffer content = ByteBuffer.allocate(utf8.length + 6 * Long.BYTES + 1);
+    joined(texts, List.of(rowKey, patient, event.code(), event.unit(), details.visit()));
+    byte[] utf8 = joined(texts, details.rowCodes()).toString().getBytes(UTF_8);
+    ByteBuffer content = ByteBuffer.allocate(BYTES_BEFORE_TEXTS + utf8.length);
     content
         .put(tags.toByteArray())
         .putLong(details.dateAlone() ? event.localDate() : event.time())
@@ -81,7 +83,14 @@ public final class RowIds {
         .put((byte) details.bound().kind().ordinal())
         .putDouble(details.bound().upper())
         .put(utf8);
-    return OF_CONTENT + digits(HASH.hashBytesTo128Bits(content.array()), CONTENT_CHARS);
+    return content.array();
+  }
+
+  static StringBuilder joined(StringBuilder texts, List<String> more) {
+    for (String text : more) {
+      texts.append(text.length()).append(':').append(text);
+    }
+    return texts;
   }
 
   /** Many events have the same tags, so a caller can keep this. */

@@ -71,7 +71,7 @@ final class ChangedRows {
     if (original == null && !correction.deleted()) {
       ofAnySource.add(correction.id());
       original = Original.of(correction.id(), request.asOwn(correction));
-    } else if (original == null && request.replaces() && request.hasRowsOfOlderRelease()) {
+    } else if (original == null && request.hasRowsOfOlderRelease()) {
       unknown.add(correction.id());
     }
     if (original != null
@@ -84,18 +84,32 @@ final class ChangedRows {
     }
   }
 
-  /** A delta's new result of another date is just that. */
+  /** In a delta, a new result of another date is just that, unless it has the row's key. */
   private List<String> keysOf(Original row) {
-    return (mayStandBeside(row)
-            ? row.aliases().stream().limit(1)
-            : Stream.concat(Stream.of(row.code()), row.aliases().stream()))
-        .map(code -> row.patient() + code)
-        .toList();
+    boolean needsNoOtherDate =
+        ofAnySource.contains(row.id())
+            ? !request.hasRowsOfOlderRelease()
+            : request.holdsRows() && row.rowContent().isPresent();
+    return mayStandBeside(row) && needsNoOtherDate
+        ? row.aliases().stream().limit(1).map(code -> row.patient() + code).toList()
+        : keysOf(row.patient(), row.code(), row.aliases());
+  }
+
+  private static List<String> keysOf(String patient, String code, List<String> aliases) {
+    return Stream.concat(Stream.of(code), aliases.stream()).map(name -> patient + name).toList();
   }
 
   private boolean mayStandBeside(Original row) {
     return request.order().mode() == LoadOrder.Mode.ADD
         && !Notice.TABLES_OF_PATIENTS.contains(row.table());
+  }
+
+  /** The corrected rows that the load does not have as they were. */
+  List<Original> unmet(StoredCorrections corrections) {
+    return corrected.values().stream()
+        .filter(row -> !corrections.wasMet(row.id()))
+        .distinct()
+        .toList();
   }
 
   /** Any thread may call it. */
@@ -104,7 +118,8 @@ final class ChangedRows {
       return;
     }
     hasNewRows = true;
-    for (String key : keysOf(Original.of(event.id(), event))) {
+    for (String key :
+        keysOf(Original.patientOf(event), Original.codeOf(event), Original.aliasesOf(event))) {
       if (corrected.containsKey(key) || leftElsewhere.contains(key)) {
         newcomers.putIfAbsent(key, event);
       }

@@ -415,6 +415,9 @@ final class DataSetEvents {
     String name = request.patient(sent.patient());
     if (notice == Notice.DEATH) {
       findings.dealtDeaths.noteTold(name, sent);
+    } else if (notice == Notice.ROW_KEY) {
+      // The site may have erased a patient whose only row was retracted.
+      shared.rowKeys().noteKey(sent);
     }
     int patient = shared.patients().numberOf(name);
     if (patient == PatientTable.ABSENT) {
@@ -439,7 +442,7 @@ final class DataSetEvents {
       case VISIT_ELSEWHERE ->
           findings.dependents.noteVisitElsewhere(patient, sent.details().visit());
       case ROW_OF_PATIENT -> shared.rowKeys().noteRowOfPatient(patient, sent);
-      case ROW_KEY -> shared.rowKeys().noteKey(sent);
+      case ROW_KEY -> {}
       case STAY_ELSEWHERE -> findings.omissions.noteNewStay(patient, sent);
     }
   }

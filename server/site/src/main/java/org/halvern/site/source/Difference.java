@@ -124,9 +124,11 @@ public final class Difference implements Closeable {
       }
       if (!request.order().confirmed()) {
         requireNothingOmitted(shared);
-        rowKeys.requireNoneChanged(restOf(shared));
       }
       crosscheck.leftRows().addAll(shared.changedRows().check(shared.corrections()));
+      if (!request.order().confirmed()) {
+        rowKeys.requireNoneChanged(restOf(shared), shared.changedRows().unmet(shared.corrections()));
+      }
       List<Event> moved = findings.merges.follow(shared, this);
       if (!request.order().confirmed()) {
         findings.movedStays.check(moved, shared, restOf(shared), crosscheck);

@@ -1,19 +1,29 @@
 package org.halvern.site.source;
 
+import static java.util.Objects.requireNonNull;
+
 import com.carrotsearch.hppc.IntLongHashMap;
-import com.dynatrace.hash4j.hashing.HashValue128;
+import com.carrotsearch.hppc.ObjectLongHashMap;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Ordering;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.halvern.formats.Pipeline;
 import org.halvern.formats.dataset.Spool;
 import org.halvern.formats.source.Notice;
-import org.halvern.formats.source.RowIds;
+import org.halvern.formats.source.Original;
+import org.halvern.formats.source.RowContent;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.model.Event;
 import org.halvern.storage.PatientTable;
@@ -27,13 +37,24 @@ import org.roaringbitmap.RoaringBitmap;
 final class RowKeys implements Closeable {
   private static final int KEYS_AT_ONCE = 1 << 17;
 
-  /** Each test takes a hash, so among more keys of a patient only those of one date are tested. */
-  private static final int FEW_KEYS = 256;
+  /** Each key takes a hash with each stored row of its patient and table. These take minutes. */
+  private static final long MOST_TESTS = 10_000_000_000L;
 
+  private static final long TESTS_AT_ONCE = 1 << 20;
+
+  /** Reading a row costs about so many tests. */
+  private static final int TESTS_PER_ROW = 256;
+
+  private static final Ordering<byte[]> BY_LENGTH =
+      Ordering.natural().onResultOf(key -> key.length);
   private static final String DEATHS = "death";
 
-  /** A patient's rows of one table, and of one date unless that is null. */
-  private record Group(String patient, String table, @Nullable Long date) {}
+  /** A patient's rows of one table. */
+  private record Group(String patient, String table) {
+    Group(Event row) {
+      this(row.patient(), Differences.tableOf(row));
+    }
+  }
 
   private final LoadRequest request;
   private final PatientTable patients;
@@ -106,72 +127,132 @@ final class RowKeys implements Closeable {
   }
 
   /** Any other key may have been given to a new row, so only the user can tell. */
-  synchronized void requireNoneChanged(Omissions.Rest rest) throws IOException {
+  synchronized void requireNoneChanged(Omissions.Rest rest, List<Original> corrected)
+      throws IOException {
     if (notices == null) {
       return;
     }
     notices.finish();
-    ListMultimap<Group, String> keys = ArrayListMultimap.create();
+    ListMultimap<Group, Original> originals =
+        Multimaps.index(corrected, row -> new Group(row.patient(), row.table()));
+    ListMultimap<Group, byte[]> keys = ArrayListMultimap.create();
     notices
         .read()
         .transferTo(
             notice -> {
-              String patient = request.patient(notice.patient());
               keys.put(
-                  new Group(patient, Differences.tableOf(notice), null), notice.details().visit());
-              keys.put(
-                  new Group(patient, Differences.tableOf(notice), notice.localDate()),
-                  notice.details().visit());
-              if (keys.size() >= 2 * KEYS_AT_ONCE) {
-                test(keys, rest);
+                  new Group(request.patient(notice.patient()), Differences.tableOf(notice)),
+                  RowContent.keyAndPatient(notice.details().visit(), notice.patient()));
+              if (keys.size() >= KEYS_AT_ONCE) {
+                test(keys, rest, originals);
               }
             });
-    test(keys, rest);
+    test(keys, rest, originals);
   }
 
-  private void test(ListMultimap<Group, String> keys, Omissions.Rest rest) {
+  /**
+   * @param corrected by the digests of their patients
+   */
+  private void test(
+      ListMultimap<Group, byte[]> keys,
+      Omissions.Rest rest,
+      ListMultimap<Group, Original> corrected)
+      throws IOException {
+    Map<Group, List<byte[]>> sorted =
+        Maps.toMap(keys.keySet(), group -> BY_LENGTH.immutableSortedCopy(keys.get(group)));
+    keys.clear();
     var some = new RoaringBitmap();
-    keys.keySet().forEach(group -> some.add(patients.numberOf(group.patient)));
-    rest.scan(
-        request.order().tables()::contains,
-        some::contains,
-        row -> {
-          String table = Differences.tableOf(row);
-          List<String> all = keys.get(new Group(row.patient(), table, null));
-          if (hasKey(
-              row,
-              all.size() <= FEW_KEYS
-                  ? all
-                  : keys.get(new Group(row.patient(), table, row.localDate())))) {
-            throw Omissions.refusal(
-                request,
-                "has a row with the key and patient of the event "
-                    + row.id()
-                    + ", and other content",
-                table);
+    sorted.forEach(
+        (group, own) -> {
+          some.add(patients.numberOf(group.patient));
+          for (Original row :
+              corrected.get(new Group(Original.digestOf(group.patient), group.table))) {
+            requireOtherKey(row.id(), group, row.rowContent(), own);
           }
         });
-    keys.clear();
+    Consumer<Consumer<Event>> rows =
+        action ->
+            rest.scan(
+                request.order().tables()::contains,
+                some::contains,
+                row -> {
+                  if (sorted.containsKey(new Group(row))) {
+                    action.accept(row);
+                  }
+                });
+    var tests = new ObjectLongHashMap<Group>();
+    rows.accept(
+        row -> {
+          var group = new Group(row);
+          if (tests.addTo(group, requireNonNull(sorted.get(group)).size()) > MOST_TESTS) {
+            throw Omissions.refusal(
+                request,
+                "has too many rows of one patient to tell whether any has changed",
+                group.table);
+          }
+        });
+    if (!tests.isEmpty()) {
+      testOnManyCores(rows, sorted);
+    }
   }
 
-  private boolean hasKey(Event row, List<String> keys) {
-    if (keys.isEmpty()) {
-      return false;
+  private void testOnManyCores(Consumer<Consumer<Event>> rows, Map<Group, List<byte[]>> keys)
+      throws IOException {
+    try (var pipeline = new Pipeline<Boolean>("test-keys", 2 * Pipeline.WORKERS, _ -> {})) {
+      var batch = new Batch(keys, pipeline);
+      rows.accept(batch::add);
+      batch.start();
+      pipeline.finish();
     }
-    Event asRead =
-        new Event(
-            "",
+  }
+
+  /** Stored rows that wait to be tested. */
+  private final class Batch {
+    private final Map<Group, List<byte[]>> keys;
+    private final Pipeline<Boolean> pipeline;
+    private List<Runnable> tests = new ArrayList<>();
+    private long cost;
+
+    Batch(Map<Group, List<byte[]>> keys, Pipeline<Boolean> pipeline) {
+      this.keys = keys;
+      this.pipeline = pipeline;
+    }
+
+    void add(Event row) {
+      var group = new Group(row);
+      List<byte[]> own = requireNonNull(keys.get(group));
+      tests.add(() -> requireOtherKey(row.id(), group, RowContent.of(row, ids), own));
+      cost += TESTS_PER_ROW + own.size();
+      if (cost >= TESTS_AT_ONCE) {
+        start();
+      }
+    }
+
+    void start() {
+      List<Runnable> work = tests;
+      tests = new ArrayList<>();
+      cost = 0;
+      try {
+        pipeline.add(
             1,
-            false,
-            request.idOf(row.patient()),
-            row.code(),
-            row.time(),
-            row.value(),
-            row.unit(),
-            row.details().withVisit(VisitNumbers.asWritten(row.details().visit())));
-    HashValue128 tags = RowIds.hashOfTags(row.details().tags());
-    return keys.stream()
-        .anyMatch(key -> ids.of(RowIds.ofContent(key, asRead, tags)).stored().equals(row.id()));
+            () -> {
+              work.forEach(Runnable::run);
+              return true;
+            });
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  private void requireOtherKey(
+      String id, Group group, Optional<RowContent> row, List<byte[]> keys) {
+    if (row.filter(content -> content.hasAny(keys)).isPresent()) {
+      throw Omissions.refusal(
+          request,
+          "has a row with the key and patient of the event " + id + ", and other content",
+          group.table);
+    }
   }
 
   @Override

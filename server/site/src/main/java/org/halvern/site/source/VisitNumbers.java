@@ -1,5 +1,7 @@
 package org.halvern.site.source;
 
+import static org.halvern.formats.source.RowContent.asWritten;
+
 import com.carrotsearch.hppc.IntHashSet;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import com.google.common.hash.Hashing;
@@ -8,7 +10,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.regex.Pattern;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.EventSource;
 import org.halvern.formats.EventTimes;
@@ -30,7 +31,6 @@ import org.roaringbitmap.RoaringBitmap;
  * of the visits which both name lie on the same days; then none is parted.
  */
 final class VisitNumbers implements Closeable {
-  private static final Pattern DATED = Pattern.compile("@\\d{4}-\\d\\d-\\d\\d$");
   private static final int MAX_WRITTEN_CHARS = EventFields.MAX_TEXT_CHARS - "@2024-01-01".length();
 
   private static final int SAMPLE_PATIENTS = 1000;
@@ -83,11 +83,6 @@ final class VisitNumbers implements Closeable {
     this.stored = stored;
     this.patients = patients;
     this.folder = folder;
-  }
-
-  /** A stored visit's id as its data set has it. */
-  static String asWritten(String visit) {
-    return visit.indexOf('@') < 0 ? visit : DATED.matcher(visit).replaceFirst("");
   }
 
   /** If the site has had another data set, this first reads the whole load. */

@@ -17,9 +17,16 @@ final class Fhir {
     return resource("Patient", id, version, ",'gender':'female','birthDate':'1950-05-05'" + more);
   }
 
+  static String link(String type, String other) {
+    return "{'type':'%s','other':{'reference':'Patient/%s'}}".formatted(type, other);
+  }
+
   static String mergedInto(String survivor) {
-    return ",'link':[{'type':'replaced-by','other':{'reference':'Patient/%s'}}]"
-        .formatted(survivor);
+    return ",'link':[" + link("replaced-by", survivor) + "]";
+  }
+
+  static String replacing(String merged) {
+    return ",'link':[" + link("replaces", merged) + "]";
   }
 
   static String subject(String patient) {

@@ -402,14 +402,50 @@ final class FhirRefreshTest {
   }
 
   @Test
-  @KnownBug("the result stays with the survivor")
   void aMergeIsUndoneWhenTheSurvivorsLinkGoes() throws IOException {
-    String link = mergedInto("old").replace("replaced-by", "replaces");
-    load(patient("p1", 1, link), potassium("k", 1, "old", 7)).succeeded();
-    load(patient("p1", 2, "")).succeeded();
-    assertThat(sites.with(POTASSIUM))
-        .as("the result stays with the survivor")
-        .containsExactly("old 7.0");
+    Path merged =
+        export(
+            forEight(
+                who -> patient("new" + who, 1, Fhir.replacing(who)),
+                who -> potassium(who, 1, who, 7)));
+    deal(merged);
+    deal(export(forEight(who -> patient("new" + who, 2, ""))));
+    assertThat(sites.with(POTASSIUM)).containsExactly(forEight(who -> who + " 7.0"));
+    assertThat(sites.run("load", "--deal", merged).expect(2).err()).contains("outdated Patient");
+  }
+
+  @Test
+  void aMergeLastsWhileEitherRecordHasItsLink() throws IOException {
+    String survivor = patient("new", 1, Fhir.replacing("old"));
+    load(survivor, patient("old", 1, mergedInto("new")), potassium("k", 1, "old", 7)).succeeded();
+    String unlinked = patient("old", 2, "");
+    assertThat(load(unlinked).expect(2).err()).contains("only one of two Patients");
+    load(survivor, unlinked).succeeded();
+    assertThat(load(unlinked).expect(2).err()).contains("only one of two Patients");
+    assertThat(load(patient("new", 2, "")).expect(2).err()).contains("only one of two Patients");
+    load(patient("new", 2, ""), patient("old", 3, mergedInto("new"))).succeeded();
+    load(patient("new", 3, "")).succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("new 7.0");
+    load(deletion("Patient/old")).succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("old 7.0");
+  }
+
+  @Test
+  void aMergeStopsWithoutThePatientsThatItDependsOn() throws IOException {
+    String dead = patient("dead", 1, ",'deceasedDateTime':'2024-05-01'");
+    load(dead, patient("p1", 1, mergedInto("p2")), potassium("k", 1, "p0", 7)).succeeded();
+    assertThat(sites.load(delta(1, patient("p0", 1, mergedInto("p1")))).expect(2).err())
+        .contains("in turn");
+    String survivor = patient("new", 1, Fhir.replacing("dead"));
+    assertThat(load(survivor).expect(2).err()).contains("whose death");
+    load(survivor, dead).succeeded();
+    assertThat(sites.with("PERSON:death")).containsExactly("new 2024-05-01");
+    String later = patient("new", 2, Fhir.replacing("dead") + ",'deceasedDateTime':'2024-06-01'");
+    assertThat(load(later).expect(2).err()).contains("only one of two Patients");
+    load(later, dead).succeeded();
+    String other = patient("other", 1, mergedInto("new") + ",'deceasedBoolean':true");
+    assertThat(sites.load(delta(2, other)).expect(2).err()).contains("only one of two Patients");
+    assertThat(sites.with("PERSON:death")).containsExactly("new 2024-06-01");
   }
 
   @Test

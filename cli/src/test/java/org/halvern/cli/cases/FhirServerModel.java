@@ -1,5 +1,7 @@
 package org.halvern.cli.cases;
 
+import com.google.common.collect.Table;
+import com.google.common.collect.TreeBasedTable;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -8,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongFunction;
 
 /** An invented FHIR server, whose records are changed, merged, unmerged, deleted and restored. */
@@ -29,7 +33,10 @@ final class FhirServerModel {
   private final long versionStep;
   private final Map<String, Stored> resources = new TreeMap<>();
   private final Map<String, String> deaths = new HashMap<>();
-  private final Map<String, String> links = new TreeMap<>();
+
+  /** By the Patient that has them and the merged record, the elements of {@code link}. */
+  private final Table<String, String, String> links = TreeBasedTable.create();
+
   private int day;
 
   FhirServerModel(Random random) {
@@ -84,15 +91,20 @@ final class FhirServerModel {
 
   /** All resources. */
   String whole() {
-    return export(-1, false);
+    return export(-1, false, false);
   }
 
   /** What the manual advises: the changes, and all Patient and Medication resources. */
   String deltaSince(int since) {
-    return export(since, true);
+    return export(since, true, true);
   }
 
-  private String export(int since, boolean isDelta) {
+  /** Only the changes, as a server's {@code _since} gives them. */
+  String changesSince(int since) {
+    return export(since, true, false);
+  }
+
+  private String export(int since, boolean isDelta, boolean isAsAdvised) {
     boolean drugChanged = Objects.requireNonNull(resources.get("Medication/m")).changedOn > since;
     List<String> lines = new ArrayList<>();
     resources.forEach(
@@ -100,7 +112,7 @@ final class FhirServerModel {
           boolean isSentAlong =
               key.matches("(Patient|Medication)/.*")
                   || (drugChanged && key.startsWith("Medication"));
-          if (!stored.isDeleted && (stored.changedOn > since || isSentAlong)) {
+          if (!stored.isDeleted && (stored.changedOn > since || (isAsAdvised && isSentAlong))) {
             lines.add(stored.text.apply(stored.version));
           } else if (isDelta && stored.changedOn > since) {
             lines.add(Fhir.deletion(key));
@@ -109,15 +121,37 @@ final class FhirServerModel {
     return Fhir.lines(lines);
   }
 
+  /** Either record has the link, or both do. */
   private void toggleMerge(String patient) {
-    if (links.remove(patient) == null) {
-      links.put(patient, Fhir.mergedInto("p" + random.nextInt(2)));
+    Set<String> holders = new TreeSet<>(links.column(patient).keySet());
+    if (holders.isEmpty()) {
+      String survivor = "p" + random.nextInt(2);
+      int sides = hasResource(patient) ? random.nextInt(3) : 0;
+      if (sides < 2) {
+        links.put(survivor, patient, Fhir.link("replaces", patient));
+      }
+      if (sides > 0) {
+        links.put(patient, patient, Fhir.link("replaced-by", survivor));
+      }
+      holders.addAll(links.column(patient).keySet());
+    } else {
+      holders.forEach(holder -> links.remove(holder, patient));
     }
-    putPatient(patient);
+    holders.forEach(this::putPatient);
+  }
+
+  /** The last patient is only ever referred to. */
+  private static boolean hasResource(String patient) {
+    return !patient.equals("p" + (PATIENTS - 1));
   }
 
   private void putPatient(String id) {
-    String more = deaths.getOrDefault(id, ",'deceasedBoolean':false") + links.getOrDefault(id, "");
+    if (!hasResource(id)) {
+      return;
+    }
+    String more =
+        deaths.getOrDefault(id, ",'deceasedBoolean':false")
+            + (links.containsRow(id) ? ",'link':" + links.row(id).values() : "");
     put("Patient/" + id, version -> Fhir.patient(id, version, more));
   }
 

@@ -174,7 +174,7 @@ final class RefreshModelTest {
               .isTrue();
           loadedThrough = server.day();
         }
-        switch (random.nextInt(10)) {
+        switch (random.nextInt(13)) {
           case 0 ->
               correctOne(-step).ifPresent(it -> corrections.put(keyOf(it.getKey()), it.getValue()));
           case 1, 2 -> load("again", exports.get(random.nextInt(exports.size())));
@@ -184,6 +184,7 @@ final class RefreshModelTest {
           }
           case 4 -> loadTwoDeltasInReverse();
           case 5 -> unloadAndLoadAgain();
+          case 6, 7, 8 -> loadChangesAlone();
           default -> {
             server.passDay();
             loadDelta(export(server.deltaSince(loadedThrough), true));
@@ -199,6 +200,15 @@ final class RefreshModelTest {
           .as(story())
           .isTrue();
       loadedThrough = server.day();
+    }
+
+    private void loadChangesAlone() throws IOException {
+      server.passDay();
+      if (load("changes alone", export(server.changesSince(loadedThrough), true))) {
+        loadedThrough = server.day();
+      } else {
+        loadDelta(export(server.deltaSince(loadedThrough), true));
+      }
     }
 
     /** An unload erases what the corrected events were, so here each must show that itself. */
@@ -252,7 +262,9 @@ final class RefreshModelTest {
               && first.stream().map(FhirStory::keyOf).toList().containsAll(corrections.keySet());
       List<Event> uncorrected =
           first.stream().filter(event -> !corrections.containsKey(keyOf(event))).toList();
-      assertThat(described(stored.get(false))).as(story()).isEqualTo(described(uncorrected));
+      assertThat(described(stored.get(false)))
+          .as(story())
+          .containsExactlyInAnyOrderElementsOf(described(uncorrected));
       assertThat(stored.get(true).stream().map(Event::value))
           .as(story())
           .containsExactlyInAnyOrderElementsOf(

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.halvern.formats.dataset.Intake;
 import org.halvern.formats.fhir.FhirFiles;
@@ -94,11 +95,20 @@ public record DataSet(String format, List<Path> files, Importer importer) implem
     FhirFiles files = FhirFiles.among(found);
     Set<Path> read = new HashSet<>(files.withResources());
     read.addAll(files.duplicates());
+    // A shard that holds nothing is known only by a name like that of the others.
+    Set<String> series = read.stream().map(DataSet::withoutDigits).collect(Collectors.toSet());
     Shards.requireAll(
-        found.stream().filter(FoundFile::hasJsonLinesName).map(FoundFile::path).toList());
+        found.stream()
+            .filter(file -> file.hasJsonLinesName() || series.contains(withoutDigits(file.path())))
+            .map(FoundFile::path)
+            .toList());
     UnreadFiles.refuseAnyWithEvents("FHIR", found, read::contains);
     return new DataSet(
         "FHIR", paths(found), (notation, intake) -> FhirImport.read(files, notation, intake));
+  }
+
+  private static String withoutDigits(Path file) {
+    return file.toString().replaceAll("\\d", "");
   }
 
   static DataSet ofMeds(List<FoundFile> found, Predicate<Path> counts) throws IOException {

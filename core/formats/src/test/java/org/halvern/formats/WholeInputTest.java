@@ -160,6 +160,16 @@ class WholeInputTest {
     assertThat(omop().siteOfEvent()).hasSize(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"Patient-%d-of-3.json", "Patient.ndjson-%d-of-3", "part-%d-of-3"})
+  void soDoesOneOfFhirUnderAnyName(String name) throws IOException {
+    write(name.formatted(0), PATIENT.formatted("p"));
+    write(name.formatted(2), PATIENT.formatted("q"));
+    assertThatThrownBy(() -> Imported.from(folder)).hasMessageContaining("only 2 of the files");
+    write(name.formatted(1), "");
+    assertThat(Imported.from(folder).lines()).hasSize(4);
+  }
+
   @Test
   void rowsUnderANarrowerHeaderAreNoTitle() {
     String joined =

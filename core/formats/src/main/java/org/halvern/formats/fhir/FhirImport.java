@@ -19,6 +19,7 @@ import org.halvern.formats.dataset.RowCounts;
 import org.halvern.formats.fhir.Export.Place;
 import org.halvern.formats.fhir.Resources.Converted;
 import org.halvern.formats.source.Memos;
+import org.halvern.formats.source.MergeLink;
 import org.halvern.formats.source.Withdrawals;
 import org.halvern.model.Event;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +99,13 @@ public final class FhirImport {
         });
     if (hasLinks.get()) {
       readEach(Set.of("Patient"), (patient, _) -> patients.learnLinks(patient));
+      readEach(
+          Set.of("Patient"),
+          (patient, _) -> {
+            for (MergeLink link : patients.linksOf(patient, isDelta())) {
+              intake.toEverySite(link.asMemo(Copies.versionOf(patient)));
+            }
+          });
     }
   }
 

@@ -13,7 +13,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.halvern.formats.EventFields;
 import org.halvern.formats.source.Declared;
+import org.halvern.formats.source.MergeLink;
 import org.halvern.formats.table.CellText;
 
 /** Says to whom a resource happened. Once all is learnt, any number of threads may ask. */
@@ -78,6 +80,36 @@ final class Patients {
   /** After every patient has been learnt, since a link may name one by an identifier. */
   void learnLinks(JsonNode patient) {
     String id = Elements.id(patient);
+    // Under any other type both records stay in use, and other sites may know either pseudonym.
+    linked(patient, "replaced-by").forEach(other -> successors.put(id, other));
+    linked(patient, "replaces").forEach(other -> successors.putIfAbsent(other, id));
+  }
+
+  /** What the resource says of merges, once all links are learnt. */
+  List<MergeLink> linksOf(JsonNode patient, boolean isDelta) {
+    String id = Elements.id(patient);
+    boolean mayGiveEvents = isDead(patient) || !isReplaced(id, isDelta);
+    boolean hasLink = !linked(patient, "replaced-by").isEmpty();
+    return Stream.concat(
+            Stream.of(new MergeLink(id, id, hasLink, mayGiveEvents ? survivor(id) : "")),
+            linked(patient, "replaces").stream().map(other -> new MergeLink(id, other, true, "")))
+        .filter(link -> !survivor(link.merged()).equals(link.merged()))
+        .filter(
+            link ->
+                Stream.of(id, link.merged(), link.survivor())
+                    .allMatch(text -> text.length() <= EventFields.MAX_TEXT_CHARS))
+        .distinct()
+        .toList();
+  }
+
+  /** Whether another record's birth and sex count in place of this one's. */
+  boolean isReplaced(String id, boolean isDelta) {
+    return !survivor(id).equals(id) && (isInExport(survivor(id)) || isDelta);
+  }
+
+  private List<String> linked(JsonNode patient, String type) {
+    String id = Elements.id(patient);
+    List<String> linked = new ArrayList<>(0);
     for (JsonNode link : patient.path("link")) {
       FhirReference other = FhirReference.of(link.path("other"));
       if (id.isEmpty() || !other.mayBe("Patient") || other.isContained() || isForeign(other)) {
@@ -85,14 +117,11 @@ final class Patients {
       }
       List<String> ids = other.id().isEmpty() ? idsOf(other.token()) : List.of(other.id());
       List<String> others = ids.stream().filter(one -> !one.equals(id)).toList();
-      if (others.size() == 1) {
-        switch (text(link.path("type"))) {
-          case "replaced-by" -> successors.put(id, others.getFirst());
-          case "replaces" -> successors.putIfAbsent(others.getFirst(), id);
-          default -> {} // Both records stay in use, and other sites may know either pseudonym.
-        }
+      if (others.size() == 1 && text(link.path("type")).equals(type)) {
+        linked.add(others.getFirst());
       }
     }
+    return linked;
   }
 
   void declareMerges(Declared declared) {

@@ -203,8 +203,7 @@ final class Resources {
   private void addPatient(JsonNode patient, Entry entry) {
     String id = Elements.id(patient);
     String survivor = patients.survivor(id);
-    boolean isReplaced =
-        !survivor.equals(id) && (patients.isInExport(survivor) || encounters.isDelta());
+    boolean isReplaced = patients.isReplaced(id, encounters.isDelta());
     boolean dies = Patients.isDead(patient) && !(isReplaced && patients.tellsOfDeath(survivor));
     if (dies) {
       When death = Elements.start(patient.path("deceasedDateTime"), notation);

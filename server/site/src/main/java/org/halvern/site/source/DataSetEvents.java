@@ -12,10 +12,12 @@ import org.halvern.formats.source.Crosscheck.Last;
 import org.halvern.formats.source.LegacyClaim;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.Memos;
+import org.halvern.formats.source.MergeLink;
 import org.halvern.formats.source.NeededRows;
 import org.halvern.formats.source.Notice;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.ResourceVersion;
+import org.halvern.formats.source.RowIds;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.formats.source.StoredIds.Ids;
 import org.halvern.formats.source.Withdrawals;
@@ -140,6 +142,7 @@ final class DataSetEvents {
     } else if (isOfResource && !resources.overtakes(event, ids, sent.id())) {
       takeOutdated(event, ids);
     } else if (Memos.isMemo(event)) {
+      MergeLink.in(event).ifPresent(findings.links::add);
       Optional<Event> stored = batch.findOwnId(event.id()).map(Row::event);
       stored
           .filter(old -> ids.isFirstOfResource() && changesMeaning(old, event))
@@ -151,13 +154,13 @@ final class DataSetEvents {
       superseded.ifPresent(shared.overtaken()::add);
       findings.changesIds |= superseded.isPresent();
     } else if (event.deleted()) {
-      noteIfUnmerged(event);
+      noteIfUnmerged(event, ids);
       takeWithdrawal(event, ids);
     } else if (correction != null) {
-      noteIfUnmerged(event);
+      noteIfUnmerged(event, ids);
       leaveOut(event, ids, correction);
     } else {
-      noteIfUnmerged(event);
+      noteIfUnmerged(event, ids);
       takeLive(afterOtherSites(withCorrectedEnd(event, ids), ids), ids);
     }
   }
@@ -349,12 +352,18 @@ final class DataSetEvents {
   }
 
   /** A Patient whose own version has no link files its events under itself. */
-  private void noteIfUnmerged(Event event) {
+  private void noteIfUnmerged(Event event, Ids ids) {
     if (request.holdsRows() && Differences.tableOf(event).equals("Patient")) {
       String patient = request.patientOf(event);
       findings.undatedDeaths.noteRecord(shared.patients().numberOf(patient));
       Optional<Row> memo = memoOfMerge(patient);
-      if (memo.isPresent()) {
+      if (memo.isPresent()
+          && ids.resource()
+              .equals(
+                  shared
+                      .ids()
+                      .of(RowIds.ofResource("Patient", request.idOf(patient), 0))
+                      .resource())) {
         findings.merges.noteUnmerged(patient);
         shared.overtaken().add(memo.get());
       }
@@ -407,7 +416,7 @@ final class DataSetEvents {
         && request.order().kind() == LoadOrder.Kind.RESOURCES
         && !request.replaces("Patient")
         && batch.wasMerged(patient)) {
-      findings.omissions.noteMergedPatient();
+      findings.merges.noteLacking(patient);
     }
   }
 

@@ -107,6 +107,7 @@ public final class Difference implements Closeable {
       dateMoves = moves;
       compare(visits.keptApartIn(load), shared, progress);
       rowKeys.overtakeRowsOfPatients(shared, this);
+      findings.merges.dropLinks(shared, findings);
       if (legacy == null) {
         LegacyEvents.requireChoice(request, stored, findings);
       } else {
@@ -127,7 +128,8 @@ public final class Difference implements Closeable {
       }
       crosscheck.leftRows().addAll(shared.changedRows().check(shared.corrections()));
       if (!request.order().confirmed()) {
-        rowKeys.requireNoneChanged(restOf(shared), shared.changedRows().unmet(shared.corrections()));
+        rowKeys.requireNoneChanged(
+            restOf(shared), shared.changedRows().unmet(shared.corrections()));
       }
       List<Event> moved = findings.merges.follow(shared, this);
       if (!request.order().confirmed()) {

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.halvern.formats.source.Declared;
+import org.halvern.formats.source.MergeLink;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.roaringbitmap.RoaringBitmap;
@@ -44,6 +45,9 @@ final class Differences {
   final DealtDeaths dealtDeaths = new DealtDeaths();
   final MovedStays movedStays = new MovedStays();
   final PatientMerges merges = new PatientMerges();
+
+  /** Those of the load that are not outdated. */
+  final Set<MergeLink> links = new HashSet<>();
 
   /** The sources of the data sets' events that an event file corrects. */
   final Set<String> corrected = new HashSet<>();
@@ -110,6 +114,7 @@ final class Differences {
     undatedDeaths.add(more.undatedDeaths);
     reliedOn.addAll(more.reliedOn);
     merges.add(more.merges);
+    links.addAll(more.links);
     movedStays.add(more.movedStays);
     dealtDeaths.add(more.dealtDeaths);
     corrected.addAll(more.corrected);

@@ -48,7 +48,6 @@ final class Omissions {
 
   private final ListMultimap<Integer, StayTimes> newStays = ArrayListMultimap.create();
   private final SetMultimap<Integer, Long> wardDates = HashMultimap.create();
-  private boolean namesMergedPatient;
   private boolean namesEarlierProvider;
 
   /**
@@ -76,10 +75,6 @@ final class Omissions {
     }
   }
 
-  void noteMergedPatient() {
-    namesMergedPatient = true;
-  }
-
   void noteEarlierProvider() {
     namesEarlierProvider = true;
   }
@@ -95,13 +90,9 @@ final class Omissions {
         });
     newStays.putAll(more.newStays);
     wardDates.putAll(more.wardDates);
-    namesMergedPatient |= more.namesMergedPatient;
   }
 
   void check(LoadRequest request, PatientTable patients, Rest rest) {
-    if (namesMergedPatient) {
-      throw refusal(request, "names a patient whom an earlier load merged into another", "Patient");
-    }
     if (namesEarlierProvider) {
       throw refusal(
           request, "names a provider whose specialty only an earlier load had", "provider");

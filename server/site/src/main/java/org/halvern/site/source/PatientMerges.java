@@ -43,6 +43,15 @@ final class PatientMerges {
   /** Patients whom an earlier load merged, and under whom this one files new events. */
   private final Set<String> named = new HashSet<>();
 
+  /** Patients whom an earlier load merged, and whom this one names without their resource. */
+  private final Set<String> lacking = new HashSet<>();
+
+  private boolean lacksRecord;
+
+  void noteLacking(String patient) {
+    lacking.add(patient);
+  }
+
   void noteOutdated(String resource) {
     outdated.add(resource);
   }
@@ -59,12 +68,36 @@ final class PatientMerges {
     outdated.addAll(more.outdated);
     unmerged.addAll(more.unmerged);
     named.addAll(more.named);
+    lacking.addAll(more.lacking);
+  }
+
+  /** Undoes the merges whose last link goes. Only once all batches are added. */
+  void dropLinks(BatchComparison.Shared shared, Differences findings) {
+    try (NewestRows.Finder finder = shared.stored().new Finder()) {
+      var links = new StoredLinks(shared, findings, finder);
+      lacksRecord = links.joinsOneOfTwo() || unmerged.stream().anyMatch(links::isStillLinked);
+      for (String id : links.unlinked()) {
+        Optional<Row> memo = finder.find(shared.ids().of(Memos.idOfMerge(id)).stored());
+        if (memo.isPresent() && unmerged.add(shared.request().patient(id))) {
+          shared.overtaken().add(memo.get());
+          // Its birth and sex count again.
+          lacksRecord |= links.lacksResourceOf(id);
+        }
+      }
+    }
   }
 
   void check(BatchComparison.Shared shared, Omissions.Rest rest) {
     LoadRequest request = shared.request();
-    if (!unmerged.containsAll(named)) {
-      throw refusal(request, "has an outdated Patient, whom a later version merged into another");
+    if (!unmerged.containsAll(lacking)) {
+      throw Omissions.refusal(
+          request, "names a patient whom an earlier load merged into another", "Patient");
+    } else if (lacksRecord) {
+      throw lacking(request, "has only one of two Patients that are merged");
+    } else if (!unmerged.containsAll(named)) {
+      throw refusal(
+          request,
+          "lacks a Patient whom an earlier load merged into another, or has an outdated Patient");
     }
     List<Event> undone = new ArrayList<>();
     Map<String, String> successors = request.order().successors();
@@ -72,6 +105,11 @@ final class PatientMerges {
       unmerged.forEach(
           patient -> memoOf(request.idOf(patient), shared, finder).ifPresent(undone::add));
       for (var merge : successors.entrySet()) {
+        if (!unmerged.contains(request.patient(merge.getValue()))
+            && memoOf(merge.getValue(), shared, finder).isPresent()
+            && !request.replaces("Patient")) {
+          throw lacking(request, "merges a patient into one whom an earlier load merged in turn");
+        }
         Optional<Event> memo = memoOf(merge.getKey(), shared, finder);
         if (memo.filter(known -> agrees(known, merge.getValue(), successors)).isPresent()) {
           continue;
@@ -150,6 +188,10 @@ final class PatientMerges {
                     next.getValue().equals(survivor) && Memos.mayBeMergeInto(memo, next.getKey()));
   }
 
+  private static Refusal lacking(LoadRequest request, String cause) {
+    return Omissions.refusal(request, cause, "current Patient");
+  }
+
   private static Refusal refusal(LoadRequest request, String cause) {
     return new Refusal(
         Refusal.Kind.BAD_INPUT,
@@ -215,6 +257,10 @@ final class PatientMerges {
   private static Event move(
       Row row, Filing filing, BatchComparison.Shared shared, Difference difference) {
     Event old = row.event();
+    if (UndatedDeaths.isDeath(old) && !shared.request().order().confirmed()) {
+      // It counts unless the survivor's resource tells of death, which only the command reads.
+      throw lacking(shared.request(), "moves a patient whose death only an earlier load had");
+    }
     Event moved = Records.onto(ofPatient(old, old.revision(), filing.patient), filing.record);
     shared.kept().add(row);
     if (shared.request().successorOf(old.patient()) == null) {

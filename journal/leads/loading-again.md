@@ -5,7 +5,6 @@ From reading the code, and not run.
 ## Open
 
 - An export that is older than a source's very first, whole one brings back resources that were deleted between the two, unless that one had `--replace`.
-- A delta's `person` with a death does not replace a stored row of `death`.
 - The model showed two needless stops of `--deal`: `--instead-of` at a site that never had that source, and `--replace` when only one site's share halves.
 - A date alone that is no death only moves on. If the timed event that moved it goes, it stays where it is on its date until `--replace`. With `--deal`, a death does too if the load has nothing of its patient but a deletion.
 - A row with a date alone does not follow the start of a ward that has no code, if that came in another load.

@@ -23,6 +23,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A correction by id outranks its source, however the source is loaded again. */
 final class CorrectedRowsTest {
@@ -227,6 +229,46 @@ final class CorrectedRowsTest {
     assertThat(sites.with("PERSON:death")).hasSize(1);
     assertThat(sites.load(table("death", deaths + "2\n"), "--add").expect(2).err())
         .contains("further cause");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDeathInPersonCountsOnlyWithoutOneInDeath(boolean comeTogether) throws IOException {
+    String people =
+        "person_id,gender_concept_id,year_of_birth,death_datetime\np1,8507,1960,2024-05-01\n";
+    String deaths = "person_id,death_date\np2,2024-01-01\n";
+    Path both = table("death", deaths + "p1,2024-05-03\n");
+    if (comeTogether) {
+      Files.writeString(both.resolve("person.csv"), people);
+    } else {
+      sites.load(table("person", people)).succeeded();
+    }
+    sites.load(both).succeeded();
+    for (String option : List.of("--add", "--replace")) {
+      assertThat(sites.load(table("person", people), option).expect(2).err())
+          .contains("whole table death");
+    }
+    sites.load(table("death", deaths + "p1,2024-05-04\n"), "--replace").succeeded();
+    assertThat(sites.with("PERSON:death")).containsExactly("p1 2024-05-04", "p2 2024-01-01");
+    assertThat(sites.load(table("death", deaths), "--replace").expect(2).err())
+        .contains("whole table person");
+  }
+
+  @Test
+  void aSexWithNoBirthComesWithThePatientsFirstEvent() throws IOException {
+    String people = "person_id,gender_concept_id,year_of_birth\np1,8507,\np2,8532,1960\n";
+    sites.load(table("person", people)).succeeded();
+    sites.load(table("person", people)).succeeded();
+    Path results = sites.omop("1,p1,7.1");
+    assertThat(sites.load(results).expect(2).err()).contains("whole table person");
+    Files.writeString(results.resolve("person.csv"), people);
+    sites.load(results).succeeded();
+    for (String option : List.of("--add", "--replace")) {
+      assertThat(sites.load(table("person", people), option).expect(2).err())
+          .contains("whole table measurement");
+    }
+    sites.load(redated(sites.omop("2,p1,4")), "--add").succeeded();
+    assertThat(sites.with("PERSON:sex:male")).containsExactly("p1 2024-01-01");
   }
 
   @Test

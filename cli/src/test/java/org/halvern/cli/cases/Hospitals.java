@@ -25,13 +25,26 @@ final class Hospitals implements AutoCloseable {
 
   private final Path folder;
   private final InProcessCluster cluster;
-  private final HalvernClient client;
+  private final List<String> names;
+  private HalvernClient client;
   private int inputs;
 
   Hospitals(Path folder) throws IOException {
+    this(folder, SITES);
+  }
+
+  Hospitals(Path folder, List<String> names) throws IOException {
     this.folder = folder;
-    cluster = new InProcessCluster(folder.resolve("cluster"), SITES);
+    this.names = new ArrayList<>(names);
+    cluster = new InProcessCluster(folder.resolve("cluster"), names);
     cluster.start();
+    client = cluster.client();
+  }
+
+  void add(String site) throws IOException {
+    cluster.addSite(site);
+    names.add(site);
+    client.close();
     client = cluster.client();
   }
 
@@ -61,7 +74,7 @@ final class Hospitals implements AutoCloseable {
 
   /** Those of all sites. */
   List<Event> events() {
-    return SITES.stream().flatMap(site -> events(site).stream()).toList();
+    return names.stream().flatMap(site -> events(site).stream()).toList();
   }
 
   /** At site a. */
@@ -134,9 +147,8 @@ final class Hospitals implements AutoCloseable {
 
   @Override
   public void close() {
-    try (cluster;
-        client) {
-      // Closes both.
+    try (cluster) {
+      client.close();
     }
   }
 }

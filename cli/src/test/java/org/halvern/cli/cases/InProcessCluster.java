@@ -12,6 +12,7 @@ import org.halvern.cli.Run;
 import org.halvern.cli.cluster.Bootstrap;
 import org.halvern.cli.cluster.NodeMain;
 import org.halvern.cli.cluster.PidFile;
+import org.halvern.cli.cluster.SiteLayout;
 import org.halvern.client.HalvernClient;
 import org.halvern.node.LoopbackLayout;
 import org.halvern.node.Node;
@@ -39,12 +40,23 @@ final class InProcessCluster implements AutoCloseable {
     List<NodeConfig> configs = directory.readConfig().nodes();
     Bootstrap.found(directory, configs);
     for (NodeConfig node : configs) {
-      nodes.add(NodeMain.start(directory, node.name()));
-      Path pidFile = PidFile.of(directory, node.name()).path();
-      Files.createDirectories(pidFile.getParent());
-      Files.createSymbolicLink(pidFile, heldPidFile());
+      start(node);
     }
     run(List.of("status", "--wait", "30")).succeeded();
+  }
+
+  private void start(NodeConfig node) throws IOException {
+    nodes.add(NodeMain.start(directory, node.name()));
+    Path pidFile = PidFile.of(directory, node.name()).path();
+    Files.createDirectories(pidFile.getParent());
+    Files.createSymbolicLink(pidFile, heldPidFile());
+  }
+
+  /** The command finds the site's node running, and so starts no process. */
+  void addSite(String site) throws IOException {
+    SiteLayout.addOnThisMachine(directory, site, 1);
+    start(directory.readConfig().replicas(site).getFirst());
+    run(List.of("add-site", "--site", site)).succeeded();
   }
 
   /** Runs a command with this cluster's {@code --dir}. */

@@ -44,8 +44,8 @@ final class RefreshModelTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void aFhirServer(long seed) throws IOException {
-    try (var sites = new Hospitals(folder.resolve("live"));
-        var fresh = new Hospitals(folder.resolve("fresh"))) {
+    try (var sites = new Hospitals(folder.resolve("live"), firstSites(seed));
+        var fresh = new Hospitals(folder.resolve("fresh"), List.of("a"))) {
       new FhirStory(seed, sites, fresh).tell();
     }
   }
@@ -53,9 +53,14 @@ final class RefreshModelTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void anOmopWarehouse(long seed) throws IOException {
-    try (var sites = new Hospitals(folder)) {
+    try (var sites = new Hospitals(folder, firstSites(seed))) {
       new OmopStory(seed, sites).tell();
     }
+  }
+
+  /** Every other dealt source begins at one site, and the network gains the second later. */
+  private static List<String> firstSites(long seed) {
+    return seed % 4 == 3 ? Hospitals.SITES : List.of("a");
   }
 
   /** Loads one source, at one site or dealt, and under a name that changes now and then. */
@@ -63,10 +68,7 @@ final class RefreshModelTest {
     final Random random;
     final Hospitals sites;
     final boolean getsDealt;
-
-    /** Every other dealt source begins at one site, and gains the second later. */
     boolean isDealt;
-
     final List<String> told = new ArrayList<>();
     int name;
     int dealSeed = 1;
@@ -75,13 +77,16 @@ final class RefreshModelTest {
       this.random = new Random(seed * 7919);
       this.sites = sites;
       getsDealt = seed % 2 == 1;
-      isDealt = seed % 4 == 3;
+      isDealt = firstSites(seed).size() > 1;
     }
 
     /** Returns whether it has done so at this step. */
-    boolean mayAddSite(int step) {
+    boolean mayAddSite(int step) throws IOException {
       boolean adds = getsDealt && !isDealt && step == STEPS / 4;
-      isDealt |= adds;
+      if (adds) {
+        sites.add("b");
+        isDealt = true;
+      }
       return adds;
     }
 

@@ -130,6 +130,14 @@ class DerivedTagsTest {
     assertThat(now.details().agreeWith(other.details(), 1)).isFalse();
   }
 
+  @Test
+  void aHospitalsOwnEventIsNot() {
+    Event first = parse(Map.of(Field.TAGS, "table=labs;type=a"));
+    Event second = parse(Map.of(Field.TAGS, "table=labs;type=a;type#2=b"));
+
+    assertThat(second.details().agreeWith(first.details(), 1)).isFalse();
+  }
+
   private static String tagsOf(Event event) {
     return DetailTexts.formatTags(event.details().tags());
   }

@@ -29,6 +29,23 @@ public final class NewerTags {
               AsWritten.CONCEPT_TAGS.stream().map(AsWritten::idOf))
           .collect(Collectors.toUnmodifiableSet());
 
+  /** Those that release 0.2 read. A hospital's own event may have a tag {@code table} too. */
+  private static final Set<String> RESOURCE_TYPES =
+      Set.of(
+          "AllergyIntolerance",
+          "Condition",
+          "DiagnosticReport",
+          "Encounter",
+          "FamilyMemberHistory",
+          "Immunization",
+          "MedicationAdministration",
+          "MedicationDispense",
+          "MedicationRequest",
+          "MedicationStatement",
+          "Observation",
+          "Patient",
+          "Procedure");
+
   private NewerTags() {}
 
   /**
@@ -38,7 +55,7 @@ public final class NewerTags {
   static boolean areAllThatWasAdded(Map<String, String> older, Map<String, String> newer) {
     return newer.containsKey(HAS_IDS)
         ? older.equals(Maps.filterKeys(newer, key -> !KEYS.contains(key)))
-        : newer.containsKey(AsWritten.TABLE)
+        : RESOURCE_TYPES.contains(newer.getOrDefault(AsWritten.TABLE, ""))
             && older.equals(Maps.filterKeys(newer, key -> !RepeatedTags.isFurther(key)));
   }
 }

@@ -122,6 +122,11 @@ public final class Entry {
     return this;
   }
 
+  /** Leaves a memo at every site. */
+  public void tells(Event memo) {
+    needs.add(memo);
+  }
+
   /** Says that the resource gives no admission only because it lies within that visit. */
   public void wardOf(String whole, @Nullable When end) {
     if (version != null && table.equals("Encounter")) {

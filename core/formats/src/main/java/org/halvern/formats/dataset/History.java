@@ -115,11 +115,13 @@ record History(EventMaker maker, SiteChooser siteChooser, Terms terms) {
   }
 
   private Event noticeOf(Happening death) {
-    Details dating = Details.NONE;
+    String table = death.entry.table;
+    Details dating = Details.NONE.withTags(ImmutableSortedMap.of(Tags.TABLE, table));
     if (siteChooser.hasChoice()) {
       dating =
           death.comesLast
-              ? dating.withTags(ImmutableSortedMap.of(Tags.WRITTEN_DATE, Tags.NONE))
+              ? dating.withTags(
+                  ImmutableSortedMap.of(Tags.TABLE, table, Tags.WRITTEN_DATE, Tags.NONE))
               : dating.withDating(0, !death.start.isTimed());
     }
     return Notice.DEATH.asEvent(death.entry.patient, death.start.date(), dating);

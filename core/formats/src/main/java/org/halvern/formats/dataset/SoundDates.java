@@ -10,9 +10,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import org.halvern.formats.EventTimes;
 import org.halvern.formats.dataset.Fact.Role;
 import org.halvern.formats.source.NeededRows;
+import org.halvern.formats.source.PersonMemos;
 import org.halvern.formats.table.When;
 import org.halvern.model.Times;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +90,7 @@ final class SoundDates {
     When start =
         switch (fact.role) {
           case BIRTH -> sound(fact.start);
-          case SEX -> dateOfSex();
+          case SEX -> dateOfSex(entry);
           case DEATH -> dateOfDeath(entry, fact);
           default -> start(entry, fact);
         };
@@ -194,11 +196,18 @@ final class SoundDates {
     return firstDates.get(visit);
   }
 
-  private @Nullable When dateOfSex() {
+  private @Nullable When dateOfSex(Entry entry) {
     if (birth != null) {
       return When.day(birth.date());
     }
-    return dated.stream().map(h -> h.start.date()).min(Long::compare).map(When::day).orElse(null);
+    Optional<Long> first = dated.stream().map(h -> h.start.date()).min(Long::compare);
+    if (entry.table.equals(PersonMemos.TABLE)) {
+      entry.needs(NeededRows.FIRST_EVENT, first.orElse(Times.LATEST));
+      if (first.isEmpty()) {
+        entry.tells(PersonMemos.UNDATED_SEX.of(entry.patient));
+      }
+    }
+    return first.map(When::day).orElse(null);
   }
 
   private @Nullable When dateOfDeath(Entry entry, Fact fact) {

@@ -13,6 +13,7 @@ import org.halvern.formats.dataset.Intake;
 import org.halvern.formats.dataset.ScratchIndex;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.source.Memos;
+import org.halvern.formats.source.PersonMemos;
 import org.halvern.formats.source.ResourceVersion;
 import org.halvern.formats.table.CellText;
 import org.halvern.formats.table.Row;
@@ -123,6 +124,9 @@ public final class OmopImport {
                 people.person(row, entry);
                 if (dead.get(entry.patient()) == ScratchIndex.ABSENT) {
                   people.deathOfPerson(row, entry);
+                } else if (!row.text(People.DEATH.datetime()).isEmpty()
+                    || !row.text(People.DEATH.date()).isEmpty()) {
+                  entry.tells(PersonMemos.HIDDEN_DEATH.of(entry.patient()));
                 }
               });
     }

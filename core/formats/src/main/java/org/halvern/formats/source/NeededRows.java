@@ -19,6 +19,8 @@ public enum NeededRows {
   REPORTS,
   /** Any of the patient's rows after the given time. */
   HISTORY,
+  /** Any of the patient's rows before the given time, which would date their sex. */
+  FIRST_EVENT,
   /** A stay that holds the given time. Here the site refuses the load if it has none. */
   STAY,
   /** Every patient, since one is named by an identifier. */

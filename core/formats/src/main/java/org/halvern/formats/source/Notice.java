@@ -14,8 +14,8 @@ public enum Notice {
   /** The last time and local date of the patient in a dealt load. */
   LAST_EVENT,
   /**
-   * The load has the patient's death. If it is dealt, a date alone is the notice's own, and the
-   * lack of any is its tag.
+   * The load has the patient's death, in the table that a tag names. If it is dealt, a date alone
+   * is the notice's own, and the lack of any is another tag.
    */
   DEATH,
   /** Rows of the visit that its details name are dealt to another site. */

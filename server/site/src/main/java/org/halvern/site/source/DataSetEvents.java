@@ -16,6 +16,7 @@ import org.halvern.formats.source.MergeLink;
 import org.halvern.formats.source.NeededRows;
 import org.halvern.formats.source.Notice;
 import org.halvern.formats.source.Original;
+import org.halvern.formats.source.PersonMemos;
 import org.halvern.formats.source.ResourceVersion;
 import org.halvern.formats.source.RowIds;
 import org.halvern.formats.source.StoredIds;
@@ -411,6 +412,11 @@ final class DataSetEvents {
   private void takeNeed(NeededRows need, Event sent) {
     String patient = request.patient(sent.patient());
     findings.omissions.note(need, shared.patients().numberOf(patient), sent.time());
+    if (need == NeededRows.BIRTH) {
+      findings.personRows.noteUnborn(sent.patient(), shared, batch);
+    } else if (need == NeededRows.FIRST_EVENT) {
+      PersonRows.overtakeMemo(sent.patient(), shared, batch);
+    }
     // The load lacks this Patient, and so any link to another.
     if (need == NeededRows.BIRTH
         && request.order().kind() == LoadOrder.Kind.RESOURCES
@@ -424,6 +430,10 @@ final class DataSetEvents {
     String name = request.patient(sent.patient());
     if (notice == Notice.DEATH) {
       findings.dealtDeaths.noteTold(name, sent);
+      findings.personRows.noteDeath(sent, shared);
+    } else if (notice == Notice.ROW_OF_PATIENT
+        && Differences.tableOf(sent).equals(PersonMemos.TABLE)) {
+      PersonRows.overtakeMemo(sent.patient(), shared, batch);
     } else if (notice == Notice.ROW_KEY) {
       // The site may have erased a patient whose only row was retracted.
       shared.rowKeys().noteKey(sent);

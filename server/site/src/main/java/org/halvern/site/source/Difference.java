@@ -106,6 +106,7 @@ public final class Difference implements Closeable {
       gone = stored.new Marks();
       dateMoves = moves;
       compare(visits.keptApartIn(load), shared, progress);
+      findings.personRows.hideDeaths(shared, this);
       rowKeys.overtakeRowsOfPatients(shared, this);
       findings.merges.dropLinks(shared, findings);
       if (legacy == null) {
@@ -300,6 +301,7 @@ public final class Difference implements Closeable {
                 shared.patients().numberOf(death.event().patient())));
     findings.omissions.check(request, shared.patients(), rest);
     findings.dependents.check(request, shared.patients(), rest);
+    findings.personRows.check(shared, rest);
     findings.wards.check(request, rest);
     findings.borrowedDates.check(request, rest);
   }

@@ -38,6 +38,7 @@ final class Differences {
 
   final Omissions omissions = new Omissions();
   final Dependents dependents = new Dependents();
+  final PersonRows personRows = new PersonRows();
   final Wards wards = new Wards();
   final BorrowedDates borrowedDates = new BorrowedDates();
   final UndatedDeaths undatedDeaths = new UndatedDeaths();
@@ -109,6 +110,7 @@ final class Differences {
     patients.or(more.patients);
     omissions.add(more.omissions);
     dependents.add(more.dependents);
+    personRows.add(more.personRows);
     wards.add(more.wards);
     borrowedDates.add(more.borrowedDates);
     undatedDeaths.add(more.undatedDeaths);

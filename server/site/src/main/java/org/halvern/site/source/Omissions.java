@@ -144,6 +144,7 @@ final class Omissions {
       case VISITS, STAY -> VISITS.contains(table);
       case REPORTS -> table.equals("DiagnosticReport");
       case HISTORY -> true;
+      case FIRST_EVENT -> !PERSONS.contains(table);
       case MEDICATIONS -> table.equals("Medication") || table.equals("Substance");
       case LOCATIONS -> table.equals("Location");
     };
@@ -156,9 +157,12 @@ final class Omissions {
           && !Memos.isOfLacking(row)
           && !(need == NeededRows.LOCATIONS && Memos.gaveNothing(row));
     }
-    return need == NeededRows.BIRTH
-        ? row.localDate() > time && row.code().equals(Codes.BIRTH)
-        : need != NeededRows.HISTORY || DatesAlone.lastDateOf(row) > time;
+    return switch (need) {
+      case BIRTH -> row.localDate() > time && row.code().equals(Codes.BIRTH);
+      case HISTORY -> DatesAlone.lastDateOf(row) > time;
+      case FIRST_EVENT -> row.localDate() < time;
+      default -> true;
+    };
   }
 
   private static String cause(NeededRows need) {
@@ -170,6 +174,8 @@ final class Omissions {
       case REPORTS -> "has an undated result, and only an earlier load had the patient's reports";
       case HISTORY ->
           "has a death with no date, and only an earlier load had the patient's last events";
+      case FIRST_EVENT ->
+          "has a person with no birth, whose sex takes its date from events that only an earlier load had";
       case PATIENTS -> "names a patient by an identifier that none of its own patients has";
       case MEDICATIONS -> "refers to a drug that it lacks, and an earlier load had others";
       case LOCATIONS ->

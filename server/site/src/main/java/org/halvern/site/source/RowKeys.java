@@ -112,13 +112,11 @@ final class RowKeys implements Closeable {
   private boolean isOvertaken(Event stored) {
     String table = Differences.tableOf(stored);
     int patient = patients.numberOf(stored.patient());
-    if (!UndatedDeaths.isDeath(stored) || !deathDates.containsKey(patient)) {
+    if (!table.equals(DEATHS) || !deathDates.containsKey(patient)) {
       return patientsByTable.containsKey(table) && patientsByTable.get(table).contains(patient);
     }
     boolean mayBeAnotherCause =
-        table.equals(DEATHS)
-            && stored.localDate() == deathDates.get(patient)
-            && !stored.details().rowCodes().isEmpty();
+        stored.localDate() == deathDates.get(patient) && !stored.details().rowCodes().isEmpty();
     if (mayBeAnotherCause && !request.order().confirmed()) {
       throw Omissions.refusal(
           request, "has a death on the date of a stored one, which may be a further cause", DEATHS);

@@ -196,7 +196,7 @@ final class RowKeys implements Closeable {
 
   private void testOnManyCores(Consumer<Consumer<Event>> rows, Map<Group, List<byte[]>> keys)
       throws IOException {
-    try (var pipeline = new Pipeline<Boolean>("test-keys", 2 * Pipeline.WORKERS, _ -> {})) {
+    try (var pipeline = new Pipeline<Boolean>("test-keys", 2L * Pipeline.WORKERS, _ -> {})) {
       var batch = new Batch(keys, pipeline);
       rows.accept(batch::add);
       batch.start();

@@ -6,10 +6,14 @@
 
 **Causes.** [Turns for a fuller answer](turn-kept-for-another-site.md) went to whoever asked at the right moment, and the sites' cores to the oldest query. Neither asked whether the answer in hand could still be given, or how much time was left. Each turn also began a second run, which was bound to stall at a. And a query on an older version took a turn beside all newer ones, even those that were making headway.
 
-**Fix.** `Turns` decides for all at once. A query goes first if it would otherwise be refused, and then by deadline. Its run has the rank of a first answer after a failure, which now rises as the time left falls. A turn runs only what can be had now. A newer version stops holding up an older one only once it has stalled.
+**Fix.** `Turns` decides for all at once. A query goes first if it would otherwise be refused, and then by deadline. At the sites a short limit ranks a query earlier, as it already did in the gateway's queue, and one that has an answer to give ranks later. A turn runs only what can be had now. A newer version stops holding up an older one only once it has stalled.
 
-**Gain and cost.** In the simulation, with 100 queries, the returned site could be 100 times slower than usual with no refusal; now 500 times. At 300 times there were 7 or 8 refusals and are none. But more of the queries whose site returned in the second half of their time now name it: 49 answers lack it, where 36 to 38 did.
+**Gain and cost.** In the simulation, 100 queries meet a site that returns 300 times slower than usual, while another hangs. Seven or eight were refused, and none is. At 500 times, 12 still are. But more of the queries whose site returned in the second half of their time now name it: 50 answers lack it, where 36 to 38 did.
 
-**Wrong guesses.** That the earlier refusals came from a crowded machine: they repeated with the cores to themselves. And that ordering the turns would do. It left the 8 refusals at 300 times, since the run then waited at the site behind older ones.
+**Wrong guesses.**
+
+- That the earlier refusals came from a crowded machine. They repeated with the cores to themselves.
+- That ordering the turns would do. The run then waited at the site behind older ones, and as many were refused.
+- That the run of a query in danger should be hurried. Seed 1152 then refused one query in place of 13: it had begun its run a moment before the site returned, and all the hurried ones overtook it. A rank is fixed when a run starts, so the usual rank must be the right one, and the exception must go backwards.
 
 **Test.** `TurnsTest`.

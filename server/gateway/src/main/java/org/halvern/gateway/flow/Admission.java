@@ -4,6 +4,7 @@ import static org.halvern.gateway.flow.FlowSettings.LONGEST_WAIT_SHARE;
 import static org.halvern.gateway.flow.FlowSettings.OVERLOAD;
 import static org.halvern.gateway.flow.FlowSettings.OVERLOAD_WAIT_SHARE;
 import static org.halvern.gateway.flow.FlowSettings.TOKEN_SHARE;
+import static org.halvern.gateway.flow.FlowSettings.USUAL_LIMIT;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -43,7 +44,7 @@ final class Admission {
       this.start = start;
       // A query gives way to cheaper ones for a part of its time. Of two that are alike, the one
       // that is short of time goes first.
-      long left = Math.min(demand.nanosOf(1), 2 * OVERLOAD);
+      long left = Math.min(demand.nanosOf(1), USUAL_LIMIT);
       long delay =
           left + (long) ((double) left * demand.costNanos() / (1 + left + demand.costNanos()));
       rank = demand.arrivalNanos() + delay - origin;

@@ -84,6 +84,9 @@ public record FlowSettings(
   /** A queue that keeps a query for this long, and for half its limit, is an overload. */
   static final long OVERLOAD = 4000 * MS;
 
+  /** A query with a shorter time limit is ranked as if it had come that much earlier. */
+  static final long USUAL_LIMIT = 2 * OVERLOAD;
+
   /** A query that arrives in an overload waits only for this share of its limit. */
   static final double OVERLOAD_WAIT_SHARE = 0.08;
 

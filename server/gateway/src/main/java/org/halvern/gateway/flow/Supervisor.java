@@ -10,6 +10,7 @@ import static org.halvern.gateway.flow.FlowSettings.REDIAL;
 import static org.halvern.gateway.flow.FlowSettings.STALL_SHARE;
 import static org.halvern.gateway.flow.FlowSettings.STUCK;
 import static org.halvern.gateway.flow.FlowSettings.TICK;
+import static org.halvern.gateway.flow.FlowSettings.USUAL_LIMIT;
 import static org.halvern.gateway.flow.Turns.State.GRANTED;
 import static org.halvern.gateway.flow.Turns.State.WAITING;
 
@@ -118,6 +119,7 @@ final class Supervisor<R> {
   private final Runnable givePlaceUp;
   private final Sender<Assignment, R> sender;
   private final CompletableFuture<FlowControl.Outcome<R>> outcome;
+  private final long start;
   private final Priority priority;
   private final Runnable step = this::step;
 
@@ -153,7 +155,10 @@ final class Supervisor<R> {
     loop = flow.loop;
     gone = new TreeSet<>(demand.goneSites());
     // From now, not from its arrival: the queries of a burst finish in the order they started.
-    priority = new Priority(loop.now(), demand.costNanos());
+    start = loop.now();
+    // One with a short limit cannot outwait a backlog of others.
+    long shortfall = Math.max(0, USUAL_LIMIT - demand.nanosOf(1));
+    priority = new Priority(start - shortfall, demand.costNanos());
   }
 
   void start() {
@@ -211,9 +216,7 @@ final class Supervisor<R> {
       List<R> replies = best.get().parts.requests.stream().map(HedgedRequest::reply).toList();
       stop();
       loop.outside(
-          () ->
-              outcome.complete(
-                  new FlowControl.Outcome<>(replies, best.get().missing, priority.startNanos())));
+          () -> outcome.complete(new FlowControl.Outcome<>(replies, best.get().missing, start)));
     } else if (due) {
       logFailure();
       fail(
@@ -249,14 +252,15 @@ final class Supervisor<R> {
       claim = flow.turns.new Claim(lacking, demand, partCount, step);
     }
     Set<String> failing = stillFailing(lacking, down);
-    boolean wouldBeRefused =
-        !Sets.difference(lacking, failing).stream().allMatch(this::returnedLateOrNever);
+    boolean wouldBeRefused = !lacking.stream().allMatch(this::returnedLateOrNever);
     if (claim == null || claim.state == WAITING) {
       runs.forEach(run -> run.parts.cancel());
       runs.removeIf(run -> !run.answered);
     } else if (claim.state == GRANTED) {
       // Only what can be had now: a run that is bound to stall would double the work.
-      startRuns(isAnswered(failing) ? down : failing, wouldBeRefused ? urgent() : priority, down);
+      Set<String> missing = isAnswered(failing) ? down : failing;
+      // One that has an answer to give can wait for those that have none.
+      startRuns(missing, wouldBeRefused ? priority : later(DOWN), down);
     }
     if (claim != null) {
       claim.report(
@@ -326,20 +330,15 @@ final class Supervisor<R> {
     }
   }
 
+  /** A first answer goes before the backlog that a failed site has caused at all other nodes. */
   private Priority fallbackPriority(Set<String> missing) {
     return failed.containsAll(missing) && runs.stream().noneMatch(run -> run.answered)
-        ? urgent()
+        ? later(-DOWN)
         : priority;
   }
 
-  /**
-   * A run that saves a query from being refused goes before the backlog that a failed site has
-   * caused at all nodes, and the further the less time it has.
-   */
-  private Priority urgent() {
-    long left = demand.deadlineNanos() - priority.startNanos();
-    return new Priority(
-        priority.startNanos() - Math.max(DOWN, 3 * DOWN - left), priority.costNanos());
+  private Priority later(long nanos) {
+    return new Priority(priority.startNanos() + nanos, priority.costNanos());
   }
 
   private void startUnlessCovered(Set<String> missing, Priority priority) {

@@ -1,71 +1,90 @@
 package org.halvern.ledger;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Base64;
-import java.util.List;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.halvern.ledger.wire.AuditEntry;
 import org.halvern.ledger.wire.Command;
+import org.halvern.ledger.wire.LedgerMethods;
 import org.halvern.ledger.wire.Nothing;
-import org.halvern.node.config.ClusterDirectory;
+import org.halvern.node.Deadline;
+import org.halvern.node.NodeContext;
+import org.halvern.node.config.Role;
+import org.halvern.node.rpc.RpcCall;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the audit entries of what a site did while it had no ledger, until the ledger takes them.
- * The file has a line that names its format, and then a command in Base64 on each line.
+ * The replica's siblings keep copies, in case its disk is lost. All have one request id, so the
+ * ledger takes the first.
  */
 public final class LateAudit {
-  private static final String HEADER = "halvern unsent audit entries, version 1";
+  private static final Duration COPY_TIMEOUT = Duration.ofSeconds(1);
 
+  /** Lets the replica that did the act get its own entry in first. */
+  private static final Duration HEAD_START = Duration.ofSeconds(5);
+
+  private final NodeContext node;
   private final Ledger ledger;
   private final AuditTrail trail;
-  private final Path file;
+  private final UnsentCommands own;
+  private final UnsentCommands copies;
+  private volatile @Nullable Deadline copiesDue;
 
-  LateAudit(Ledger ledger, AuditTrail trail, Path file) {
+  LateAudit(NodeContext node, Ledger ledger, AuditTrail trail) {
+    this.node = node;
     this.ledger = ledger;
     this.trail = trail;
-    this.file = file;
+    own = new UnsentCommands(node.dataDir().resolve("unsent-audit"));
+    copies = new UnsentCommands(node.dataDir().resolve("unsent-audit-copies"));
+    if (node.self().role() == Role.SITE) {
+      node.rpcServer().handleBlocking(LedgerMethods.KEEP_AUDIT, this::keepCopy);
+    }
   }
 
-  /** Returns once the entry is durable here. */
-  public synchronized void record(Act act) throws IOException {
-    Command.Builder note =
-        Command.newBuilder().setNote(Nothing.getDefaultInstance()).addAudit(trail.entryFor(act));
-    List<String> lines = unsent();
-    lines.add(Base64.getEncoder().encodeToString(Ledger.once(note).build().toByteArray()));
-    keep(lines);
+  /** Returns once the entry is durable here, and at the siblings that answer. */
+  public void record(Act act) throws IOException {
+    Command note = Ledger.once(noteOf(trail.entryFor(act))).build();
+    own.add(note);
+    Siblings.of(node).stream()
+        .map(
+            sibling ->
+                node.rpcClient()
+                    .callDirect(sibling, LedgerMethods.KEEP_AUDIT, note, COPY_TIMEOUT)
+                    .exceptionally(_ -> Nothing.getDefaultInstance()))
+        .toList()
+        .forEach(CompletableFuture::join);
   }
 
   /** Sends what waits. For one thread. */
   public void send() {
-    try {
-      for (String line : unsent()) {
-        ledger.call(Command.parseFrom(Base64.getDecoder().decode(line)).toBuilder());
-        forget(line);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    own.sendTo(ledger);
+    Deadline due = copiesDue;
+    if (copies.isEmpty()) {
+      copiesDue = null;
+    } else if (due == null) {
+      ledger.call(Command.newBuilder().setNote(Nothing.getDefaultInstance()));
+      copiesDue = Deadline.after(HEAD_START);
+    } else if (due.passed()) {
+      copiesDue = null;
+      copies.sendTo(ledger);
     }
   }
 
-  private synchronized void forget(String line) throws IOException {
-    List<String> lines = unsent();
-    lines.remove(line);
-    keep(lines);
+  /** A node writes to the trail only in its own name, so the subject says whose act it was. */
+  private Nothing keepCopy(Command note, RpcCall call) throws IOException {
+    Siblings.require(node, call);
+    AuditEntry entry = note.getAudit(0);
+    AuditEntry copy =
+        entry.toBuilder()
+            .setNode(node.self().name())
+            .setSubject(entry.getSubject() + ", at " + call.caller().name())
+            .build();
+    copies.add(noteOf(copy).setRequestId(note.getRequestId()).build());
+    return Nothing.getDefaultInstance();
   }
 
-  private synchronized List<String> unsent() throws IOException {
-    List<String> lines = new ArrayList<>(Files.exists(file) ? Files.readAllLines(file) : List.of());
-    lines.remove(HEADER);
-    return lines;
-  }
-
-  private void keep(List<String> lines) throws IOException {
-    if (lines.isEmpty()) {
-      Files.delete(file);
-    } else {
-      ClusterDirectory.writePrivately(file, HEADER + "\n" + String.join("\n", lines) + "\n");
-    }
+  private static Command.Builder noteOf(AuditEntry entry) {
+    return Command.newBuilder().setNote(Nothing.getDefaultInstance()).addAudit(entry);
   }
 }

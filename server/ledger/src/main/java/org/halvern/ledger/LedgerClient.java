@@ -23,8 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class LedgerClient implements AutoCloseable {
   private static final String TOKENS_FILE = "issued-tokens";
 
-  private static final String LATE_AUDIT_FILE = "unsent-audit";
-
   private final NodeContext node;
   private final Witnessing witnessing;
   private final Ledger ledger;
@@ -49,7 +47,7 @@ public final class LedgerClient implements AutoCloseable {
     audit = new AuditTrail(ledger, node.self().name());
     snapshots = new SnapshotCalls(ledger, audit);
     tokens = new IssuedTokens(ledger, node.dataDir().resolve(TOKENS_FILE), InstantSource.system());
-    lateAudit = new LateAudit(ledger, audit, node.dataDir().resolve(LATE_AUDIT_FILE));
+    lateAudit = new LateAudit(node, ledger, audit);
     node.http().alsoAccept(tokens);
     node.rpcServer()
         .handleBlocking(LedgerMethods.TESTIFY, (_, _) -> witnessing.complete(testimony.get()));

@@ -72,7 +72,7 @@ final class Witnessing {
           .handleBlocking(
               LedgerMethods.RECALL,
               (_, call) -> {
-                requireSibling(call);
+                Siblings.require(node, call);
                 return recall();
               });
     }
@@ -128,7 +128,7 @@ final class Witnessing {
    * Those that have left the configuration count until they have lost their seats.
    */
   Mark covered() {
-    List<NodeConfig> siblings = siblings();
+    List<NodeConfig> siblings = Siblings.of(node);
     Map<String, Testimony> heard = new ConcurrentHashMap<>();
     siblings.stream()
         .map(
@@ -176,7 +176,7 @@ final class Witnessing {
   /** Tells a mark to just enough siblings, and to the others only if those are slow or fail. */
   private final class Telling {
     private final Seen mark;
-    private final List<NodeConfig> siblings = siblings();
+    private final List<NodeConfig> siblings = Siblings.of(node);
     private final Seating seats = seating.get();
     private final Set<String> first = quickest;
     private final Set<String> synced = withSelf(List.of());
@@ -227,24 +227,12 @@ final class Witnessing {
     }
   }
 
-  private List<NodeConfig> siblings() {
-    return node.cluster().replicas(node.self().requireSite()).stream()
-        .filter(replica -> !replica.name().equals(node.self().name()))
-        .toList();
-  }
-
   private CompletableFuture<Seen> tell(NodeConfig sibling, Seen mark) {
     return node.rpcClient().callDirect(sibling, LedgerMethods.TELL_SEEN, mark, TELL_TIMEOUT);
   }
 
-  private void requireSibling(RpcCall call) {
-    if (!node.self().requireSite().equals(call.caller().site())) {
-      throw new Refusal(Refusal.Kind.FORBIDDEN, "only replicas of the same site may ask this");
-    }
-  }
-
   private Seen hear(Seen mark, RpcCall call) {
-    requireSibling(call);
+    Siblings.require(node, call);
     seen.raise(mark);
     seen.sync();
     return seen.get();

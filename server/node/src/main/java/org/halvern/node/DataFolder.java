@@ -117,7 +117,7 @@ public final class DataFolder implements AutoCloseable {
 
   private static Optional<Group> ownerOf(Path path) throws IOException {
     Path file = path.resolve(OWNER);
-    if (!Files.exists(file)) {
+    if (Files.notExists(file)) {
       return Optional.empty();
     }
     List<String> lines = new String(Files.readAllBytes(file), UTF_8).lines().toList();

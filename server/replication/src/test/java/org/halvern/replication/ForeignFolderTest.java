@@ -1,6 +1,7 @@
 package org.halvern.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.halvern.replication.TestGroup.await;
 import static org.halvern.replication.TestGroup.never;
 
@@ -8,7 +9,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.halvern.node.DataFolder;
 import org.halvern.node.Problem;
+import org.halvern.node.config.Group;
 import org.halvern.replication.files.Disk;
 import org.halvern.replication.state.Tuning;
 import org.junit.jupiter.api.Test;
@@ -22,6 +25,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Folders that are not what they seem, and faults that are not the folder's. */
 class ForeignFolderTest {
   @TempDir Path root;
+
+  @Test
+  void aLabelThatCannotBeReadIsNotTakenForNone() throws IOException {
+    Path label = root.resolve("owner");
+    Files.createSymbolicLink(label, label);
+
+    assertThatIOException()
+        .isThrownBy(() -> DataFolder.requireOf(root, new Group("test", "site x")));
+  }
 
   /** With a label, it is from an earlier cluster that had the same id. */
   @ParameterizedTest

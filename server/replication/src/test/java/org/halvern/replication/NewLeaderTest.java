@@ -53,6 +53,29 @@ class NewLeaderTest {
     }
   }
 
+  @Test
+  void aWinnerThatIsFarBehindInApplyingHandsOver() throws IOException {
+    CountDownLatch backlog = new CountDownLatch(1);
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      String leader = group.leader();
+      String slow = group.followers().getFirst();
+      String quick = group.followers().getLast();
+      group.notebook(slow).beforeApply = () -> Uninterruptibles.awaitUninterruptibly(backlog);
+      try {
+        // Only the slow one has the last write, so only it can win.
+        group.network.isolate(quick);
+        group.writeAt(leader, TestGroup.PATIENCE);
+        group.kill(leader);
+        group.network.heal();
+
+        group.writeAt(quick, TestGroup.PATIENCE);
+      } finally {
+        backlog.countDown();
+      }
+      group.awaitAgreement();
+    }
+  }
+
   /** A later leader could still replace it, though a majority has it. */
   @Test
   void anEntryOfAnEarlierTermIsNotCommittedByReachingAFollower() throws IOException {

@@ -24,6 +24,7 @@ final class Notebook implements ReplicatedState {
   volatile boolean libraryIsMissing;
   final AtomicInteger restores = new AtomicInteger();
   volatile Runnable beforeRestore = () -> {};
+  volatile Runnable beforeApply = () -> {};
 
   /** The next checkpoint gets a file that cannot be synced. */
   final AtomicBoolean nextSyncFails = new AtomicBoolean();
@@ -56,9 +57,14 @@ final class Notebook implements ReplicatedState {
     }
   }
 
-  /** A note ends at its first space; the rest is padding. */
   @Override
-  public synchronized byte[] apply(LogEntry entry) throws IOException {
+  public byte[] apply(LogEntry entry) throws IOException {
+    beforeApply.run();
+    return note(entry);
+  }
+
+  /** A note ends at its first space; the rest is padding. */
+  private synchronized byte[] note(LogEntry entry) throws IOException {
     if (unknownFormatsToCome.getAndUpdate(left -> Math.max(0, left - 1)) > 0) {
       throw new UnknownFormatException("a note", 2, 1);
     }

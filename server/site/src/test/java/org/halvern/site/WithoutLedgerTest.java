@@ -74,6 +74,28 @@ class WithoutLedgerTest {
   }
 
   @Test
+  void anExportIsAuditedThoughItsReplicaLosesItsDiskBeforeTheLedgerIsBack() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, List.of("a"), 3, TestCluster.SMALL)) {
+      cluster.at("a-1").persistently(node -> node.write(FIRST)).expect(200);
+      cluster.stop(LEDGER);
+      assertThat(cluster.at("a-1").export().events()).containsExactly(FIRST);
+      cluster.stop("a-1");
+
+      cluster.start(LEDGER);
+
+      TestCluster.eventually(
+          "the trail has the export",
+          () ->
+              cluster
+                  .at(LEDGER)
+                  .send("GET", "/v1/audit?act=export", "")
+                  .json()
+                  .toString()
+                  .contains("a-1"));
+    }
+  }
+
+  @Test
   void anExportNamesTheCorrectionsThatItLeavesOut() throws Exception {
     try (TestCluster cluster = new TestCluster(root, List.of("a", "b"), 1, TestCluster.SMALL)) {
       NodeClient a = cluster.at("a-1");

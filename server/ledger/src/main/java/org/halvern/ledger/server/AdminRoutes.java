@@ -34,9 +34,11 @@ final class AdminRoutes {
 
   private final NodeContext node;
   private final LedgerAdmin admin;
+  private final WitnessQuorum witnesses;
   private final Duration retention;
 
-  AdminRoutes(NodeContext node, LedgerAdmin admin, Duration retention) {
+  AdminRoutes(NodeContext node, LedgerAdmin admin, WitnessQuorum witnesses, Duration retention) {
+    this.witnesses = witnesses;
     this.node = node;
     this.admin = admin;
     this.retention = retention;
@@ -100,8 +102,21 @@ final class AdminRoutes {
   private void retireSite(Context request, Principal who) throws InterruptedException {
     String site = request.pathParam("site");
     admin.under(RequestKey.of(request)).retireSite(who.name(), site);
+    if (mayRelyOnARevocation()) {
+      witnesses.replace(site);
+    }
     Standing now = standingOnce(site, standing -> standing.getUnloggedAtCount() == 0);
     Json.send(request, 200, describe(now).putPOJO("unloggedAt", now.getUnloggedAtList()));
+  }
+
+  private boolean mayRelyOnARevocation() {
+    long now = System.currentTimeMillis();
+    try {
+      return admin.tokens().getTokensList().stream()
+          .anyMatch(token -> token.getRevoked() && token.getExpiresMillis() > now);
+    } catch (Refusal tokensInDoubt) {
+      return true;
+    }
   }
 
   private void acceptLoss(Context request, Principal who) throws InterruptedException {

@@ -56,8 +56,9 @@ public final class LedgerNode {
             LedgerMethods.CALL,
             new CallHandler(node.self().name(), replica, machine, reviewer, commands));
 
-    new AdminRoutes(node, client.admin(), timing.retention()).addTo(node.http());
-    new TokenRoutes(node, client.admin(), new WitnessQuorum(node, machine)).addTo(node.http());
+    WitnessQuorum witnesses = new WitnessQuorum(node, machine);
+    new AdminRoutes(node, client.admin(), witnesses, timing.retention()).addTo(node.http());
+    new TokenRoutes(node, client.admin(), witnesses).addTo(node.http());
     new RebuildRoutes(node, replica, witness, reviewer, client.audit(), scratch).addTo(node.http());
     AuditRoutes.serve(node, client.audit());
     Probe probe =

@@ -36,6 +36,22 @@ record WitnessQuorum(NodeContext node, LedgerMachine machine) {
     }
   }
 
+  /**
+   * Has most of the other sites take over from one that has retired. A ledger that forgets that it
+   * was ever added would not wait for it, once it has left the configuration.
+   */
+  void replace(String retired) {
+    Set<String> staying =
+        Sets.filter(unretired(), site -> machine.isKnown(site) && !site.equals(retired));
+    if (!staying.isEmpty() && !areMost(tell(SiteWitness.LONG_TIMEOUT), staying)) {
+      throw new Refusal(
+          Refusal.Kind.UNAVAILABLE,
+          ("site %s is retired, but must stay in cluster.yaml until most other sites know which"
+                  + " tokens are revoked; repeat this once they are up, or retired too")
+              .formatted(retired));
+    }
+  }
+
   /** It counts the sites that are only laid out too, since the ledger may have forgotten them. */
   boolean sufficesToTrust(Set<String> vouching) {
     Set<String> all = unretired();

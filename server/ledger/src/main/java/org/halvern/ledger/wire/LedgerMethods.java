@@ -35,6 +35,10 @@ public final class LedgerMethods {
   public static final RpcMethod<Nothing, Testimony> RECALL =
       RpcMethod.unary("ledger.v3/Recall", Nothing.parser(), Testimony.parser(), Role.SITE);
 
+  /** Served by site replicas, to their siblings: they keep an audit entry until a ledger has it. */
+  public static final RpcMethod<Command, Nothing> KEEP_AUDIT =
+      RpcMethod.unary("ledger.v3/KeepAudit", Command.parser(), Nothing.parser(), Role.SITE);
+
   /** Served by site replicas: what they have applied, and whether that includes the given point. */
   public static final RpcMethod<Point, Holdings> HOLDINGS =
       RpcMethod.unary("ledger.v3/Holdings", Point.parser(), Holdings.parser(), Role.LEDGER);

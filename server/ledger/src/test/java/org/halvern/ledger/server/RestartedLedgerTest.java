@@ -217,6 +217,21 @@ class RestartedLedgerTest {
     return cluster.status(cluster.leader()).path("missingSites");
   }
 
+  /** A ledger that is rolled back to before a site was added would not miss it. */
+  @Test
+  void aWitnessOfARevocationRetiresOnlyOnceMostOtherSitesKnowOfIt() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "b", "c"))) {
+      createToken(cluster);
+      cluster.stop("a-1");
+      assertThat(revoke(cluster)).isEqualTo(200);
+      String retire = "/v1/admin/sites/c/retire";
+
+      assertThat(cluster.http(cluster.leader(), "POST", retire, "").statusCode()).isEqualTo(503);
+      cluster.restart("a-1");
+      assertThat(cluster.http(cluster.leader(), "POST", retire, "").statusCode()).isEqualTo(200);
+    }
+  }
+
   @Test
   @KnownBug("a revoked token's request for status")
   void aNodeThatIsCutOffRefusesARevokedTokenItsStatus() throws IOException {

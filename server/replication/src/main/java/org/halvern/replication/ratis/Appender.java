@@ -66,6 +66,7 @@ final class Appender extends LogAppenderBase {
   /** What the follower has acknowledged. Ratis may be told less: see {@link Seats#countable}. */
   private volatile long syncedIndex = RaftLog.INVALID_LOG_INDEX;
 
+  private volatile long appliedIndex = RaftLog.INVALID_LOG_INDEX;
   private volatile long commitSent = RaftLog.INVALID_LOG_INDEX;
   private Deadline nextHeartbeat = Deadline.now();
 
@@ -87,6 +88,11 @@ final class Appender extends LogAppenderBase {
 
   long syncedIndex() {
     return syncedIndex;
+  }
+
+  /** Whether the follower has synced and applied the log through the index. */
+  boolean hasApplied(long index) {
+    return Math.min(syncedIndex, appliedIndex) >= index;
   }
 
   boolean isQuick() {
@@ -321,6 +327,7 @@ final class Appender extends LogAppenderBase {
             || raft.getFollowerCommit() >= getRaftLog().getNextIndex()
             || member.context().applier().progress().history().contradicts(applied);
     lowOnDisk = state.getLowOnDisk();
+    appliedIndex = state.getAppliedIndex();
     noteAnswer();
     getLeaderState().onFollowerCommitIndex(getFollower(), raft.getFollowerCommit());
     return Optional.of(raft);

@@ -16,6 +16,7 @@ import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
@@ -45,6 +46,9 @@ public final class Leadership {
   /** Longer than any exchange may take, so a slow follower alone does not cost the lead. */
   private static final Duration NO_COMMIT = Duration.ofSeconds(10);
 
+  /** How long a winner may go on applying its log while a follower could lead at once. */
+  private static final Duration BACKLOG = Timing.SHORTEST_ELECTION_TIMEOUT;
+
   private final RatisMember member;
   private final ReplicaContext context;
   private final RaftStateMachine machine;
@@ -58,6 +62,7 @@ public final class Leadership {
   private Deadline majorityDueAt = Deadline.now();
   private long flushedIndex = RaftLog.INVALID_LOG_INDEX;
   private Deadline diskHungAt = Deadline.after(HUNG_DISK);
+  private Deadline readyDueAt = Deadline.after(BACKLOG);
   private long progress;
   private Deadline stuckAt = Deadline.after(NO_COMMIT);
 
@@ -103,7 +108,11 @@ public final class Leadership {
       return;
     }
     if (term != verifiedTerm) {
+      readyDueAt = Deadline.after(BACKLOG);
       verify(term);
+    }
+    if (!member.info().isLeaderReady() && readyDueAt.passed()) {
+      callReadyFollower();
     }
     if (isStuck()) {
       LOG.warn("{} steps down, since its group answers but takes no entries from it", member.id());
@@ -157,6 +166,25 @@ public final class Leadership {
     } else {
       resign();
     }
+  }
+
+  /**
+   * Ratis lets no leader hand over before it has applied its own first entry. Until then it has
+   * taken no proposal either, so it is enough to tell the successor to stand.
+   */
+  private void callReadyFollower() {
+    TermIndex last = member.entries().last();
+    member.appenders().values().stream()
+        .filter(follower -> follower.isFit() && follower.hasApplied(last.getIndex()))
+        .findAny()
+        .ifPresent(
+            follower -> {
+              LOG.info(
+                  "{} is behind in applying its log, and hands over to {}",
+                  member.id(),
+                  follower.getFollowerId());
+              RaftTransport.callToStand(member, follower.getFollowerId(), last);
+            });
   }
 
   /** Whether it has long had entries to commit, and no follower with room has taken any. */

@@ -196,6 +196,7 @@ public final class RaftInbox {
             .setNextIndex(member.entries().last().getIndex() + 1)
             .setAppliedPosition(applied.position())
             .setAppliedHash(applied.hash())
+            .setAppliedIndex(context.applier().progress().last().index())
             .setStalled(stalled)
             .setLowOnDisk(context.space().isLow());
     return reply(raft.toByteArray()).setAppend(state).build();

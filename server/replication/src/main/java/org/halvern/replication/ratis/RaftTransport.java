@@ -27,6 +27,7 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.halvern.model.Refusal;
 import org.halvern.replication.peers.MemberIds;
 import org.halvern.replication.peers.Waits;
@@ -63,6 +64,19 @@ public final class RaftTransport implements ServerFactory, RaftServerRpc {
     Parameters parameters = new Parameters();
     parameters.put(MEMBER, member, RatisMember.class);
     return parameters;
+  }
+
+  /** Has a follower whose log reaches {@code last} start an election, as in a hand-over. */
+  static void callToStand(RatisMember leader, RaftPeerId follower, TermIndex last) {
+    StartLeaderElectionRequestProto.Builder request =
+        StartLeaderElectionRequestProto.newBuilder().setLeaderLastEntry(last.toProto());
+    request
+        .getServerRequestBuilder()
+        .setRequestorId(leader.server().getId().toByteString())
+        .setReplyId(follower.toByteString())
+        .getRaftGroupIdBuilder()
+        .setId(RaftFolder.GROUP_ID.toByteString());
+    var _ = new RaftTransport(leader).startLeaderElection(request.build());
   }
 
   @Override

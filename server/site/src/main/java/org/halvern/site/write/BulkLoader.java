@@ -382,18 +382,27 @@ public final class BulkLoader {
   }
 
   private <T> T inScratchFolder(Job<T> job) throws IOException {
-    Path folder = Files.createTempDirectory(Files.createDirectories(scratch), "upload-");
+    Path folder;
+    try {
+      folder = Files.createTempDirectory(Files.createDirectories(scratch), "upload-");
+    } catch (IOException e) {
+      throw diskFailed(e);
+    }
     log.siblings().ownLoads.incrementAndGet();
     try {
       return job.run(folder);
     } catch (UncheckedIOException | CorruptStoreException e) {
-      LOG.warn("A bulk load failed", e);
-      requireRoom();
-      throw new Refusal(Refusal.Kind.UNAVAILABLE, "this replica could not write the load to disk");
+      throw diskFailed(e);
     } finally {
       log.siblings().ownLoads.decrementAndGet();
       Folders.discard(folder);
     }
+  }
+
+  private Refusal diskFailed(Exception cause) {
+    LOG.warn("A bulk load failed", cause);
+    requireRoom();
+    return new Refusal(Refusal.Kind.UNAVAILABLE, "this replica could not write the load to disk");
   }
 
   private <T> T erasingNamesIfRefused(Step<T> step) throws IOException {

@@ -83,6 +83,12 @@ public interface Replica extends AutoCloseable {
 
   Seating seating();
 
+  /**
+   * Whether the group has no leader, and cannot go on without nodes that have left the
+   * configuration. It asks the other replicas.
+   */
+  boolean awaitsRemovedNodes();
+
   /** Refuses while this replica's disk is nearly full. Call it before and during large writes. */
   void requireRoom();
 

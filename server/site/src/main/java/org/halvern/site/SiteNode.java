@@ -155,6 +155,8 @@ public final class SiteNode implements AutoCloseable {
         || phase == ReplicaStatus.State.CATCHING_UP
         || (!replica.holds(floor) && replica.mayYetApply(floor))) {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "this replica is still loading its state");
+    } else if (!replica.holds(floor) && replica.awaitsRemovedNodes()) {
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "removed replicas may hold more");
     }
     return progress();
   }

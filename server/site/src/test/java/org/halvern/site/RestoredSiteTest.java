@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.halvern.model.Event;
 import org.halvern.replication.BackupFile;
+import org.halvern.replication.files.Disk;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -118,6 +119,40 @@ class RestoredSiteTest {
 
     assertThat(cluster.at(slow).persistently(NodeClient::export).events())
         .containsExactlyInAnyOrder(FIRST, last);
+  }
+
+  @Test
+  void noLossIsAcceptedWhileTheSiteWaitsForARemovedMajority() throws Exception {
+    start(3);
+    cluster.at("a-1").persistently(NodeClient::export).expect(200);
+    cluster.stop("a-1");
+    write("a-2", event("missed", 1, "p2"));
+    cluster.stop("a-2", "a-3");
+    cluster.remove("a-2", "a-3");
+    cluster.start("a-1");
+    eventually(
+        "it asks for them", () -> cluster.at("a-1").status().toString().contains("Put them back"));
+
+    cluster.at(LEDGER).send("POST", "/v1/admin/sites/a/accept-loss", "").expect(503);
+  }
+
+  @Test
+  void aBackupFromAFullDiskDoesNotWaitForRemovedReplicas() throws Exception {
+    start(3);
+    cluster.at("a-1").persistently(NodeClient::export).expect(200);
+    cluster.fullDisks.add("a-1");
+    // No checkpoint can be made, so the backup has the log.
+    Path checkpoints = cluster.dataDir("a-1").resolve("replication/checkpoints");
+    Disk.delete(checkpoints);
+    Files.createFile(checkpoints);
+    Path backup = backUp("a.zip");
+    cluster.stop(REPLICAS);
+    cluster.fullDisks.clear();
+    cluster.remove("a-2", "a-3");
+
+    restore(backup, "a-1");
+
+    write("a-1", event("after", 1, "p2"));
   }
 
   @Test

@@ -153,6 +153,15 @@ public final class GroupReplica implements Replica {
   }
 
   @Override
+  public boolean awaitsRemovedNodes() {
+    try {
+      return supervisor.awaitsRemovedNodes();
+    } catch (IOException e) {
+      throw Waits.unavailable(context.peers().self() + " cannot read its folder");
+    }
+  }
+
+  @Override
   public void requireRoom() {
     context.space().requireNotLow(context.peers().self());
   }

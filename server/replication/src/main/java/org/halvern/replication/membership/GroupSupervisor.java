@@ -275,6 +275,12 @@ final class GroupSupervisor {
     }
   }
 
+  /** For any thread. */
+  boolean awaitsRemovedNodes() throws IOException {
+    GroupSurvey survey = GroupSurvey.take(context.peers(), standing(), () -> false);
+    return survey.leader().isEmpty() && needOfRemovedNodes(survey).isPresent();
+  }
+
   /** What to say if the group cannot safely be formed again without nodes that were taken out. */
   private Optional<Problem> needOfRemovedNodes(GroupSurvey survey) throws IOException {
     Standing.Builder own = standing().toBuilder();

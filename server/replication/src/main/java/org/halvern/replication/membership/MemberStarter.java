@@ -131,7 +131,7 @@ final class MemberStarter {
   /** Whether the folder is a restored backup, or was another node's: its members are no more. */
   boolean replacesItsGroup() throws IOException {
     return member().filter(own -> !own.hasIdentity()).isPresent()
-        && (!raftFolder.hasSegments()
+        && (raftFolder.isAsRestored()
             || member().stream()
                 .flatMap(own -> own.standing().getMembersList().stream())
                 .noneMatch(id -> MemberIds.node(id).equals(node)));
@@ -241,6 +241,7 @@ final class MemberStarter {
     stop();
     EntryId last = check().orElseThrow(() -> new IOException("the log is gone"));
     String id = MemberIds.fresh(node);
+    raftFolder.forgetRestore();
     context.identity().grant(id);
     context.applier().restore();
     raftFolder.setSoleMember(id, last);

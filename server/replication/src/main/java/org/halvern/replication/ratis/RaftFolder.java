@@ -36,6 +36,7 @@ public final class RaftFolder {
   private static final String APPLIED = "applied";
   private static final String DAMAGED = "damaged";
   private static final String FORGOTTEN = "forgotten";
+  private static final String RESTORED = "restored";
 
   /** Told before any damage is cut away, so that a crash cannot hide that there was some. */
   @FunctionalInterface
@@ -102,6 +103,7 @@ public final class RaftFolder {
     }
     TermIndex last = TermIndex.valueOf(contents.entries().getLast().entry());
     create(last.getTerm());
+    Disk.replace(root.resolve(RESTORED), new byte[0]);
     try (CommitHint hint = openCommitHint()) {
       hint.raise(last);
     }
@@ -109,6 +111,17 @@ public final class RaftFolder {
     Fsync.of(root);
     Disk.replace(LogSegmentFile.openIn(current, firstIndex).path(), Files.readAllBytes(segment));
     return history;
+  }
+
+  /** Whether the folder has no log but what a backup brought. */
+  public boolean isAsRestored() throws IOException {
+    return !hasSegments() || Disk.exists(root.resolve(RESTORED));
+  }
+
+  /** Before a member adds to the log. */
+  public void forgetRestore() throws IOException {
+    Disk.delete(root.resolve(RESTORED));
+    Fsync.of(root);
   }
 
   public void delete() throws IOException {

@@ -29,7 +29,11 @@ public final class Ranges {
    * What stands in for an erased name. It keeps the range, so that no other patient's rank moves.
    */
   public static byte[] erased(byte[] name) {
-    return ((char) ERASED + HexFormat.of().toHexDigits((byte) of(name))).getBytes(UTF_8);
+    return erasedIn(of(name));
+  }
+
+  public static byte[] erasedIn(int range) {
+    return ((char) ERASED + HexFormat.of().toHexDigits((byte) range)).getBytes(UTF_8);
   }
 
   public static boolean isErased(byte[] name) {

@@ -23,6 +23,9 @@ public record MemoryLimit(long machineBytes, long heapBytes, LongSupplier availa
   /** An erasure and a restart each hold most of that a second time. */
   private static final double PATIENTS_SHARE = 1 / 3.0;
 
+  /** Beside that, so that a full site can be loaded again after it was erased. */
+  private static final double ERASED_SHARE = 1 / 12.0;
+
   private static final double NOTES_SHARE = 1 / 6.0;
 
   /** As measured on whole machines: everything that is outside the heaps. */
@@ -83,7 +86,8 @@ public record MemoryLimit(long machineBytes, long heapBytes, LongSupplier availa
 
   /** The part of the patients' share of the heap that is taken, once so many bytes are added. */
   public double fullness(PatientTable patients, long newBytes) {
-    return (patients.heapBytes() + newBytes) / (PATIENTS_SHARE * heapBytes);
+    double apart = Math.min(patients.erasedBytes(), ERASED_SHARE * heapBytes);
+    return (patients.heapBytes() - apart + newBytes) / (PATIENTS_SHARE * heapBytes);
   }
 
   /** Refuses a load whose new patients take this much, if they would not fit. */

@@ -4,10 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.google.common.base.Utf8;
+import com.google.common.primitives.Ints;
 import java.io.DataInputStream;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.function.IntFunction;
 import org.halvern.model.NameList;
 import org.halvern.model.NameTable;
 import org.halvern.model.Ranges;
@@ -27,21 +28,47 @@ import org.roaringbitmap.RoaringBitmap;
 public final class PatientTable {
   public static final int ABSENT = -1;
 
-  /** In memory an erased name follows this byte, which no UTF-8 has, and its number. */
-  private static final byte ERASED = (byte) 0xFF;
-
   /** Besides the name: its slot and numbers here, and its range and rank for queries. */
   private static final int HEAP_BYTES_PER_PATIENT = 45;
 
-  /** The first {@code count} pairs, in order of arrival. An erasure starts another list. */
-  public record Frozen(NameList names, int count) {}
+  /** Its place in {@link #entryOfNumber}, and its range and rank for queries. */
+  private static final int HEAP_BYTES_PER_ERASED = 16;
+
+  /** The pairs of one moment: the erased ones, and then the others in order of arrival. */
+  public static final class Frozen {
+    private final RoaringBitmap erased;
+    private final NameList names;
+    private final int[] numbers;
+    private final int named;
+
+    private Frozen(RoaringBitmap erased, NameList names, IntArrayList numbers) {
+      this.erased = erased;
+      this.names = names;
+      this.numbers = numbers.buffer;
+      this.named = numbers.size();
+    }
+
+    public int count() {
+      return erasedCount() + named;
+    }
+
+    /** While this stays the same, the pairs of an earlier moment are the first of a later one. */
+    public int erasedCount() {
+      return erased.getCardinality();
+    }
+  }
 
   // The table numbers names as they arrive, which need not be the order of their local numbers.
   private NameTable names = new NameTable();
-  private final IntArrayList numberOfEntry = new IntArrayList();
-  private int[] entryOfNumberPlusOne = new int[0];
+  private IntArrayList numberOfEntry = new IntArrayList();
+  private final RoaringBitmap erased = new RoaringBitmap();
+
+  /** One more than the entry; 0 if there is none; for an erased name, its range's complement. */
+  private int[] entryOfNumber = new int[0];
+
   private int nextNumber;
-  private long heapBytes;
+  private long namedBytes;
+  private int erasedCount;
 
   PatientTable() {}
 
@@ -51,7 +78,12 @@ public final class PatientTable {
 
   /** About what a replica's heap holds for these patients. */
   public synchronized long heapBytes() {
-    return heapBytes;
+    return namedBytes + erasedBytes();
+  }
+
+  /** The part of {@link #heapBytes} that erased patients still take. */
+  public synchronized long erasedBytes() {
+    return (long) HEAP_BYTES_PER_ERASED * erasedCount;
   }
 
   /** The patient's number, which is above all others if the patient is new. */
@@ -72,57 +104,44 @@ public final class PatientTable {
     if (!admits(name, number)) {
       throw new IllegalStateException("local number " + number + " contradicts the patient table");
     }
-    byte[] utf8 = name.getBytes(UTF_8);
-    add(Ranges.isErased(utf8) ? unique(utf8, number) : utf8, number);
+    add(name.getBytes(UTF_8), number);
   }
 
   private void add(byte[] utf8, int number) {
-    if (number >= entryOfNumberPlusOne.length) {
-      entryOfNumberPlusOne = Arrays.copyOf(entryOfNumberPlusOne, number + number / 2 + 1);
+    if (number >= entryOfNumber.length) {
+      entryOfNumber = Arrays.copyOf(entryOfNumber, number + number / 2 + 1);
     }
-    entryOfNumberPlusOne[number] = names.intern(utf8, 0, utf8.length) + 1;
-    numberOfEntry.add(number);
-    heapBytes += HEAP_BYTES_PER_PATIENT + utf8.length;
+    if (Ranges.isErased(utf8)) {
+      entryOfNumber[number] = ~Ranges.of(utf8);
+      erased.add(number);
+      erasedCount++;
+    } else {
+      entryOfNumber[number] = names.intern(utf8, 0, utf8.length) + 1;
+      numberOfEntry.add(number);
+      namedBytes += HEAP_BYTES_PER_PATIENT + utf8.length;
+    }
     nextNumber = Math.max(nextNumber, number + 1);
   }
 
   /** Forgets the names of these numbers. One that comes again gets a new number. */
   public synchronized void erase(int[] numbers) {
-    RoaringBitmap erased = RoaringBitmap.bitmapOf(numbers);
-    NameTable kept = new NameTable();
-    long keptBytes = 0;
-    for (int entry = 0; entry < names.size(); entry++) {
-      int number = numberOfEntry.get(entry);
-      byte[] utf8 =
-          erased.contains(number)
-              ? unique(Ranges.erased(utf8Of(number)), number)
-              : names.names().utf8(entry);
-      kept.intern(utf8, 0, utf8.length);
-      keptBytes += HEAP_BYTES_PER_PATIENT + utf8.length;
+    RoaringBitmap going = RoaringBitmap.bitmapOf(numbers);
+    NameList oldNames = names.names();
+    IntArrayList oldNumbers = numberOfEntry;
+    names = new NameTable();
+    numberOfEntry = new IntArrayList();
+    namedBytes = 0;
+    for (int entry = 0; entry < oldNumbers.size(); entry++) {
+      int number = oldNumbers.get(entry);
+      byte[] utf8 = oldNames.utf8(entry);
+      add(going.contains(number) ? Ranges.erased(utf8) : utf8, number);
     }
-    names = kept;
-    heapBytes = keptBytes;
-  }
-
-  private static byte[] unique(byte[] erased, int number) {
-    return ByteBuffer.allocate(1 + Integer.BYTES + erased.length)
-        .put(ERASED)
-        .putInt(number)
-        .put(erased)
-        .array();
-  }
-
-  private static byte[] utf8(NameList names, int entry) {
-    byte[] utf8 = names.utf8(entry);
-    return utf8.length > 0 && utf8[0] == ERASED
-        ? Arrays.copyOfRange(utf8, 1 + Integer.BYTES, utf8.length)
-        : utf8;
   }
 
   /** Whether the pair is recorded, or neither its name nor its number is. */
   public synchronized boolean admits(String name, int number) {
     int known = numberOf(name);
-    return number >= 0 && (known == number || (known == ABSENT && entryOf(number) == ABSENT));
+    return number >= 0 && (known == number || (known == ABSENT && entryOf(number) == 0));
   }
 
   /** The local number, or {@link #ABSENT}. */
@@ -138,11 +157,14 @@ public final class PatientTable {
   /** {@link Ranges#erased} if it was erased, and empty if the last release passed it over. */
   public synchronized byte[] utf8Of(int number) {
     int entry = entryOf(number);
-    return entry == ABSENT ? new byte[0] : utf8(names.names(), entry);
+    if (entry < 0) {
+      return Ranges.erasedIn(~entry);
+    }
+    return entry == 0 ? new byte[0] : names.names().utf8(entry - 1);
   }
 
   public synchronized int size() {
-    return numberOfEntry.size();
+    return erasedCount + numberOfEntry.size();
   }
 
   /** Every patient's number is below this. */
@@ -151,31 +173,35 @@ public final class PatientTable {
   }
 
   private int entryOf(int number) {
-    return number < entryOfNumberPlusOne.length ? entryOfNumberPlusOne[number] - 1 : ABSENT;
+    return number < entryOfNumber.length ? entryOfNumber[number] : 0;
   }
 
   public synchronized Frozen freeze() {
-    return new Frozen(names.names(), size());
+    return new Frozen(erased.clone(), names.names(), numberOfEntry);
   }
 
   /** Writes the pairs from one on, without holding up other users. */
-  public FileRef writeTo(Path folder, Frozen frozen, int fromEntry) {
-    int[] numbers;
-    synchronized (this) {
-      numbers = Arrays.copyOfRange(numberOfEntry.buffer, fromEntry, frozen.count);
-    }
-    return write(folder, frozen.names, fromEntry, numbers);
+  public FileRef writeTo(Path folder, Frozen frozen, int fromPair) {
+    int[] erasedNumbers = frozen.erased.stream().skip(fromPair).toArray();
+    int firstName = Math.max(0, fromPair - frozen.erasedCount());
+    return write(
+        folder,
+        Ints.concat(erasedNumbers, Arrays.copyOfRange(frozen.numbers, firstName, frozen.named)),
+        at ->
+            at < erasedNumbers.length
+                ? utf8Of(erasedNumbers[at])
+                : frozen.names.utf8(firstName + at - erasedNumbers.length));
   }
 
-  /** Writes consecutive names of a list, with their numbers. */
-  public static FileRef write(Path folder, NameList names, int firstName, int[] numbers) {
+  /** Writes numbers, with the name at each one's place. */
+  public static FileRef write(Path folder, int[] numbers, IntFunction<byte[]> names) {
     String name = StoreFiles.newName("patients");
     Path file = folder.resolve(name);
     SealedFile.BodyWriter body =
         out -> {
           out.writeInt(numbers.length);
           for (int entry = 0; entry < numbers.length; entry++) {
-            byte[] utf8 = utf8(names, firstName + entry);
+            byte[] utf8 = names.apply(entry);
             out.writeInt(numbers[entry]);
             out.writeInt(utf8.length);
             out.write(utf8);

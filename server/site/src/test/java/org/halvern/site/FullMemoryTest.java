@@ -64,16 +64,32 @@ class FullMemoryTest {
   }
 
   @Test
-  @KnownBug("larger heap")
   void aRefusedLoadLeavesItsRoomToTheMendedOne(@TempDir Path root) throws Exception {
+    loadAfterRefusals(root, 1);
+  }
+
+  @Test
+  @KnownBug("larger heap")
+  void howeverOftenItWasRefused(@TempDir Path root) throws Exception {
+    loadAfterRefusals(root, 3);
+  }
+
+  /** Of patients who take 98% of their share. */
+  private static void loadAfterRefusals(Path root, int refusals) throws Exception {
+    String padding = "x".repeat(59);
     var roomFor3000 =
         new MemoryLimit(
-            1L << 40, 3 * 3000 * PatientTable.heapBytesOf("p0000"), () -> Long.MAX_VALUE);
+            1L << 40, 3 * 3000 * PatientTable.heapBytesOf("p0000" + padding), () -> Long.MAX_VALUE);
     try (var cluster = new TestCluster(root, List.of("a"), 1, smallWith(roomFor3000))) {
       NodeClient a = cluster.at("a-1");
-      List<Event> mended = ofPatients("e", 2000);
-      a.load(Stream.concat(mended.stream(), Stream.of(event("e0", 1, "p0001"))).toList())
-          .expect(409);
+      List<Event> mended =
+          IntStream.range(0, 2940)
+              .mapToObj(n -> event("e" + n, 1, "p%04d".formatted(n) + padding))
+              .toList();
+      var clash = event("e0", 1, "p0001" + padding);
+      for (int refused = 0; refused < refusals; refused++) {
+        a.load(Stream.concat(mended.stream(), Stream.of(clash)).toList()).expect(409);
+      }
       a.load(mended).expect(200);
     }
   }

@@ -91,7 +91,7 @@ public final class BulkChunk implements AutoCloseable {
     var chunk =
         new BulkManifest.Chunk(
             writeSegment(folder),
-            PatientTable.write(folder, names.names(), 0, numbers),
+            PatientTable.write(folder, numbers, names.names()::utf8),
             new RoaringBitmap());
     names = new NameTable();
     lastPatient = 0;

@@ -3,7 +3,6 @@ package org.halvern.storage.checkpoint;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.halvern.model.NameList;
 import org.halvern.storage.PatientTable;
 import org.halvern.storage.files.FileRef;
 import org.halvern.storage.files.StoreFiles;
@@ -20,11 +19,10 @@ public final class PatientFiles {
   private final Path folder;
   private final List<Stretch> stretches = new ArrayList<>();
 
-  /** The list that the files were written from. */
-  private NameList written;
+  /** When the files were written. Restored ones with erased pairs may be in any order. */
+  private int erasedCount;
 
   public PatientFiles(PatientTable table, Path folder) {
-    this.written = table.freeze().names();
     this.table = table;
     this.folder = folder;
   }
@@ -43,7 +41,7 @@ public final class PatientFiles {
   public synchronized List<FileRef> saveTo(Path target, PatientTable.Frozen frozen) {
     int count = frozen.count();
     // After an erasure, no file may stay.
-    int kept = frozen.names().equals(written) ? stretches.size() : 0;
+    int kept = frozen.erasedCount() == erasedCount ? stretches.size() : 0;
     if (endOf(kept) != count) {
       while (kept > 0 && isAbsorbed(stretches.get(kept - 1), count)) {
         kept--;
@@ -54,7 +52,7 @@ public final class PatientFiles {
       stretches.add(added);
       absorbed.forEach(stretch -> StoreFiles.delete(folder.resolve(stretch.file.name())));
     }
-    written = frozen.names();
+    erasedCount = frozen.erasedCount();
     List<FileRef> files = stretches.stream().map(Stretch::file).toList();
     files.forEach(f -> StoreFiles.share(folder.resolve(f.name()), target.resolve(f.name())));
     return files;

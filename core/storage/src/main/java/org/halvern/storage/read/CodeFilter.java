@@ -4,11 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BinaryOperator;
 import org.halvern.model.query.Measure;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Trait;
@@ -20,16 +17,15 @@ import org.jspecify.annotations.Nullable;
  * sort their codes the same way, so any selector is resolved in one pass over them.
  */
 public final class CodeFilter {
-  /** From this code on, until the next step's, events must pass this filter. */
-  @SuppressWarnings("ArrayRecordComponent") // Steps are never compared.
-  private record Step(byte[] from, EventFilter filter) {}
-
   private static final AtomicLong SERIALS = new AtomicLong();
 
   /** Stands for this object in cache keys, which must not keep it alive. */
   public final long serial = SERIALS.incrementAndGet();
 
-  final List<CodeRange> ranges = new ArrayList<>();
+  final CodeRange[] ranges;
+
+  /** What the events of each range must pass. */
+  final EventFilter[] filters;
 
   /** Whether it asks more of some event than its code. */
   public final boolean isFiltered;
@@ -37,24 +33,25 @@ public final class CodeFilter {
   /** Set if it names many codes. */
   final @Nullable CodeList list;
 
-  /** Before the first step and from the last on, nothing passes. */
-  private CodeFilter(List<Step> steps, @Nullable CodeNumbers codes) {
-    for (int i = 0; i + 1 < steps.size(); i++) {
-      if (steps.get(i).filter != EventFilter.Constant.NONE) {
-        ranges.add(new CodeRange(steps.get(i).from, steps.get(i + 1).from, steps.get(i).filter));
-      }
-    }
-    isFiltered = ranges.stream().anyMatch(range -> range.filter != EventFilter.Constant.ALL);
-    list = codes != null && CodeList.isWorthIt(ranges) ? new CodeList(ranges, codes) : null;
+  private CodeFilter(FilteredRanges flat, @Nullable CodeNumbers codes) {
+    ranges = flat.ranges();
+    filters = flat.filters();
+    isFiltered = Arrays.stream(filters).anyMatch(filter -> filter != EventFilter.Constant.ALL);
+    list = codes != null && CodeList.isWorthIt(ranges) ? new CodeList(flat, codes) : null;
   }
 
   public static CodeFilter of(Selector selector) {
-    return new CodeFilter(flatten(selector), null);
+    return new CodeFilter(flatten(selector, FilteredRanges::of), null);
   }
 
   /** One for the store that has these numbers. */
-  static CodeFilter of(Selector selector, CodeNumbers codes) {
-    return new CodeFilter(flatten(selector), codes);
+  static CodeFilter of(Selector selector, CodeNumbers codes, Lists lists) {
+    return new CodeFilter(flatten(selector, lists), codes);
+  }
+
+  /** Gives {@link FilteredRanges#of}, which may have been made for another selector. */
+  interface Lists {
+    FilteredRanges rangesOf(List<Selector.Named> names);
   }
 
   /** Receives some neighbouring series, at least one, and what their events must pass. */
@@ -65,10 +62,10 @@ public final class CodeFilter {
   /** Passes on the series that it names, in order. */
   void forEachIn(SeriesTable table, SeriesSink sink) {
     if (list == null || !list.forEachIn(table, sink)) {
-      table.expect(ranges.size());
+      table.expect(ranges.length);
       int passed = 0;
-      for (CodeRange range : ranges) {
-        passed = range.findIn(table, passed, sink);
+      for (int i = 0; i < ranges.length; i++) {
+        passed = ranges[i].findIn(table, passed, filters[i], sink);
       }
     }
   }
@@ -77,48 +74,48 @@ public final class CodeFilter {
   EventFilter filterOf(String code) {
     byte[] text = code.getBytes(UTF_8);
     int low = 0;
-    for (int high = ranges.size(); low < high; ) {
+    for (int high = ranges.length; low < high; ) {
       int middle = (low + high) >>> 1;
-      if (Arrays.compareUnsigned(ranges.get(middle).to, text) <= 0) {
+      if (Arrays.compareUnsigned(ranges[middle].to, text) <= 0) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
-    boolean inside = low < ranges.size() && Arrays.compareUnsigned(ranges.get(low).from, text) <= 0;
-    return inside ? ranges.get(low).filter : EventFilter.Constant.NONE;
+    boolean inside = low < ranges.length && Arrays.compareUnsigned(ranges[low].from, text) <= 0;
+    return inside ? filters[low] : EventFilter.Constant.NONE;
   }
 
-  private static List<Step> flatten(Selector selector) {
+  private static FilteredRanges flatten(Selector selector, Lists lists) {
     return switch (selector) {
-      case Selector.Named code -> ofNames(List.of(code));
-      case Selector.AnyOf(List<Selector> branches) -> ofBranches(branches);
-      case Selector.Except except -> ofExcept(except);
-      case Selector.Valued valued -> restrict(flatten(valued.of()), filterOf(valued));
+      case Selector.Named code -> FilteredRanges.of(List.of(code));
+      case Selector.AnyOf(List<Selector> branches) -> ofBranches(branches, lists);
+      case Selector.Except except -> ofExcept(except, lists);
+      case Selector.Valued valued -> flatten(valued.of(), lists).restrict(filterOf(valued));
       case Selector.Dated(Selector of, long since, long until, boolean byDate) ->
-          restrict(
-              flatten(of),
-              byDate ? new EventFilter.Dates(since, until) : new EventFilter.Period(since, until));
+          flatten(of, lists)
+              .restrict(
+                  byDate
+                      ? new EventFilter.Dates(since, until)
+                      : new EventFilter.Period(since, until));
       case Selector.Tagged(Selector of, String key, var values) ->
-          restrict(flatten(of), new EventFilter.Tagged(key, values));
+          flatten(of, lists).restrict(new EventFilter.Tagged(key, values));
       case Selector.Having(Selector of, Trait trait) ->
-          restrict(flatten(of), new EventFilter.Has(trait));
+          flatten(of, lists).restrict(new EventFilter.Has(trait));
       case Selector.Measured(Selector of, Measure measure) ->
-          restrict(flatten(of), new EventFilter.Measured(measure));
+          flatten(of, lists).restrict(new EventFilter.Measured(measure));
       case Selector.Under _, Selector.TagIn _, Selector.EndOf _, Selector.Written _ ->
           throw new IllegalArgumentException("this must be worked out before storage sees it");
     };
   }
 
-  private static List<Step> ofExcept(Selector.Except except) {
-    List<Step> rejected = flatten(except.rejected());
-    List<Step> byOwnCode =
-        combine(
-            flatten(except.accepted()),
-            rejected,
-            (kept, dropped) -> EventFilter.both(kept, EventFilter.not(dropped)));
-    return restrict(
-        byOwnCode, EventFilter.not(new EventFilter.UnderRowCodes(new CodeFilter(rejected, null))));
+  private static FilteredRanges ofExcept(Selector.Except except, Lists lists) {
+    FilteredRanges rejected = flatten(except.rejected(), lists);
+    FilteredRanges byOwnCode =
+        flatten(except.accepted(), lists)
+            .combine(rejected, (kept, dropped) -> EventFilter.both(kept, EventFilter.not(dropped)));
+    return byOwnCode.restrict(
+        EventFilter.not(new EventFilter.UnderRowCodes(new CodeFilter(rejected, null))));
   }
 
   private static EventFilter filterOf(Selector.Valued valued) {
@@ -129,78 +126,25 @@ public final class CodeFilter {
         : EventFilter.both(new EventFilter.UnitIs(valued.unit()), values);
   }
 
-  private static List<Step> ofBranches(List<Selector> branches) {
+  private static FilteredRanges ofBranches(List<Selector> branches, Lists lists) {
     List<Selector.Named> names = new ArrayList<>();
-    List<List<Step>> parts = new ArrayList<>();
+    List<FilteredRanges> parts = new ArrayList<>();
     for (Selector branch : branches) {
       if (branch instanceof Selector.Named name) {
         names.add(name);
       } else {
-        parts.add(flatten(branch));
+        parts.add(flatten(branch, lists));
       }
     }
-    parts.add(ofNames(names));
+    parts.add(lists.rangesOf(names));
     return unite(parts);
   }
 
-  private static List<Step> unite(List<List<Step>> parts) {
+  private static FilteredRanges unite(List<FilteredRanges> parts) {
     int half = parts.size() / 2;
     return half == 0
         ? parts.getFirst()
-        : combine(
-            unite(parts.subList(0, half)),
-            unite(parts.subList(half, parts.size())),
-            EventFilter::either);
-  }
-
-  private static List<Step> ofNames(List<Selector.Named> names) {
-    List<CodeRange> ranges = new ArrayList<>(names.size());
-    names.forEach(name -> ranges.add(CodeRange.of(name)));
-    ranges.sort((a, b) -> Arrays.compareUnsigned(a.from, b.from));
-    List<Step> steps = new ArrayList<>(2 * ranges.size());
-    for (CodeRange range : ranges) {
-      if (steps.isEmpty() || Arrays.compareUnsigned(steps.getLast().from, range.from) < 0) {
-        steps.add(new Step(range.from, EventFilter.Constant.ALL));
-        steps.add(new Step(range.to, EventFilter.Constant.NONE));
-      } else if (Arrays.compareUnsigned(steps.getLast().from, range.to) < 0) {
-        steps.set(steps.size() - 1, new Step(range.to, EventFilter.Constant.NONE));
-      }
-    }
-    return steps;
-  }
-
-  private static List<Step> restrict(List<Step> steps, EventFilter filter) {
-    // Steps that shared a filter go on sharing one, so that their series can be read as one run.
-    Map<EventFilter, EventFilter> restricted = new HashMap<>();
-    return steps.stream()
-        .map(
-            step ->
-                new Step(
-                    step.from,
-                    restricted.computeIfAbsent(step.filter, old -> EventFilter.both(old, filter))))
-        .toList();
-  }
-
-  private static List<Step> combine(
-      List<Step> left, List<Step> right, BinaryOperator<EventFilter> operator) {
-    List<Step> steps = new ArrayList<>();
-    EventFilter onLeft = EventFilter.Constant.NONE;
-    EventFilter onRight = EventFilter.Constant.NONE;
-    EventFilter current = EventFilter.Constant.NONE;
-    for (int l = 0, r = 0; l < left.size() || r < right.size(); ) {
-      int order =
-          l == left.size() || r == right.size()
-              ? (l == left.size() ? 1 : -1)
-              : Arrays.compareUnsigned(left.get(l).from, right.get(r).from);
-      byte[] from = order <= 0 ? left.get(l).from : right.get(r).from;
-      onLeft = order <= 0 ? left.get(l++).filter : onLeft;
-      onRight = order >= 0 ? right.get(r++).filter : onRight;
-      EventFilter next = operator.apply(onLeft, onRight);
-      if (!next.equals(current)) {
-        steps.add(new Step(from, next));
-        current = next;
-      }
-    }
-    return steps;
+        : unite(parts.subList(0, half))
+            .combine(unite(parts.subList(half, parts.size())), EventFilter::either);
   }
 }

@@ -2,7 +2,6 @@ package org.halvern.storage.read;
 
 import java.lang.ref.SoftReference;
 import java.util.Arrays;
-import java.util.List;
 import org.halvern.model.NameTable;
 import org.halvern.storage.segment.SeriesTable;
 
@@ -11,7 +10,7 @@ import org.halvern.storage.segment.SeriesTable;
  * CodeNumbers}. Its prefixes are still searched for. Safe for many threads.
  */
 final class CodeList {
-  private static final int FEWEST_CODES = 128;
+  static final int FEWEST_CODES = 128;
 
   /** Looking for a code by its text costs about as much as passing so many series. */
   private static final int SERIES_PER_SEARCH = 128;
@@ -22,6 +21,7 @@ final class CodeList {
   private final CodeRange[] codes;
   private final EventFilter[] filters;
   private final CodeRange[] wider;
+  private final EventFilter[] widerFilters;
 
   /** For each of the wider ranges, how many of the codes lie before it. */
   private final int[] codesBefore;
@@ -32,22 +32,32 @@ final class CodeList {
    */
   private volatile SoftReference<int[]> places = new SoftReference<>(new int[0]);
 
-  CodeList(List<CodeRange> ranges, CodeNumbers numbers) {
+  CodeList(FilteredRanges flat, CodeNumbers numbers) {
     this.numbers = numbers;
-    codes = ranges.stream().filter(range -> range.isOneCode).toArray(CodeRange[]::new);
-    wider = ranges.stream().filter(range -> !range.isOneCode).toArray(CodeRange[]::new);
-    filters = Arrays.stream(codes).map(code -> code.filter).toArray(EventFilter[]::new);
+    CodeRange[] ranges = flat.ranges();
+    wider = Arrays.stream(ranges).filter(range -> !range.isOneCode).toArray(CodeRange[]::new);
+    widerFilters = new EventFilter[wider.length];
     codesBefore = new int[wider.length];
-    for (int i = 0, found = 0; found < wider.length; i++) {
-      if (!ranges.get(i).isOneCode) {
+    if (wider.length == 0) {
+      codes = ranges;
+      filters = flat.filters();
+      return;
+    }
+    codes = new CodeRange[ranges.length - wider.length];
+    filters = new EventFilter[codes.length];
+    for (int i = 0, found = 0; i < ranges.length; i++) {
+      if (ranges[i].isOneCode) {
+        codes[i - found] = ranges[i];
+        filters[i - found] = flat.filters()[i];
+      } else {
         codesBefore[found] = i - found;
-        found++;
+        widerFilters[found++] = flat.filters()[i];
       }
     }
   }
 
-  static boolean isWorthIt(List<CodeRange> ranges) {
-    return ranges.stream().filter(range -> range.isOneCode).count() >= FEWEST_CODES;
+  static boolean isWorthIt(CodeRange[] ranges) {
+    return Arrays.stream(ranges).filter(range -> range.isOneCode).count() >= FEWEST_CODES;
   }
 
   /** Roughly the heap that it takes once it has been used. */
@@ -80,14 +90,14 @@ final class CodeList {
       for (int i = 0; i < count; i++) {
         int place = placeOf[numberOf[found[i]]] - 1;
         for (; next < wider.length && codesBefore[next] <= place; next++) {
-          passed = wider[next].findIn(table, passed, sink);
+          passed = wider[next].findIn(table, passed, widerFilters[next], sink);
         }
         passed = found[i] + 1;
         sink.accept(found[i], passed, filters[place]);
       }
     }
     for (; next < wider.length; next++) {
-      passed = wider[next].findIn(table, passed, sink);
+      passed = wider[next].findIn(table, passed, widerFilters[next], sink);
     }
     return true;
   }

@@ -7,7 +7,7 @@ import org.halvern.model.query.Selector;
 import org.halvern.storage.codec.TextLookup;
 import org.halvern.storage.segment.SeriesTable;
 
-/** The codes in [from, to), in the order of their UTF-8 bytes, and a filter on their events. */
+/** The codes in [from, to), in the order of their UTF-8 bytes. */
 public final class CodeRange {
   /** Above every code, since UTF-8 has no such byte. */
   private static final byte ABOVE_ALL = (byte) 0xFF;
@@ -16,17 +16,15 @@ public final class CodeRange {
 
   public final byte[] from;
   public final byte[] to;
-  final EventFilter filter;
 
   /** Whether {@link #from} is the only code in the range. */
   public final boolean isOneCode;
 
   public final long hashOfFrom;
 
-  CodeRange(byte[] from, byte[] to, EventFilter filter) {
+  CodeRange(byte[] from, byte[] to) {
     this.from = from;
     this.to = to;
-    this.filter = filter;
     isOneCode =
         to.length == from.length + 1
             && to[from.length] == 0
@@ -35,7 +33,7 @@ public final class CodeRange {
   }
 
   /** Passes on its series, which are known to be no lower than one, and returns such a bound. */
-  int findIn(SeriesTable table, int lowest, CodeFilter.SeriesSink sink) {
+  int findIn(SeriesTable table, int lowest, EventFilter filter, CodeFilter.SeriesSink sink) {
     int first = table.firstIn(this, lowest);
     int end = table.endOf(this, first);
     if (first == end) {
@@ -50,6 +48,6 @@ public final class CodeRange {
     byte[] text = code.text().getBytes(UTF_8);
     byte[] end = Arrays.copyOf(text, text.length + 1);
     end[text.length] = code instanceof Selector.Prefix ? ABOVE_ALL : 0;
-    return new CodeRange(text.length == 0 ? new byte[] {0} : text, end, EventFilter.Constant.ALL);
+    return new CodeRange(text.length == 0 ? new byte[] {0} : text, end);
   }
 }

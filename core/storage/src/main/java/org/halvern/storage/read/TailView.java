@@ -22,12 +22,13 @@ public record TailView(Layer layer, Visibility visibility) {
   }
 
   void forEachAccepted(CodeFilter selector, Consumer<Content> action) {
-    for (CodeRange range : selector.ranges) {
+    for (int i = 0; i < selector.ranges.length; i++) {
+      EventFilter filter = selector.filters[i];
       forEachLive(
-          range,
+          selector.ranges[i],
           row -> {
             Content content = row.content();
-            if (FilterResolver.accepts(range.filter, content)) {
+            if (FilterResolver.accepts(filter, content)) {
               action.accept(content);
             }
           });

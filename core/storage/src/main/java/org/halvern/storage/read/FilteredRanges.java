@@ -2,10 +2,11 @@ package org.halvern.storage.read;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import org.halvern.model.query.Selector;
 import org.jspecify.annotations.Nullable;
 
@@ -33,10 +34,11 @@ record FilteredRanges(CodeRange[] ranges, EventFilter[] filters) {
 
   FilteredRanges restrict(EventFilter filter) {
     // Ranges that shared a filter go on sharing one, so that their series can be read as one run.
-    Map<EventFilter, EventFilter> known = new HashMap<>();
+    // By identity, since hashing a stack of filters for every code takes the square of its height.
+    Map<EventFilter, EventFilter> known = new IdentityHashMap<>();
     var restricted = new EventFilter[filters.length];
-    Arrays.setAll(
-        restricted, i -> known.computeIfAbsent(filters[i], old -> EventFilter.both(old, filter)));
+    Function<EventFilter, EventFilter> narrow = old -> EventFilter.both(old, filter);
+    Arrays.setAll(restricted, i -> known.computeIfAbsent(filters[i], narrow));
     return new FilteredRanges(ranges, restricted);
   }
 

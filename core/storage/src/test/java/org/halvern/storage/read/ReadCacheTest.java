@@ -3,6 +3,9 @@ package org.halvern.storage.read;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -31,6 +34,22 @@ class ReadCacheTest {
     }
 
     assertThat(kept.size()).isEqualTo(CODES + 1);
+  }
+
+  @Test
+  void aStackOfFiltersOnAListTakesTimeInProportionToItsHeight() {
+    Selector stack = list();
+    for (int height = 0; height < 500; height++) {
+      stack = above(stack, height);
+    }
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    long start = threads.getCurrentThreadCpuTime();
+
+    assertThat(CodeFilter.of(stack).ranges).hasSize(CODES);
+
+    // Of this thread alone, which a busy machine hardly changes. It was over ten times this.
+    assertThat(Duration.ofNanos(threads.getCurrentThreadCpuTime() - start))
+        .isLessThan(Duration.ofSeconds(3));
   }
 
   /** A copy each time, as in plans that were read apart. */

@@ -1,7 +1,9 @@
-# A very wide list of codes stalls a small, full replica
+# A very wide list of codes stalled a small, full replica
 
 - **Found by** the benchmark, and again just under the limit on plans by `CrowdedHeapTest`.
 - **How it showed.** With 512 MB and patients at 95% of their share, an `UNDER` of 170,000 codes took 12 to 13 s. In another run the replica collected garbage for over 25 s, and in one the site was named missing. No node ended.
-- **Cause.** A filter has a range for every code, stored or not, and a query needs several filters. They are held softly, so a full heap drops them and builds them again.
-- **Fix.** None, beyond [charging the plan](shares-exceed-the-heap.md). Filters are shared by all versions, so leaving out absent codes needs a filter for each state of the store's codes. That was not tried.
-- **Test.** `ReadCacheTest`, marked as a known bug. It shows the cause, since the stall depends on the machine.
+- **Causes, from the heap's histogram.** Each filter had its own range for every code, about 16 MB, and a query needs one for each step and probe: after three queries there were 1.4 million ranges. The cache held its filters softly but their selectors firmly, so the lists of ended queries could not give way.
+- **Fix.** Filters share the ranges of their list, and each adds 4 to 16 bytes a code (`FilteredRanges`). The cache's keys are soft too. The same three queries left 340,000 ranges, and the third took 4.6 s, down from 10, on a busy machine.
+- **A wrong guess.** The first account blamed ranges for codes that the store lacks. Leaving those out needs a filter for each state of the store, and would not help a store that has them.
+- **Cost.** One more hash of a list of 128 codes or more, when a filter is built. Not measured.
+- **Tests.** `ReadCacheTest.filtersOfOneListShareItsRanges`, which replaces the test of that guess, and `CrowdedHeapTest`.

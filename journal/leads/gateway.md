@@ -1,12 +1,8 @@
 # Leads at the gateway
 
-All are from reading, and none was run.
+## Settled
 
-## Open
-
-- **The limit on running queries falls at every long wait of a merge**, about ten times a round, and rises once a round. In a cold burst that leaves few running and many waiting.
-- **Long codes under UNDER** are charged at 200 bytes each, whatever their length, and do not count towards the 32 MiB of code text.
-- **A reading, or a parse, with many names** builds its lists uncharged. They are bounded by the million codes of a query.
+- [Long codes under `UNDER`, and the lists of many names](../bugs/lists-and-long-codes-uncharged.md).
 
 ## Changed without a test
 
@@ -14,5 +10,8 @@ All are from reading, and none was run.
 
 ## Ruled out
 
+All by reading.
+
+- **The limit on running queries falls at every long wait of a merge**, about ten times a round. A wait is too long only if it passes a target that grows as the limit shrinks, so the limit stops where the length of the waits puts it, however many there are. More of them only get it there sooner. They are waits for this gateway's cores, which more queries would not shorten, and a cold gateway now takes no queries.
 - **The years of a breakdown.** A year is listed only if its blurred count is, which takes at least three patients and has noise.
 - **Bounds of an incomplete answer.** Each is made of blurred counts alone.

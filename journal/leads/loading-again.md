@@ -9,7 +9,6 @@ From reading the code, and not run.
 - A date alone that is no death only moves on. If the timed event that moved it goes, it stays where it is on its date until `--replace`. With `--deal`, a death does too if the load has nothing of its patient but a deletion.
 - A row with a date alone does not follow the start of a ward that has no code, if that came in another load.
 - A folder of several exports is as new as its newest manifest, so an old export inside it is not seen as late. That matters only for resources with no version or time. Two of its files with the same bytes count as the first.
-- The events of corrected resources, the load's deaths, and at a site with two data sets its patients' visits, are held in the site's heap, uncounted. Millions of them may fill it.
 - A merge does not move what 0.2.0 corrected of a resource with one event, until a load has that resource.
 - Two data sets that are first loaded at the same moment do not see each other's visit ids until one is replaced.
 
@@ -21,6 +20,7 @@ From reading the code, and not run.
 
 ## Settled
 
+- [The heap that visits, deaths and corrected resources take](../bugs/findings-stall-replica.md).
 - [Loads at once](../bugs/holder-lost-in-a-race.md), [dealt deaths](../bugs/dealt-death-before-other-sites.md), [a merge's stays](../bugs/merge-keeps-two-stays.md), [dates alone](../bugs/delta-leaves-dates-alone.md) and [unknown identifiers](../bugs/fhir-unknown-identifier.md).
 - `--replace` undoing a file's corrections, contained resources, a deletion under a corrected first id, and a merge that leaves a corrected event: each has its file in `../bugs`.
 - An Encounter with a date alone for its end, sent again without its timed events, keeps its stored times by the fix for [deaths](../bugs/fhir-delta-moves-death.md).

@@ -283,6 +283,8 @@ record Coordinator(
     scheduler
         .job(Priority.aged(0, NANOS_PER_CHARACTER * text.length()), () -> false)
         .run(1, _ -> parsed.set(ParsedQuery.parse(text)));
-    return Objects.requireNonNull(parsed.get());
+    ParsedQuery query = Objects.requireNonNull(parsed.get());
+    memory.charge(QueryWeight.ofLists(query));
+    return query;
   }
 }

@@ -2,6 +2,7 @@ package org.halvern.gateway;
 
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.halvern.language.Limits;
 import org.halvern.language.ParsedQuery;
 import org.halvern.model.query.Measure;
@@ -16,6 +17,12 @@ final class QueryWeight {
   /** A plan's buffer doubles as it grows. */
   private static final int HEAP_PER_PLAN_BYTE = 3;
 
+  /** A name's codes stand again in each list that has the name, and in that list's probes. */
+  private static final int HEAP_PER_PLACE_IN_A_LIST = 8;
+
+  /** What is charged for each code allows for so many characters. */
+  private static final int USUAL_CODE_CHARS = 24;
+
   private static final Pattern WORD = Pattern.compile("--.*+|\"[^\"]*+\"|\\w++|\\S");
 
   private QueryWeight() {}
@@ -24,13 +31,26 @@ final class QueryWeight {
     return HEAP_PER_WORD * WORD.matcher(text).results().limit(Limits.TOKENS).count();
   }
 
+  static long ofLists(ParsedQuery query) {
+    return HEAP_PER_PLACE_IN_A_LIST
+        * partsOf(query)
+            .mapToLong(part -> part instanceof Selector.AnyOf list ? list.branches().size() : 0)
+            .sum();
+  }
+
   /** A plan writes a code once, but a tag's value again in each filter that has it. */
   static long toPlan(ParsedQuery query) {
-    return HEAP_PER_PLAN_BYTE
-        * Selectors.partsOf(query.query().cohort()).stream()
-            .flatMap(part -> tagValues(part).stream())
-            .mapToLong(String::length)
-            .sum();
+    return HEAP_PER_PLAN_BYTE * partsOf(query).mapToLong(QueryWeight::unchargedChars).sum();
+  }
+
+  private static Stream<Selector> partsOf(ParsedQuery query) {
+    return Selectors.partsOf(query.query().cohort()).stream();
+  }
+
+  private static long unchargedChars(Selector part) {
+    return part instanceof Selector.Named code
+        ? Math.max(0, code.text().length() - USUAL_CODE_CHARS)
+        : tagValues(part).stream().mapToLong(String::length).sum();
   }
 
   private static Set<String> tagValues(Selector part) {

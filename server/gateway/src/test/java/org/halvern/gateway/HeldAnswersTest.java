@@ -220,14 +220,22 @@ class HeldAnswersTest {
   }
 
   @Test
-  void aQueryIsChargedByItsWordsAndItsTagValuesBeforeItIsParsedAndPlanned() throws IOException {
+  void aQueryIsChargedByItsWordsListsAndTextsBeforeItIsPlanned() throws IOException {
     String codes =
         IntStream.range(0, 10_000).mapToObj("\"C%d\""::formatted).collect(joining(" OR "));
     String tags =
         IntStream.range(0, 200)
             .mapToObj("(\"C%d\" WHERE \"k\" IN s)"::formatted)
             .collect(joining(" OR ", "DEFINE s = \"" + "x".repeat(10_000) + "\";", ""));
-    for (String query : List.of(codes, tags)) {
+    String list = IntStream.range(0, 2000).mapToObj("\"C%d\""::formatted).collect(joining(" OR "));
+    String lists =
+        IntStream.range(0, 300)
+            .mapToObj(n -> "((s OR \"X\") > %d)%s".formatted(n, n % 30 == 29 ? ") THEN (" : " OR "))
+            .collect(joining("", "DEFINE s = " + list + "; (", "\"X\")"));
+    // Its text fits, and the plan that has the text again does not.
+    String longCodes =
+        IntStream.range(0, 1300).mapToObj("\"%0250d\""::formatted).collect(joining(" OR "));
+    for (String query : List.of(codes, tags, lists, longCodes)) {
       Reply reply = cluster.query(Map.of("query", query, "timeoutMs", HOUR));
       assertThat(reply.body().path("code").asText()).isEqualTo("too_costly");
     }

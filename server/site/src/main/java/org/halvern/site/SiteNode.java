@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.halvern.ledger.AuditRoutes;
 import org.halvern.ledger.LedgerClient;
 import org.halvern.ledger.SiteLedger;
@@ -56,7 +57,7 @@ public final class SiteNode implements AutoCloseable {
   private final SiteViews views;
   private final SiteQueries queries;
   private final TotalsService totals;
-  private final List<Chore> chores;
+  private final List<Chore> chores = new CopyOnWriteArrayList<>();
 
   SiteNode(NodeContext node, SiteSettings settings, DiskSpace space) throws IOException {
     ledgerClient = new LedgerClient(node);
@@ -76,7 +77,7 @@ public final class SiteNode implements AutoCloseable {
     StoreMemory memory = new StoreMemory(settings.memory(), state);
     EventWriter writer = new EventWriter(log, state, memory);
     Eraser eraser = new Eraser(log, state, reporter);
-    MemoryBudget largeWork = StoreMemory.forLargeWork(state);
+    MemoryBudget largeWork = StoreMemory.forLargeWork(settings.memory(), state);
     BulkLoader loader =
         new BulkLoader(
             log,
@@ -111,7 +112,12 @@ public final class SiteNode implements AutoCloseable {
     ledgerClient.testify(this::testimony, replica);
     SiteStatus status =
         new SiteStatus(
-            replica, state, reporter, memory, new SiteProbe(node, replica, ledger, views, state));
+            replica,
+            state,
+            reporter,
+            memory,
+            new SiteProbe(node, replica, ledger, views, state),
+            chores);
     node.reportStatus(status::get);
     status.addGaugesTo(node.metrics());
     replica.start();
@@ -121,14 +127,14 @@ public final class SiteNode implements AutoCloseable {
             log, state, reporter, () -> ledgerClient.seen().getEpoch(), settings.orphanAge());
     StoreUpkeep upkeep = new StoreUpkeep(replica, state, settings.scrubInterval());
     var orphans = new OrphanedNames(log, state, eraser, siblings::anyLoads, settings.orphanAge());
-    chores =
+    chores.addAll(
         List.of(
             new Chore("leader-chores", LEADER_CHORE_PAUSE, leaderChores::tidy),
             new Chore("floor", LEADER_CHORE_PAUSE, ledgerClient::learnFloor),
             new Chore("late-audit", CHORE_PAUSE, ledgerClient.lateAudit()::send),
             new Chore("eraser", CHORE_PAUSE, eraser::tidy),
             new Chore("orphaned-names", CHORE_PAUSE, orphans::tidy),
-            new Chore("upkeep", CHORE_PAUSE, upkeep::tidy));
+            new Chore("upkeep", CHORE_PAUSE, upkeep::tidy)));
   }
 
   /** A {@link org.halvern.node.NodeRole}. */

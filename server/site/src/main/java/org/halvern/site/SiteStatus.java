@@ -29,7 +29,12 @@ import org.halvern.storage.StoreStats;
 
 /** What a site replica tells its operator, in its status and its metrics. */
 record SiteStatus(
-    Replica replica, SiteState state, Reporter reporter, StoreMemory memory, SiteProbe probe) {
+    Replica replica,
+    SiteState state,
+    Reporter reporter,
+    StoreMemory memory,
+    SiteProbe probe,
+    List<Chore> chores) {
   private static final Duration OLD_PART = Duration.ofHours(1);
   private static final int NAMED_PARTS = 3;
 
@@ -54,6 +59,7 @@ record SiteStatus(
           .ifPresent(problems::add);
     }
     read(_ -> memory.problem()).flatMap(problem -> problem).ifPresent(problems::add);
+    chores.forEach(chore -> chore.problem().ifPresent(problems::add));
     return member.toNodeStatus(problems, read(this::describe).orElse(Map.of()));
   }
 

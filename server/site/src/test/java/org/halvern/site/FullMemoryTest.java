@@ -1,14 +1,24 @@
 package org.halvern.site;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.halvern.site.Events.event;
 import static org.halvern.site.TestCluster.eventually;
 
+import com.google.common.collect.ImmutableSortedMap;
+import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.halvern.formats.dataset.Codes;
+import org.halvern.formats.source.Declared;
+import org.halvern.formats.source.LoadOrder;
+import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.storage.MemoryLimit;
 import org.halvern.storage.PatientTable;
@@ -91,6 +101,78 @@ class FullMemoryTest {
         a.load(Stream.concat(mended.stream(), Stream.of(clash)).toList()).expect(409);
       }
       a.load(mended).expect(200);
+    }
+  }
+
+  @Test
+  void aDataSetWhoseVisitsOrDeathsWouldNotFitInTheHeapIsRefused(@TempDir Path root)
+      throws Exception {
+    var small = new MemoryLimit(1L << 40, 6 << 20, () -> Long.MAX_VALUE);
+    try (var cluster = new TestCluster(root, List.of("a"), 1, smallWith(small))) {
+      NodeClient a = cluster.at("a-1");
+      String visits = "visit_occurrence";
+      loadRows(a, "one", visits, "VISIT", 1000).expect(200);
+
+      assertThat(loadRows(a, "two", visits, "VISIT", 50_000).expect(413).error())
+          .contains("larger heap");
+      assertThat(loadRows(a, "two", "death", Codes.DEATH, 30_000).expect(413).error())
+          .contains("larger heap");
+      loadRows(a, "two", visits, "VISIT", 10_000).expect(200);
+    }
+  }
+
+  /** Of 1,000 patients, each row with a date alone and a visit of its own. */
+  private static NodeClient.Reply loadRows(
+      NodeClient site, String source, String table, String code, int rows) throws IOException {
+    Details inTable = Details.NONE.withTags(ImmutableSortedMap.of(Declared.TABLE_TAG, table));
+    List<Event> events =
+        IntStream.range(0, rows)
+            .mapToObj(
+                n ->
+                    new Event(
+                            "c%014d".formatted(n),
+                            1,
+                            false,
+                            "p" + n % 1000,
+                            code,
+                            0,
+                            Double.NaN,
+                            "")
+                        .with(inTable.withDating(0, true).withVisit("v" + n)))
+            .toList();
+    var order =
+        new LoadOrder(
+            LoadOrder.Kind.TABLES,
+            LoadOrder.Mode.ADD,
+            "",
+            /* confirmed= */ true,
+            LoadOrder.PatientIds.NETWORK,
+            List.of(table),
+            Map.of(),
+            0);
+    return site.loadInto(source, order, events);
+  }
+
+  @Test
+  void aLargeWriteThatStallsSoonLeavesItsRoomToOthers(@TempDir Path root) throws Exception {
+    SiteSettings small = TestCluster.SMALL;
+    var settings =
+        new SiteSettings(
+            small.store(), small.memory(), 4 << 20, 1, small.orphanAge(), small.scrubInterval());
+    try (var cluster = new TestCluster(root, List.of("a"), 1, settings)) {
+      NodeClient a = cluster.at("a-1");
+      String event = "{\"id\":\"e%d\",\"patient\":\"p\",\"code\":\"A\",\"time\":\"2020-01-01\"},";
+      String start =
+          "POST /v1/events HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\n".formatted(a.token())
+              + "Content-Length: 9000000\r\n\r\n{\"events\":["
+              + IntStream.range(0, 30_000).mapToObj(event::formatted).collect(joining());
+      try (var stalled = new Socket(a.url().getHost(), a.url().getPort())) {
+        stalled.getOutputStream().write(start.getBytes(UTF_8));
+        // Half of the time for which any other connection may be silent.
+        stalled.setSoTimeout(60_000);
+        assertThat(new String(stalled.getInputStream().readNBytes(12), UTF_8)).endsWith("503");
+        a.write(Events.many("f", 30_000)).expect(200);
+      }
     }
   }
 

@@ -94,9 +94,13 @@ record NodeClient(HttpClient http, URI url, String token) {
   }
 
   Reply loadInto(String source, Event... events) throws IOException {
+    return loadInto(source, LoadOrder.PLAIN, List.of(events));
+  }
+
+  Reply loadInto(String source, LoadOrder order, List<Event> events) throws IOException {
     var body = new ByteArrayOutputStream();
-    LoadOrder.PLAIN.writeTo(body);
-    body.write(EventStream.encode(List.of(events)));
+    order.writeTo(body);
+    body.write(EventStream.encode(events));
     return send(
         "POST",
         "/v1/sources/" + source + "/loads",

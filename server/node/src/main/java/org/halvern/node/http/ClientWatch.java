@@ -2,6 +2,7 @@ package org.halvern.node.http;
 
 import io.javalin.http.Context;
 import java.io.IOException;
+import java.time.Duration;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.util.BufferUtil;
@@ -30,6 +31,14 @@ public final class ClientWatch {
   /** When the request's first bytes were read, which may be long before its handler got a turn. */
   public static long arrivalNanos(Context request) {
     return ServletContextRequest.getServletContextRequest(request.req()).getBeginNanoTime();
+  }
+
+  /** Has a read of the body fail after so long a silence, and returns what undoes that. */
+  public static Runnable limitSilence(Context request, Duration most) {
+    EndPoint connection = endPoint(request);
+    long usualMillis = connection.getIdleTimeout();
+    connection.setIdleTimeout(most.toMillis());
+    return () -> connection.setIdleTimeout(usualMillis);
   }
 
   static EndPoint endPoint(Context request) {

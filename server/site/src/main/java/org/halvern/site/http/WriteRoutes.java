@@ -1,12 +1,15 @@
 package org.halvern.site.http;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.google.common.base.Throwables;
 import io.javalin.http.Context;
 import java.io.CharConversionException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeoutException;
 import org.halvern.formats.FormerReadings;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
@@ -31,6 +34,11 @@ import org.halvern.storage.CorruptStoreException;
 public final class WriteRoutes {
   /** A waiting request's thread, buffers and connection. */
   private static final int HEAP_BYTES_PER_REQUEST = 16 << 10;
+
+  private static final int LARGE_BODY_BYTES = 1 << 20;
+
+  /** A large body that stops arriving keeps what it has been charged from other large writes. */
+  private static final Duration MOST_SILENCE = Duration.ofSeconds(10);
 
   private final NodeContext node;
   private final String site;
@@ -97,6 +105,8 @@ public final class WriteRoutes {
   }
 
   private WriteRequest read(Context request, MemoryBudget.Account account) throws IOException {
+    Runnable undoLimit =
+        mayBeLarge(request) ? ClientWatch.limitSilence(request, MOST_SILENCE) : () -> {};
     try {
       account.charge(HEAP_BYTES_PER_REQUEST);
       var localIds = new LocalIds(site);
@@ -113,7 +123,20 @@ public final class WriteRoutes {
       account.close();
       RequestBody.skip(request, 4 * WriteRequest.MAX_BODY_BYTES);
       throw refused;
+    } catch (IOException e) {
+      if (Throwables.getRootCause(e) instanceof TimeoutException) {
+        throw new Refusal(
+            Refusal.Kind.UNAVAILABLE, "the body stopped arriving; send the same request again");
+      }
+      throw e;
+    } finally {
+      undoLimit.run();
     }
+  }
+
+  private static boolean mayBeLarge(Context request) {
+    long stated = request.req().getContentLengthLong();
+    return stated < 0 || stated > LARGE_BODY_BYTES;
   }
 
   private void withdraw(Context request) {

@@ -42,6 +42,10 @@ final class BorrowedDates {
     standing.addAll(more.standing);
   }
 
+  long heapBytes() {
+    return Held.inTables(standing, gone);
+  }
+
   void check(LoadRequest request, Omissions.Rest rest) {
     gone.removeAll(standing);
     if (gone.isEmpty()) {

@@ -79,6 +79,10 @@ final class DealtDeaths {
     more.lastEvents.forEach((patient, last) -> lastEvents.merge(patient, last, Last::or));
   }
 
+  long heapBytes() {
+    return Held.inEntries(told.size(), storedDates.size(), lastEvents.size(), lostEvents.size());
+  }
+
   /**
    * @param moved stored events that have got another patient
    */

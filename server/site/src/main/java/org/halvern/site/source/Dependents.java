@@ -83,6 +83,12 @@ final class Dependents {
     patientsElsewhere.addAll(more.patientsElsewhere);
   }
 
+  long heapBytes() {
+    return Held.inEntries(
+            changed.size(), outdated.size(), newDrugs.size(), joinedStays.size(), wholeStays.size())
+        + Held.inTables(visitsElsewhere, patientsElsewhere);
+  }
+
   void check(LoadRequest request, PatientTable patients, Omissions.Rest rest) {
     outdated.values().forEach(memo -> checkOutdated(request, memo));
     checkChanged(request, rest);

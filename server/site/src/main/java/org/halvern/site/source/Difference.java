@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.halvern.formats.EventSource;
@@ -36,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a load would change at the site. The events lie on disk; memory holds two bits for each of
- * the stored rows that the load meets.
+ * the stored rows that the load meets, and its findings, which are charged.
  */
 public final class Difference implements Closeable {
   private static final int BATCH_EVENTS = 2048;
@@ -60,6 +61,7 @@ public final class Difference implements Closeable {
   private final LoadRequest request;
   private final Path folder;
   private final Predicate<Event> early;
+  private final LongConsumer holds;
   private final Spool added;
   private final Spool removed;
   private final Differences findings = new Differences();
@@ -69,6 +71,8 @@ public final class Difference implements Closeable {
   private NewestRows.@Nullable Marks gone;
   private @Nullable DateMoves dateMoves;
   private List<String> legacyComparison = List.of();
+  private long visitBytes;
+  private long lostCount;
   private long addedCount;
   private long addedPlaceholders;
   private boolean removes;
@@ -78,8 +82,11 @@ public final class Difference implements Closeable {
    * @param folder where the events are kept, in nameless files
    * @param early is offered the new events as they are found. From the first that it declines, they
    *     are kept
+   * @param holds is told the heap that the findings take, as they grow. It may refuse
    */
-  public Difference(LoadRequest request, Path folder, Predicate<Event> early) throws IOException {
+  public Difference(LoadRequest request, Path folder, Predicate<Event> early, LongConsumer holds)
+      throws IOException {
+    this.holds = holds;
     this.early = early;
     this.folder = folder;
     this.request = request;
@@ -101,7 +108,8 @@ public final class Difference implements Closeable {
                 ? new DateMoves(request, store.patients(), folder)
                 : null;
         var rowKeys = new RowKeys(request, store.patients(), folder);
-        var visits = new VisitNumbers(request, stored, store.patients(), folder)) {
+        var visits =
+            new VisitNumbers(request, stored, store.patients(), folder, this::holdVisits)) {
       var shared = BatchComparison.Shared.of(request, stored, store.patients(), rowKeys, legacy);
       gone = stored.new Marks();
       dateMoves = moves;
@@ -234,10 +242,20 @@ public final class Difference implements Closeable {
   private void collect(BatchComparison batch, Progress progress) {
     long before = findings.events;
     findings.add(batch.findings);
+    charge();
     batch.newEvents.forEach(this::add);
     if (before / EVENTS_BETWEEN_PROGRESS < findings.events / EVENTS_BETWEEN_PROGRESS) {
       progress.found(addedCount);
     }
+  }
+
+  private void holdVisits(long bytes) {
+    visitBytes = bytes;
+    charge();
+  }
+
+  private void charge() {
+    holds.accept(visitBytes + findings.heapBytes());
   }
 
   private void requireHalfOfEachTable() {
@@ -416,6 +434,9 @@ public final class Difference implements Closeable {
   /** Removes a row that others may have depended on. */
   private void lose(Row row, BatchComparison.Shared shared) {
     remove(row);
+    if (++lostCount % BATCH_EVENTS == 0) {
+      charge();
+    }
     Event event = row.event();
     if (request.isDataSet() && !event.deleted()) {
       noteLost(event, shared);

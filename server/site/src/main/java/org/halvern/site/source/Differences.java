@@ -68,6 +68,9 @@ final class Differences {
   /** The patients who lose such an event. */
   final RoaringBitmap losingBeforeDeath = new RoaringBitmap();
 
+  /** Of the whole events that {@link #add} has kept. */
+  private long eventBytes;
+
   /** A death need no longer follow the event. Only once all batches are added. */
   void noteLost(Event event, BatchComparison.Shared shared) {
     int patient = shared.patients().numberOf(event.patient());
@@ -124,9 +127,25 @@ final class Differences {
     ofCorrectedResources.addAll(more.ofCorrectedResources);
     datedDeaths.addAll(more.datedDeaths);
     deathsWithoutDate.addAll(more.deathsWithoutDate);
+    more.ofCorrectedResources.forEach(event -> eventBytes += Held.inEvent(event));
+    more.datedDeaths.forEach(death -> eventBytes += death.heapBytes());
+    more.deathsWithoutDate.forEach(death -> eventBytes += death.heapBytes());
     for (var last : more.beforeDeath) {
       noteBeforeDeath(last.key, last.value);
     }
+  }
+
+  long heapBytes() {
+    return eventBytes
+        + Held.inTables(beforeDeath)
+        + omissions.heapBytes()
+        + dependents.heapBytes()
+        + wards.heapBytes()
+        + borrowedDates.heapBytes()
+        + undatedDeaths.heapBytes()
+        + dealtDeaths.heapBytes()
+        + movedStays.heapBytes()
+        + merges.heapBytes();
   }
 
   private static void addAll(ObjectLongHashMap<String> sums, ObjectLongHashMap<String> more) {

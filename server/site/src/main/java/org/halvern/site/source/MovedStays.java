@@ -39,6 +39,10 @@ final class MovedStays {
     others.putAll(more.others);
   }
 
+  long heapBytes() {
+    return Held.inEntries(others.size());
+  }
+
   /**
    * @param moved stored events that have got another patient
    * @param report gets their stays, for the other sites of a dealt load

@@ -92,6 +92,11 @@ final class Omissions {
     wardDates.putAll(more.wardDates);
   }
 
+  long heapBytes() {
+    return Held.inEntries(newStays.size(), wardDates.size())
+        + Held.inTables(ofPatients.values().toArray(IntLongHashMap[]::new));
+  }
+
   void check(LoadRequest request, PatientTable patients, Rest rest) {
     if (namesEarlierProvider) {
       throw refusal(

@@ -87,6 +87,10 @@ final class PatientMerges {
     }
   }
 
+  long heapBytes() {
+    return Held.inEntries(outdated.size(), unmerged.size(), named.size());
+  }
+
   void check(BatchComparison.Shared shared, Omissions.Rest rest) {
     LoadRequest request = shared.request();
     if (!unmerged.containsAll(lacking)) {

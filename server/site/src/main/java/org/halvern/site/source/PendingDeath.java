@@ -9,4 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stored the row that it takes the place of, which is marked as kept until then
  */
-record PendingDeath(Event event, @Nullable Row stored) {}
+record PendingDeath(Event event, @Nullable Row stored) {
+  long heapBytes() {
+    return Held.inEvent(event) + (stored == null ? 0 : Held.inEvent(stored.event()));
+  }
+}

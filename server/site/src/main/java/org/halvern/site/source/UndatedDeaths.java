@@ -127,6 +127,10 @@ final class UndatedDeaths {
     withRecord.or(more.withRecord);
   }
 
+  long heapBytes() {
+    return Held.inTables(standing.dates, standing.times, gone.dates, gone.times);
+  }
+
   boolean isEmpty() {
     return standing.dates.isEmpty() && gone.dates.isEmpty() && toldAgain.isEmpty();
   }

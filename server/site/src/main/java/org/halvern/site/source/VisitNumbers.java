@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.EventSource;
 import org.halvern.formats.EventTimes;
@@ -34,6 +35,11 @@ final class VisitNumbers implements Closeable {
   private static final int MAX_WRITTEN_CHARS = EventFields.MAX_TEXT_CHARS - "@2024-01-01".length();
 
   private static final int SAMPLE_PATIENTS = 1000;
+
+  /** With its dates, and its place in a table that is being doubled. */
+  private static final int HEAP_BYTES_PER_VISIT = 120;
+
+  private static final int VISITS_BETWEEN_CHARGES = 1024;
 
   /** The first and last dates of some events, or of none. */
   private static final class Dates {
@@ -74,11 +80,18 @@ final class VisitNumbers implements Closeable {
   private final NewestRows stored;
   private final PatientTable patients;
   private final Path folder;
+  private final LongConsumer holds;
   private final LongObjectHashMap<Visit> visits = new LongObjectHashMap<>();
   private final RoaringBitmap withVisits = new RoaringBitmap();
   private @Nullable Spool spool;
 
-  VisitNumbers(LoadRequest request, NewestRows stored, PatientTable patients, Path folder) {
+  VisitNumbers(
+      LoadRequest request,
+      NewestRows stored,
+      PatientTable patients,
+      Path folder,
+      LongConsumer holds) {
+    this.holds = holds;
     this.request = request;
     this.stored = stored;
     this.patients = patients;
@@ -206,6 +219,9 @@ final class VisitNumbers implements Closeable {
   private Visit visitOf(String patient, Event event) {
     long key = keyOf(patient, asWritten(event.details().visit()));
     if (!visits.containsKey(key)) {
+      if (visits.size() % VISITS_BETWEEN_CHARGES == 0) {
+        holds.accept((long) HEAP_BYTES_PER_VISIT * visits.size());
+      }
       visits.put(key, new Visit());
     }
     return visits.get(key);

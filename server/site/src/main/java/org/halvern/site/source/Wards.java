@@ -42,6 +42,10 @@ final class Wards {
     newStays.putAll(more.newStays);
   }
 
+  long heapBytes() {
+    return Held.inEntries(overtaken.size(), unchanged.size(), newStays.size());
+  }
+
   void check(LoadRequest request, Omissions.Rest rest) {
     overtaken.removeAll(unchanged);
     if (overtaken.isEmpty()) {

@@ -250,7 +250,11 @@ public final class BulkLoader {
               LoadMemory.Reservation room = memory.new Reservation();
               BulkWriter bulk = newWriter(folder);
               var difference =
-                  new Difference(request, folder, checkOnly ? _ -> true : bulk::addInMemory)) {
+                  new Difference(
+                      request,
+                      folder,
+                      checkOnly ? _ -> true : bulk::addInMemory,
+                      inTurn::holdFindings)) {
             EventStore store = state.contents().store();
             difference.find(
                 new PatientRoom(inTurn, store.patients(), limit),

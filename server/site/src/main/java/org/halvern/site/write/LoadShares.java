@@ -38,7 +38,7 @@ final class LoadShares {
         long most = Math.min(mostBytes, room / 2);
         long wanted = Math.min(bytes, most);
         long held = memory.heldBytes();
-        if (wanted <= held) {
+        if (hasTurn || wanted <= held) {
           return;
         }
         LongSummaryStatistics others =
@@ -55,6 +55,28 @@ final class LoadShares {
         }
         memory.growTowards(wanted);
         open.add(this);
+      }
+    }
+
+    /**
+     * For what may pass the most that a load usually holds. Others leave no room for that, so its
+     * refusal must not be waited out.
+     */
+    void growTo(long bytes) {
+      synchronized (LoadShares.this) {
+        long room = budget.largeLimit();
+        if (bytes > room) {
+          throw new Refusal(
+              Refusal.Kind.TOO_LARGE,
+              ("comparing this load's visits, deaths and corrections with the site's would take more"
+                      + " than %d MiB of this replica's heap; give its replicas a larger heap in"
+                      + " cluster.yaml")
+                  .formatted(room >> 20));
+        }
+        if (bytes > memory.heldBytes()) {
+          memory.charge(bytes - memory.heldBytes());
+          open.add(this);
+        }
       }
     }
 

@@ -52,9 +52,9 @@ public final class StoreMemory {
    * What large writes, queries and loads share. Their own limits, with those of the patients and
    * notes, come to more than the heap. The rest is for entries being applied, and for small work.
    */
-  public static MemoryBudget forLargeWork(SiteState state) {
+  public static MemoryBudget forLargeWork(MemoryLimit limit, SiteState state) {
     return new MemoryBudget(
-            Runtime.getRuntime().maxMemory() / 3 * 2,
+            limit.heapBytes() / 3 * 2,
             "other large requests fill this replica's heap; try again shortly",
             Optional.empty())
         .less(Suppliers.memoizeWithExpiration(() -> residentBytes(state), WEIGH_EVERY)::get);

@@ -62,7 +62,10 @@ final class VariedLoads {
     private final RoaringBitmap patientHashes = new RoaringBitmap();
     private long codeBytes;
     private long nameBytes;
-    private long chargedFor;
+
+    // The load is read on one thread, and may be compared on another.
+    private volatile long findingBytes;
+    private volatile long chargedFor;
 
     Turn(Difference.Events events) {
       this.events = events;
@@ -71,7 +74,7 @@ final class VariedLoads {
     @Override
     public @Nullable Event next() throws IOException {
       Event event = events.next();
-      if (event != null && seen != null && chargedFor < MOST_HELD_BYTES) {
+      if (event != null && chargedFor < MOST_HELD_BYTES) {
         charge(event);
       }
       if (event != null
@@ -97,8 +100,17 @@ final class VariedLoads {
       }
       long bytes = seenBytes + codeBytes + nameBytes;
       if (bytes >= chargedFor + CHARGE_STEP_BYTES) {
-        await(() -> share.growTowards(bytes));
+        await(() -> share.growTowards(bytes + findingBytes));
         chargedFor = bytes;
+      }
+    }
+
+    /** Unlike its chunks, a load's findings grow with its size, so they have to fit in full. */
+    void holdFindings(long bytes) {
+      if (bytes >= findingBytes + CHARGE_STEP_BYTES) {
+        await(() -> share.growTowards(chargedFor + bytes));
+        share.growTo(bytes);
+        findingBytes = bytes;
       }
     }
 

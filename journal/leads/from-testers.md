@@ -10,14 +10,8 @@ Each was seen once or comes from reading. None has a script.
 - A FHIR source that was loaded under a new name before the old was unloaded lost its retractions.
 - A ward outside its parent's period became a second stay when the same delta merged its patient. A stored ward was not joined again when its parent turned inpatient.
 - A third data set's result joined the wrong one of two visits with one number.
+- After a reload, a death with no date lay before the end of a visit that is part of an open stay and has no code of its own. A first load puts it after that end, which no stored event shows.
 - After 4,096 later changes, the repeat of a plain file's load may be told that nothing was saved (`FinishedChanges.note`).
-
-## The upgrade
-
-- With random corrections under 0.2.0, some retracted codes of Encounters were live after the reload with `--yes`.
-- The reload said of an unchanged Observation that it had gained events, perhaps as a code's accent is normalized.
-- A FHIR retraction of 0.2.0 seemed to stop OMOP's first `--replace` at the same site, and its `--yes` lifts every other guard.
-- A `--replace` of one table may turn the guards on 0.2.0's corrections off for the whole source.
 
 ## Others
 

@@ -45,6 +45,7 @@ final class ChangedRows {
   /** The keys of the corrected rows that other sites of a dealt load have lost. */
   private final Set<String> leftElsewhere;
 
+  private final boolean hasUnknownElsewhere;
   private volatile boolean hasNewRows;
 
   ChangedRows(LoadRequest request, NewestRows stored, StoredCorrections corrections) {
@@ -53,6 +54,7 @@ final class ChangedRows {
         request.order().crosscheck().leftRows().stream()
             .map(LeftRow::key)
             .collect(Collectors.toSet());
+    hasUnknownElsewhere = leftElsewhere.contains("");
     if (corrections.isEmpty()
         || request.order().kind() != LoadOrder.Kind.TABLES
         || !(request.holdsRows() || request.removesRows() || request.followsRemoval())) {
@@ -71,7 +73,7 @@ final class ChangedRows {
     if (original == null && !correction.deleted()) {
       ofAnySource.add(correction.id());
       original = Original.of(correction.id(), request.asOwn(correction));
-    } else if (original == null && request.hasRowsOfOlderRelease()) {
+    } else if (original == null && request.mayRefreshOlderRelease()) {
       unknown.add(correction.id());
     }
     if (original != null
@@ -112,12 +114,20 @@ final class ChangedRows {
         .toList();
   }
 
+  boolean hasUnknown() {
+    return !unknown.isEmpty() || hasUnknownElsewhere;
+  }
+
+  /** The site has an event of the load under no id. Any thread may call it. */
+  void noteNewRow() {
+    hasNewRows = true;
+  }
+
   /** Any thread may call it. */
   void noteNew(Event event) {
-    if (event.deleted() || (unknown.isEmpty() && corrected.isEmpty() && leftElsewhere.isEmpty())) {
+    if (event.deleted() || (corrected.isEmpty() && leftElsewhere.isEmpty())) {
       return;
     }
-    hasNewRows = true;
     for (String key :
         keysOf(Original.patientOf(event), Original.codeOf(event), Original.aliasesOf(event))) {
       if (corrected.containsKey(key) || leftElsewhere.contains(key)) {

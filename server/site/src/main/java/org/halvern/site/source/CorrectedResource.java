@@ -3,10 +3,12 @@ package org.halvern.site.source;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -27,6 +29,8 @@ final class CorrectedResource {
   /** How many more events an earlier version is taken to have had, at most. */
   private static final int MOST_EVENTS_LOST = 64;
 
+  private static final String VISIT_KINDS = "ADT:";
+
   private record Slot(int ordinal, Event correction, @Nullable Original original) {
     /** Null for a retraction that release 0.2 stored. */
     @Nullable String code() {
@@ -43,6 +47,10 @@ final class CorrectedResource {
   private final NavigableSet<Integer> open = new TreeSet<>();
 
   private final Map<Integer, Slot> matches = new TreeMap<>();
+
+  /** Those that release 0.2 did not store, so that none of its retractions can mean them. */
+  private final Set<Integer> neverStored = new HashSet<>();
+
   private boolean hasShifted;
   private boolean knowsStoredRows;
   private int lastStoredOrdinal = -1;
@@ -74,6 +82,10 @@ final class CorrectedResource {
   void passOver(List<Event> stored) {
     knowsStoredRows = true;
     stored.forEach(this::passOver);
+  }
+
+  void noteNeverStored(int ordinal) {
+    neverStored.add(ordinal);
   }
 
   /** For an earlier name of the source, which may have been another server's with the same ids. */
@@ -118,6 +130,14 @@ final class CorrectedResource {
     int ordinal = StoredIds.ordinalOf(stored.id());
     lastStoredOrdinal = Math.max(lastStoredOrdinal, ordinal);
     String code = Original.codeOf(stored);
+    if (ordinal == 0 && isKindOfVisit(stored) && !stored.code().equals(events.getFirst().code())) {
+      // The visit has another kind now, or none since it has joined another's stay.
+      if (isKindOfVisit(events.getFirst())) {
+        neverStored.add(0);
+      } else {
+        hasShifted = true;
+      }
+    }
     // Release 0.2 stored a corrected event again if its place had changed.
     if (open.stream().filter(place -> Original.codeOf(events.get(place)).equals(code)).count()
         <= slots.stream().filter(slot -> code.equals(slot.code())).count()) {
@@ -126,6 +146,10 @@ final class CorrectedResource {
     Optional<Integer> same = best(code, Original.contentOf(stored), ordinal);
     same.ifPresent(open::remove);
     hasShifted |= same.filter(place -> place != ordinal).isPresent();
+  }
+
+  private static boolean isKindOfVisit(Event event) {
+    return event.code().startsWith(VISIT_KINDS);
   }
 
   /** The corrections, by the ordinals of their events. */
@@ -155,9 +179,10 @@ final class CorrectedResource {
                         || (knowsStoredRows
                             ? slot.ordinal > lastStoredOrdinal
                             : mayBeErased && slot.code() == null && !isOneHappening()));
-    if (hasShifted && open.size() <= unknown.size()) {
-      unknown.subList(0, open.size()).forEach(slot -> take(open.getFirst(), slot));
-    } else if (mayHaveMoved && open.size() > unknown.size() && !request.order().confirmed()) {
+    List<Integer> meant = open.stream().filter(place -> !neverStored.contains(place)).toList();
+    if (hasShifted && meant.size() <= unknown.size()) {
+      IntStream.range(0, meant.size()).forEach(at -> take(meant.get(at), unknown.get(at)));
+    } else if (mayHaveMoved && meant.size() > unknown.size() && !request.order().confirmed()) {
       throw new Refusal(
           Refusal.Kind.BAD_INPUT,
           ("at site %s, the event %s was corrected by id, and its %s may have gained events since, so"

@@ -60,6 +60,11 @@ final class DataSetEvents {
     }
     findings.events += sent.deleted() ? 0 : 1;
     Ids ids = shared.ids().of(sent.id());
+    if (!sent.deleted()
+        && shared.changedRows().hasUnknown()
+        && corrections.idsOf(sent.id()).allMatch(id -> batch.finder.find(id).isEmpty())) {
+      shared.changedRows().noteNewRow();
+    }
     if (sent.deleted() || corrections.isEmpty()) {
       take(sent, ids, null);
     } else if (ids.resource().isEmpty()) {
@@ -91,6 +96,11 @@ final class DataSetEvents {
                 .filter(row -> !row.deleted())
                 .toList());
       }
+      for (int ordinal = 0; ordinal < sent.size(); ordinal++) {
+        if (wasNeverStored(naming.of(sent.get(ordinal).id()))) {
+          matcher.noteNeverStored(ordinal);
+        }
+      }
       matcher.match(request).forEach(corrected::putIfAbsent);
     }
     for (int ordinal = 0; ordinal < sent.size(); ordinal++) {
@@ -101,6 +111,13 @@ final class DataSetEvents {
           ids,
           correction == null ? correctionAmong(formerIdsInResource(ids), ids) : correction);
     }
+  }
+
+  /** Release 0.2 did not give the event, or left it out for a correction of the first release. */
+  private boolean wasNeverStored(Ids ids) {
+    return ids.former().stream()
+        .anyMatch(
+            id -> id.startsWith(ids.resource()) || corrections.find(batch.finder, id).isPresent());
   }
 
   /** An event falls with another of its resource only until it has been stored itself. */

@@ -2,6 +2,7 @@ package org.halvern.site.source;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadOrder.Mode;
 import org.halvern.formats.source.LoadOrder.PatientIds;
@@ -68,7 +69,8 @@ public record LoadRequest(
             .setHoldsRepeats(true)
             .setBesideLegacy(
                 order.mode() == Mode.ADD || replacesLegacy() || source().getBesideLegacy())
-            .setRenewed(replaces() || !hasRowsOfOlderRelease())
+            .setRenewed(!holdsRows() || source().getRenewed() || (replaces() && coversEveryTable()))
+            .addAllRenewedTables(renewedTables())
             .setListsLegacy(replacesLegacy())
             .addAllFormerNames(lineage().formerNames());
     if (order.kind() == LoadOrder.Kind.RESOURCES) {
@@ -110,8 +112,29 @@ public record LoadRequest(
     return replaces() || !order.insteadOf().isEmpty();
   }
 
+  /** Whether some of the load's tables are as release 0.2 left them. */
   boolean hasRowsOfOlderRelease() {
-    return holdsRows() && !source().getRenewed();
+    return isOfOlderRelease(source());
+  }
+
+  /** Likewise, or those of the source whose place it takes. */
+  boolean mayRefreshOlderRelease() {
+    return hasRowsOfOlderRelease()
+        || isOfOlderRelease(sources.getOrDefault(order.insteadOf(), Source.getDefaultInstance()));
+  }
+
+  private boolean isOfOlderRelease(Source source) {
+    return Sources.holdsRows(source)
+        && !source.getRenewed()
+        && !source.getRenewedTablesList().containsAll(order.tables());
+  }
+
+  private List<String> renewedTables() {
+    boolean renews = replaces() && hasRowsOfOlderRelease();
+    return Stream.concat(
+            source().getRenewedTablesList().stream(), order.tables().stream().filter(_ -> renews))
+        .distinct()
+        .toList();
   }
 
   /** Whether a source of that name may have corrections among its own rows. */

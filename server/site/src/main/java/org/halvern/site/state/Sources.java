@@ -126,6 +126,8 @@ public final class Sources {
               .setIds(change.getIds())
               .setBesideLegacy(change.getBesideLegacy())
               .setRenewed(change.getRenewed())
+              .clearRenewedTables()
+              .addAllRenewedTables(change.getRenewedTablesList())
               .clearFormerNames()
               .addAllFormerNames(change.getFormerNamesList());
       if (change.hasExports()) {

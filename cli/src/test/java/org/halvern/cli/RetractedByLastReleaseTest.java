@@ -1,0 +1,127 @@
+package org.halvern.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.halvern.testkit.KnownBug;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Release 0.2.0 kept only the id of what it retracted. Each test has a source of its own, named
+ * like its input in the archive. Each of those at site b had the second of two results retracted.
+ */
+class RetractedByLastReleaseTest {
+  private static final TestCluster CLUSTER = new TestCluster();
+  private static final String STOP = "retracted under release 0.2.0";
+  private static final String RESULT = "\"LOINC:2823-3\"";
+
+  @BeforeAll
+  static void start() throws IOException {
+    CLUSTER.useFreshFolder(RetractedByLastReleaseTest.class);
+    KeptFolder.unpack(Path.of("src/test/upgrades/0.2.0-retracted.zip"), CLUSTER.directory().root());
+    KeptFolder.giveFreePortsAndNewSecrets(CLUSTER);
+    CLUSTER.run("up").succeeded();
+  }
+
+  @AfterAll
+  static void stop() throws InterruptedException {
+    CLUSTER.stop();
+  }
+
+  /** An Encounter with no class, which is now part of another's stay, had its type retracted. */
+  @Test
+  void aVisitThatLosesItsFirstEventKeepsItsRetraction() {
+    load("a", input("joined"), "joined").succeeded();
+    load("a", input("joined"), "joined").succeeded();
+
+    assertThat(members("\"http://terminology.hl7.org/CodeSystem/v3-ActCode:IMP\""))
+        .doesNotContain("joined");
+  }
+
+  /** An Encounter with no class, which is now a stay, had its last code retracted. */
+  @Test
+  void aVisitThatBecomesAStayNeedsNoConfirmation() {
+    load("a", input("stay"), "stay").succeeded();
+    load("a", input("stay"), "stay").succeeded();
+
+    assertThat(members("\"ADT:stay\" AND \"ADT:discharge\"")).contains("stay");
+    assertThat(members("\"SNOMED:12\"")).isEmpty();
+  }
+
+  /** A visit that now joins another's stay had one code retracted under each release. */
+  @Test
+  void retractionsOfBothReleasesStandInOneResource() {
+    load("c", input("twice"), "twice", "--yes").succeeded();
+    load("c", input("twice"), "twice").succeeded();
+
+    assertThat(members("\"SNOMED:21\" OR \"SNOMED:22\"")).isEmpty();
+  }
+
+  /** One of its rows is read otherwise now. The site's FHIR sources have retractions. */
+  @Test
+  void anUnchangedExtractDoesNotStopAtAnotherSourcesRetraction() {
+    load("a", input("beside"), "beside", "--replace").succeeded();
+  }
+
+  @Test
+  void aLoadWithNoOptionStopsAtARenumberedRow() throws IOException {
+    assertThat(load("b", renumbered("plain"), "plain").expect(2).err()).contains(STOP);
+  }
+
+  @Test
+  void soDoesOneUnderANewName() throws IOException {
+    assertThat(load("b", renumbered("renamed"), "next", "--instead-of", "renamed").expect(2).err())
+        .contains(STOP);
+  }
+
+  @Test
+  void soDoesOneAfterAnotherTableWasReplaced() throws IOException {
+    Path conditions = Files.createDirectory(input("conditions"));
+    for (String file : List.of("concept.csv", "condition_occurrence.csv")) {
+      Files.copy(input("tables").resolve(file), conditions.resolve(file));
+    }
+    load("b", conditions, "tables", "--replace", "--yes").succeeded();
+
+    assertThat(load("b", renumbered("tables"), "tables", "--replace").expect(2).err())
+        .contains(STOP);
+  }
+
+  @Test
+  @KnownBug("the stop names the new row")
+  void theStopNamesTheRowThatMayBringTheEventBack() throws IOException {
+    assertThat(load("b", renumbered("confirmed"), "confirmed", "--replace").expect(2).err())
+        .as("the stop names the new row")
+        .contains("may be the same one");
+    assertThat(members(RESULT)).doesNotContain("confirmed-wrong");
+  }
+
+  /** The input with another key for the retracted result. */
+  private static Path renumbered(String name) throws IOException {
+    Path results = input(name).resolve("measurement.csv");
+    Files.writeString(results, Files.readString(results).replace("\n2,", "\n9,"));
+    return input(name);
+  }
+
+  private static Run load(String site, Path input, String source, Object... options) {
+    return CLUSTER.run(
+        "load",
+        Stream.concat(Stream.of("--site", site, input, "--source", source), Stream.of(options))
+            .toArray());
+  }
+
+  private static Path input(String name) {
+    return CLUSTER.directory().root().resolve("inputs").resolve(name);
+  }
+
+  private static List<String> members(String query) {
+    JsonNode answer = CLUSTER.run("query", "--json", "--members", query).succeeded().json();
+    return answer.required("members").valueStream().map(JsonNode::asText).toList();
+  }
+}

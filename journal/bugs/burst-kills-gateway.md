@@ -10,4 +10,4 @@
 
 **Cost.** A burst gets `short_of_memory` sooner. A list of 100,000 codes now counts as 91 MB, so one token can run only one at a time on a gateway of 1 GB. Members are copied once more; the time was not measured.
 
-**Test.** `HeldAnswersTest.membersAreChargedWhileTheirQueryStillRuns` and `aQueryIsChargedByItsWordsAndItsTagValuesBeforeItIsParsedAndPlanned`.
+**Test.** `HeldAnswersTest.membersAreChargedWhileTheirQueryStillRuns` and `aQueryIsChargedByItsWordsListsAndTextsBeforeItIsPlanned`.

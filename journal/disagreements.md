@@ -9,12 +9,12 @@ A model listed 30 places where the manual differed from the brief, the contract 
 | 3 | A site is missing after ledger nodes restart | **Open**, as a known issue: a restart [cannot be told from a rollback](bugs/restart-looks-like-rollback.md). |
 | 4 | A `forgotten` site has no upper bound | Stands. Such a site may know anyone, so any bound could be false. |
 | 5 | Mixed units and `UNDER` are refused on 0.1.0's snapshots too | **Stands.** It is a refusal, and never another cohort. |
-| 6 | Sending 0.1.0's files again | **Stands** for the columns `end` and `tags`, and for padded or unnormalized text. The changelog gives the remedy. |
+| 6 | Sending 0.1.0's files again | [Mended](bugs/file-misses-former-spelling.md) for padded or unnormalized text. **Stands** for the columns `end` and `tags`, as in 0.2.0: a row with an id is refused, and one without is doubled. Nothing tells 0.1.0's copy from a bare event that was written beside it. The changelog gives the remedy. |
 | 7 | A repeated part after a retirement, or while a site is unconfirmed | A part that was taken gets its outcome again; one that newly names a retired site gets 409. The wait for an unconfirmed site goes with 3. |
 | 8 | Late FHIR loads | [Mended](bugs/fhir-older-export-wins.md). The last load wins only where the input has no version or time. |
 | 9 | A changed row beside its correction | [Mended](bugs/changed-row-beside-correction.md): the load stops. |
 | 10 | Stays and visits across loads | Mended: a load that has part of one stops, and says what to send. |
-| 11 | Rows that are not saved | The columns that are not loaded are a limit. **Still skipped:** periods of people with no other row, FHIR codes that are only text, and resources with a `modifierExtension`. |
+| 11 | Rows that are not saved | The columns that are not loaded are a limit. **Still skipped,** each with its reason in the report: periods of people with no other row, FHIR codes that are only text, and resources with a `modifierExtension`. Parts of a saved resource went [unsaid](bugs/fhir-parts-dropped-unsaid.md). |
 | 12 | Date-only ends | [Mended](bugs/its-end-a-day-late.md): they hold their local day. |
 | 13 | Partial births | [Mended](bugs/vague-birth-in-an-or.md). |
 | 14 | One code for a concept | A code and its `OMOP:id` match each other, in [searches](bugs/search-misses-concept-id.md) too. Prefixes and tags still match stored text. |

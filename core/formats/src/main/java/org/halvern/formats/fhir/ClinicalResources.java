@@ -221,14 +221,20 @@ record ClinicalResources(References references, Notation notation) {
     }
 
     void addResult(JsonNode result) {
-      Fact fact = add(Elements.codings(result.path("code")));
+      List<Coding> codings = Elements.codings(result.path("code"));
+      if (codings.isEmpty()) {
+        entry.note("a result or part with no coding gives no event");
+      }
+      Fact fact = add(codings);
       FhirResults.add(result, fact);
       fact.formerly(dates.former, FhirResults.formerValue(result), FhirResults.formerUnit(result));
     }
 
     void addEach(JsonNode parts) {
       for (JsonNode part : parts) {
-        if (!Elements.isModified(part) && !Standing.wasNotObserved(part)) {
+        if (Elements.isModified(part)) {
+          entry.note(Standing.MODIFIED_PART);
+        } else if (!Standing.wasNotObserved(part)) {
           addResult(part);
         }
       }

@@ -100,8 +100,9 @@ record Encounters(
           .until(emergency.end);
     }
     for (JsonNode stay : encounter.path("location")) {
-      if (!NOT_THERE.contains(text(stay.path("status")))
-          && !Elements.isModified(stay)
+      if (Elements.isModified(stay)) {
+        entry.note(Standing.MODIFIED_PART);
+      } else if (!NOT_THERE.contains(text(stay.path("status")))
           && references.isIntensiveCare(stay.path("location"), container, entry)) {
         When came = Elements.start(stay.path("period"), notation);
         When left = Elements.end(stay.path("period"), notation);

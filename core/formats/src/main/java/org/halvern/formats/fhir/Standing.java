@@ -15,6 +15,8 @@ import org.halvern.model.Qualifiers;
  * @param whyNoEvent empty if it gives events
  */
 record Standing(String qualifier, String whyNoEvent) {
+  static final String MODIFIED_PART = "a part with a modifierExtension gives no event";
+
   private static final String IN_ERROR = "entered-in-error";
   private static final Set<String> DID_NOT_HAPPEN =
       Set.of(

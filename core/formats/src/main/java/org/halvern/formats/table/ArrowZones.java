@@ -1,6 +1,8 @@
 package org.halvern.formats.table;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
+import com.google.common.collect.Maps;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.ZoneId;
@@ -9,6 +11,7 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.Message;
@@ -31,6 +34,24 @@ final class ArrowZones {
   /** By column, the zones other than UTC. */
   static Map<String, ZoneId> in(Map<String, String> footer) {
     Map<String, ZoneId> zones = new HashMap<>();
+    writtenZones(footer)
+        .forEach(
+            (column, zone) -> {
+              if (!zone.isEmpty() && !named(zone).normalized().equals(ZoneOffset.UTC)) {
+                zones.put(column, named(zone));
+              }
+            });
+    return zones;
+  }
+
+  /** The columns of wall times, which have no zone. */
+  static Set<String> withoutZone(Map<String, String> footer) {
+    return Set.copyOf(Maps.filterValues(writtenZones(footer), String::isEmpty).keySet());
+  }
+
+  /** Of each column of timestamps; empty for none. */
+  private static Map<String, String> writtenZones(Map<String, String> footer) {
+    Map<String, String> zones = new HashMap<>();
     String encoded = footer.get(KEY);
     if (encoded == null) {
       return zones;
@@ -40,13 +61,9 @@ final class ArrowZones {
     var schema = (Schema) Message.getRootAsMessage(bytes).header(new Schema());
     for (int i = 0; i < schema.fieldsLength(); i++) {
       Field field = schema.fields(i);
-      String zone =
-          field.typeType() == Type.Timestamp
-              ? ((Timestamp) field.type(new Timestamp())).timezone()
-              : null;
-      ZoneId named = zone == null || zone.isEmpty() ? ZoneOffset.UTC : named(zone);
-      if (!named.normalized().equals(ZoneOffset.UTC)) {
-        zones.put(field.name(), named);
+      if (field.typeType() == Type.Timestamp) {
+        String zone = ((Timestamp) field.type(new Timestamp())).timezone();
+        zones.put(field.name(), Strings.nullToEmpty(zone));
       }
     }
     return zones;

@@ -7,6 +7,7 @@ import com.google.common.base.Throwables;
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.ColumnProjection;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import java.util.stream.Collectors;
 import org.halvern.formats.EventTimes;
 import org.halvern.formats.Notation;
 import org.halvern.formats.Notation.DecimalMark;
@@ -54,6 +56,7 @@ final class ParquetRows extends FileRows {
   private final List<ColumnSchema> columns;
   private final WrittenNumbers numbers = new WrittenNumbers(DecimalMark.POINT, DecimalMark.POINT);
   private final Map<String, ZoneId> zones;
+  private final Set<String> wallTimes;
   private final long claimedRows;
   private long number;
   private boolean ended;
@@ -66,6 +69,7 @@ final class ParquetRows extends FileRows {
     this.file = file;
     this.rows = rows;
     columns = flatColumns(schema);
+    wallTimes = decode(file, () -> wallTimesIn(footer, flatColumns(schema)));
     for (int position = 0; position < columns.size(); position++) {
       String name = CellText.columnName(columns.get(position).name());
       positions.put(name, positions.containsKey(name) ? REPEATED : position);
@@ -75,6 +79,17 @@ final class ParquetRows extends FileRows {
         nested.add(CellText.columnName(column.fieldPath().topLevelName()));
       }
     }
+  }
+
+  /** INT96 does not say whether it is an instant. Hive and Spark store UTC, and Impala no zone. */
+  private static Set<String> wallTimesIn(FileMetaData footer, List<ColumnSchema> columns) {
+    boolean isOfImpala = String.valueOf(footer.createdBy()).startsWith("impala");
+    Set<String> withoutZone = ArrowZones.withoutZone(footer.keyValueMetadata());
+    return columns.stream()
+        .filter(column -> column.type() == PhysicalType.INT96)
+        .map(ColumnSchema::name)
+        .filter(name -> isOfImpala || withoutZone.contains(name))
+        .collect(Collectors.toSet());
   }
 
   /** Lists and structs are left unread, and matter only if they are asked for. */
@@ -260,6 +275,9 @@ final class ParquetRows extends FileRows {
   /** With the offset of its column's zone, as a text file would have it. */
   private String inOwnZone(Instant time, int position) {
     String utc = EventTimes.format(time.getEpochSecond());
+    if (wallTimes.contains(columns.get(position).name())) {
+      return Mended.or(withoutZone(utc), utc);
+    }
     ZoneId zone = zones.get(columns.get(position).name());
     ZoneOffset offset = zone == null ? null : zone.getRules().getOffset(time);
     // ISO 8601 cannot write the mean solar times that came before zones.

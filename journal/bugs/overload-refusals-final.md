@@ -16,4 +16,4 @@
 
 **What failed.** We first made the delay the plain cost up to 8 s. The simulated burst's slowest everyday query then took 6,020 ms of its 6,000, so the old curve stays below the cap.
 
-**Tests.** `AdmissionTest.aBurstJustAfterAnOverloadIsWaitedOut` and `aCostlyQueryGivesWayForAtMostEightSeconds`. `HalvernClientTest.anOverloadIsTakenToAnotherGatewayWhileThereIsTime` asserted the opposite, and was turned round.
+**Tests.** `AdmissionTest.aBurstJustAfterAnOverloadIsWaitedOut` and `aCostlyQueryGivesWayForAtMostEightSeconds`. `HalvernClientTest.anOverloadIsTakenToAnotherGatewayWhileThereIsTime` asserted the opposite, and was turned round. `PackagesTest.theyTryAgainAfterAnOverloadAndNotAfterALoss` holds Python and R to it.

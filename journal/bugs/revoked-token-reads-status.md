@@ -1,7 +1,11 @@
-# A revoked token reads status at a node that is cut off (open)
+# A revoked token read status at a node that was cut off
 
 - **Found by** a model comparing the manual's promises with each other.
-- **How it shows.** A node that missed a revocation and cannot reach the ledger answers that token's requests for status and metrics. It gives it no patient data.
-- **Cause.** Those routes use the node's last copy of the tokens, so that monitoring works in an outage.
-- **Not fixed.** Refusing would blind every issued token just when its status is wanted. No other way was tried.
-- **Test.** `RestartedLedgerTest.aNodeThatIsCutOffRefusesARevokedTokenItsStatus`, marked as a known bug.
+- **How it showed.** A node that missed a revocation and could not reach the ledger answered that token's requests for status and metrics. It gave it no patient data.
+- **Cause.** Those routes used the node's last copy of the tokens, so that monitoring works in an outage.
+- **Fix.** Most sites save a revocation before it is acknowledged. A node without the ledger asks the sites' replicas, and accepts the token once half of them, at half of the sites, know of none (`Revocations`).
+- **Not taken.** Refusing every issued token without the ledger would blind monitoring just when it is wanted.
+- **What failed.** The first fix had replicas ask other sites, which they must never call. Gateways and ledger nodes ask for them.
+- **Cost.** A node that reaches neither the ledger nor half of the sites refuses issued tokens, as it must: it cannot tell that from a revocation on the other side. In a network of three sites or more, a replica needs some gateway or ledger node for that. `status.token` and `admin.token` still work. In an outage a node asks every replica at most twice a second for each token in use. `token revoke` takes a second longer while a node is silent.
+- **Limit.** A replica that was added or emptied after the revocation knows of it only once it has read the tokens.
+- **Test.** `RestartedLedgerTest.aNodeThatIsCutOffRefusesARevokedTokenItsStatus` and `withoutTheLedgerTheSitesSayWhetherATokenMayReadStatus`.

@@ -5,6 +5,7 @@ import os
 import ssl
 import time
 import warnings
+from collections import deque
 from collections.abc import Sequence
 from http.client import HTTPException
 from pathlib import Path
@@ -20,9 +21,9 @@ from halvern.errors import HalvernError, HalvernWarning, IncompleteAnswer
 Atlas: TypeAlias = dict[str, Any] | str | os.PathLike[str]
 """An ATLAS cohort definition or concept set: parsed, as JSON text, or the path of its file."""
 
-_LONGEST_WAIT_SECONDS = 3600
+_LONGEST_WAIT_SECONDS = 30
 _PAUSE_SECONDS = 1
-_SLACK_SECONDS = 30
+_SLACK_SECONDS = 10
 
 
 class Gateway:
@@ -88,9 +89,10 @@ class Gateway:
         """The first try does not wait, so that its snapshot is known here and outlasts a restart of the gateway."""
         deadline = time.monotonic() + wait
         incomplete: IncompleteAnswer | None = None
+        urls = deque(self._urls)
         while True:
             try:
-                return self._post_to_any(path, request)
+                return self._post_to_any(urls, path, request, deadline if incomplete else 0)
             except HalvernError as error:
                 incomplete = error if isinstance(error, IncompleteAnswer) else incomplete
                 if error.body.get("retry") == "never":
@@ -101,22 +103,24 @@ class Gateway:
                     raise incomplete or error from None
             time.sleep(max(0, min(_PAUSE_SECONDS, deadline - time.monotonic())))
             if incomplete:
-                left = max(0, min(_LONGEST_WAIT_SECONDS, deadline - time.monotonic()))
-                request = request | {"snapshot": incomplete.snapshot, "waitMs": round(left * 1000)}
+                request = request | {"snapshot": incomplete.snapshot}
 
-    def _post_to_any(self, path: str, request: dict[str, Any]) -> bytes:
-        """Moves on from a gateway that is away or declines, unless that took long."""
+    def _post_to_any(self, urls: deque[str], path: str, request: dict[str, Any], wait_until: float) -> bytes:
+        """Moves on from a gateway that is away or declines, unless that took long. It is then asked last."""
         too_late = time.monotonic() + self._timeout / 2
-        for url in self._urls[:-1]:
+        untried = len(urls)
+        while True:
+            left = max(0, min(_LONGEST_WAIT_SECONDS, wait_until - time.monotonic()))
             try:
-                return self._post(url, path, request)
+                return self._post(urls[0], path, request | {"waitMs": round(left * 1000)})
             except IncompleteAnswer:
                 raise
             except HalvernError as error:
+                urls.rotate(-1)
+                untried -= 1
                 retry = error.body.get("retry")
-                if retry and (retry != "elsewhere" or time.monotonic() > too_late):
+                if not untried or (retry and (retry != "elsewhere" or time.monotonic() > too_late)):
                     raise
-        return self._post(self._urls[-1], path, request)
 
     def _tls(self) -> ssl.SSLContext:
         """Read for each request, so that a notebook which has been open for weeks learns of a revocation."""
@@ -132,11 +136,14 @@ class Gateway:
         body = json.dumps(request | {"timeoutMs": round(self._timeout * 1000)}).encode()
         call = Request(url + path, body, {"Content-Type": "application/json"})
         call.add_unredirected_header("Authorization", "Bearer " + self._token)
-        patience = request.get("waitMs", 0) / 1000 + self._timeout + _SLACK_SECONDS
+        patience = request["waitMs"] / 1000 + self._timeout + _SLACK_SECONDS
         try:
             try:
                 with urlopen(call, timeout=patience, context=self._tls()) as response:
-                    return bytes(response.read())
+                    if content := bytes(response.read()):
+                        return content
+                    # A reply that is cut within its head looks whole, and empty.
+                    raise HTTPException("its reply was cut off")
             except HTTPError as refusal:
                 with refusal:
                     reply = json.load(refusal)

@@ -46,7 +46,8 @@ class AllSitesUp(unittest.TestCase):
             self.assertEqual(halvern.Gateway([*urls, os.environ["HALVERN_GATEWAY"]]).count(BLEEDS).count, 2)
 
     def test_pseudonyms_stay_as_they_are(self):
-        self.assertEqual(sorted(GATEWAY.cohort('"odd"').patient), ["007", "1e3", "=1+1", "y,é"])
+        odd = ["007", "1e3", "=1+1", "y,é", "a\rb", "a\nb", "a\r\nb", "a%0Db"]
+        self.assertCountEqual(GATEWAY.cohort('"odd"').patient, odd)
 
     def test_a_typo_warns_and_gives_an_empty_frame(self):
         with self.assertWarnsRegex(halvern.HalvernWarning, "typo"):
@@ -77,6 +78,32 @@ class AllSitesUp(unittest.TestCase):
 
     def test_a_period_that_never_ends_has_no_end(self):
         self.assertIs(GATEWAY.cohort('"open" LASTING UNTIL ITS END').end_time[0], pd.NaT)
+
+
+def stand_in(how):
+    return f"{os.environ['HALVERN_STAND_IN']}/{how}"
+
+
+class Refusals(unittest.TestCase):
+    def test_an_overload_is_taken_to_another_gateway_or_waited_out(self):
+        both = halvern.Gateway([stand_in("overloaded"), os.environ["HALVERN_GATEWAY"]])
+        self.assertEqual(both.count('"open"').count, 1)
+        with self.assertRaises(halvern.HalvernError) as caught:
+            halvern.Gateway(stand_in("overloaded")).count(BLEEDS)
+        self.assertEqual(caught.exception.code, "overloaded")
+        self.assertEqual(halvern.Gateway(stand_in("once-overloaded-python")).count(BLEEDS, wait=60).count, 2)
+
+    def test_a_gateway_whose_reply_is_cut_in_its_head_is_passed_over(self):
+        both = halvern.Gateway([stand_in("empty"), os.environ["HALVERN_GATEWAY"]])
+        self.assertEqual(list(both.cohort('"open"').patient), ["9"])
+
+    def test_the_next_gateway_waits_only_what_is_left(self):
+        with self.assertRaises(halvern.IncompleteAnswer):
+            halvern.Gateway([stand_in("dying"), stand_in("impatient")]).count(BLEEDS, wait=3)
+
+    def test_a_lost_site_is_not_awaited(self):
+        with self.assertRaisesRegex(halvern.IncompleteAnswer, "no answer from b"):
+            halvern.Gateway(stand_in("lost")).count(BLEEDS, wait=60)
 
 
 class SiteMissing(unittest.TestCase):

@@ -4,10 +4,7 @@ cohort <- function(gateway, query = NULL, atlas = NULL, snapshot = NULL, wait = 
   export <- tempfile(fileext = ".zip")
   on.exit(unlink(export))
   writeBin(ask(gateway, "/v1/cohorts", c(question(query, atlas, snapshot), format = format), wait), export)
-  frame <- utils::read.csv(
-    unz(export, "cohort.csv"),
-    colClasses = "character", na.strings = character(), encoding = "UTF-8"
-  )
+  frame <- read_table(export)
   frame[] <- Map(typed_column, names(frame), frame)
   record <- jsonlite::parse_json(unz(export, "cohort.json"))
   warn_of(record)
@@ -33,6 +30,22 @@ count_cohort <- function(gateway, query = NULL, atlas = NULL, snapshot = NULL, w
     notes = as.character(answer$notes),
     unmatched = as.character(answer$unmatchedCodes)
   )
+}
+
+# R's reader turns a carriage return into a line feed, even in quotes, so those pass it percent-encoded.
+read_table <- function(export) {
+  files <- utils::unzip(export, list = TRUE)
+  entry <- unz(export, "cohort.csv", open = "rb")
+  on.exit(close(entry))
+  text <- rawToChar(readBin(entry, "raw", files$Length[files$Name == "cohort.csv"]))
+  Encoding(text) <- "UTF-8"
+  swap <- function(text, old, new) gsub(old, new, text, fixed = TRUE)
+  frame <- utils::read.csv(
+    text = swap(swap(text, "%", "%25"), "\r", "%0D"),
+    colClasses = "character", na.strings = character(), encoding = "UTF-8"
+  )
+  frame[] <- lapply(frame, function(cells) swap(swap(cells, "%0D", "\r"), "%25", "%"))
+  frame
 }
 
 # subject_id stays text, since R has no 64-bit integers.

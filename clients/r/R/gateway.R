@@ -1,8 +1,8 @@
 # Asks a gateway over HTTP. man/halvern.Rd describes what is exported.
 
-longest_wait_seconds <- 3600
+longest_wait_seconds <- 30
 pause_seconds <- 1
-slack_seconds <- 30
+slack_seconds <- 10
 
 gateway <- function(url, token = Sys.getenv("HALVERN_TOKEN"), ca_file = NULL, timeout = 9, crl_file = NULL) {
   token <- trimws(token)
@@ -36,8 +36,14 @@ ask <- function(gateway, path, request, wait) {
   deadline <- proc.time()[["elapsed"]] + wait
   left <- function() max(0, deadline - proc.time()[["elapsed"]])
   incomplete <- NULL
+  send <- function(url) {
+    request$waitMs <- if (is.null(incomplete)) 0L else as.integer(1000 * min(longest_wait_seconds, left()))
+    post(gateway, url, path, request)
+  }
   repeat {
-    reply <- tryCatch(post_to_any(gateway, path, request), halvern_error = identity)
+    tried <- send_to_any(gateway, send)
+    reply <- tried$reply
+    gateway$url <- tried$urls
     if (is.raw(reply)) return(reply)
     if (identical(reply$body$retry, "never")) stop(reply)
     if (inherits(reply, "halvern_incomplete")) incomplete <- reply
@@ -45,29 +51,27 @@ ask <- function(gateway, path, request, wait) {
     hopeless <- isTRUE(is.na(incomplete$at_most)) || !is.null(incomplete$body$lostSites)
     if (left() == 0 || hopeless) stop(if (is.null(incomplete)) reply else incomplete)
     Sys.sleep(min(pause_seconds, left()))
-    if (!is.null(incomplete)) {
-      request$snapshot <- incomplete$snapshot
-      request$waitMs <- as.integer(1000 * min(longest_wait_seconds, left()))
-    }
+    if (!is.null(incomplete)) request$snapshot <- incomplete$snapshot
   }
 }
 
-# Moves on from a gateway that is away or declines, unless that took long.
-post_to_any <- function(gateway, path, request) {
+# Moves on from a gateway that is away or declines, unless that took long. It then comes last in `urls`.
+send_to_any <- function(gateway, send) {
   too_late <- proc.time()[["elapsed"]] + gateway$timeout / 2
+  urls <- gateway$url
   for (url in gateway$url) {
-    reply <- tryCatch(post(gateway, url, path, request), halvern_error = identity)
-    if (is.raw(reply)) return(reply)
-    if (inherits(reply, "halvern_incomplete")) break
+    reply <- tryCatch(send(url), halvern_error = identity)
+    if (is.raw(reply) || inherits(reply, "halvern_incomplete")) break
+    urls <- c(urls[-1], url)
     retry <- reply$body$retry
     if (!is.null(retry) && (retry != "elsewhere" || proc.time()[["elapsed"]] > too_late)) break
   }
-  stop(reply)
+  list(reply = reply, urls = urls)
 }
 
 post <- function(gateway, url, path, request) {
   request$timeoutMs <- as.integer(1000 * gateway$timeout)
-  patience <- sum(request$waitMs) / 1000 + gateway$timeout + slack_seconds
+  patience <- request$waitMs / 1000 + gateway$timeout + slack_seconds
   reply <- tryCatch(
     {
       response <- httr::POST(
@@ -79,6 +83,8 @@ post <- function(gateway, url, path, request) {
         httr::config(crlfile = revocations(gateway), forbid_reuse = TRUE, ssl_sessionid_cache = FALSE),
         body = jsonlite::toJSON(request, auto_unbox = TRUE, null = "null", digits = I(17))
       )
+      # A reply that is cut within its head looks whole, and empty.
+      if (length(response$content) == 0) stop("its reply was cut off")
       if (httr::http_error(response)) parse_reply(response$content) else response$content
     },
     error = function(e) list(error = paste0("no gateway answered at ", url, ": ", conditionMessage(e)))

@@ -17,7 +17,7 @@ all_sites_up <- function(network) {
     count_cohort(gateway(c(paste0(network$url, ":no-port"), network$url)), bleeds)$count == 2,
     identical(rows(cohort(network, bleeds, snapshot = attr(frame, "snapshot")$id)), expected),
     setequal(cohort(network, bleeds, format = "omop")$subject_id, c("-42", "7")),
-    setequal(cohort(network, '"odd"')$patient, c("007", "1e3", "=1+1", "y,\u00e9")),
+    setequal(cohort(network, '"odd"')$patient, c("007", "1e3", "=1+1", "y,\u00e9", "a\rb", "a\nb", "a\r\nb", "a%0Db")),
     inherits(caught(cohort(network, '"typo"')), "halvern_warning"),
     identical(names(empty), c("patient", "index_date", "index_time")), nrow(empty) == 0,
     identical(counts$count, 2), !counts$blurred, identical(counts$attrition$count, c(3, 2)),
@@ -42,7 +42,22 @@ all_sites_up <- function(network) {
 c_locale <- function(network) {
   Sys.setlocale("LC_ALL", "C")
   query <- rawToChar(as.raw(c(0x22, 0x6e, 0xc3, 0xa9, 0x22)))
-  stopifnot(count_cohort(network, query)$count == 1)
+  stopifnot(count_cohort(network, query)$count == 1, "y,\u00e9" %in% cohort(network, '"odd"')$patient)
+}
+
+refusals <- function(network) {
+  stand_in <- function(how) paste0(Sys.getenv("HALVERN_STAND_IN"), "/", how)
+  lost <- caught(count_cohort(gateway(stand_in("lost")), bleeds, wait = 60))
+  stopifnot(
+    count_cohort(gateway(c(stand_in("overloaded"), network$url)), '"open"')$count == 1,
+    identical(cohort(gateway(c(stand_in("empty"), network$url)), '"open"')$patient, "9"),
+    inherits(
+      caught(count_cohort(gateway(stand_in(c("dying", "impatient"))), bleeds, wait = 3)), "halvern_incomplete"
+    ),
+    identical(caught(count_cohort(gateway(stand_in("overloaded")), bleeds))$code, "overloaded"),
+    count_cohort(gateway(stand_in("once-overloaded-r")), bleeds, wait = 60)$count == 2,
+    inherits(lost, "halvern_incomplete"), identical(lost$missing_sites, "b")
+  )
 }
 
 site_missing <- function(network) {
@@ -60,6 +75,7 @@ network <- gateway(Sys.getenv("HALVERN_GATEWAY"))
 switch(commandArgs(trailingOnly = TRUE),
   AllSitesUp = all_sites_up(network),
   CLocale = c_locale(network),
+  Refusals = refusals(network),
   SiteMissing = site_missing(network),
   Waiting = waiting(network),
   stop("no such test")

@@ -124,7 +124,8 @@ final class Browser implements AutoCloseable {
 
   /**
    * Changes the page's requests to a path until {@link #release}: "hold" delays them, "hang" never
-   * answers, and JSON with an HTTP status in "http" is the reply. Their bodies go to {@link #sent}.
+   * answers, "stall" sends only a head, and JSON with an HTTP status in "http" is the reply. Their
+   * bodies go to {@link #sent}.
    */
   void intercept(String path, String how) {
     driver.executeScript(
@@ -137,6 +138,9 @@ final class Browser implements AutoCloseable {
           if (how !== undefined) sent.push(init.body ?? "");
           if (how === "hold") await new Promise((go) => held.push(go));
           if (how === "hang") await new Promise((_, fail) => init.signal.addEventListener("abort", fail));
+          if (how === "stall") return new Response(new ReadableStream({
+            start: (body) => init.signal.addEventListener("abort", () => body.error(init.signal.reason)),
+          }));
           if (how?.startsWith("{")) return new Response(how, { status: JSON.parse(how).http });
           return realFetch(url, init);
         };

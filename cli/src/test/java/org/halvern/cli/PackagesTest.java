@@ -58,6 +58,10 @@ class PackagesTest {
         9,open,2024-01-01,open
         =1+1,odd,2024-01-01,
         "y,é",odd,2024-01-01,
+        "a\rb",odd,2024-01-01,
+        "a\nb",odd,2024-01-01,
+        "a\r\nb",odd,2024-01-01,
+        a%0Db,odd,2024-01-01,
         007,odd,2024-01-01,
         1e3,odd,2024-01-01,
         1e3,né,2024-01-01,
@@ -96,6 +100,14 @@ class PackagesTest {
   @Test
   void rInTheCLocaleSendsTheQueryAsWritten() throws Exception {
     finish(start(rscript, CLIENTS.resolve("r/tests/gateway.R"), "CLocale"));
+  }
+
+  @Test
+  void theyTryAgainAfterAnOverloadAndNotAfterALoss() throws Exception {
+    try (var standIn = new FailingGateways()) {
+      ENVIRONMENT.put("HALVERN_STAND_IN", standIn.url());
+      finish(startBoth("Refusals"));
+    }
   }
 
   private static double incompleteAnswers() {

@@ -108,6 +108,13 @@ class WorkbenchMishapsTest extends WorkbenchFixture {
   }
 
   @Test
+  void aReplyThatStallsAfterItsHeadIsReported() {
+    browser.intercept("/v1/queries", "stall");
+    browser.run(BLEEDS);
+    browser.sees("#result", "The gateway did not answer");
+  }
+
+  @Test
   void choosingACodeWhoseQuoteIsMissingDeletesNothing() {
     browser.write("\" THEN \"SNOMED:2\"");
     browser.press(Keys.HOME, Keys.ARROW_RIGHT, "celec");

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.StoredToken;
@@ -38,7 +39,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Refusing on a lapsed lease costs no availability, since writes, queries and exports need the
  * ledger anyway. Reading a node's status does not, so for that alone any copy will do, even the one
- * on disk after a restart. The lease is renewed ahead of time, but only while tokens are in use.
+ * on disk after a restart, if the sites know of no {@link Revocations revocation}. The lease is
+ * renewed ahead of time, but only while tokens are in use.
  */
 public final class IssuedTokens implements Authenticator, AutoCloseable {
   /** What every issued token starts with. Nothing else is worth asking the ledger about. */
@@ -61,6 +63,7 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
   private record Copy(long version, Map<String, Known> byHash, Deadline lease) {}
 
   private final Ledger ledger;
+  private final Predicate<String> isRevokedBySites;
   private final Path file;
   private final InstantSource clock;
   private final Semaphore demand = new Semaphore(0);
@@ -72,7 +75,11 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
   private final AtomicReference<CompletableFuture<Copy>> nextCheck =
       new AtomicReference<>(new CompletableFuture<>());
 
-  IssuedTokens(Ledger ledger, Path file, InstantSource clock) {
+  /**
+   * @param isRevokedBySites takes a token's name, and refuses if they cannot say
+   */
+  IssuedTokens(Ledger ledger, Predicate<String> isRevokedBySites, Path file, InstantSource clock) {
+    this.isRevokedBySites = isRevokedBySites;
     this.ledger = ledger;
     this.file = file;
     this.clock = clock;
@@ -91,7 +98,14 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
     // One that is unknown may have been made a moment ago. A revoked one stays revoked.
     if (known == null || (!known.revoked && current.lease.passed())) {
       boolean anyCopyWillDo = known != null && needed.equals(Permission.STATUS);
-      known = checked(anyCopyWillDo).byHash.get(hash);
+      try {
+        known = checked(anyCopyWillDo ? MOST_WAIT_FOR_STATUS : Ledger.TIMEOUT).byHash.get(hash);
+      } catch (Refusal ledgerIsAway) {
+        if (known == null || !anyCopyWillDo) {
+          throw ledgerIsAway;
+        }
+        known = new Known(known.holder, isRevokedBySites.test(known.holder.name()));
+      }
     }
     if (known == null) {
       return Optional.empty();
@@ -106,24 +120,23 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
     return Optional.of(known.holder);
   }
 
+  /** By the last copy, however old. */
+  boolean listsAsRevoked(String name) {
+    return copy.byHash.values().stream()
+        .anyMatch(known -> known.revoked && known.holder.name().equals(name));
+  }
+
   @Override
   public void close() {
     checker.interrupt();
   }
 
   /** A copy that was current at some moment after this call began. */
-  private Copy checked(boolean anyCopyWillDo) {
+  private Copy checked(Duration patience) {
     CompletableFuture<Copy> check = Objects.requireNonNull(nextCheck.get());
     demand.release();
-    try {
-      return Deadline.after(anyCopyWillDo ? MOST_WAIT_FOR_STATUS : Ledger.TIMEOUT)
-          .await(check, "this node cannot check the token, since the ledger does not answer");
-    } catch (Refusal ledgerIsAway) {
-      if (anyCopyWillDo) {
-        return copy;
-      }
-      throw ledgerIsAway;
-    }
+    return Deadline.after(patience)
+        .await(check, "this node cannot check the token, since the ledger does not answer");
   }
 
   private void keepChecking() {

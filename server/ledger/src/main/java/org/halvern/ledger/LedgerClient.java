@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class LedgerClient implements AutoCloseable {
   private static final String TOKENS_FILE = "issued-tokens";
 
+  private static final String REVOKED_FILE = "revoked-tokens";
+
   private final NodeContext node;
   private final Witnessing witnessing;
   private final Ledger ledger;
@@ -46,19 +48,45 @@ public final class LedgerClient implements AutoCloseable {
             witnessing);
     audit = new AuditTrail(ledger, node.self().name());
     snapshots = new SnapshotCalls(ledger, audit);
-    tokens = new IssuedTokens(ledger, node.dataDir().resolve(TOKENS_FILE), InstantSource.system());
+    Revocations revocations = new Revocations(node, node.dataDir().resolve(REVOKED_FILE));
+    tokens =
+        new IssuedTokens(
+            ledger,
+            revocations::isRevoked,
+            node.dataDir().resolve(TOKENS_FILE),
+            InstantSource.system());
     lateAudit = new LateAudit(node, ledger, audit);
     node.http().alsoAccept(tokens);
     node.rpcServer()
         .handleBlocking(LedgerMethods.TESTIFY, (_, _) -> witnessing.complete(testimony.get()));
+    node.rpcServer().handleBlocking(LedgerMethods.CALL_BACK, (_, _) -> callBack());
     node.rpcServer()
         .handleBlocking(
-            LedgerMethods.CALL_BACK,
-            (nothing, _) -> {
-              reach();
-              witnessing.sync();
-              return nothing;
+            LedgerMethods.TELL_REVOKED,
+            (token, _) -> {
+              revocations.remember(token.getName());
+              return callBack();
             });
+    node.rpcServer()
+        .handleBlocking(
+            LedgerMethods.RECALL_TOKEN,
+            (token, _) ->
+                token.toBuilder()
+                    .setRevoked(
+                        revocations.wasTold(token.getName())
+                            || tokens.listsAsRevoked(token.getName()))
+                    .build());
+    node.rpcServer()
+        .handleBlocking(
+            LedgerMethods.POLL_TOKEN,
+            (token, _) ->
+                token.toBuilder().setRevoked(revocations.isRevoked(token.getName())).build());
+  }
+
+  private Nothing callBack() {
+    reach();
+    witnessing.sync();
+    return Nothing.getDefaultInstance();
   }
 
   /** Sets what this node tells a ledger that checks itself, besides the marks that it has seen. */

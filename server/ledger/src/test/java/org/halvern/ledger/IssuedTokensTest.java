@@ -33,7 +33,7 @@ class IssuedTokensTest {
   @BeforeEach
   void issue(@TempDir Path folder) throws IOException {
     ledger = new DirectLedger(folder, "a");
-    tokens = new IssuedTokens(this::send, folder.resolve("tokens"), () -> now);
+    tokens = new IssuedTokens(this::send, _ -> false, folder.resolve("tokens"), () -> now);
     StoredToken token =
         StoredToken.newBuilder()
             .setName("ada")

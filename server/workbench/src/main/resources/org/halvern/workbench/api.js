@@ -71,15 +71,29 @@ export const token = {
 async function call(path, { body, signal, secret = token.get() }) {
   const limit = Number(body?.timeoutMs ?? USUAL_LIMIT_MILLIS) + Number(body?.waitMs ?? 0);
   const hung = new AbortController();
-  const timer = setTimeout(() => hung.abort(), limit + GRACE_MILLIS);
+  let timer = setTimeout(() => hung.abort(), limit + GRACE_MILLIS);
   const response = await fetch(path, {
     method: body ? "POST" : "GET",
     headers: { Authorization: `Bearer ${secret}`, "Content-Type": "application/json" },
     body: body && JSON.stringify(body),
     signal: signal ? AbortSignal.any([signal, hung.signal]) : hung.signal,
   }).finally(() => clearTimeout(timer));
-  if (response.headers.get("Content-Type") === "application/zip") return response.blob();
-  const reply = await response.json();
+  // An export may take any time, so it is silence that ends a reply which has begun.
+  const awaitMore = () => {
+    clearTimeout(timer);
+    timer = setTimeout(() => hung.abort(), USUAL_LIMIT_MILLIS + GRACE_MILLIS);
+  };
+  awaitMore();
+  const watch = new TransformStream({
+    transform(chunk, onward) {
+      awaitMore();
+      onward.enqueue(chunk);
+    },
+  });
+  const watched = new Response(response.body?.pipeThrough(watch), { headers: response.headers });
+  const isZip = response.headers.get("Content-Type") === "application/zip";
+  const reply = await (isZip ? watched.blob() : watched.json()).finally(() => clearTimeout(timer));
+  if (isZip) return reply;
   if (response.ok || reply.status === "incomplete") return reply;
   const refusal = new Refusal(response.status, reply);
   if (refusal.status === 401 && secret && secret === token.get()) token.onRejected(refusal);

@@ -200,27 +200,33 @@ final class SiteWitness implements Witness {
   /** The testimony of those of the nodes that answer in time. */
   static Map<NodeConfig, Testimony> poll(
       NodeContext node, List<NodeConfig> witnesses, Duration timeout) {
-    return ask(node, witnesses, LedgerMethods.TESTIFY, timeout);
+    return ask(node, witnesses, LedgerMethods.TESTIFY, Nothing.getDefaultInstance(), timeout);
   }
 
   /** Makes every node in reach a witness of all that the ledger has committed, and names them. */
   static Set<String> tellAllNodes(NodeContext node, Duration timeout) {
-    return ask(node, node.cluster().nodes(), LedgerMethods.CALL_BACK, timeout).keySet().stream()
+    return tellAllNodes(node, LedgerMethods.CALL_BACK, Nothing.getDefaultInstance(), timeout);
+  }
+
+  static <Q> Set<String> tellAllNodes(
+      NodeContext node, RpcMethod<Q, Nothing> method, Q request, Duration timeout) {
+    return ask(node, node.cluster().nodes(), method, request, timeout).keySet().stream()
         .map(NodeConfig::name)
         .collect(Collectors.toSet());
   }
 
-  private static <R> Map<NodeConfig, R> ask(
+  private static <Q, R> Map<NodeConfig, R> ask(
       NodeContext node,
       List<NodeConfig> witnesses,
-      RpcMethod<Nothing, R> method,
+      RpcMethod<Q, R> method,
+      Q request,
       Duration timeout) {
     Map<NodeConfig, R> answers = new ConcurrentHashMap<>();
     witnesses.stream()
         .map(
             witness ->
                 node.rpcClient()
-                    .callDirect(witness, method, Nothing.getDefaultInstance(), timeout)
+                    .callDirect(witness, method, request, timeout)
                     .thenAccept(answer -> answers.put(witness, answer))
                     .exceptionally(_ -> null))
         .toList()

@@ -2,6 +2,7 @@ package org.halvern.ledger.server;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Comparators;
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import org.halvern.ledger.BlurKeys;
 import org.halvern.ledger.IssuedTokens;
 import org.halvern.ledger.LedgerAdmin;
 import org.halvern.ledger.RequestKey;
+import org.halvern.ledger.Revocations;
 import org.halvern.ledger.wire.StoredToken;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
@@ -75,8 +77,8 @@ record TokenRoutes(NodeContext node, LedgerAdmin admin, WitnessQuorum witnesses)
     admin.under(RequestKey.of(request)).revokeToken(who.name(), name);
     Deadline leasesEnd = Deadline.after(IssuedTokens.LEASE.plus(LEASE_MARGIN));
     // Any node can then tell if the ledger loses the revocation.
-    Set<String> told = witnesses.tell(IssuedTokens.LEASE);
-    Thread.sleep(leasesEnd.left());
+    Set<String> told = witnesses.tellRevoked(name, IssuedTokens.LEASE);
+    Thread.sleep(Comparators.max(leasesEnd.left(), Revocations.LEASE.plus(LEASE_MARGIN)));
     witnesses.requireEnough(told, "the token is refused from now on");
     Json.send(request, 200, Map.of("revoked", name));
   }

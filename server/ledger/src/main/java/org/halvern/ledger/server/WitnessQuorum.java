@@ -5,6 +5,8 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.halvern.ledger.wire.LedgerMethods;
+import org.halvern.ledger.wire.StoredToken;
 import org.halvern.model.Refusal;
 import org.halvern.node.NodeContext;
 
@@ -21,6 +23,13 @@ record WitnessQuorum(NodeContext node, LedgerMachine machine) {
    */
   Set<String> tell(Duration timeout) {
     return SiteWitness.heardSites(node.cluster(), SiteWitness.tellAllNodes(node, timeout));
+  }
+
+  /** The same, for the revocation of a token. */
+  Set<String> tellRevoked(String name, Duration timeout) {
+    StoredToken token = StoredToken.newBuilder().setName(name).build();
+    return SiteWitness.heardSites(
+        node.cluster(), SiteWitness.tellAllNodes(node, LedgerMethods.TELL_REVOKED, token, timeout));
   }
 
   /** Refuses to acknowledge an act that is done, and that too few sites know of. */

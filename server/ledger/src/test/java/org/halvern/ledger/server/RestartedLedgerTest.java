@@ -233,7 +233,6 @@ class RestartedLedgerTest {
   }
 
   @Test
-  @KnownBug("a revoked token's request for status")
   void aNodeThatIsCutOffRefusesARevokedTokenItsStatus() throws IOException {
     try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "b", "c"))) {
       createToken(cluster);
@@ -245,6 +244,33 @@ class RestartedLedgerTest {
       assertThat(revoke(cluster)).isEqualTo(200);
 
       assertThat(status.getAsInt()).as("a revoked token's request for status").isNotEqualTo(200);
+    }
+  }
+
+  @Test
+  void withoutTheLedgerTheSitesSayWhetherATokenMayReadStatus() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "b", "c"))) {
+      createToken(cluster);
+      IntSupplier status =
+          () ->
+              cluster.httpAs(ADA, "a-1", "GET", "/v1/status", "", RequestKey.fresh()).statusCode();
+      await(() -> status.getAsInt() == 200);
+      cluster.cut =
+          (from, to) -> from.equals("a-1") && (LEDGERS.contains(to) || to.matches("[bc]-1"));
+      cluster.stop("a-1");
+      cluster.restart("a-1");
+      assertThat(status.getAsInt()).as("a valid token, by the copy on disk").isEqualTo(200);
+
+      cluster.stop("a-1");
+      assertThat(revoke(cluster)).isEqualTo(200);
+      LEDGERS.forEach(cluster::stop);
+      for (String node : List.of("b-1", "c-1")) {
+        cluster.stop(node);
+        cluster.restart(node);
+      }
+      cluster.restart("a-1");
+
+      assertThat(status.getAsInt()).as("a token whose revocation it missed").isEqualTo(401);
     }
   }
 

@@ -1,0 +1,75 @@
+package org.halvern.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Stands in for gateways, each of which fails as the first part of its path says. */
+final class FailingGateways implements AutoCloseable {
+  private static final String COMPLETE =
+      """
+      {"count": 2, "attrition": [], "snapshot": {"id": "s"}, "reading": "", "notes": [], "unmatchedCodes": []}""";
+  private static final String INCOMPLETE =
+      """
+      {"status": "incomplete", "missingSites": ["b"], %s "certainCount": 0, "maxCount": 5, "snapshot": {"id": "s"}}""";
+  private static final String OVERLOADED =
+      """
+      {"error": "busy", "code": "overloaded", "retry": "elsewhere"}""";
+  private static final String UNWANTED =
+      """
+      {"error": "the client should not have asked this", "retry": "never"}""";
+
+  private final HttpServer server =
+      HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+  private final Set<String> asked = ConcurrentHashMap.newKeySet();
+
+  FailingGateways() throws IOException {
+    server.createContext("/", this::answer);
+    server.setExecutor(Thread::startVirtualThread);
+    server.start();
+  }
+
+  String url() {
+    return "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  private void answer(HttpExchange exchange) throws IOException {
+    String how = exchange.getRequestURI().getPath().replaceAll("^/|/v1/.*", "");
+    String reply = reply(how, new ObjectMapper().readTree(exchange.getRequestBody()));
+    exchange.sendResponseHeaders(reply.isEmpty() || reply.equals(COMPLETE) ? 200 : 503, 0);
+    try (exchange) {
+      exchange.getResponseBody().write(reply.getBytes(UTF_8));
+    }
+  }
+
+  private String reply(String how, JsonNode request) {
+    Duration wait = Duration.ofMillis(request.path("waitMs").asLong());
+    return switch (how) {
+      case "overloaded" -> OVERLOADED;
+      case "empty" -> "";
+      case "lost" ->
+          request.has("snapshot") ? UNWANTED : INCOMPLETE.formatted("\"lostSites\": [\"b\"],");
+      case "dying" -> {
+        Uninterruptibles.sleepUninterruptibly(wait.plusMillis(10));
+        yield request.has("snapshot") ? "no JSON" : INCOMPLETE.formatted("");
+      }
+      case "impatient" -> wait.isZero() ? INCOMPLETE.formatted("") : UNWANTED;
+      default -> asked.add(how) ? OVERLOADED : COMPLETE;
+    };
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+}

@@ -117,8 +117,8 @@ public final class Revocations {
 
   private static boolean areHalf(Multiset<String> heard, ClusterConfig cluster) {
     long sites =
-        heard.entrySet().stream()
-            .filter(site -> 2 * site.getCount() >= cluster.replicas(site.getElement()).size())
+        cluster.sites().stream()
+            .filter(site -> 2 * heard.count(site) >= cluster.replicas(site).size())
             .count();
     return 2 * sites >= cluster.sites().size();
   }

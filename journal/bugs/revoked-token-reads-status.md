@@ -7,5 +7,5 @@
 - **Not taken.** Refusing every issued token without the ledger would blind monitoring just when it is wanted.
 - **What failed.** The first fix had replicas ask other sites, which they must never call. Gateways and ledger nodes ask for them.
 - **Cost.** A node that reaches neither the ledger nor half of the sites refuses issued tokens, as it must: it cannot tell that from a revocation on the other side. In a network of three sites or more, a replica needs some gateway or ledger node for that. `status.token` and `admin.token` still work. In an outage a node asks every replica at most twice a second for each token in use. `token revoke` takes a second longer while a node is silent.
-- **Limit.** A replica that was added or emptied after the revocation knows of it only once it has read the tokens.
+- **Limit.** A replica that missed the revocation, or was added or emptied since, knows of it only once it has read the tokens. So a node that also missed it can be misled in a ledger outage, if enough sites were added, emptied or retired meanwhile.
 - **Test.** `RestartedLedgerTest.aNodeThatIsCutOffRefusesARevokedTokenItsStatus` and `withoutTheLedgerTheSitesSayWhetherATokenMayReadStatus`.

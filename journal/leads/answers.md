@@ -15,3 +15,6 @@
 - **The history checker's brute force** writes only times in UTC and already keeps an open end open, so the changed meanings do not reach it.
 - **A changed event that is sent in binary with its mark** loses its stale tags like any other. `WritePathTest` now tries it.
 - **A correction with a `standard_id` and no mark** is stored as it is stated. Every export marks such a row, so only its sender can have removed the mark.
+- **`includeMapped` is refused without a hierarchy** only if the vocabulary has no link of any kind, "Maps to" included. It would otherwise quietly find the concept alone.
+- **A definition that R parsed by `jsonlite::fromJSON`** has its lists turned into tables and its short ones into scalars. A tester saw 203 of 1,100 refused and none changed. The manual names `read_json`.
+- **The reading of `UNDER`** ends with a note on the codes that map into the set.

@@ -12,6 +12,8 @@
 - A site is also confirmed if a quorum of its seats serves, and most configured replicas answer. The second condition keeps a replica that was rolled back to when it was alone from speaking for the site.
 - For that to be safe, a site uses an answer only once a quorum of its seats has synced the mark, as well as most configured replicas.
 
-**Cost.** One more field in a testimony. A ledger that is cut from two nodes to one may ask the sites as after a restart.
+**The first form gave a wrong answer.** A model testing it lost two ledger disks while the third node lagged and ran on. That node formed the group again, was an unbroken quorum of its one seat, and cleared the break before any site was asked. A complete answer lacked an acknowledged write. Forming a group again is no change of seats, so a node now counts as unbroken only under the member id that it had in a working ledger (`RestartedLedgerTest.aLedgerThatIsFormedAgainFromOneRunningNodeAsksTheSites`).
+
+**Cost.** One more field in a testimony. A ledger that is cut from two nodes to one asks the sites as after a restart.
 
 **Test.** `GrowingGroupsTest`. Its first test is unchanged but for its mark, and showed the bug in one run of three. The others force the order.

@@ -46,7 +46,7 @@ public final class LateAudit {
   public void record(Act act) throws IOException {
     Command note = Ledger.once(noteOf(trail.entryFor(act))).build();
     own.add(note);
-    Siblings.of(node).stream()
+    OtherReplicas.of(node).stream()
         .map(
             sibling ->
                 node.rpcClient()
@@ -73,7 +73,7 @@ public final class LateAudit {
 
   /** A node writes to the trail only in its own name, so the subject says whose act it was. */
   private Nothing keepCopy(Command note, RpcCall call) throws IOException {
-    Siblings.require(node, call);
+    OtherReplicas.require(node, call);
     AuditEntry entry = note.getAudit(0);
     AuditEntry copy =
         entry.toBuilder()

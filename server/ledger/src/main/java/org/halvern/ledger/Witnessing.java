@@ -72,7 +72,7 @@ final class Witnessing {
           .handleBlocking(
               LedgerMethods.RECALL,
               (_, call) -> {
-                Siblings.require(node, call);
+                OtherReplicas.require(node, call);
                 return recall();
               });
     }
@@ -128,7 +128,7 @@ final class Witnessing {
    * Those that have left the configuration count until they have lost their seats.
    */
   Mark covered() {
-    List<NodeConfig> siblings = Siblings.of(node);
+    List<NodeConfig> siblings = OtherReplicas.of(node);
     Map<String, Testimony> heard = new ConcurrentHashMap<>();
     siblings.stream()
         .map(
@@ -176,7 +176,7 @@ final class Witnessing {
   /** Tells a mark to just enough siblings, and to the others only if those are slow or fail. */
   private final class Telling {
     private final Seen mark;
-    private final List<NodeConfig> siblings = Siblings.of(node);
+    private final List<NodeConfig> siblings = OtherReplicas.of(node);
     private final Seating seats = seating.get();
     private final Set<String> first = quickest;
     private final Set<String> synced = withSelf(List.of());
@@ -232,7 +232,7 @@ final class Witnessing {
   }
 
   private Seen hear(Seen mark, RpcCall call) {
-    Siblings.require(node, call);
+    OtherReplicas.require(node, call);
     seen.raise(mark);
     seen.sync();
     return seen.get();

@@ -5,10 +5,10 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import org.halvern.ledger.wire.LedgerMethods;
 import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.Seatings;
@@ -16,6 +16,7 @@ import org.halvern.ledger.wire.Testimony;
 import org.halvern.node.NodeContext;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
+import org.halvern.replication.Replica;
 import org.halvern.replication.Seating;
 
 /**
@@ -31,16 +32,26 @@ final class Continuity {
   /** Counts the times that a break was noticed; 0 while none awaits its review. */
   private final AtomicLong breaks = new AtomicLong(1);
 
-  private volatile boolean unbroken;
-  private volatile Supplier<Seating> seating = () -> Seating.NONE;
+  /** The member id under which this process was part of a working ledger. */
+  private volatile String unbrokenAs = "";
+
+  private volatile Optional<Replica> replica = Optional.empty();
 
   Continuity(NodeContext node) {
     this.node = node;
   }
 
-  /** Whether this process has been part of a working ledger. */
+  /**
+   * Whether this process has been part of a working ledger, in the seat that it has now. The seats
+   * of a group that was formed again are new, and need not meet those that committed an entry.
+   */
   boolean isUnbroken() {
-    return unbroken;
+    String id = memberId();
+    return !id.isEmpty() && id.equals(unbrokenAs);
+  }
+
+  private String memberId() {
+    return replica.map(own -> own.status().memberId()).orElse("");
   }
 
   /** Above 0 while this node may answer nothing, because the sites must be asked first. */
@@ -50,14 +61,15 @@ final class Continuity {
 
   /** Says that the ledger is known to work, unless a further break was noticed meanwhile. */
   void mend(long openBreaks) {
+    String id = memberId();
     if (breaks.compareAndSet(openBreaks, 0)) {
-      unbroken = true;
+      unbrokenAs = id;
     }
   }
 
-  /** Sets how this node learns who has a seat in the ledger. */
-  void countBy(Supplier<Seating> seating) {
-    this.seating = seating;
+  /** The replica is made after its witness, which needs this. */
+  void watch(Replica own) {
+    replica = Optional.of(own);
   }
 
   /** Asks the other ledger nodes. Every election does this before its winner leads. */
@@ -66,7 +78,10 @@ final class Continuity {
     BlockingQueue<Map.Entry<String, Testimony>> answers = new LinkedBlockingQueue<>();
     Map<String, Testimony> heard = new HashMap<>();
     Testimony own =
-        Testimony.newBuilder().setCounts(unbroken).setSeats(Seatings.encode(seating.get())).build();
+        Testimony.newBuilder()
+            .setCounts(isUnbroken())
+            .setSeats(Seatings.encode(replica.map(Replica::seating).orElse(Seating.NONE)))
+            .build();
     heard.put(node.self().name(), own);
     List<NodeConfig> others =
         group.stream().filter(peer -> !heard.containsKey(peer.name())).toList();

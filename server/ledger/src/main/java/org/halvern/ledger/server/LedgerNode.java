@@ -48,7 +48,7 @@ public final class LedgerNode {
     machine.onDamage(replica::reportDamage);
     CommandQueue commands = new CommandQueue(replica::propose);
     LedgerClient client = new LedgerClient(node);
-    continuity.countBy(replica::seating);
+    continuity.watch(replica);
     client.testify(() -> Testimony.newBuilder().setCounts(continuity.isUnbroken()), replica);
     Reviewer reviewer = new Reviewer(node, replica, machine, commands, continuity, client);
     node.rpcServer()

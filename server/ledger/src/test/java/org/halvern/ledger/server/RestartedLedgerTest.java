@@ -8,6 +8,8 @@ import static org.halvern.ledger.server.LedgerCluster.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -45,6 +47,28 @@ class RestartedLedgerTest {
       await(() -> missingSites(cluster).toString().equals("{}"));
 
       assertThat(cluster.newest().hasUnknownSites()).isFalse();
+    }
+  }
+
+  /** The one that is left may have lagged, though it never stopped and now has the only seat. */
+  @Test
+  void aLedgerThatIsFormedAgainFromOneRunningNodeAsksTheSites() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a"))) {
+      String left = cluster.leader();
+      List<String> emptied = LEDGERS.stream().filter(node -> !node.equals(left)).toList();
+      await(() -> missingSites(cluster).toString().equals("{}"));
+      cluster.stop("a-1");
+      emptied.forEach(cluster::stop);
+      for (String node : emptied) {
+        MoreFiles.deleteDirectoryContents(
+            cluster.dataDir(node), RecursiveDeleteOption.ALLOW_INSECURE);
+        cluster.restart(node);
+      }
+
+      await(() -> cluster.status(emptied.getFirst()).path("state").asText().equals("serving"));
+      await(() -> missingSites(cluster).isObject());
+
+      assertThat(missingSites(cluster).path("a").asText()).isEqualTo("unconfirmed");
     }
   }
 

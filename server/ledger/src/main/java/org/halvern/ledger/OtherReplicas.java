@@ -7,8 +7,8 @@ import org.halvern.node.config.NodeConfig;
 import org.halvern.node.rpc.RpcCall;
 
 /** The other configured replicas of a node's site. */
-final class Siblings {
-  private Siblings() {}
+final class OtherReplicas {
+  private OtherReplicas() {}
 
   static List<NodeConfig> of(NodeContext node) {
     return node.cluster().replicas(node.self().requireSite()).stream()

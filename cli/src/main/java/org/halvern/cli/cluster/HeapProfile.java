@@ -41,7 +41,13 @@ enum HeapProfile {
     long regionMiB = Math.min(Long.highestOneBit(heapMiB / FEWEST_REGIONS), LARGEST_REGION_MIB);
     options.addAll(
         switch (this) {
-          case SMALL -> List.of("-XX:+UseSerialGC");
+          // What outgrows the old generation makes every collection a full one, and by default that
+          // is only two thirds of the heap. Caches that a full heap has not just used must go too.
+          case SMALL ->
+              List.of(
+                  "-XX:+UseSerialGC",
+                  "-XX:MaxNewSize=" + heapMiB / 5 + "m",
+                  "-XX:SoftRefLRUPolicyMSPerMB=50");
           case LARGE ->
               List.of(
                   "-XX:+UseG1GC",

@@ -21,6 +21,7 @@ public final class MemoryBudget {
   private final String shortage;
   private final Optional<String> tooLarge;
   private final LongSupplier lentBytes;
+  private final LongSupplier passingBytes;
   private final @Nullable MemoryBudget shared;
   private final AtomicLong largeBytes = new AtomicLong();
   private final AtomicLong usedBytes = new AtomicLong();
@@ -32,7 +33,7 @@ public final class MemoryBudget {
    *     alone may overdraw, so its size must have some other limit that the heap allows for.
    */
   public MemoryBudget(long limitBytes, String shortage, Optional<String> tooLarge) {
-    this(limitBytes, shortage, tooLarge, () -> 0, null);
+    this(limitBytes, shortage, tooLarge, () -> 0, () -> 0, null);
   }
 
   private MemoryBudget(
@@ -40,8 +41,10 @@ public final class MemoryBudget {
       String shortage,
       Optional<String> tooLarge,
       LongSupplier lentBytes,
+      LongSupplier passingBytes,
       @Nullable MemoryBudget shared) {
     this.lentBytes = lentBytes;
+    this.passingBytes = passingBytes;
     this.shared = shared;
     this.shortage = shortage;
     this.tooLarge = tooLarge;
@@ -50,12 +53,17 @@ public final class MemoryBudget {
 
   /** A new budget like this one, less what data that stays on the heap takes of it at the time. */
   public MemoryBudget less(LongSupplier lentBytes) {
-    return new MemoryBudget(limitBytes, shortage, tooLarge, lentBytes, shared);
+    return new MemoryBudget(limitBytes, shortage, tooLarge, lentBytes, passingBytes, shared);
+  }
+
+  /** Likewise, less what soon goes by itself, and so is worth waiting out. */
+  public MemoryBudget lessForNow(LongSupplier passingBytes) {
+    return new MemoryBudget(limitBytes, shortage, tooLarge, lentBytes, passingBytes, shared);
   }
 
   /** A new budget like this one, whose large accounts must also fit one that others draw on. */
   public MemoryBudget within(MemoryBudget shared) {
-    return new MemoryBudget(limitBytes, shortage, tooLarge, lentBytes, shared);
+    return new MemoryBudget(limitBytes, shortage, tooLarge, lentBytes, passingBytes, shared);
   }
 
   public Account open() {
@@ -75,12 +83,17 @@ public final class MemoryBudget {
   }
 
   private long room() {
-    return Math.max(0, limitBytes - lentBytes.getAsLong());
+    return Math.max(0, limitBytes - lentBytes.getAsLong() - passingBytes.getAsLong());
   }
 
   /** What large accounts may now hold together. */
   public long largeLimit() {
     return room() / 4 * 3;
+  }
+
+  /** The same, once what is passing has gone. */
+  public long usualLargeLimit() {
+    return Math.max(0, limitBytes - lentBytes.getAsLong()) / 4 * 3;
   }
 
   public boolean isLarge(long heldBytes) {
@@ -151,10 +164,16 @@ public final class MemoryBudget {
       }
     }
 
-    /** Likewise, for one that must leave room for another such. */
+    /**
+     * Likewise, for one that must leave room for another such, and that is soon sent again. Even
+     * alone it gives way to what is passing.
+     */
     public synchronized void growTowards(long allBytes) {
-      long wanted = Math.min(allBytes, largeLimit() / 2);
+      long wanted = Math.min(allBytes, usualLargeLimit() / 2);
       if (wanted > heldBytes) {
+        if (isLarge(wanted) && wanted > largeLimit()) {
+          throw new Refusal(ErrorCode.SHORT_OF_MEMORY, shortage);
+        }
         charge(wanted - heldBytes);
       }
     }

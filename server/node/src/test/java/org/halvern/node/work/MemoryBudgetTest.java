@@ -52,6 +52,18 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void aLargePlanWaitsOutWhatIsPassingEvenIfItIsAlone() {
+    var tail = new AtomicLong(6400);
+    var budget = new MemoryBudget(6400, "heap is full", Optional.empty()).lessForNow(tail::get);
+    MemoryBudget.Account plan = budget.open();
+    assertThatThrownBy(() -> plan.growTowards(2000)).hasMessage("heap is full");
+
+    tail.set(1000);
+    plan.growTowards(2000);
+    assertThat(budget.usedBytes()).isEqualTo(2000);
+  }
+
+  @Test
   void oneTokensSlowRequestsLeaveMemoryForOthers() {
     MemoryBudget budget = strict(1000);
     MemoryBudget.Account first = budget.openFor("greedy");

@@ -53,8 +53,7 @@ final class LoadShares {
             && others.getSum() + wanted - Math.max(others.getMax(), wanted) > room - most) {
           throw shortage("other large loads");
         }
-        memory.growTowards(wanted);
-        open.add(this);
+        hold(wanted);
       }
     }
 
@@ -64,7 +63,7 @@ final class LoadShares {
      */
     void growTo(long bytes) {
       synchronized (LoadShares.this) {
-        long room = budget.largeLimit();
+        long room = budget.usualLargeLimit();
         if (bytes > room) {
           throw new Refusal(
               Refusal.Kind.TOO_LARGE,
@@ -73,10 +72,14 @@ final class LoadShares {
                       + " cluster.yaml")
                   .formatted(room >> 20));
         }
-        if (bytes > memory.heldBytes()) {
-          memory.charge(bytes - memory.heldBytes());
-          open.add(this);
-        }
+        hold(bytes);
+      }
+    }
+
+    private void hold(long bytes) {
+      if (bytes > memory.heldBytes()) {
+        memory.charge(bytes - memory.heldBytes());
+        open.add(this);
       }
     }
 

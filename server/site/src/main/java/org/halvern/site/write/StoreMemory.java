@@ -5,7 +5,9 @@ import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Event;
@@ -57,19 +59,21 @@ public final class StoreMemory {
             limit.heapBytes() / 3 * 2,
             "other large requests fill this replica's heap; try again shortly",
             Optional.empty())
-        .less(Suppliers.memoizeWithExpiration(() -> residentBytes(state), WEIGH_EVERY)::get);
+        .less(weighing(state, all -> all.store().patients().heapBytes() + all.notes().heapBytes()))
+        // A flush builds dictionaries that are as large as its tail.
+        .lessForNow(weighing(state, all -> 2 * all.store().fullTailBytes()));
   }
 
-  private static long residentBytes(SiteState state) {
-    try {
-      Contents contents = state.contents();
-      // A flush builds dictionaries that are as large as its tail.
-      return contents.store().patients().heapBytes()
-          + contents.notes().heapBytes()
-          + 2 * contents.store().fullTailBytes();
-    } catch (Refusal loading) {
-      return 0;
-    }
+  private static LongSupplier weighing(SiteState state, ToLongFunction<Contents> bytes) {
+    Supplier<Long> weight =
+        () -> {
+          try {
+            return bytes.applyAsLong(state.contents());
+          } catch (Refusal loading) {
+            return 0L;
+          }
+        };
+    return Suppliers.memoizeWithExpiration(weight::get, WEIGH_EVERY)::get;
   }
 
   /** The part of the memory for events that they take. Writes are refused above 1. */

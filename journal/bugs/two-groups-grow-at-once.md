@@ -10,7 +10,8 @@
 
 - The ledger is unbroken if a quorum of its seats is. Such a quorum also rules a rollback out at an election.
 - A site is also confirmed if a quorum of its seats serves, and most configured replicas answer. The second condition keeps a replica that was rolled back to when it was alone from speaking for the site.
-- For that to be safe, a site uses an answer only once a quorum of its seats has synced the mark, as well as most configured replicas.
+- Most configured replicas no longer confirm a site unless they are half of its seats. A model testing the fix cut a site from five to three, and two that lagged confirmed it after the ledger had lost a write.
+- For all that to be safe, a site uses an answer only once a quorum of its seats has synced the mark, as well as most configured replicas.
 
 **The first form gave a wrong answer.** A model testing it lost two ledger disks while the third node lagged and ran on. That node formed the group again, was an unbroken quorum of its one seat, and cleared the break before any site was asked. A complete answer lacked an acknowledged write. Forming a group again is no change of seats, so a node now counts as unbroken only under the member id that it had in a working ledger (`RestartedLedgerTest.aLedgerThatIsFormedAgainFromOneRunningNodeAsksTheSites`).
 

@@ -27,4 +27,10 @@ public record Seating(Set<Set<String>> lists, long lastTerm, long lastIndex, Mar
   public boolean isQuorum(Set<String> nodes) {
     return lists.stream().allMatch(list -> 2 * Sets.intersection(list, nodes).size() > list.size());
   }
+
+  /** Whether the nodes are at least half of each list, so that no quorum is without one of them. */
+  public boolean meetsEveryQuorum(Set<String> nodes) {
+    return lists.stream()
+        .allMatch(list -> 2 * Sets.intersection(list, nodes).size() >= list.size());
+  }
 }

@@ -9,6 +9,7 @@ import static org.halvern.site.TestCluster.found;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.halvern.model.Event;
 import org.junit.jupiter.api.Test;
@@ -88,6 +89,26 @@ class GrowingGroupsTest {
       eventually("the site takes a write", () -> replica.write(after).status() == 200);
       assertThat(replica.persistently(NodeClient::export).events())
           .containsExactlyInAnyOrder(before, after);
+    }
+  }
+
+  /** The other three may have acknowledged what a restarted ledger has forgotten. */
+  @Test
+  void twoOfFiveSeatsDoNotConfirmASiteThatWasCutToThree() throws Exception {
+    try (var cluster = new TestCluster(root, List.of("a"), 5, TestCluster.SMALL)) {
+      cluster.at("a-1").write(event("before", 1, "p")).expect(200);
+      cluster.stop("a-3", "a-4", "a-5", LEDGER);
+      cluster.remove("a-4", "a-5");
+
+      cluster.start(LEDGER);
+
+      JsonNode missing =
+          found(
+              "the ledger has asked the site",
+              () -> Optional.ofNullable(cluster.at(LEDGER).status().findValue("missingSites")));
+      assertThat(missing.path("a").asText()).isEqualTo("unconfirmed");
+      cluster.start("a-3");
+      cluster.at("a-1").persistently(node -> node.write(event("after", 1, "p"))).expect(200);
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,6 +31,7 @@ import org.halvern.node.config.Role;
 import org.halvern.node.rpc.RpcException;
 import org.halvern.node.work.NodeThreads;
 import org.halvern.replication.Replica;
+import org.halvern.replication.Seating;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -225,11 +227,7 @@ final class Reviewer implements AutoCloseable {
             vouching.add(witness.name());
           }
         });
-    Set<String> confirmed = new TreeSet<>(SiteWitness.heardSites(cluster, vouching));
-    SiteWitness.heardSites(cluster, heard.keySet().stream().map(NodeConfig::name).collect(toSet()))
-        .stream()
-        .filter(site -> haveMostSeats(vouching, cluster.replicas(site), heard))
-        .forEach(confirmed::add);
+    Set<String> confirmed = vouchedFor(cluster, heard, vouching);
     Set<String> witnessing = new HashSet<>(confirmed);
     cluster.sites().stream()
         .filter(
@@ -244,12 +242,27 @@ final class Reviewer implements AutoCloseable {
         .build();
   }
 
-  /** Added replicas answer, but cannot serve until their site is confirmed and has a leader. */
-  private static boolean haveMostSeats(
-      Set<String> vouching, List<NodeConfig> replicas, Map<NodeConfig, Testimony> heard) {
-    return Seatings.newest(replicas.stream().map(heard::get).filter(Objects::nonNull).toList())
-        .filter(seats -> seats.isQuorum(vouching))
-        .isPresent();
+  /**
+   * The sites whose vouching replicas meet every majority that may have acknowledged a write.
+   * Removed replicas count until they lose their seats. Added ones need only answer, since they
+   * cannot serve before their site is confirmed and has a leader.
+   */
+  private static Set<String> vouchedFor(
+      ClusterConfig cluster, Map<NodeConfig, Testimony> heard, Set<String> vouching) {
+    Set<String> mostVouch = SiteWitness.heardSites(cluster, vouching);
+    Set<String> answering = heard.keySet().stream().map(NodeConfig::name).collect(toSet());
+    Set<String> confirmed = new TreeSet<>();
+    for (String site : SiteWitness.heardSites(cluster, answering)) {
+      Optional<Seating> seats =
+          Seatings.newest(
+              cluster.replicas(site).stream().map(heard::get).filter(Objects::nonNull).toList());
+      if (mostVouch.contains(site)
+          ? seats.orElse(Seating.NONE).meetsEveryQuorum(vouching)
+          : seats.filter(known -> known.isQuorum(vouching)).isPresent()) {
+        confirmed.add(site);
+      }
+    }
+    return confirmed;
   }
 
   /** Returns once this replica has applied the command. */

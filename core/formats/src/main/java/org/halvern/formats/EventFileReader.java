@@ -112,17 +112,17 @@ public final class EventFileReader implements Closeable {
 
     private DatedTime lastTime = new DatedTime(0, 0, false);
     private boolean wasReadOtherwise;
-    private final UnaryOperator<String> presentRule =
-        cell -> {
-          wasReadOtherwise |= FormerReadings.differFor(cell);
-          return EventFields.normal(cell);
-        };
+
+    private String byPresentRule(String cell) {
+      wasReadOtherwise |= FormerReadings.differFor(cell);
+      return EventFields.normal(cell);
+    }
 
     @Override
     public Read convert(Row row) {
       wasReadOtherwise = false;
       try {
-        Event event = read(row, presentRule);
+        Event event = read(row, this::byPresentRule);
         return new Read(
             event,
             wasReadOtherwise

@@ -86,7 +86,7 @@ public record MemoryLimit(long machineBytes, long heapBytes, LongSupplier availa
 
   /** The part of the patients' share of the heap that is taken, once so many bytes are added. */
   public double fullness(PatientTable patients, long newBytes) {
-    double apart = Math.min(patients.erasedBytes(), ERASED_SHARE * heapBytes);
+    double apart = Math.min((double) patients.erasedBytes(), ERASED_SHARE * heapBytes);
     return (patients.heapBytes() - apart + newBytes) / (PATIENTS_SHARE * heapBytes);
   }
 

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import org.halvern.model.query.Selector;
@@ -35,7 +34,7 @@ record FilteredRanges(CodeRange[] ranges, EventFilter[] filters) {
   FilteredRanges restrict(EventFilter filter) {
     // Ranges that shared a filter go on sharing one, so that their series can be read as one run.
     // By identity, since hashing a stack of filters for every code takes the square of its height.
-    Map<EventFilter, EventFilter> known = new IdentityHashMap<>();
+    var known = new IdentityHashMap<EventFilter, EventFilter>();
     var restricted = new EventFilter[filters.length];
     Function<EventFilter, EventFilter> narrow = old -> EventFilter.both(old, filter);
     Arrays.setAll(restricted, i -> known.computeIfAbsent(filters[i], narrow));

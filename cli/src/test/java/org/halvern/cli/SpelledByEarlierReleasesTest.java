@@ -101,11 +101,20 @@ class SpelledByEarlierReleasesTest {
   @Test
   void aPartThatWaitedJoinsItsPatient() {
     var correction = new Correction("late", List.of("a", "b"));
-    CLUSTER.client().writePart("b", List.of(event("late", "other", "LATE:c")), correction);
+    CLUSTER.run("down", "--node", "a-1").succeeded();
+    CLUSTER.client().writePart("b", List.of(event("late", "late", "LATE:c")), correction);
+    JsonNode meanwhile =
+        CLUSTER.run("query", "--json", "--members", "\"LATE:c\" AND NOT \"LATE:b\"").json();
+    CLUSTER.run("up").succeeded();
     CLUSTER.client().writePart("a", List.of(event("late", "late\u00a0", "LATE:b")), correction);
     // Its version covers the entry that settled the part.
-    CLUSTER.client().write("a", List.of(event("after", "other", "LATE:c")));
+    CLUSTER.client().write("a", List.of(event("after", "other", "LATE:d")));
 
+    assertThat(meanwhile.required("status").asText()).isEqualTo("incomplete");
+    assertThat(meanwhile.required("certainMembers")).isEmpty();
+    String snapshot = meanwhile.at("/snapshot/id").asText();
+    assertThat(CLUSTER.run("query", "--snapshot", snapshot, "\"LATE:c\"").err())
+        .contains("run the query on the newest");
     assertThat(members("\"LATE:a\" THEN \"LATE:b\"")).containsExactly("late");
   }
 

@@ -40,6 +40,11 @@ public record SiteReport(
     default boolean hasNormalTextAt(long position) {
       return true;
     }
+
+    /** Parts with a lower stamp may do so too, until the site has logged their release. */
+    default long oldPartsBefore() {
+      return 0;
+    }
   }
 
   public SiteReport(
@@ -107,6 +112,7 @@ public record SiteReport(
             .setRowsChanged(rowsChanged)
             .setExpiredBefore(expiredBefore)
             .setHasNormalText(facts.hasNormalTextAt(position))
+            .setOldPartsBefore(facts.oldPartsBefore())
             .setFirstPatient(firstPatient)
             .setNames(names.build())
             .setFirstNote(Math.min(standing.getNoteCount(), noteCount));

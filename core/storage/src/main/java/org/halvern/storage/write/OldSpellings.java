@@ -29,10 +29,17 @@ public final class OldSpellings {
   /** Rows to restate, and the patients whom they have now. */
   private record Found(RowSource source, RoaringBitmap rows, RoaringBitmap patients) {}
 
+  /**
+   * @param rows how many were stored anew
+   * @param someWait whether a part that still waits has such text too
+   */
+  public record Restated(long rows, boolean someWait) {}
+
   private final StoreState state;
   private final PatientTable patients;
   private final UnaryOperator<Event> normal;
   private final RoaringBitmap oddPatients = new RoaringBitmap();
+  private volatile boolean someWait;
 
   public OldSpellings(StoreState state, PatientTable patients, UnaryOperator<Event> normal) {
     this.state = state;
@@ -46,8 +53,8 @@ public final class OldSpellings {
     }
   }
 
-  /** Numbers the new names, passes on the events in batches, and returns how many there were. */
-  public long restate(Consumer<List<Event>> store) {
+  /** Numbers the new names, and passes on the events in batches. */
+  public Restated restate(Consumer<List<Event>> store) {
     List<Layer> layers = new ArrayList<>();
     state.layers().forEach(layers::add);
     List<Found> found = layers.parallelStream().map(this::search).toList();
@@ -68,7 +75,7 @@ public final class OldSpellings {
         }
       }
     }
-    return count;
+    return new Restated(count, someWait);
   }
 
   /** In the order of the old numbers, since replicas hold their rows in different orders. */
@@ -90,10 +97,14 @@ public final class OldSpellings {
     IntFunction<Content> reader = readerOf(source);
     for (int row = 0; row < layer.rows(); row++) {
       if ((readsAll || oddPatients.contains(source.patient(row)))
-          && standing.isStored(source, row)
+          && standing.stands(source, row)
           && changes(reader.apply(row))) {
-        found.rows.add(row);
-        found.patients.add(source.patient(row));
+        if (standing.isStored(source, row)) {
+          found.rows.add(row);
+          found.patients.add(source.patient(row));
+        } else {
+          someWait = true;
+        }
       }
     }
     return found;

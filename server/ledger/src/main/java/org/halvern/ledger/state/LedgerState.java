@@ -382,6 +382,7 @@ public final class LedgerState implements AutoCloseable {
       oldEntries.report(site, report);
     } else if (logged.getLedgerId() == ids.ledgerId() && logged.getEpoch() == recovery.epoch()) {
       boolean wasUnheard = site.unheard;
+      boolean speltOtherwise = site.maySpellOtherwise();
       int knownLosses = site.losses;
       long knownErasures = directory.place().getErasures();
       reports().take(recovery.undoubted(site), report);
@@ -393,13 +394,12 @@ public final class LedgerState implements AutoCloseable {
         site.blankedBeforePosition =
             Math.max(site.blankedBeforePosition, report.getExpiredBefore());
       }
-      boolean isRespelled =
-          site.hasOldSpellings
-              && report.getHasNormalText()
-              && !site.behind
-              && report.getPoint().getPosition() <= site.point.getPosition();
-      site.hasOldSpellings &= !isRespelled;
-      if (isRespelled || (wasUnheard && !site.unheard)) {
+      if (report.getHasNormalText()) {
+        site.oldPartsBefore = report.getOldPartsBefore();
+        site.hasOldSpellings &=
+            site.behind || report.getPoint().getPosition() > site.point.getPosition();
+      }
+      if ((speltOtherwise && !site.maySpellOtherwise()) || (wasUnheard && !site.unheard)) {
         publish();
       }
     }

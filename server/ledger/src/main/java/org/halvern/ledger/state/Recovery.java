@@ -94,7 +94,7 @@ final class Recovery {
         boolean unknown =
             waitsOnUnheard
                 || neverHeard
-                || site.hasOldSpellings
+                || site.maySpellOtherwise()
                 || doubts.getForgottenSitesList().contains(site.name);
         versions.put(
             site.name, unknown ? site.version.toBuilder().setUnknown(true).build() : site.version);

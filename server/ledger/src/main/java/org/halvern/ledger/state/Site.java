@@ -58,6 +58,9 @@ final class Site {
    */
   boolean hasOldSpellings;
 
+  /** See {@code Report.old_parts_before}. */
+  long oldPartsBefore;
+
   /** An added site stays out of snapshots until it first reports, or it would count as missing. */
   boolean joining;
 
@@ -114,6 +117,7 @@ final class Site {
     unheard = stored.getUnheard();
     upgraded = stored.getUpgraded();
     hasOldSpellings = stored.getHasOldSpellings();
+    oldPartsBefore = stored.getOldPartsBefore();
     joining = standing.getJoining();
     retired = standing.getRetired();
     abandoning = stored.getAbandoning();
@@ -133,6 +137,12 @@ final class Site {
     if (stored.hasLatestLossPosition()) {
       latestLossPosition = OptionalLong.of(stored.getLatestLossPosition());
     }
+  }
+
+  /** Whether its version may have a patient under another name than other sites have. */
+  boolean maySpellOtherwise() {
+    return hasOldSpellings
+        || version.getReleasedPartsList().stream().anyMatch(stamp -> stamp < oldPartsBefore);
   }
 
   /** Gives the site the version of a report, all of whose names and notes are here. */
@@ -297,6 +307,7 @@ final class Site {
         .setUnheard(unheard)
         .setUpgraded(upgraded)
         .setHasOldSpellings(hasOldSpellings)
+        .setOldPartsBefore(oldPartsBefore)
         .setLossPending(lossPending)
         .setLossPosition(lossPosition)
         .setLossSequence(lossSequence)

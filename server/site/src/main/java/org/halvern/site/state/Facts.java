@@ -128,6 +128,11 @@ final class Facts implements SiteReport.Facts {
   }
 
   @Override
+  public long oldPartsBefore() {
+    return text.oldPartsBefore();
+  }
+
+  @Override
   public byte[] name(int ordinal) {
     return patients.utf8Of(ordinal);
   }

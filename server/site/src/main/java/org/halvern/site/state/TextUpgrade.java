@@ -3,6 +3,7 @@ package org.halvern.site.state;
 import org.halvern.formats.NormalText;
 import org.halvern.site.proto.SiteCheckpoint;
 import org.halvern.storage.EventStore;
+import org.halvern.storage.write.OldSpellings;
 
 /**
  * Gives what earlier releases stored the text that this one would store, so that a pseudonym, visit
@@ -12,9 +13,11 @@ import org.halvern.storage.EventStore;
 final class TextUpgrade {
   private volatile long doneAt;
   private volatile long firstNormalPosition;
+  private volatile long oldPartsBefore;
 
   TextUpgrade(SiteCheckpoint saved) {
     firstNormalPosition = saved.getFirstNormalPosition();
+    oldPartsBefore = saved.getOldPartsBefore();
     doneAt = saved.getRespelledAt();
   }
 
@@ -32,18 +35,26 @@ final class TextUpgrade {
     if (isDone() || format <= Commands.SECOND_FORMAT) {
       return 0;
     }
-    long changed = store.respell(stamp, NormalText::of);
-    firstNormalPosition = changed == 0 ? 0 : stamp;
+    OldSpellings.Restated restated = store.respell(stamp, NormalText::of);
+    firstNormalPosition = restated.rows() == 0 ? 0 : stamp;
+    oldPartsBefore = restated.someWait() ? stamp : 0;
     doneAt = stamp;
-    return changed;
+    return restated.rows();
   }
 
-  /** A part that waited through the upgrade could not be changed then. */
+  /** Parts with a lower stamp may have old text, since they could not be changed as they waited. */
+  long oldPartsBefore() {
+    return oldPartsBefore;
+  }
+
   long afterRelease(long stamp, long partStamp, EventStore store) {
-    return partStamp < doneAt ? store.respell(stamp, NormalText::of) : 0;
+    return partStamp < oldPartsBefore ? store.respell(stamp, NormalText::of).rows() : 0;
   }
 
   void saveTo(SiteCheckpoint.Builder checkpoint) {
-    checkpoint.setRespelledAt(doneAt).setFirstNormalPosition(firstNormalPosition);
+    checkpoint
+        .setRespelledAt(doneAt)
+        .setFirstNormalPosition(firstNormalPosition)
+        .setOldPartsBefore(oldPartsBefore);
   }
 }

@@ -7,3 +7,4 @@
 - **Cost.** As for [long versions](fhir-long-version.md). The first load after 0.2.0 stores these events anew.
 - **Test.** `FhirRefreshTest.longVersionsAndTimesOrderCopies` and `anOlderManifestStopsWhatNoVersionOrders`.
 - **What the model found.** After `--instead-of`, an older export brought a deleted resource back. That load, and the first after an `unload`, now count as whole (`anOlderExportBringsNothingBackUnderANewName`).
+- **What a tester and the leads showed.** An older export also revived or reverted resources after a `--replace` of one type or with no manifest, which reset the source's one pair of times; after a whole export that had no `--replace`; and from a folder that it shared with a newer one. The times are now kept for each type, any whole export counts, and a folder is as old as its oldest manifest unless it has the stored one too (`ExportHistory`; `anOlderExportBringsBackNothingThatAWholeOneLacked` and the two after it).

@@ -8,3 +8,4 @@
 - **Test.** `CorrectedRowsTest.underAnotherName`, `FhirRefreshTest.anotherServersCorrectionDoesNotCount`, `RefreshModelTest`.
 - **What review found.** A FHIR source that took the place of another server's took its corrections too. One that is of another patient and other content no longer counts (`norDoesThatOfAServerWhosePlaceIsTaken`). A new FHIR source was also taken to follow any unloaded one, and lost events to that one's retractions. Now only its corrections of the same patient count, and a retraction makes the first load ask (`theUserSaysWhetherAnUnloadedExportWasTheSameServers`). The same mends what 0.2.0's `--instead-of` undid. Corrections that 0.2.0 stored under the name that goes are kept, whether or not the load has their table (`whenStoredUnderTheNameOfADataSetThatGoes`).
 - **What a tester found then.** Only a new name's very first load asked, so one of Patients alone used the question up. Each resource that the source lacks now asks.
+- **What a lead showed.** The same export under a second name, loaded before the first was unloaded, had the retracted events again. A resource that has another source's corrected event, with its patient, code, date and value, now stops the load and names `--instead-of` (`aSecondNameForOneServerMustTakeTheFirstsPlace`).

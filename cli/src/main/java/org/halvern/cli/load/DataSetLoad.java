@@ -103,6 +103,9 @@ record DataSetLoad(
     while (sinks.size() < Math.clamp(mostWriters / shares.size(), 1, Pipeline.WORKERS)) {
       sinks.add(ids.noting(SiteShare.sinksOf(shares, sinks.isEmpty())));
     }
+    if (SourceOptions.kindOf(data) == LoadOrder.Kind.RESOURCES) {
+      SiteShare.tellOfNewSites(shares);
+    }
     try (var progress = ProgressDisplay.of(err, "Reading rows", ProgressDisplay.UNKNOWN)) {
       Terms terms =
           options.terms(

@@ -6,6 +6,7 @@ import org.halvern.formats.DataSet;
 import org.halvern.formats.Input;
 import org.halvern.formats.dataset.KnownCorrections;
 import org.halvern.formats.dataset.Terms;
+import org.halvern.formats.source.Crosscheck;
 import org.halvern.formats.source.Declared;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadOrder.Mode;
@@ -135,7 +136,10 @@ final class SourceOptions {
         patientIds(),
         List.copyOf(declared.tables()),
         declared.successors(),
-        declared.exportedAt());
+        declared.exportedAt(),
+        declared.earlierExports(),
+        declared.wholeAt(),
+        Crosscheck.NONE);
   }
 
   PatientIds patientIds() {

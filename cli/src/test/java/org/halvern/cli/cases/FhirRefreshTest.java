@@ -13,6 +13,7 @@ import static org.halvern.cli.cases.Hospitals.time;
 
 import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -365,6 +366,90 @@ final class FhirRefreshTest {
   }
 
   @Test
+  void anOlderExportBringsBackNothingThatAWholeOneLacked() throws IOException {
+    String kept = potassium("k1", 1, "p1", 4);
+    Path old = whole(1, patient("p1", 1, ""), kept, potassium("k2", 1, "p1", 9));
+    sites.load(whole(5, patient("p1", 1, ""), kept)).succeeded();
+    assertThat(sites.load(old).expect(2).err()).contains("is older than one");
+
+    sites.load(export(patient("p1", 1, "")), "--replace").succeeded();
+    sites.load(whole(0, patient("p1", 1, "")), "--replace").succeeded();
+    sites.load(old).expect(2);
+    sites.load(export(kept), "--source", "new", "--instead-of", "fhir").succeeded();
+    sites.load(old, "--source", "new").expect(2);
+    assertThat(sites.with(POTASSIUM)).containsExactly("p1 4.0");
+  }
+
+  @Test
+  void norDoesOneThatLiesInAFolderWithANewerOne() throws IOException {
+    Path folder =
+        sites.folder(
+            "1/manifest.json", Fhir.manifest(1, false),
+            "1/all.ndjson", Fhir.lines(List.of(potassium("k1", 0, "p1", 9))),
+            "3/manifest.json", Fhir.manifest(3, true),
+            "3/all.ndjson", Fhir.lines(List.of(potassium("k3", 0, "p3", 3))));
+    Path second = delta(2, potassium("k1", 0, "p1", 4));
+    sites.load(second).succeeded();
+    assertThat(sites.load(folder).expect(2).err()).contains("is older than one");
+    Files.move(second, folder.resolve("2"));
+    sites.load(folder).succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("p1 4.0", "p3 3.0");
+  }
+
+  @Test
+  void exportsOfOtherTypesOrGroupsComeInAnyOrder() throws IOException {
+    sites.load(whole(9, patient("p1", 1, ""))).succeeded();
+    for (int day : new int[] {5, 4}) {
+      Path group = whole(day, potassium("k" + day, 1, "p1", day));
+      Files.writeString(
+          group.resolve("manifest.json"),
+          Fhir.manifest(day, false).replace("$export", "Group/g" + day + "/$export"));
+      sites.load(group).succeeded();
+    }
+    assertThat(sites.with(POTASSIUM)).containsExactly("p1 4.0", "p1 5.0");
+  }
+
+  @Test
+  void aNewSiteNeedsAWholeExportToKnowTheVersions() throws IOException {
+    String[] newer = forEight(who -> potassium(who, 2, who, 4));
+    load(newer).succeeded();
+    Path older = export(forEight(who -> potassium(who, 1, who, 9)));
+    for (Path part : List.of(older, export(patient("p1", 1, "")))) {
+      assertThat(sites.run("load", "--deal", part).expect(2).err()).contains("new to the source");
+    }
+    deal(export(newer));
+    deal(older);
+    assertThat(sites.with(POTASSIUM)).containsExactly(forEight(who -> who + " 4.0"));
+  }
+
+  @Test
+  void aSecondNameForOneServerMustTakeTheFirstsPlace() throws IOException {
+    Path export = export(potassium("k1", 1, "p1", 7), potassium("k2", 1, "p2", 4));
+    sites.load(export).succeeded();
+    sites.write("a", retraction(sites.only("p1", POTASSIUM)));
+    assertThat(sites.load(export, "--source", "new").expect(2).err()).contains("--instead-of fhir");
+    sites.load(export, "--source", "new", "--instead-of", "fhir").succeeded();
+    assertThat(sites.load(export, "--source", "third").expect(2).err())
+        .contains("--instead-of new");
+    sites.load(export(potassium("k1", 1, "p1", 5)), "--source", "other").succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("p1 5.0", "p2 4.0");
+  }
+
+  @Test
+  void aRetractedDeathHidesNoLaterOne() throws IOException {
+    String mistake = ",'deceasedDateTime':'2021-03-01'";
+    load(patient("p1", 1, mistake)).succeeded();
+    sites.write("a", retraction(sites.only("p1", "PERSON:death")));
+    load(patient("p1", 2, mistake)).succeeded();
+    assertThat(sites.with("PERSON:death")).isEmpty();
+    String death = ",'deceasedDateTime':'2023-06-01'";
+    assertThat(load(patient("p1", 3, death)).expect(2).err()).contains("2023-06-01", "--yes");
+    sites.load(export(patient("p1", 3, death)), "--yes").succeeded();
+    load(patient("p1", 4, death)).succeeded();
+    assertThat(sites.with("PERSON:death")).containsExactly("p1 2023-06-01");
+  }
+
+  @Test
   void manifestsOrderADeletionWithinOneFolder() throws IOException {
     Path exports =
         sites.folder(
@@ -636,6 +721,11 @@ final class FhirRefreshTest {
 
   private Path export(String... resources) throws IOException {
     return sites.folder("all.ndjson", Fhir.lines(List.of(resources)));
+  }
+
+  private Path whole(int day, String... resources) throws IOException {
+    return sites.folder(
+        "all.ndjson", Fhir.lines(List.of(resources)), "manifest.json", Fhir.manifest(day, false));
   }
 
   private Path delta(int day, String... resources) throws IOException {

@@ -170,7 +170,7 @@ final class RefreshModelTest {
       for (int step = 0; step < STEPS; step++) {
         if (mayAddSite(step)) {
           server.passDay();
-          // It may stop, since rows of a stored visit would go to the new site.
+          // It may stop, since the new site knows nothing of earlier loads.
           if (load("delta with a new site", export(server.deltaSince(loadedThrough), true))) {
             compare();
           }

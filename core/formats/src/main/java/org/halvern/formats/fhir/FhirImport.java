@@ -214,7 +214,7 @@ public final class FhirImport {
     for (var merge : intake.declared().successors().entrySet()) {
       intake.toEverySite(Memos.ofMerge(merge.getKey(), merge.getValue()));
     }
-    intake.declared().exportedAt(manifests.newestTime());
+    manifests.declareTimes(intake.declared());
     manifests.types().stream().filter(Resources::holdsEvents).forEach(intake.declared()::table);
     for (Path file : export.files()) {
       if (file.toFile().length() == 0) {

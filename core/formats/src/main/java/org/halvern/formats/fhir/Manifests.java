@@ -18,13 +18,19 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.halvern.formats.TextInput;
+import org.halvern.formats.source.Declared;
 import org.halvern.formats.source.ResourceVersion;
 import org.halvern.model.Refusal;
 
 /** What the Bulk Data manifests beside an export's files say that it has. There may be none. */
 final class Manifests {
+  /** A request for some patients, or with any parameter but the types and the format. */
+  private static final Pattern OF_A_PART =
+      Pattern.compile("/(Group|Patient)/[^/]+/|[?&](?!_type=|_outputFormat=).");
+
   private final List<Path> paths;
   private final List<JsonNode> pages = new ArrayList<>();
   private final Map<Path, Long> timesOfFiles = new ConcurrentHashMap<>();
@@ -78,12 +84,16 @@ final class Manifests {
     return pages.isEmpty() ? MissingNode.getInstance() : pages.getLast().path("transactionTime");
   }
 
-  /** In milliseconds, as a {@link ResourceVersion} has it. */
-  long newestTime() {
-    return pages.stream().mapToLong(Manifests::timeOf).max().orElse(ResourceVersion.NO_TIME);
+  void declareTimes(Declared declared) {
+    for (JsonNode page : pages) {
+      String request = text(page.path("request"));
+      boolean isWhole =
+          !request.isEmpty() && !OF_A_PART.matcher(request).find() && page.path("error").isEmpty();
+      declared.exportedAt(timeOf(page), isWhole);
+    }
   }
 
-  /** Likewise, that of the manifests that lie nearest to a file, if they agree. */
+  /** In milliseconds, the time of the manifests that lie nearest to a file, if they agree. */
   long timeOf(Path file) {
     return timesOfFiles.computeIfAbsent(file, this::nearestTime);
   }

@@ -22,6 +22,8 @@ import org.halvern.model.Refusal;
  * @param tables those that a data set has
  * @param successors for each patient whose record was merged into another, that other
  * @param exportedAt the time of a FHIR export's manifest, as a {@link ResourceVersion} has it
+ * @param earlierExports likewise those of the other manifests in its folder
+ * @param wholeAt likewise that of one which is of all resources of its types
  * @param crosscheck what the sites of a dealt load have reported so far
  */
 public record LoadOrder(
@@ -33,6 +35,8 @@ public record LoadOrder(
     List<String> tables,
     Map<String, String> successors,
     long exportedAt,
+    List<Long> earlierExports,
+    long wholeAt,
     Crosscheck crosscheck) {
   public static final String MEDIA_TYPE = "application/x-halvern-load";
 
@@ -73,6 +77,7 @@ public record LoadOrder(
   public LoadOrder {
     tables = List.copyOf(tables);
     successors = Map.copyOf(successors);
+    earlierExports = List.copyOf(earlierExports);
   }
 
   /** For a load that no other site has checked. */
@@ -85,17 +90,48 @@ public record LoadOrder(
       List<String> tables,
       Map<String, String> successors,
       long exportedAt) {
-    this(kind, mode, insteadOf, confirmed, ids, tables, successors, exportedAt, Crosscheck.NONE);
+    this(
+        kind,
+        mode,
+        insteadOf,
+        confirmed,
+        ids,
+        tables,
+        successors,
+        exportedAt,
+        List.of(),
+        ResourceVersion.NO_TIME,
+        Crosscheck.NONE);
   }
 
   public LoadOrder with(PatientIds newIds) {
     return new LoadOrder(
-        kind, mode, insteadOf, confirmed, newIds, tables, successors, exportedAt, crosscheck);
+        kind,
+        mode,
+        insteadOf,
+        confirmed,
+        newIds,
+        tables,
+        successors,
+        exportedAt,
+        earlierExports,
+        wholeAt,
+        crosscheck);
   }
 
   public LoadOrder with(Crosscheck known) {
     return new LoadOrder(
-        kind, mode, insteadOf, confirmed, ids, tables, successors, exportedAt, known);
+        kind,
+        mode,
+        insteadOf,
+        confirmed,
+        ids,
+        tables,
+        successors,
+        exportedAt,
+        earlierExports,
+        wholeAt,
+        known);
   }
 
   public void writeTo(OutputStream out) throws IOException {
@@ -114,6 +150,8 @@ public record LoadOrder(
       }
       if (JSON.readTree(in.readNBytes(length)) instanceof ObjectNode order) {
         order.putIfAbsent("exportedAt", order.numberNode(ResourceVersion.NO_TIME));
+        order.putIfAbsent("earlierExports", order.arrayNode());
+        order.putIfAbsent("wholeAt", order.numberNode(ResourceVersion.NO_TIME));
         order.putIfAbsent("crosscheck", JSON.valueToTree(Crosscheck.NONE));
         return JSON.treeToValue(order, LoadOrder.class);
       }

@@ -22,6 +22,8 @@ public enum Notice {
   VISIT_ELSEWHERE,
   /** A stay with these times is dealt to another site. */
   STAY_ELSEWHERE,
+  /** The load is dealt to a site that has none of the source's earlier loads. Of no patient. */
+  NEW_SITE,
   /** A delta has the patient's row of the table that its tag names, which has one for each. */
   ROW_OF_PATIENT,
   /** A delta has a row of that table on that date, whose key is in place of the visit. */

@@ -126,6 +126,57 @@ final class CorrectedResource {
     }
   }
 
+  /**
+   * For a source that stands beside the load's, and may be the same server under its old name.
+   *
+   * @param isNew whether the load's source lacks the resource; if it has it, the user has answered
+   */
+  void requireNoTwin(LoadRequest request, String rival, boolean isNew) {
+    for (Slot slot : isNew && !request.order().confirmed() ? slots : List.<Slot>of()) {
+      if (slot.original != null
+          && slot.original.isOf(request.patient(events.getFirst().patient()))
+          && events.stream().anyMatch(slot.original::saysTheSameAs)) {
+        throw new Refusal(
+            Refusal.Kind.BAD_INPUT,
+            ("at site %s, the event %s of the source %s was corrected or retracted by id, and this"
+                    + " export has it as it was. If that is the same server, give --instead-of %3$s to"
+                    + " keep its corrections; if it is another, give --yes")
+                .formatted(request.site(), slot.correction.id(), rival));
+      }
+    }
+  }
+
+  /**
+   * A death that was retracted as a mistake must not hide the one that really comes.
+   *
+   * @param stored the resource's live events; if a death is among them, the user has answered
+   */
+  void passOverOtherDeath(LoadRequest request, List<Event> stored) {
+    Event death = events.stream().filter(UndatedDeaths::isDeath).findAny().orElse(null);
+    if (death == null) {
+      return;
+    }
+    boolean isAnswered = stored.stream().anyMatch(UndatedDeaths::isDeath);
+    for (Slot slot : List.copyOf(slots)) {
+      if (slot.original == null
+          || !slot.correction.deleted()
+          || !slot.original.code().equals(Original.codeOf(death))
+          || (UndatedDeaths.isOne(death) ? !isAnswered : slot.original.saysTheSameAs(death))) {
+        continue;
+      } else if (!isAnswered && !request.order().confirmed()) {
+        throw new Refusal(
+            Refusal.Kind.BAD_INPUT,
+            ("at site %s, the death %s was retracted by id, and its Patient now has one on another"
+                    + " date, %s. Give --yes to save it, and retract it too if it is the same mistake")
+                .formatted(
+                    request.site(),
+                    slot.correction.id(),
+                    EventTimes.formatDate(death.localDate())));
+      }
+      slots.remove(slot);
+    }
+  }
+
   private void passOver(Event stored) {
     int ordinal = StoredIds.ordinalOf(stored.id());
     lastStoredOrdinal = Math.max(lastStoredOrdinal, ordinal);

@@ -79,28 +79,32 @@ final class DataSetEvents {
   /** Takes all the events of a resource that may have corrections. */
   void takeResource(List<Event> sent) {
     Map<Integer, Event> corrected = new HashMap<>();
+    List<Event> stored =
+        resources.rowsOf(shared.ids().of(sent.getFirst().id()).resource()).stream()
+            .map(Row::event)
+            .toList();
+    List<Event> live = stored.stream().filter(row -> !row.deleted()).toList();
     for (StoredIds naming : corrections.namings()) {
       String resource = naming.of(sent.getFirst().id()).resource();
       var matcher = new CorrectedResource(sent, resource, corrections, batch.finder);
-      if (!naming.equals(corrections.namings().getFirst())) {
+      Optional<String> rival = corrections.rival(naming);
+      if (rival.isPresent()) {
+        matcher.requireNoTwin(request, rival.get(), stored.isEmpty());
+        continue;
+      } else if (!naming.equals(corrections.namings().getFirst())) {
         matcher.passOverStrangers(request);
-        boolean isNew =
-            resources.rowsOf(shared.ids().of(sent.getFirst().id()).resource()).isEmpty();
         corrections
             .presumedName(naming)
-            .ifPresent(old -> matcher.passOverUnknown(request, old, isNew));
+            .ifPresent(old -> matcher.passOverUnknown(request, old, stored.isEmpty()));
       } else if (request.holdsRows()) {
-        matcher.passOver(
-            resources.rowsOf(resource).stream()
-                .map(Row::event)
-                .filter(row -> !row.deleted())
-                .toList());
+        matcher.passOver(live);
       }
       for (int ordinal = 0; ordinal < sent.size(); ordinal++) {
         if (wasNeverStored(naming.of(sent.get(ordinal).id()))) {
           matcher.noteNeverStored(ordinal);
         }
       }
+      matcher.passOverOtherDeath(request, live);
       matcher.match(request).forEach(corrected::putIfAbsent);
     }
     for (int ordinal = 0; ordinal < sent.size(); ordinal++) {
@@ -451,6 +455,8 @@ final class DataSetEvents {
     } else if (notice == Notice.ROW_OF_PATIENT
         && Differences.tableOf(sent).equals(PersonMemos.TABLE)) {
       PersonRows.overtakeMemo(sent.patient(), shared, batch);
+    } else if (notice == Notice.NEW_SITE) {
+      findings.omissions.noteNewSite();
     } else if (notice == Notice.ROW_KEY) {
       // The site may have erased a patient whose only row was retracted.
       shared.rowKeys().noteKey(sent);
@@ -478,7 +484,7 @@ final class DataSetEvents {
       case VISIT_ELSEWHERE ->
           findings.dependents.noteVisitElsewhere(patient, sent.details().visit());
       case ROW_OF_PATIENT -> shared.rowKeys().noteRowOfPatient(patient, sent);
-      case ROW_KEY -> {}
+      case ROW_KEY, NEW_SITE -> {}
       case STAY_ELSEWHERE -> findings.omissions.noteNewStay(patient, sent);
     }
   }

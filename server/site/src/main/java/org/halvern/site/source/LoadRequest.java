@@ -12,7 +12,6 @@ import org.halvern.formats.source.SourceNames;
 import org.halvern.formats.source.Withdrawals;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
-import org.halvern.site.proto.ExportTimes;
 import org.halvern.site.proto.PatientIdsChoice;
 import org.halvern.site.proto.Source;
 import org.halvern.site.proto.SourceChange;
@@ -74,13 +73,7 @@ public record LoadRequest(
             .setListsLegacy(replacesLegacy())
             .addAllFormerNames(lineage().formerNames());
     if (order.kind() == LoadOrder.Kind.RESOURCES) {
-      ExportTimes.Builder times = source().getExports().toBuilder();
-      long time = order.exportedAt();
-      // What an earlier name or life of the source had deleted has left no trace either.
-      change.setExports(
-          removesRows() || (!holdsRows() && source().getEmptiedAt() > 0)
-              ? times.setNewest(time).setReplacing(time)
-              : times.setNewest(Math.max(time, times.getNewest())));
+      change.setExports(exports().after());
     }
     return order.insteadOf().isEmpty() ? change : change.addEmptied(order.insteadOf());
   }
@@ -147,18 +140,8 @@ public record LoadRequest(
     return order.insteadOf().equals(SourceNames.LEGACY);
   }
 
-  /** Whether the export's manifest is older than one that was loaded. */
-  boolean isLate() {
-    return isBefore(source().getExports().getNewest());
-  }
-
-  /** Whether it is older than that of a whole export, which left no trace of deleted resources. */
-  boolean precedesReplace() {
-    return isBefore(source().getExports().getReplacing());
-  }
-
-  private boolean isBefore(long time) {
-    return order.exportedAt() != ResourceVersion.NO_TIME && order.exportedAt() < time;
+  ExportHistory exports() {
+    return new ExportHistory(this);
   }
 
   boolean isDataSet() {

@@ -49,6 +49,7 @@ final class Omissions {
   private final ListMultimap<Integer, StayTimes> newStays = ArrayListMultimap.create();
   private final SetMultimap<Integer, Long> wardDates = HashMultimap.create();
   private boolean namesEarlierProvider;
+  private boolean hasNewSite;
 
   /**
    * @param patient a number, or {@link PatientTable#ABSENT}
@@ -75,12 +76,17 @@ final class Omissions {
     }
   }
 
+  void noteNewSite() {
+    hasNewSite = true;
+  }
+
   void noteEarlierProvider() {
     namesEarlierProvider = true;
   }
 
   void add(Omissions more) {
     namesEarlierProvider |= more.namesEarlierProvider;
+    hasNewSite |= more.hasNewSite;
     ofAll.addAll(more.ofAll);
     more.ofPatients.forEach(
         (need, times) -> {
@@ -98,6 +104,19 @@ final class Omissions {
   }
 
   void check(LoadRequest request, PatientTable patients, Rest rest) {
+    if (hasNewSite) {
+      rest.scan(
+          _ -> true,
+          _ -> true,
+          _ -> {
+            throw new Refusal(
+                Refusal.Kind.BAD_INPUT,
+                ("site %s holds resources that this load lacks, and a site that is new to the source"
+                        + " would not know their versions. Deal a whole export with --replace first; or"
+                        + " give --yes, and never load an older export")
+                    .formatted(request.site()));
+          });
+    }
     if (namesEarlierProvider) {
       throw refusal(
           request, "names a provider whose specialty only an earlier load had", "provider");

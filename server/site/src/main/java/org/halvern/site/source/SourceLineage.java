@@ -3,6 +3,7 @@ package org.halvern.site.source;
 import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
@@ -29,8 +30,7 @@ public record SourceLineage(
    * any name. That of a resource is not, since another server may have one with the same id.
    */
   public List<String> names() {
-    Stream<String> others = kind == LoadOrder.Kind.TABLES ? named() : presumedNames().stream();
-    return Streams.concat(Stream.of(name), formerNames().stream(), others).distinct().toList();
+    return Streams.concat(Stream.of(name), formerNames().stream(), named()).distinct().toList();
   }
 
   /** Those whose place the user has said that it takes. */
@@ -52,6 +52,22 @@ public record SourceLineage(
         .flatMap(old -> Stream.concat(Stream.of(old), get(old).getFormerNamesList().stream()))
         .filter(old -> !old.equals(name) && !former.contains(old))
         .toList();
+  }
+
+  /** The present name of another source, if it stands beside that of a FHIR export. */
+  Optional<String> rivalOf(String other) {
+    if (kind != LoadOrder.Kind.RESOURCES
+        || other.equals(name)
+        || formerNames().contains(other)
+        || presumedNames().contains(other)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        named()
+            .filter(
+                now -> Sources.holdsRows(get(now)) && get(now).getFormerNamesList().contains(other))
+            .findFirst()
+            .orElse(other));
   }
 
   private boolean isAbandoned(String old) {

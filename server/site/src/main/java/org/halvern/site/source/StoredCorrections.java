@@ -38,6 +38,7 @@ public final class StoredCorrections {
   private final List<StoredIds> namings;
 
   private final Map<StoredIds, String> presumedNames = new HashMap<>();
+  private final Map<StoredIds, String> rivals = new HashMap<>();
 
   /** The ids of the corrections whose events the load has. */
   private final Set<String> met = ConcurrentHashMap.newKeySet();
@@ -54,6 +55,10 @@ public final class StoredCorrections {
     List<String> names = request.lineage().names();
     for (String presumed : request.lineage().presumedNames()) {
       presumedNames.put(namings.get(names.indexOf(presumed)), presumed);
+    }
+    for (int i = 0; i < names.size(); i++) {
+      StoredIds naming = namings.get(i);
+      request.lineage().rivalOf(names.get(i)).ifPresent(rival -> rivals.put(naming, rival));
     }
     if (!waiting.isEmpty() && !request.order().insteadOf().isEmpty()) {
       throw partWaits();
@@ -77,6 +82,11 @@ public final class StoredCorrections {
   /** The naming's source, if it is one of the {@link SourceLineage#presumedNames}. */
   Optional<String> presumedName(StoredIds naming) {
     return Optional.ofNullable(presumedNames.get(naming));
+  }
+
+  /** See {@link SourceLineage#rivalOf}. */
+  Optional<String> rival(StoredIds naming) {
+    return Optional.ofNullable(rivals.get(naming));
   }
 
   List<StoredIds> namings() {

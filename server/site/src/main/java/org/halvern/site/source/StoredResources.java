@@ -112,7 +112,7 @@ final class StoredResources {
           "deletes a %s that was deleted and restored before, and no manifest says whether this is"
               + " that deletion again",
           deletion);
-    } else if (request.isLate() && stored.number() != 1) {
+    } else if (request.exports().isLate(Differences.tableOf(deletion)) && stored.number() != 1) {
       requireConfirmed(
           "is older than one that was loaded, and deletes a %s that may have been restored since",
           deletion);
@@ -128,7 +128,10 @@ final class StoredResources {
 
   /** For an event that would change the site. Only the export's time may show that it is stale. */
   void requireNotStale(Event event, String resource) {
-    if (!request.isLate() || request.replaces() || shared.isFresh()) {
+    String type = Differences.tableOf(event);
+    boolean isLate = request.exports().isLate(type);
+    boolean precedesWhole = request.exports().precedesWhole(type);
+    if (!(isLate || precedesWhole) || request.replaces() || shared.isFresh()) {
       return;
     }
     ResourceVersion version = ResourceVersion.of(event);
@@ -136,7 +139,7 @@ final class StoredResources {
     ResourceVersion stored = versionOf(rows);
     boolean isOrdered =
         (version.number() > 0 && stored.number() > 0) || (version.hasTime() && stored.hasTime());
-    if (rows.isEmpty() ? request.precedesReplace() && !event.deleted() : !isOrdered) {
+    if (rows.isEmpty() ? precedesWhole && !event.deleted() : !isOrdered) {
       if (!version.isDeletion() && !stored.isDeletion()) {
         requireConfirmed(
             "is older than one that was loaded, and has a %s that may have changed or gone since",

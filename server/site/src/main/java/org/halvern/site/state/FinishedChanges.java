@@ -34,7 +34,7 @@ public final class FinishedChanges {
     if (first != null) {
       return Optional.of(first.getVerdict().toBuilder().setRepeated(true).build());
     }
-    String name = change.getSource().isEmpty() ? change.getAddedTo() : change.getSource();
+    String name = nameOf(change);
     if (name.isEmpty() || sources.get(name).getGeneration() == change.getGeneration()) {
       return Optional.empty();
     }
@@ -56,7 +56,7 @@ public final class FinishedChanges {
         change.getId(),
         FinishedChange.newBuilder()
             .setId(change.getId())
-            .setSource(change.getSource())
+            .setSource(nameOf(change))
             .setPosition(stamp)
             .setVerdict(told)
             .build());
@@ -65,6 +65,10 @@ public final class FinishedChanges {
       forgottenThrough.put(oldest.getSource(), oldest.getPosition());
     }
     return told;
+  }
+
+  private static String nameOf(SourceChange change) {
+    return change.getSource().isEmpty() ? change.getAddedTo() : change.getSource();
   }
 
   synchronized FinishedChangesState toSaved() {

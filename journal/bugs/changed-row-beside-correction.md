@@ -8,3 +8,4 @@
 - **Test.** `CorrectedRowsTest.aRowThatMayHaveChangedStopsOneLoad`, `RefreshModelTest`.
 - **What failed.** Keeping the digests with no source would have outlived `unload`, but a digest of a short pseudonym can be guessed, so they are erased with it.
 - **What review found.** A row that was retracted under 0.2.0, and then renumbered, came back. The first `--replace` after the upgrade now stops if it lacks such a row and has new ones, also if the retraction was another source's. `CorrectedByLastReleaseTest` shows it, and [other loads stop too](old-retraction-of-changed-row.md).
+- **What a tester saw.** An extract that came to have the correction's own code or patient was saved beside it. Those count now too (`soDoesOneThatNowSaysWhatItsCorrectionDoes`).

@@ -9,4 +9,5 @@
 - **What review found.** A corrected row came back in changed form, a further cause of death replaced the first, and a death in `person` stayed. The first two now stop the load, and the last is replaced (`aDeltaStopsAtACorrectedRowsCodeOnItsDate`, `aDeltasDeathReplacesThatOfPersonAndNoOtherCause`).
 - **What a second review found.** A row whose date had changed too was doubled if it was one of over 256, or had been corrected. Now every key is tested, on several cores, by changing only the key's bytes (`RowContent`), and a correction keeps those bytes (`aDeltaStopsAtARedatedRowAmongMany`, `aDeltaStopsAtARedatedRowThatWasCorrected`). Where they are not known, as of 0.2.0's corrections, a delta stops as a whole extract does (`CorrectedByLastReleaseTest`).
 - **What was rejected.** A digest of the key on every event, which the rows of 0.2.0 lack. Stopping at every new row of a corrected patient and code, which would stop most later deltas.
-- **What cannot be known.** A delta's row with a stored key and another patient is taken for a new row, since keys get renumbered.
+- **A row under another patient**, which a model testing the clients saw, was kept for both. It now stops the load if all else is the same (`ReassignedRows`, `aDeltaStopsAtARowThatHasGoneToAnotherPatient`). That costs a scan of the delta's tables.
+- **What cannot be known.** A row with a stored key, another patient and other content is taken for a new one, since keys get renumbered. So is one whose content over 256 rows of the delta share.

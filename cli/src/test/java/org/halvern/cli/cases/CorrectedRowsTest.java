@@ -132,6 +132,25 @@ final class CorrectedRowsTest {
   }
 
   @Test
+  void soDoesOneThatNowSaysWhatItsCorrectionDoes() throws IOException {
+    sites.load(sites.omop("1,p1,7.1", "2,p2,5")).succeeded();
+    String id = sites.only("p1", POTASSIUM).id();
+    sites.load(sites.file(HEADER, id + ",2,,p3," + POTASSIUM + ",2024-01-01,7.1")).succeeded();
+    for (String option : List.of("--replace", "--add")) {
+      assertThat(sites.load(sites.omop("1,p3,7.1", "2,p2,5"), option).expect(2).err())
+          .contains("may be the same one");
+    }
+  }
+
+  @Test
+  void aDeltaStopsAtARowThatHasGoneToAnotherPatient() throws IOException {
+    sites.run("load", "--deal", sites.omop("1,p1,7.1", "2,p2,5")).succeeded();
+    assertThat(sites.run("load", "--deal", "--add", sites.omop("1,p3,7.1")).expect(2).err())
+        .contains("another patient", "--replace");
+    sites.run("load", "--deal", "--add", sites.omop("3,p3,7.1", "1,p4,5")).succeeded();
+  }
+
+  @Test
   void soDoesOneWhoseConceptHasAnotherCode() throws IOException {
     Path extract = sites.omop("1,p1,7.1", "2,p2,5");
     sites.load(extract).succeeded();

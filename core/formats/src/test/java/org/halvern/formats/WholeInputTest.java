@@ -171,6 +171,13 @@ class WholeInputTest {
   }
 
   @Test
+  void twoSeriesDoNotFillEachOthersGaps() throws IOException {
+    write("icu2-1-of-2.ndjson", PATIENT.formatted("p"));
+    write("icu3-2-of-2.ndjson", PATIENT.formatted("q"));
+    assertThatThrownBy(() -> Imported.from(folder)).hasMessageContaining("only 1 of the files");
+  }
+
+  @Test
   void rowsUnderANarrowerHeaderAreNoTitle() {
     String joined =
         "patient,code,time\np,A,2020-01-01\npatient,code,time,value\np,B,2020-01-02,1\n";

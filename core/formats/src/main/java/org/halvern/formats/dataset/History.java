@@ -11,6 +11,7 @@ import org.halvern.formats.EventFields;
 import org.halvern.formats.dataset.Fact.Role;
 import org.halvern.formats.source.Memos;
 import org.halvern.formats.source.Notice;
+import org.halvern.formats.source.RowContent;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 
@@ -73,7 +74,7 @@ record History(EventMaker maker, SiteChooser siteChooser, Terms terms) {
                 : "it has no date, and none can be had from its visit or its end");
       }
       if (terms.adds() && entry.version == null && entry.skipped.isEmpty()) {
-        tellOfRow(entry, made.getFirst().localDate());
+        tellOfRow(entry, made.getFirst());
       }
       boolean byHash = deal(entry, visitSites);
       outcomes.add(new Outcome(entry, entry.skipped.isEmpty() ? made : List.of(), byHash));
@@ -105,12 +106,15 @@ record History(EventMaker maker, SiteChooser siteChooser, Terms terms) {
   }
 
   /** An earlier load may have had the row in another form. */
-  private static void tellOfRow(Entry row, long date) {
+  private static void tellOfRow(Entry row, Event first) {
+    long date = first.localDate();
     Details table = Details.NONE.withTags(ImmutableSortedMap.of(Tags.TABLE, row.table));
     if (Notice.TABLES_OF_PATIENTS.contains(row.table)) {
       row.needs.add(Notice.ROW_OF_PATIENT.asEvent(row.patient, date, table));
     } else if (!row.rowKey.isEmpty() && row.rowKey.length() <= EventFields.MAX_TEXT_CHARS) {
-      row.needs.add(Notice.ROW_KEY.asEvent(row.patient, date, table.withVisit(row.rowKey)));
+      row.needs.add(
+          Notice.ROW_KEY.asEvent(
+              row.patient, date, RowContent.likenessOf(first), table.withVisit(row.rowKey)));
     }
   }
 

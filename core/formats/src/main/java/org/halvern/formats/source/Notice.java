@@ -26,7 +26,10 @@ public enum Notice {
   NEW_SITE,
   /** A delta has the patient's row of the table that its tag names, which has one for each. */
   ROW_OF_PATIENT,
-  /** A delta has a row of that table on that date, whose key is in place of the visit. */
+  /**
+   * A delta has a row of that table on that date, whose key is in place of the visit. Its value is
+   * {@link RowContent#likenessOf} it.
+   */
   ROW_KEY;
 
   /** Those whose key is the patient, which no extract renumbers. */
@@ -35,7 +38,11 @@ public enum Notice {
   private static final String ID = "o";
 
   public Event asEvent(String patient, long time, Details details) {
-    return new Event(ID, 1, false, patient, name(), time, Double.NaN, "", details);
+    return asEvent(patient, time, Double.NaN, details);
+  }
+
+  public Event asEvent(String patient, long time, double value, Details details) {
+    return new Event(ID, 1, false, patient, name(), time, value, "", details);
   }
 
   /** Null for an event of a data set that is no notice. */

@@ -43,8 +43,7 @@ public final class RowContent {
         || Character.isUpperCase(table.charAt(0))) {
       return Optional.empty();
     }
-    Event asRead = stored.with(stored.details().withVisit(asWritten(stored.details().visit())));
-    byte[] content = RowIds.content("", "", asRead, RowIds.hashOfTags(stored.details().tags()));
+    byte[] content = contentOf(stored);
     // Mixing the source in a second time takes it out.
     String digits = ids.of(RowIds.OF_CONTENT + stored.id()).stored();
     byte[] hash = Base64.getDecoder().decode(digits.replace('.', '+').replace('_', '/'));
@@ -54,6 +53,16 @@ public final class RowContent {
                 .put(hash, 0, Long.BYTES)
                 .put(content)
                 .array()));
+  }
+
+  /** Is equal for events that differ at most in their patient and key, and fits into a value. */
+  public static long likenessOf(Event event) {
+    return RowIds.HASH.hashBytesToLong(contentOf(event)) >>> (Long.SIZE - Double.PRECISION);
+  }
+
+  private static byte[] contentOf(Event event) {
+    Event asRead = event.with(event.details().withVisit(asWritten(event.details().visit())));
+    return RowIds.content("", "", asRead, RowIds.hashOfTags(event.details().tags()));
   }
 
   /** A stored visit's id as its data set has it. */

@@ -16,7 +16,9 @@ public final class Shards {
   private static final Pattern NUMBERED =
       Pattern.compile("(?<!\\d)(\\d{1,9})[-_ ]?of[-_ ]?(\\d{1,9})(?!\\d)");
 
-  /** The start of a name has no digits here, since each shard may have its own timestamp. */
+  private static final String TIMESTAMP = "\\d([-_t:. ]?\\d){3,}";
+
+  /** The start of a name is without its timestamp here, since each shard may have its own. */
   private record Series(Path start, int total) {}
 
   private Shards() {}
@@ -27,7 +29,7 @@ public final class Shards {
     for (Path file : Set.copyOf(files)) {
       Matcher name = NUMBERED.matcher(Table.lowerName(file));
       if (name.find()) {
-        String start = Table.lowerName(file).substring(0, name.start()).replaceAll("\\d", "");
+        String start = Table.lowerName(file).substring(0, name.start()).replaceAll(TIMESTAMP, "");
         var series = new Series(file.resolveSibling(start + "N"), Integer.parseInt(name.group(2)));
         present
             .computeIfAbsent(series, _ -> HashMultiset.create())

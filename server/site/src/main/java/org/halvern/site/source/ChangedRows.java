@@ -80,21 +80,33 @@ final class ChangedRows {
         && !original.hasLeft()
         && request.isOwn(original)
         && (original.table().isEmpty() || request.order().tables().contains(original.table()))) {
-      for (String key : keysOf(original)) {
+      for (String key : keysOf(original, original)) {
         corrected.put(key, original);
+      }
+      if (!correction.deleted() && known.isPresent()) {
+        // The extract may come to say what the correction does.
+        for (String key : keysOf(original, Original.of(correction.id(), correction))) {
+          if (!corrected.containsEntry(key, original)) {
+            corrected.put(key, original);
+          }
+        }
       }
     }
   }
 
-  /** In a delta, a new result of another date is just that, unless it has the row's key. */
-  private List<String> keysOf(Original row) {
+  /**
+   * In a delta, a new result of another date is just that, unless it has the row's key.
+   *
+   * @param form what the row said, or what its correction says
+   */
+  private List<String> keysOf(Original row, Original form) {
     boolean needsNoOtherDate =
         ofAnySource.contains(row.id())
             ? !request.hasRowsOfOlderRelease()
             : request.holdsRows() && row.rowContent().isPresent();
     return mayStandBeside(row) && needsNoOtherDate
-        ? row.aliases().stream().limit(1).map(code -> row.patient() + code).toList()
-        : keysOf(row.patient(), row.code(), row.aliases());
+        ? form.aliases().stream().limit(1).map(code -> form.patient() + code).toList()
+        : keysOf(form.patient(), form.code(), form.aliases());
   }
 
   private static List<String> keysOf(String patient, String code, List<String> aliases) {

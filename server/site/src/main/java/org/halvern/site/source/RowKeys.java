@@ -146,6 +146,7 @@ final class RowKeys implements Closeable {
               }
             });
     test(keys, rest, originals);
+    new ReassignedRows(request, ids, notices).requireNone(rest, folder);
   }
 
   /**

@@ -207,6 +207,20 @@ class SiteStateTest {
   }
 
   @Test
+  void norIsAPlainFileWhoseSourceHasChangedSince() {
+    var sources = new Sources(SourcesState.getDefaultInstance());
+    var finished = new FinishedChanges(sources, FinishedChangesState.getDefaultInstance());
+    var change = SourceChange.newBuilder().setAddedTo("lab");
+    for (int stamp = 1; stamp <= FinishedChanges.REMEMBERED + 1; stamp++) {
+      finished.note(stamp, change.setId(stamp).build(), Verdict.newBuilder().setStored(1).build());
+    }
+    sources.noteAdopted(9999, SourceChange.newBuilder().setSource("lab").build(), false);
+
+    assertThat(finished.precedent(change.setId(1).build()))
+        .hasValueSatisfying(verdict -> assertThat(verdict.hasForgotten()).isTrue());
+  }
+
+  @Test
   void aDelayedCopyOfARefusedWriteStaysRefusedAfterTheConflictHasGone() throws IOException {
     apply(writes(write(event("e1", 1, "p1"))));
     Write refused = write(event("e1", 1, "p2"), event("e2", 1, "p2"));

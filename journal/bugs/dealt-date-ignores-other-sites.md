@@ -1,8 +1,9 @@
-# With `--deal`, a date alone ignores other loads' events at other sites
+# With `--deal`, a date alone ignored other loads' events at other sites
 
 - **Found by** reading the code.
-- **How it showed.** East of UTC, a delta's admission with a date alone lies after that morning's result at another site. **Still open.**
-- **Cause.** `DateMoves` reads its own site's rows, and the sites tell each other only of deaths.
-- **Fix.** None yet. It would take every site's timed events on a delta's dates, or moving them through the command. There was no time to try.
-- **Cost.** None.
-- **Test.** `FhirRefreshTest.aDealtAdmissionPrecedesOtherSitesEventsOfItsDate`, marked as a known bug.
+- **How it showed.** East of UTC, a delta's admission with a date alone lay after that morning's result at another site.
+- **Cause.** `DateMoves` read its own site's rows, and the sites told each other only of deaths.
+- **Fix.** When the load is checked, each site reports the dates that gain events, and then an outline of its events near any site's: the stays, and each day's first and last (`PlacedEvents.outline`). Each site orders its own dates alone among the others' outlines.
+- **Cost.** A dealt delta is always checked twice, and three times if some site has no rows that stand. The outlines pass through the command, and a load whose outlines pass 12 MiB stops, unless it has `--yes`.
+- **What was rejected.** Sending every site the load's own dates, which would count outdated and unchanged rows, so that a whole export with no option passed the limit.
+- **Test.** `FhirRefreshTest.dealtDatesAloneEndAsInOneLoadWhicheverPartComesFirst`, in three zones, and `aDealtAdmissionPrecedesOtherSitesEventsOfItsDate`.

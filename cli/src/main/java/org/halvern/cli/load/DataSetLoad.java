@@ -146,7 +146,12 @@ record DataSetLoad(
     }
     Crosscheck known = check(order, shares);
     if (known.needsAnotherCheck()) {
+      int outlines = known.outlines().size();
       known = check(order.with(known), shares);
+      // A site with no rows that stand shows its new dates only once it sees that others have some.
+      if (known.outlines().size() > outlines) {
+        known = check(order.with(known), shares);
+      }
     }
     // Rows change sites when the source does, or when a site is new to it.
     if (!order.insteadOf().isEmpty()
@@ -171,7 +176,19 @@ record DataSetLoad(
       List<String> reasons = refusals.stream().map(Refusal::getMessage).distinct().toList();
       throw new Refusal(refusals.getFirst().code(), String.join(System.lineSeparator(), reasons));
     }
-    return Crosscheck.of(reports);
+    Crosscheck all = Crosscheck.of(reports);
+    if (all.outlines().values().stream().mapToLong(outline -> outline.length).sum()
+        > Crosscheck.MAX_OUTLINE_BYTES) {
+      if (!order.confirmed()) {
+        throw new Refusal(
+            Refusal.Kind.BAD_INPUT,
+            "this load adds to too many days for the sites to order their dates alone together."
+                + " Send it in smaller parts, or in a whole extract with --replace; or give --yes to"
+                + " order them at each site apart");
+      }
+      all.outlines().clear();
+    }
+    return all;
   }
 
   private List<LoadReport> save(LoadOrder order, List<SiteShare> shares) {

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.halvern.cli.Run;
@@ -24,7 +25,6 @@ import org.halvern.formats.source.Original;
 import org.halvern.formats.source.RowIds;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.model.Event;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -180,15 +180,44 @@ final class FhirRefreshTest {
     assertThat(load(panel(2, "", "8867-4", "8480-6")).expect(2).err()).contains("may have gained");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"+10:00", "Z", "-08:00"})
+  void dealtDatesAloneEndAsInOneLoadWhicheverPartComesFirst(String zone) throws IOException {
+    var random = new Random(zone.hashCode());
+    List<List<String>> parts = List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    for (int number = 0; number < 60; number++) {
+      String who = "p" + number;
+      for (int result = 0; result < 4; result++) {
+        String time =
+            random.nextInt(3) == 0 ? "" : "T%02d:30:00%s".formatted(random.nextInt(24), zone);
+        String date = "2024-01-0" + (4 + random.nextInt(3));
+        parts.get(random.nextInt(3)).add(result(who + "r" + result, who, date + time));
+      }
+      parts.get(random.nextInt(3)).add(Fhir.stay("v" + who, 1, who, "2024-01-05", "2024-01-06"));
+    }
+    deal(export(parts.stream().flatMap(List::stream).toArray(String[]::new)));
+    List<Event> whole = sites.events();
+    for (List<List<String>> order : List.of(parts, parts.reversed())) {
+      Hospitals.SITES.forEach(
+          site -> sites.run("unload", "--site", site, "--source", "fhir").succeeded());
+      for (List<String> part : order) {
+        deal(export(part.toArray(String[]::new)));
+      }
+      assertThat(sites.events()).containsExactlyInAnyOrderElementsOf(whole);
+    }
+  }
+
   @Test
-  @KnownBug("the result comes first")
   void aDealtAdmissionPrecedesOtherSitesEventsOfItsDate() throws IOException {
     String morning = "2024-01-05T06:00:00+10:00";
     deal(export(forEight(who -> result("a" + who, who, morning))));
-    deal(export(forEight(who -> Fhir.stay("v" + who, 1, who, "2024-01-05", "2024-01-09"))));
+    Path stays = export(forEight(who -> Fhir.stay("v" + who, 1, who, "2024-01-05", "2024-01-09")));
+    sites.run("load", "--deal", "--replace", stays).succeeded();
     assertThat(sites.events())
-        .as("the result comes first")
-        .noneMatch(event -> event.code().equals("ADT:admission") && event.time() > time(morning));
+        .filteredOn(event -> event.code().equals("ADT:admission"))
+        .extracting(Event::time)
+        .hasSize(8)
+        .containsOnly(time(morning) - 1);
   }
 
   @Test

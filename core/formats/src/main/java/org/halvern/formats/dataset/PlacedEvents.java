@@ -1,15 +1,21 @@
 package org.halvern.formats.dataset;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.halvern.formats.dataset.Fact.Role;
 import org.halvern.formats.table.When;
+import org.halvern.model.Details;
 import org.halvern.model.End;
 import org.halvern.model.Event;
 import org.halvern.model.Times;
@@ -19,6 +25,9 @@ import org.halvern.model.Times;
  * than their rows did, so each starts from where it lies, and only moves on.
  */
 public final class PlacedEvents {
+  /** The id of each event of an {@link #outline}. */
+  public static final String OUTLINED = "o";
+
   private static final Set<String> VISIT_TABLES =
       Set.of("Encounter", "visit_occurrence", "encounters");
   private static final Set<String> OTHER_VISITS =
@@ -50,6 +59,54 @@ public final class PlacedEvents {
     return IntStream.range(0, events.size())
         .mapToObj(i -> placed(events.get(i), happenings.get(i)))
         .toList();
+  }
+
+  /**
+   * Those of one patient's events that bear on the dates alone at other sites, with little else.
+   */
+  public static List<Event> outline(List<Event> events) {
+    Set<Event> outline = new LinkedHashSet<>();
+    Map<Long, Event> firsts = new HashMap<>();
+    Map<Long, Event> lasts = new HashMap<>();
+    Map<Long, Event> lastsAlone = new HashMap<>();
+    Map<Long, Event> lastEnds = new HashMap<>();
+    Comparator<Event> byTime = Comparator.comparingLong(Event::time);
+    for (Event event : events) {
+      if (isOfStay(event)) {
+        outline.add(event);
+      }
+      if (!event.details().dateAlone()) {
+        firsts.merge(event.localDate(), event, BinaryOperator.minBy(byTime));
+        lasts.merge(event.localDate(), event, BinaryOperator.maxBy(byTime));
+      } else if (event.time() > event.localDate()) {
+        lastsAlone.merge(event.localDate(), event, BinaryOperator.maxBy(byTime));
+      }
+      End end = event.details().end();
+      if (end != null && !end.isOpen() && !end.dateAlone()) {
+        lastEnds.merge(
+            end.localDate(),
+            event,
+            (one, _) -> requireNonNull(one.details().end()).time() < end.time() ? event : one);
+      }
+    }
+    Stream.of(firsts, lasts, lastsAlone, lastEnds).map(Map::values).forEach(outline::addAll);
+    return outline.stream().map(PlacedEvents::bare).toList();
+  }
+
+  private static boolean isOfStay(Event event) {
+    return event.code().equals(Codes.STAY) || event.code().equals(Codes.DISCHARGE);
+  }
+
+  private static Event bare(Event event) {
+    Details full = event.details();
+    Details details =
+        Details.NONE
+            .withDating(full.dayShift(), full.dateAlone())
+            .withEnd(full.end())
+            .withVisit(isOfStay(event) ? full.visit() : "");
+    String code = isOfStay(event) ? event.code() : "-";
+    return new Event(
+        OUTLINED, 1, false, event.patient(), code, event.time(), Double.NaN, "", details);
   }
 
   private static Happening happeningOf(Event event, Set<String> classedVisits) {

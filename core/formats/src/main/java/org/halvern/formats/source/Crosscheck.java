@@ -15,6 +15,8 @@ import java.util.Map;
  * @param deathDates by patient, the date of a stored death that the load's events may move
  * @param lastEvents by patient, the last of the events that a death must follow
  * @param lostEvents likewise the last of those that go
+ * @param outlines by site, a binary event stream of the dates that gain events, and of what dates
+ *     alone near those are ordered by
  */
 public record Crosscheck(
     boolean isReported,
@@ -22,9 +24,13 @@ public record Crosscheck(
     List<byte[]> movedStays,
     Map<String, Long> deathDates,
     Map<String, Last> lastEvents,
-    Map<String, Last> lostEvents) {
+    Map<String, Last> lostEvents,
+    Map<String, byte[]> outlines) {
+  /** They must fit into a {@link LoadOrder}. */
+  public static final int MAX_OUTLINE_BYTES = 12 << 20;
+
   public static final Crosscheck NONE =
-      new Crosscheck(false, List.of(), List.of(), Map.of(), Map.of(), Map.of());
+      new Crosscheck(false, List.of(), List.of(), Map.of(), Map.of(), Map.of(), Map.of());
 
   /**
    * A row that was corrected by id.
@@ -49,10 +55,12 @@ public record Crosscheck(
             new ArrayList<>(),
             new HashMap<>(),
             new HashMap<>(),
+            new HashMap<>(),
             new HashMap<>());
     for (Crosscheck site : sites) {
       all.leftRows.addAll(site.leftRows);
       all.movedStays.addAll(site.movedStays);
+      all.outlines.putAll(site.outlines);
       all.deathDates.putAll(site.deathDates);
       site.lastEvents.forEach((patient, last) -> all.lastEvents.merge(patient, last, Last::or));
       site.lostEvents.forEach((patient, last) -> all.lostEvents.merge(patient, last, Last::or));
@@ -62,7 +70,10 @@ public record Crosscheck(
 
   /** Whether the sites may refuse the load, or report more, once they know this. */
   public boolean needsAnotherCheck() {
-    return !leftRows.isEmpty() || !movedStays.isEmpty() || !deathDates.isEmpty();
+    return !leftRows.isEmpty()
+        || !movedStays.isEmpty()
+        || !deathDates.isEmpty()
+        || !outlines.isEmpty();
   }
 
   /** Says nothing of patients, so that they cannot leak into a log. */

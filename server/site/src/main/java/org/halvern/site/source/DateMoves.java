@@ -7,6 +7,8 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.hash.Hashing;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,19 +16,25 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.halvern.formats.EventSink;
+import org.halvern.formats.EventStreamReader;
+import org.halvern.formats.EventStreamWriter;
 import org.halvern.formats.dataset.PlacedEvents;
 import org.halvern.formats.dataset.Spool;
+import org.halvern.formats.source.Crosscheck;
 import org.halvern.model.End;
 import org.halvern.model.Event;
 import org.halvern.storage.NewestRows;
 import org.halvern.storage.NewestRows.Row;
 import org.halvern.storage.PatientTable;
 import org.halvern.storage.SourceRows;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Orders the dates alone of a delta, and the stored ones beside them, as one load of both would.
- * The delta's events wait on disk until its other changes are known. For one thread at a time.
+ * The sites of a dealt load show each other outlines of theirs. The delta's events wait on disk
+ * until its other changes are known. For one thread at a time.
  */
 final class DateMoves implements Closeable {
   private static final int EVENTS_AT_ONCE = 1 << 17;
@@ -36,6 +44,9 @@ final class DateMoves implements Closeable {
 
   /** A new event has a source once it leaves, which tells it from a stored one until then. */
   private static final String NEW = "";
+
+  /** The id of what marks, in an outline, a date that gains events. */
+  private static final String NEW_DATE = "d";
 
   private final LoadRequest request;
   private final PatientTable patients;
@@ -53,13 +64,14 @@ final class DateMoves implements Closeable {
     events = new Spool(folder);
   }
 
-  /** Whether any of the source's rows may stand beside the load's. */
+  /** Whether any of the source's rows may stand beside the load's, at whichever site. */
   static boolean areDue(LoadRequest request, NewestRows stored) {
-    return request.isDataSet()
-        && request.holdsRows()
-        && stored.mayHave(
-            SourceRows.named(request.name())
-                .where(row -> !request.replaces(Differences.tableOf(row))));
+    return !request.order().crosscheck().outlines().isEmpty()
+        || (request.isDataSet()
+            && request.holdsRows()
+            && stored.mayHave(
+                SourceRows.named(request.name())
+                    .where(row -> !request.replaces(Differences.tableOf(row)))));
   }
 
   /** Returns whether it has taken this row of the load. */
@@ -67,13 +79,33 @@ final class DateMoves implements Closeable {
     if (event.deleted() || !request.owns(event)) {
       return false;
     }
+    noteDates(event);
+    keep(event.with(event.details().withSource(NEW)));
+    return true;
+  }
+
+  private void noteDates(Event event) {
     int patient = patients.numberOf(event.patient());
     if (patient != PatientTable.ABSENT) {
       known.add(patient);
     }
     edgesOf(event).forEach(date -> dates.add(hashOf(event) + date));
-    keep(event.with(event.details().withSource(NEW)));
-    return true;
+  }
+
+  private void takeOutlinesOfOtherSites() throws IOException {
+    for (var outline : request.order().crosscheck().outlines().entrySet()) {
+      if (!outline.getKey().equals(request.site())) {
+        new EventStreamReader(new ByteArrayInputStream(outline.getValue()))
+            .transferTo(
+                event -> {
+                  if (event.id().equals(PlacedEvents.OUTLINED)) {
+                    keep(event);
+                  } else {
+                    noteDates(event);
+                  }
+                });
+      }
+    }
   }
 
   private void keep(Event event) {
@@ -85,10 +117,18 @@ final class DateMoves implements Closeable {
    * @param gone the stored rows that the load removes
    * @param add is given each event that was taken
    * @param move is given each stored row that moves, and what it becomes
+   * @param report gets this site's outline, unless it is null
    */
   void make(
-      NewestRows stored, NewestRows.Marks gone, Consumer<Event> add, BiConsumer<Row, Event> move)
+      NewestRows stored,
+      NewestRows.Marks gone,
+      Consumer<Event> add,
+      BiConsumer<Row, Event> move,
+      @Nullable Crosscheck report)
       throws IOException {
+    takeOutlinesOfOtherSites();
+    var bytes = new ByteArrayOutputStream();
+    var outline = new EventStreamWriter(bytes);
     if (!known.isEmpty()) {
       stored.scan(
           SourceRows.named(request.name()),
@@ -120,14 +160,45 @@ final class DateMoves implements Closeable {
           List<Event> after = PlacedEvents.settle(before);
           for (int i = 0; i < before.size(); i++) {
             Event old = before.get(i);
-            if (old.details().source().equals(NEW)) {
+            if (isNew(old)) {
               add.accept(request.asOwn(after.get(i)));
-            } else if (isSoundMove(old, after.get(i))) {
+            } else if (isOwn(old) && isSoundMove(old, after.get(i))) {
               move.accept(finder.find(old.id()).orElseThrow(), after.get(i));
             }
           }
+          // The command refuses one that is past its limit.
+          if (report != null && bytes.size() <= Crosscheck.MAX_OUTLINE_BYTES) {
+            write(after.stream().filter(DateMoves::isOwn).toList(), outline);
+          }
         }
       }
+    }
+    if (report != null) {
+      outline.finish();
+      report.outlines().put(request.site(), bytes.toByteArray());
+    }
+  }
+
+  private static boolean isOwn(Event event) {
+    return !event.id().equals(PlacedEvents.OUTLINED);
+  }
+
+  private static boolean isNew(Event event) {
+    return isOwn(event) && event.details().source().equals(NEW);
+  }
+
+  private static void write(List<Event> ofPatient, EventSink outline) throws IOException {
+    for (long date :
+        ofPatient.stream()
+            .filter(DateMoves::isNew)
+            .flatMapToLong(DateMoves::edgesOf)
+            .distinct()
+            .toArray()) {
+      outline.write(
+          new Event(NEW_DATE, 1, false, ofPatient.getFirst().patient(), "-", date, Double.NaN, ""));
+    }
+    for (Event event : PlacedEvents.outline(ofPatient)) {
+      outline.write(event);
     }
   }
 

@@ -59,6 +59,7 @@ public final class Difference implements Closeable {
   }
 
   private final LoadRequest request;
+  private final boolean isCheck;
   private final Path folder;
   private final Predicate<Event> early;
   private final LongConsumer holds;
@@ -79,13 +80,16 @@ public final class Difference implements Closeable {
   private boolean keepsAdded;
 
   /**
+   * @param isCheck whether other sites of a dealt load may want its {@link #crosscheck}
    * @param folder where the events are kept, in nameless files
    * @param early is offered the new events as they are found. From the first that it declines, they
    *     are kept
    * @param holds is told the heap that the findings take, as they grow. It may refuse
    */
-  public Difference(LoadRequest request, Path folder, Predicate<Event> early, LongConsumer holds)
+  public Difference(
+      LoadRequest request, boolean isCheck, Path folder, Predicate<Event> early, LongConsumer holds)
       throws IOException {
+    this.isCheck = isCheck;
     this.holds = holds;
     this.early = early;
     this.folder = folder;
@@ -149,7 +153,7 @@ public final class Difference implements Closeable {
       }
       dateMoves = null;
       if (moves != null) {
-        moves.make(stored, gone, this::store, this::settle);
+        moves.make(stored, gone, this::store, this::settle, isCheck ? crosscheck : null);
       }
       shared.corrections().keepThoseOfTheEmptied(stored, this::add);
       if (request.removesRows()) {

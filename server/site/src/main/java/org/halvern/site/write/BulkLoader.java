@@ -252,6 +252,7 @@ public final class BulkLoader {
               var difference =
                   new Difference(
                       request,
+                      checkOnly,
                       folder,
                       checkOnly ? _ -> true : bulk::addInMemory,
                       inTurn::holdFindings)) {

@@ -291,6 +291,19 @@ final class CorrectedRowsTest {
   }
 
   @Test
+  void aThirdDataSetJoinsThePartedVisitOfItsDays() throws IOException {
+    String header = "person_id,visit_occurrence_id,measurement_concept_id,measurement_date\n";
+    List<String> dates = List.of("2023-01-01", "2024-01-01", "2024-01-02");
+    for (String date : dates) {
+      Path extract = table("measurement", header + "p1,1,5," + date + "\n");
+      sites.load(extract, "--source", "s" + date).succeeded();
+    }
+    assertThat(sites.events())
+        .extracting(event -> event.details().visit())
+        .containsExactlyInAnyOrder("1", "1@2024-01-01", "1@2024-01-01");
+  }
+
+  @Test
   void aDeltaStopsAtARedatedRowAmongMany() throws IOException {
     sites.load(sites.omop("0,p1,7")).succeeded();
     Path many =

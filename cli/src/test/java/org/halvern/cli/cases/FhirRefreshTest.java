@@ -591,6 +591,34 @@ final class FhirRefreshTest {
   }
 
   @Test
+  void aRowStillNeedsItsVisitWhenTheDeltaMergesItsPatient() throws IOException {
+    load(Fhir.stay("v", 1, "old", "2024-01-05", "2024-01-09")).succeeded();
+    String undated =
+        Fhir.resource(
+            "Condition",
+            "c",
+            1,
+            Fhir.subject("old") + ",'encounter':{'reference':'Encounter/v'}," + Fhir.loinc("1-1"));
+    assertThat(load(patient("old", 1, mergedInto("new")), undated).expect(2).err())
+        .contains("from a visit that only an earlier load had");
+    load(patient("old", 1, mergedInto("new"))).succeeded();
+    assertThat(load(patient("old", 2, ""), undated).expect(2).err())
+        .contains("from a visit that only an earlier load had");
+  }
+
+  @Test
+  void aVisitThatBecomesAStayNeedsItsWards() throws IOException {
+    String whole = Fhir.stay("v", 2, "p1", "2024-01-01", "2024-01-02");
+    String ward =
+        Fhir.stay("w", 1, "p1", "2024-01-04", "2024-01-09")
+            .replace("'status'", "'partOf':{'reference':'Encounter/v'},'status'");
+    load(whole.replace("IMP", "AMB").replace("'2'", "'1'"), ward).succeeded();
+    assertThat(load(whole).expect(2).err()).contains("lacks a ward of it");
+    load(whole, ward).succeeded();
+    assertThat(sites.with("ADT:admission")).containsExactly("p1 2024-01-01");
+  }
+
+  @Test
   void aRetractedResultStaysOutUnderAnotherCode() throws IOException {
     load(potassium("k", 1, "p1", 7.1), panel(1, "", "8480-6", "8462-4")).succeeded();
     sites.write(

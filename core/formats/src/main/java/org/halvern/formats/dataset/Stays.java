@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import org.halvern.formats.dataset.Fact.Role;
 import org.halvern.formats.source.Memos;
+import org.halvern.formats.source.Ward;
 import org.halvern.formats.table.When;
 import org.halvern.model.Times;
 import org.jspecify.annotations.Nullable;
@@ -171,6 +172,13 @@ final class Stays {
       } else if (!entry.equals(admission.entry)) {
         entry.wardOf(admission.entry.rowKey, visit.end);
       }
+    }
+    Entry own = admission.entry;
+    if (!admission.fact.partOf.isEmpty()
+        && own.table.equals("Encounter")
+        && own.needs.stream()
+            .noneMatch(memo -> Ward.isMemo(memo.details()) || Ward.isMemoOfApart(memo.details()))) {
+      own.needs.add(Ward.memoOfApart(own.rowKey, admission.entry.version, admission.fact.partOf));
     }
   }
 

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record Ward(String whole, @Nullable When end) {
   private static final String TYPE = "Encounter";
   private static final String PREFIX = "ward ";
+  private static final String APART = "apart ";
 
   public static Event memo(String id, ResourceVersion version, String wholeId, @Nullable When end) {
     String meaning = PREFIX + RowIds.resourceOf(RowIds.ofResource(TYPE, wholeId, 0));
@@ -23,6 +24,16 @@ public record Ward(String whole, @Nullable When end) {
       meaning += " " + end.date() + (end.isTimed() ? " " + end.time() : "");
     }
     return Memos.memo(RowIds.ofResource(TYPE, id, Memos.WARD_ORDINAL), TYPE, version, meaning);
+  }
+
+  /** For one that gives a stay of its own, since the visit that it is part of gives none. */
+  public static Event memoOfApart(String id, ResourceVersion version, String wholeId) {
+    String meaning = APART + RowIds.resourceOf(RowIds.ofResource(TYPE, wholeId, 0));
+    return Memos.memo(RowIds.ofResource(TYPE, id, Memos.WARD_ORDINAL), TYPE, version, meaning);
+  }
+
+  public static boolean isMemoOfApart(Details details) {
+    return details.tags().getOrDefault(Memos.TAG, "").startsWith(APART);
   }
 
   /** The stored id of the memo, for {@link StoredIds.Ids#resource}. */

@@ -433,7 +433,11 @@ final class DataSetEvents {
   private void takeNeed(NeededRows need, Event sent) {
     String patient = request.patient(sent.patient());
     findings.omissions.note(need, shared.patients().numberOf(patient), sent.time());
-    if (need == NeededRows.BIRTH) {
+    if ((need == NeededRows.VISITS || need == NeededRows.REPORTS)
+        && request.order().kind() == LoadOrder.Kind.RESOURCES
+        && (!request.order().successors().isEmpty() || batch.wasMerged(patient))) {
+      findings.omissions.noteOfMerging(need, patient);
+    } else if (need == NeededRows.BIRTH) {
       findings.personRows.noteUnborn(sent.patient(), shared, batch);
     } else if (need == NeededRows.FIRST_EVENT) {
       PersonRows.overtakeMemo(sent.patient(), shared, batch);

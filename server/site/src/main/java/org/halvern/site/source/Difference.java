@@ -146,6 +146,7 @@ public final class Difference implements Closeable {
       }
       List<Event> moved = findings.merges.follow(shared, this);
       if (!request.order().confirmed()) {
+        findings.omissions.checkMoved(request, moved);
         findings.movedStays.check(moved, shared, restOf(shared), crosscheck);
       }
       if (request.isDataSet()) {

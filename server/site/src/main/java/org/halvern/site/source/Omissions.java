@@ -8,6 +8,7 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -46,6 +47,9 @@ final class Omissions {
   /** The earliest time that each patient's needs name. */
   private final Map<NeededRows, IntLongHashMap> ofPatients = new EnumMap<>(NeededRows.class);
 
+  /** The needs, by name, of patients to whom a merge or its undoing may bring stored rows. */
+  private final SetMultimap<String, NeededRows> ofMerging = HashMultimap.create();
+
   private final ListMultimap<Integer, StayTimes> newStays = ArrayListMultimap.create();
   private final SetMultimap<Integer, Long> wardDates = HashMultimap.create();
   private boolean namesEarlierProvider;
@@ -63,6 +67,10 @@ final class Omissions {
       IntLongHashMap times = ofPatients.computeIfAbsent(need, _ -> new IntLongHashMap());
       times.put(patient, Math.min(time, times.getOrDefault(patient, time)));
     }
+  }
+
+  void noteOfMerging(NeededRows need, String patient) {
+    ofMerging.put(patient, need);
   }
 
   /** The site can date this patient's death by the one that it has. */
@@ -94,6 +102,7 @@ final class Omissions {
             note(need, time.key, time.value);
           }
         });
+    ofMerging.putAll(more.ofMerging);
     newStays.putAll(more.newStays);
     wardDates.putAll(more.wardDates);
   }
@@ -134,6 +143,20 @@ final class Omissions {
     }
     if (!newStays.isEmpty() || !wardDates.isEmpty()) {
       checkStays(request, patients, rest);
+    }
+  }
+
+  /**
+   * @param moved stored events that have got another patient
+   */
+  void checkMoved(LoadRequest request, List<Event> moved) {
+    for (Event row : moved) {
+      String table = Differences.tableOf(row);
+      for (NeededRows need : ofMerging.get(row.patient())) {
+        if (isNeeded(need, table)) {
+          throw refusal(request, cause(need), table);
+        }
+      }
     }
   }
 

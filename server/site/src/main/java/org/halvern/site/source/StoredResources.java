@@ -176,6 +176,8 @@ final class StoredResources {
     }
     if (isStay && oldStay.isPresent() && oldStay.get().patient().equals(event.patient())) {
       batch.findings.wards.noteStay(visit, StayTimes.of(event), StayTimes.of(oldStay.get()));
+    } else if (isStay) {
+      batch.findings.wards.noteNewStay(visit);
     } else if (Ward.isMemo(event.details())) {
       batch.findings.wards.noteStillWard(visit);
     }

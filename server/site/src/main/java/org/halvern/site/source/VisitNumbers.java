@@ -9,6 +9,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import org.halvern.formats.EventFields;
@@ -65,7 +68,10 @@ final class VisitNumbers implements Closeable {
   private static final class Visit {
     final Dates own = new Dates();
     final Dates others = new Dates();
-    boolean isTaken;
+
+    /** The others' by the id that they are stored under. */
+    final SortedMap<String, Dates> othersById = new TreeMap<>();
+
     boolean hasStandingRows;
 
     /** The id under which the source has it already. */
@@ -183,7 +189,7 @@ final class VisitNumbers implements Closeable {
 
   private static void noteOther(Visit visit, Event row) {
     visit.others.note(row);
-    visit.isTaken |= row.details().visit().equals(asWritten(row.details().visit()));
+    visit.othersById.computeIfAbsent(row.details().visit(), _ -> new Dates()).note(row);
   }
 
   private void scan(SourceRows source, BiConsumer<Visit, Event> action) {
@@ -210,7 +216,17 @@ final class VisitNumbers implements Closeable {
           ? sent
           : sent.with(sent.details().withVisit(visit.stored));
     }
-    return !sharesIds && visit.isTaken && visit.isOfBoth() && !visit.own.meets(visit.others)
+    // Of two visits that were parted, it is the one on its days. The plain id sorts first.
+    for (Map.Entry<String, Dates> other : visit.othersById.entrySet()) {
+      if (visit.own.meets(other.getValue())) {
+        return other.getKey().equals(asWritten(other.getKey()))
+            ? sent
+            : sent.with(sent.details().withVisit(other.getKey()));
+      }
+    }
+    boolean isTaken =
+        visit.othersById.keySet().stream().anyMatch(other -> other.equals(asWritten(other)));
+    return !sharesIds && isTaken && visit.isOfBoth() && !visit.own.meets(visit.others)
         ? sent.with(
             sent.details().withVisit(shortened(id) + "@" + EventTimes.formatDate(visit.own.first)))
         : sent;

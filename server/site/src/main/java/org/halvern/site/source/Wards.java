@@ -9,7 +9,7 @@ import org.halvern.formats.source.Ward;
 
 /**
  * Refuses a load that removes or shortens a stay and lacks its wards, which would then give an
- * admission or a discharge of their own. For one thread at a time.
+ * admission or a discharge of their own, and the converse. For one thread at a time.
  */
 final class Wards {
   /** The load's visits that gave a stay before, or were a ward of one. */
@@ -19,6 +19,13 @@ final class Wards {
   private final Set<String> unchanged = new HashSet<>();
 
   private final Map<String, StayTimes> newStays = new HashMap<>();
+
+  /** The visits that gave none before. */
+  private final Set<String> admitting = new HashSet<>();
+
+  void noteNewStay(String visit) {
+    admitting.add(visit);
+  }
 
   void noteOvertaken(String visit) {
     overtaken.add(visit);
@@ -38,6 +45,7 @@ final class Wards {
 
   void add(Wards more) {
     overtaken.addAll(more.overtaken);
+    admitting.addAll(more.admitting);
     unchanged.addAll(more.unchanged);
     newStays.putAll(more.newStays);
   }
@@ -47,6 +55,19 @@ final class Wards {
   }
 
   void check(LoadRequest request, Omissions.Rest rest) {
+    if (!admitting.isEmpty()) {
+      rest.scanWhere(
+          Ward::isMemoOfApart,
+          _ -> true,
+          memo -> {
+            if (admitting.contains(Ward.of(memo).whole())) {
+              throw Omissions.refusal(
+                  request,
+                  "has a new stay, and lacks a ward of it that an earlier load had",
+                  "Encounter");
+            }
+          });
+    }
     overtaken.removeAll(unchanged);
     if (overtaken.isEmpty()) {
       return;

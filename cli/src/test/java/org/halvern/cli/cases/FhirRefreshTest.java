@@ -198,12 +198,31 @@ final class FhirRefreshTest {
     deal(export(parts.stream().flatMap(List::stream).toArray(String[]::new)));
     List<Event> whole = sites.events();
     for (List<List<String>> order : List.of(parts, parts.reversed())) {
-      Hospitals.SITES.forEach(
-          site -> sites.run("unload", "--site", site, "--source", "fhir").succeeded());
+      unloadEverywhere();
       for (List<String> part : order) {
         deal(export(part.toArray(String[]::new)));
       }
       assertThat(sites.events()).containsExactlyInAnyOrderElementsOf(whole);
+    }
+
+    deal(
+        export(
+            parts.getFirst().stream().map(FhirRefreshTest::enteredInError).toArray(String[]::new)));
+    List<Event> left = sites.events();
+    unloadEverywhere();
+    deal(export(parts.stream().skip(1).flatMap(List::stream).toArray(String[]::new)));
+    assertThat(left).containsExactlyInAnyOrderElementsOf(sites.events());
+  }
+
+  private static String enteredInError(String resource) {
+    return resource
+        .replace("'status':'finished',", "")
+        .replace("'1'}", "'2'},'status':'entered-in-error'");
+  }
+
+  private void unloadEverywhere() {
+    for (String site : Hospitals.SITES) {
+      sites.run("unload", "--site", site, "--source", "fhir").succeeded();
     }
   }
 

@@ -302,14 +302,12 @@ final class RefreshModelTest {
       return event.time() + " " + event.code();
     }
 
-    /** A diagnosis stays where a deleted visit put it, and a death after a corrected event. */
+    /** A death stays after a corrected event. */
     private List<String> described(List<Event> events) {
       return events.stream()
           .map(
               event -> {
-                boolean mayBeLater =
-                    event.code().startsWith("LOINC:2-")
-                        || (event.code().equals("PERSON:death") && !corrections.isEmpty());
+                boolean mayBeLater = event.code().equals("PERSON:death") && !corrections.isEmpty();
                 return String.join(
                     " ",
                     event.patient(),

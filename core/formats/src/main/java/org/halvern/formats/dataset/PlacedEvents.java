@@ -8,8 +8,10 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,7 +24,7 @@ import org.halvern.model.Times;
 
 /**
  * Lets {@link DatesAlone} order the events that several loads gave one patient. Events say less
- * than their rows did, so each starts from where it lies, and only moves on.
+ * than their rows did, so each starts from where it lies, unless what put it there has gone.
  */
 public final class PlacedEvents {
   /** The id of each event of an {@link #outline}. */
@@ -32,6 +34,9 @@ public final class PlacedEvents {
       Set.of("Encounter", "visit_occurrence", "encounters");
   private static final Set<String> OTHER_VISITS =
       Set.of(Codes.EMERGENCY, Codes.OUTPATIENT, Codes.OTHER_VISIT);
+
+  /** A date alone lies a second from what moved it, and may have moved others in turn. */
+  private static final int FOLLOWING_SECONDS = 3;
 
   /** Where a stay starts or ends. */
   private record Edge(String visit, long time) {
@@ -59,6 +64,40 @@ public final class PlacedEvents {
     return IntStream.range(0, events.size())
         .mapToObj(i -> placed(events.get(i), happenings.get(i)))
         .toList();
+  }
+
+  /** The edges by which the event may have moved a date alone. */
+  public static Stream<End> movingEdgesOf(Event event) {
+    return Stream.concat(Stream.of(End.at(event)), Stream.ofNullable(event.details().end()))
+        .filter(edge -> !edge.isOpen() && (!edge.dateAlone() || edge.time() != edge.localDate()));
+  }
+
+  /** The event with its dates alone back where they began, if they lie by one of these times. */
+  public static Event released(Event event, NavigableSet<Long> lost) {
+    Predicate<End> followed =
+        edge ->
+            edge.dateAlone()
+                && !lost.subSet(
+                        edge.time() - FOLLOWING_SECONDS, edge.time() + FOLLOWING_SECONDS + 1)
+                    .isEmpty();
+    boolean isDeath = roleOf(event) == Role.DEATH;
+    // A death with a date also follows corrections, and is moved back with those in view.
+    if (lost.isEmpty() || (isDeath && !event.details().tags().containsKey(Tags.WRITTEN_DATE))) {
+      return event;
+    }
+    Event start =
+        followed.test(End.at(event))
+            ? DatesAlone.movedTo(event, event.localDate(), event.localDate() + (isDeath ? 1 : 0))
+            : event;
+    End end = event.details().end();
+    if (end != null && followed.test(end)) {
+      end =
+          End.at(
+              DatesAlone.movedTo(event, end.localDate(), Math.max(end.localDate(), start.time())));
+    }
+    return end != null && end.time() < start.time()
+        ? event
+        : start.with(start.details().withEnd(end));
   }
 
   /**

@@ -5,6 +5,7 @@ import static org.halvern.model.Times.SECONDS_PER_DAY;
 import com.carrotsearch.hppc.LongHashSet;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.hash.Hashing;
 import java.io.ByteArrayInputStream;
@@ -13,8 +14,11 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.halvern.formats.EventSink;
 import org.halvern.formats.EventStreamReader;
@@ -22,6 +26,7 @@ import org.halvern.formats.EventStreamWriter;
 import org.halvern.formats.dataset.PlacedEvents;
 import org.halvern.formats.dataset.Spool;
 import org.halvern.formats.source.Crosscheck;
+import org.halvern.model.Details;
 import org.halvern.model.End;
 import org.halvern.model.Event;
 import org.halvern.storage.NewestRows;
@@ -47,6 +52,9 @@ final class DateMoves implements Closeable {
 
   /** The id of what marks, in an outline, a date that gains events. */
   private static final String NEW_DATE = "d";
+
+  /** Likewise the time of an event that goes. */
+  private static final String LOST = "l";
 
   private final LoadRequest request;
   private final PatientTable patients;
@@ -84,6 +92,22 @@ final class DateMoves implements Closeable {
     return true;
   }
 
+  /** The patient no longer has this stored event. */
+  void noteLost(Event event) {
+    PlacedEvents.movingEdgesOf(event)
+        .forEach(
+            edge -> {
+              Details dating = Details.NONE.withDating(edge.dayShift(), false);
+              Event mark = mark(LOST, event.patient(), edge.time()).with(dating);
+              noteDates(mark);
+              keep(mark.with(dating.withSource(request.name())));
+            });
+  }
+
+  private static Event mark(String id, String patient, long time) {
+    return new Event(id, 1, false, patient, "-", time, Double.NaN, "");
+  }
+
   private void noteDates(Event event) {
     int patient = patients.numberOf(event.patient());
     if (patient != PatientTable.ABSENT) {
@@ -98,9 +122,10 @@ final class DateMoves implements Closeable {
         new EventStreamReader(new ByteArrayInputStream(outline.getValue()))
             .transferTo(
                 event -> {
-                  if (event.id().equals(PlacedEvents.OUTLINED)) {
+                  if (!event.id().equals(NEW_DATE)) {
                     keep(event);
-                  } else {
+                  }
+                  if (!event.id().equals(PlacedEvents.OUTLINED)) {
                     noteDates(event);
                   }
                 });
@@ -156,8 +181,13 @@ final class DateMoves implements Closeable {
                 }
               });
       try (NewestRows.Finder finder = stored.new Finder()) {
-        for (List<Event> before : Multimaps.asMap(byPatient).values()) {
-          List<Event> after = PlacedEvents.settle(before);
+        for (List<Event> all : Multimaps.asMap(byPatient).values()) {
+          List<Event> before = all.stream().filter(event -> !event.id().equals(LOST)).toList();
+          List<Event> lost = lostAmong(all, before);
+          var times = new TreeSet<>(Lists.transform(lost, Event::time));
+          List<Event> after =
+              PlacedEvents.settle(
+                  before.stream().map(event -> PlacedEvents.released(event, times)).toList());
           for (int i = 0; i < before.size(); i++) {
             Event old = before.get(i);
             if (isNew(old)) {
@@ -169,6 +199,11 @@ final class DateMoves implements Closeable {
           // The command refuses one that is past its limit.
           if (report != null && bytes.size() <= Crosscheck.MAX_OUTLINE_BYTES) {
             write(after.stream().filter(DateMoves::isOwn).toList(), outline);
+            for (Event mark : lost) {
+              if (!mark.details().source().isEmpty()) {
+                outline.write(mark.with(mark.details().withSource("")));
+              }
+            }
           }
         }
       }
@@ -177,6 +212,23 @@ final class DateMoves implements Closeable {
       outline.finish();
       report.outlines().put(request.site(), bytes.toByteArray());
     }
+  }
+
+  /** The marks of the times at which no timed event is left. Only this site's have a source. */
+  private static List<Event> lostAmong(List<Event> all, List<Event> events) {
+    if (all.size() == events.size()) {
+      return List.of();
+    }
+    Set<Long> left =
+        events.stream()
+            .flatMap(PlacedEvents::movingEdgesOf)
+            .filter(edge -> !edge.dateAlone())
+            .map(End::time)
+            .collect(Collectors.toSet());
+    return all.stream()
+        .filter(mark -> mark.id().equals(LOST) && !left.contains(mark.time()))
+        .distinct()
+        .toList();
   }
 
   private static boolean isOwn(Event event) {
@@ -194,8 +246,7 @@ final class DateMoves implements Closeable {
             .flatMapToLong(DateMoves::edgesOf)
             .distinct()
             .toArray()) {
-      outline.write(
-          new Event(NEW_DATE, 1, false, ofPatient.getFirst().patient(), "-", date, Double.NaN, ""));
+      outline.write(mark(NEW_DATE, ofPatient.getFirst().patient(), date));
     }
     for (Event event : PlacedEvents.outline(ofPatient)) {
       outline.write(event);

@@ -453,6 +453,9 @@ public final class Difference implements Closeable {
   /** The event's patient no longer has it. */
   void noteLost(Event event, BatchComparison.Shared shared) {
     findings.noteLost(event, shared);
+    if (dateMoves != null) {
+      dateMoves.noteLost(event);
+    }
   }
 
   void remove(Row row) {

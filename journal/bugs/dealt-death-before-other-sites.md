@@ -7,3 +7,4 @@
 - **Cost.** A second check if a delta has events of a patient whose stored death it lacks. Time not measured.
 - **Test.** `FhirRefreshTest.aDealtDeathFollowsTheEventsOfItsDateAtOtherSites` and the two after it.
 - **What the model found.** A death that the server had taken back still stopped deltas (`aDealtDeathThatWasTakenBackStopsNoDelta`).
+- **What a lead showed.** A death with a date alone did not move back if the load had nothing of its patient but a deletion. The sites' outlines now name those patients (`soDoesADealtOneWhoseLoadHasOnlyTheDeletion`).

@@ -8,3 +8,4 @@
 - **Test.** `RacingLoadsTest.aLateCopyOfAFileDoesNotUndoItsUnload`, for both sizes.
 
 Sending every file by the route of named sources was considered. It would have given each file of a few rows a segment of its own.
+- **What a lead showed.** A plain file's change was remembered under no name, so after 4,096 later ones its repeat could be told that nothing was saved. It is now told that the outcome is no longer known (`SiteStateTest.norIsAPlainFileWhoseSourceHasChangedSince`).

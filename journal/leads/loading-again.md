@@ -4,22 +4,28 @@ From reading the code, and not run.
 
 ## Open
 
-- An export that is older than a source's very first, whole one brings back resources that were deleted between the two, unless that one had `--replace`.
-- The model showed two needless stops of `--deal`: `--instead-of` at a site that never had that source, and `--replace` when only one site's share halves.
-- A date alone that is no death only moves on. If the timed event that moved it goes, it stays where it is on its date until `--replace`. With `--deal`, a death does too if the load has nothing of its patient but a deletion.
 - A row with a date alone does not follow the start of a ward that has no code, if that came in another load.
-- A folder of several exports is as new as its newest manifest, so an old export inside it is not seen as late. That matters only for resources with no version or time. Two of its files with the same bytes count as the first.
-- A merge does not move what 0.2.0 corrected of a resource with one event, until a load has that resource.
+- A folder of several exports that has the stored newest one is not seen as late, though it may lack one in between. That matters only for resources with no version or time. Two of its files with the same bytes count as the first.
+- If one site fails to save its share of a dealt delta, the repeat does not move its stored dates alone for what the others have saved, since that is no longer new. They stay on their dates until `--replace`.
+- After a reload, a death with no date lay before the end of a visit that is part of an open stay and has no code of its own. A first load puts it after that end, which no stored event shows.
 - Two data sets that are first loaded at the same moment do not see each other's visit ids until one is replaced.
 
 ## Ruled out
 
+- Two needless stops of `--deal` lose nothing: `--instead-of` at a site that never had that source, and `--replace` when only one site's share halves.
+- A merge does not move what 0.2.0 corrected of a resource with one event until a load has that resource. Nothing stored says whose event it was, and the upgrade's reload has every resource.
+- An HTTP write that is repeated after the file which corrected it was unloaded is saved. The unload has erased the id, so the site cannot tell it from a new write, which it must not acknowledge and drop.
+- A write below an extract's revision does get a hold (`HolderRows.of`; `TwoHoldersTest.andWhicheverHoldersExtractRevisesIt`).
+- A corrected birth [stays with the merged record](../bugs/fhir-merge-leaves-correction.md). Moving it would give the survivor two, and retracting it would lose an acknowledged write if the merge is undone.
+- A stay whose admission was retracted while it was open gets its discharge. A retraction names one event, and a first load less that event has the discharge.
+- `labs-q4-of-2024.csv` is refused as a shard, with the advice to rename it. Passing it would also pass one shard of 2,024.
 - A correction by an id that its event no longer has at that site, after `--instead-of` or during a `--deal` that moves the row, counts from the next load. It is a write that came after the load, to an id that was gone.
 - `unload --source legacy` goes by the shape of an id, since 0.1.0 stored nothing else. `--instead-of legacy` lists those events first, and the manual says how to keep one.
 - A renumbered row that 0.2.0 retracted comes back under `--yes`. That release kept neither its patient nor its code, so only the user can tell.
 
 ## Settled
 
+- [Older exports](../bugs/fhir-older-export-wins.md), [a second name](../bugs/instead-of-undoes-correction.md), [a new site](../bugs/new-site-takes-old-version.md), [a retracted death](../bugs/retracted-death-hides-later-one.md), [a death in `person`](../bugs/person-apart-from-its-tables.md), [wards](../bugs/delta-misses-stored-visit.md), [a third data set's visit](../bugs/visits-of-two-sources.md), [dates that did not move back](../bugs/delta-leaves-dates-alone.md) and [a forgotten file](../bugs/late-copy-of-a-file.md).
 - [The heap that visits, deaths and corrected resources take](../bugs/findings-stall-replica.md).
 - [Loads at once](../bugs/holder-lost-in-a-race.md), [dealt deaths](../bugs/dealt-death-before-other-sites.md), [a merge's stays](../bugs/merge-keeps-two-stays.md), [dates alone](../bugs/delta-leaves-dates-alone.md) and [unknown identifiers](../bugs/fhir-unknown-identifier.md).
 - `--replace` undoing a file's corrections, contained resources, a deletion under a corrected first id, and a merge that leaves a corrected event: each has its file in `../bugs`.

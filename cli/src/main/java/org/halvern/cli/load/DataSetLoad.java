@@ -44,6 +44,12 @@ record DataSetLoad(
     PrintWriter err) {
   private static final int SITES_AT_ONCE = 4;
 
+  /**
+   * The sites learn of each other's standing rows, of their dates, of deaths, and what those
+   * follow.
+   */
+  private static final int MOST_CHECKS = 4;
+
   /** Each keeps tables of the words and tags that it has seen. This leaves room for the rest. */
   private static final long HEAP_PER_WRITER = 36 << 20;
 
@@ -145,13 +151,10 @@ record DataSetLoad(
       return order;
     }
     Crosscheck known = check(order, shares);
-    if (known.needsAnotherCheck()) {
-      int outlines = known.outlines().size();
+    Crosscheck before = Crosscheck.NONE;
+    for (int checks = 1; checks < MOST_CHECKS && known.needsAnotherCheck(before); checks++) {
+      before = known;
       known = check(order.with(known), shares);
-      // A site with no rows that stand shows its new dates only once it sees that others have some.
-      if (known.outlines().size() > outlines) {
-        known = check(order.with(known), shares);
-      }
     }
     // Rows change sites when the source does, or when a site is new to it.
     if (!order.insteadOf().isEmpty()

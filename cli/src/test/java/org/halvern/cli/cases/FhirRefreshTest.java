@@ -173,6 +173,18 @@ final class FhirRefreshTest {
   }
 
   @Test
+  void soDoesADealtOneWhoseLoadHasOnlyTheDeletion() throws IOException {
+    deal(
+        export(
+            forEight(
+                who -> patient(who, 1, ",'deceasedDateTime':'2021-03-01'"),
+                who -> result("a" + who, who, MORNING),
+                who -> result("b" + who, who, "2021-03-01T20:00:00Z"))));
+    deal(export(forEight(who -> deletion("Observation/b" + who))));
+    assertThat(deathTimes()).hasSize(8).containsOnly(time(MORNING) + 1);
+  }
+
+  @Test
   void afterAnUnloadARetractionIsNotMatchedByItsPlaceAlone() throws IOException {
     load(panel(1, "", "8480-6")).succeeded();
     sites.write("a", retraction(sites.only("p1", "LOINC:8480-6")));

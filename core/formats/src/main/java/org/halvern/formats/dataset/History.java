@@ -114,7 +114,10 @@ record History(EventMaker maker, SiteChooser siteChooser, Terms terms) {
     } else if (!row.rowKey.isEmpty() && row.rowKey.length() <= EventFields.MAX_TEXT_CHARS) {
       row.needs.add(
           Notice.ROW_KEY.asEvent(
-              row.patient, date, (double) RowContent.likenessOf(first), table.withVisit(row.rowKey)));
+              row.patient,
+              date,
+              (double) RowContent.likenessOf(first),
+              table.withVisit(row.rowKey)));
     }
   }
 

@@ -69,11 +69,11 @@ public record Crosscheck(
   }
 
   /** Whether the sites may refuse the load, or report more, once they know this. */
-  public boolean needsAnotherCheck() {
-    return !leftRows.isEmpty()
-        || !movedStays.isEmpty()
-        || !deathDates.isEmpty()
-        || !outlines.isEmpty();
+  public boolean needsAnotherCheck(Crosscheck before) {
+    return leftRows.size() > before.leftRows.size()
+        || movedStays.size() > before.movedStays.size()
+        || deathDates.size() > before.deathDates.size()
+        || outlines.size() > before.outlines.size();
   }
 
   /** Says nothing of patients, so that they cannot leak into a log. */

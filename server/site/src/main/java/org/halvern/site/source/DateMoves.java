@@ -13,6 +13,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -114,6 +115,21 @@ final class DateMoves implements Closeable {
       known.add(patient);
     }
     edgesOf(event).forEach(date -> dates.add(hashOf(event) + date));
+  }
+
+  /** Those who lose a timed event, by what the sites of a dealt load have reported. */
+  static Set<String> patientsWhoLose(Crosscheck sites) throws IOException {
+    Set<String> names = new HashSet<>();
+    for (byte[] outline : sites.outlines().values()) {
+      new EventStreamReader(new ByteArrayInputStream(outline))
+          .transferTo(
+              event -> {
+                if (event.id().equals(LOST)) {
+                  names.add(event.patient());
+                }
+              });
+    }
+    return names;
   }
 
   private void takeOutlinesOfOtherSites() throws IOException {

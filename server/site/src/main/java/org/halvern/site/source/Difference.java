@@ -332,13 +332,15 @@ public final class Difference implements Closeable {
   /**
    * @param moved stored events that a merge has given to another patient
    */
-  private void placeDeaths(BatchComparison.Shared shared, List<Event> moved) {
+  private void placeDeaths(BatchComparison.Shared shared, List<Event> moved) throws IOException {
     for (Event event : moved) {
       findings.noteGained(shared.patients().numberOf(event.patient()), event, shared);
       findings.dealtDeaths.noteGained(event, request.order().crosscheck());
     }
-    for (String survivor : request.order().successors().values()) {
-      String name = request.patient(survivor);
+    // No event of the load need name these patients.
+    Set<String> affected = DateMoves.patientsWhoLose(request.order().crosscheck());
+    request.order().successors().values().forEach(id -> affected.add(request.patient(id)));
+    for (String name : affected) {
       shared
           .datedDeaths()
           .storedDate(shared.patients().numberOf(name))

@@ -140,6 +140,8 @@ final class Differences {
         + Held.inTables(beforeDeath)
         + omissions.heapBytes()
         + dependents.heapBytes()
+        + Held.inEntries(links.size())
+        + personRows.heapBytes()
         + wards.heapBytes()
         + borrowedDates.heapBytes()
         + undatedDeaths.heapBytes()

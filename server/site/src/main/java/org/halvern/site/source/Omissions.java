@@ -108,7 +108,7 @@ final class Omissions {
   }
 
   long heapBytes() {
-    return Held.inEntries(newStays.size(), wardDates.size())
+    return Held.inEntries(newStays.size(), wardDates.size(), ofMerging.size())
         + Held.inTables(ofPatients.values().toArray(IntLongHashMap[]::new));
   }
 

@@ -88,7 +88,7 @@ final class PatientMerges {
   }
 
   long heapBytes() {
-    return Held.inEntries(outdated.size(), unmerged.size(), named.size());
+    return Held.inEntries(outdated.size(), unmerged.size(), named.size(), lacking.size());
   }
 
   void check(BatchComparison.Shared shared, Omissions.Rest rest) {

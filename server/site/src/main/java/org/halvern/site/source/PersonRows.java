@@ -64,6 +64,10 @@ final class PersonRows {
     return batch.findOwnId(shared.ids().of(UNDATED_SEX.idOf(id)).stored());
   }
 
+  long heapBytes() {
+    return Held.inEntries(stillHidden.size(), datable.size());
+  }
+
   void add(PersonRows more) {
     diedAsPerson.or(more.diedAsPerson);
     died.or(more.died);

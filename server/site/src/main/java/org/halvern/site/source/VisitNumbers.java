@@ -4,6 +4,7 @@ import static org.halvern.formats.source.RowContent.asWritten;
 
 import com.carrotsearch.hppc.IntHashSet;
 import com.carrotsearch.hppc.LongObjectHashMap;
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.hash.Hashing;
 import java.io.Closeable;
 import java.io.IOException;
@@ -40,7 +41,7 @@ final class VisitNumbers implements Closeable {
   private static final int SAMPLE_PATIENTS = 1000;
 
   /** With its dates, and its place in a table that is being doubled. */
-  private static final int HEAP_BYTES_PER_VISIT = 120;
+  private static final int HEAP_BYTES_PER_VISIT = 160;
 
   private static final int VISITS_BETWEEN_CHARGES = 1024;
 
@@ -69,9 +70,12 @@ final class VisitNumbers implements Closeable {
     final Dates own = new Dates();
     final Dates others = new Dates();
 
-    /** The others' by the id that they are stored under. */
-    final SortedMap<String, Dates> othersById = new TreeMap<>();
+    /**
+     * Those of the others' events that have the plain id, and the others by the id that they have.
+     */
+    final Dates plain = new Dates();
 
+    SortedMap<String, Dates> parted = ImmutableSortedMap.of();
     boolean hasStandingRows;
 
     /** The id under which the source has it already. */
@@ -189,7 +193,13 @@ final class VisitNumbers implements Closeable {
 
   private static void noteOther(Visit visit, Event row) {
     visit.others.note(row);
-    visit.othersById.computeIfAbsent(row.details().visit(), _ -> new Dates()).note(row);
+    String id = row.details().visit();
+    if (id.equals(asWritten(id))) {
+      visit.plain.note(row);
+    } else {
+      visit.parted = visit.parted.isEmpty() ? new TreeMap<>() : visit.parted;
+      visit.parted.computeIfAbsent(id, _ -> new Dates()).note(row);
+    }
   }
 
   private void scan(SourceRows source, BiConsumer<Visit, Event> action) {
@@ -216,17 +226,16 @@ final class VisitNumbers implements Closeable {
           ? sent
           : sent.with(sent.details().withVisit(visit.stored));
     }
-    // Of two visits that were parted, it is the one on its days. The plain id sorts first.
-    for (Map.Entry<String, Dates> other : visit.othersById.entrySet()) {
-      if (visit.own.meets(other.getValue())) {
-        return other.getKey().equals(asWritten(other.getKey()))
-            ? sent
-            : sent.with(sent.details().withVisit(other.getKey()));
+    // Of two visits that were parted, it is the one on its days.
+    for (Map.Entry<String, Dates> other : visit.parted.entrySet()) {
+      if (visit.own.meets(other.getValue()) && !visit.own.meets(visit.plain)) {
+        return sent.with(sent.details().withVisit(other.getKey()));
       }
     }
-    boolean isTaken =
-        visit.othersById.keySet().stream().anyMatch(other -> other.equals(asWritten(other)));
-    return !sharesIds && isTaken && visit.isOfBoth() && !visit.own.meets(visit.others)
+    return !sharesIds
+            && !visit.plain.isEmpty()
+            && visit.isOfBoth()
+            && !visit.own.meets(visit.others)
         ? sent.with(
             sent.details().withVisit(shortened(id) + "@" + EventTimes.formatDate(visit.own.first)))
         : sent;

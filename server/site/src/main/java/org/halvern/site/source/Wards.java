@@ -51,7 +51,7 @@ final class Wards {
   }
 
   long heapBytes() {
-    return Held.inEntries(overtaken.size(), unchanged.size(), newStays.size());
+    return Held.inEntries(overtaken.size(), unchanged.size(), newStays.size(), admitting.size());
   }
 
   void check(LoadRequest request, Omissions.Rest rest) {

@@ -44,8 +44,7 @@ class SpelledByEarlierReleasesTest {
   void aPatientOfTwoSitesStaysOneThoughTheyStartInTurn() throws IOException {
     String old = Files.readString(CLUSTER.directory().root().resolve(KeptFolder.OLD_SNAPSHOT_FILE));
 
-    assertThat(whileSiteBWasDown.required("status").asText()).isEqualTo("incomplete");
-    assertThat(whileSiteBWasDown.required("certainMembers")).isEmpty();
+    assertSaysNothingFalse(whileSiteBWasDown);
     assertThat(members("\"BOTH:a\" THEN \"BOTH:b\"")).containsExactly("both");
     assertThat(members("\"BOTH:a\" THEN \"BOTH:b\"", "--snapshot", old))
         .containsExactly("both\u00a0");
@@ -110,11 +109,7 @@ class SpelledByEarlierReleasesTest {
     // Its version covers the entry that settled the part.
     CLUSTER.client().write("a", List.of(event("after", "other", "LATE:d")));
 
-    assertThat(meanwhile.required("status").asText()).isEqualTo("incomplete");
-    assertThat(meanwhile.required("certainMembers")).isEmpty();
-    String snapshot = meanwhile.at("/snapshot/id").asText();
-    assertThat(CLUSTER.run("query", "--snapshot", snapshot, "\"LATE:c\"").err())
-        .contains("run the query on the newest");
+    assertSaysNothingFalse(meanwhile);
     assertThat(members("\"LATE:a\" THEN \"LATE:b\"")).containsExactly("late");
   }
 
@@ -127,6 +122,16 @@ class SpelledByEarlierReleasesTest {
 
     assertThat(members("\"LOINC:2823-3\" > 4")).containsExactly("Zo\u00eb");
     assertThat(members("\"LOINC:2823-3\" < 4")).isEmpty();
+  }
+
+  /** Its snapshot has the patient under two names, so it must never be finished. */
+  private static void assertSaysNothingFalse(JsonNode answer) {
+    assertThat(answer.required("status").asText()).isEqualTo("incomplete");
+    assertThat(answer.required("certainMembers")).isEmpty();
+    assertThat(
+            CLUSTER.run("query", "--snapshot", answer.at("/snapshot/id").asText(), "\"*\"").err())
+        .as(answer.toString())
+        .contains("run the query on the newest");
   }
 
   private static Event event(String id, String patient, String code) {

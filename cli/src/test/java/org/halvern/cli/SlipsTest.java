@@ -78,6 +78,24 @@ class SlipsTest {
   }
 
   @Test
+  void downStopsANodeThatHasLeftTheConfiguration() throws IOException {
+    NodeProcesses processes = new NodeProcesses(CLUSTER.directory(), CLUSTER.config());
+    NodeConfig removed = CLUSTER.node("b-1");
+    Path file = CLUSTER.directory().configFile();
+    String layout = Files.readString(file);
+    Files.writeString(file, layout.replaceAll("- \\{name: b-1,.*\n", ""));
+    try {
+      CLUSTER.run("down", "--node", "b-2").expect(ExitCode.BAD_INPUT);
+      CLUSTER.run("down", "--node", "b-1").succeeded();
+
+      assertThat(processes.isRunning(removed)).isFalse();
+      assertThat(processes.isRunning(CLUSTER.node("a-1"))).isTrue();
+    } finally {
+      Files.writeString(file, layout);
+    }
+  }
+
+  @Test
   void aCopyOfAReplicaCannotTakeItsSiteOver() throws IOException {
     Path copy = CLUSTER.directory().root().resolve("copied-data");
     CLUSTER.run("down", "--node", "b-1").succeeded();

@@ -16,7 +16,8 @@ public final class DownCommand extends HalvernCommand {
   @Override
   public Integer call() throws InterruptedException {
     ClusterConfig config = cluster.config();
-    int stopped = new NodeProcesses(cluster.directory(), config).stop(selection.of(config));
+    NodeProcesses processes = new NodeProcesses(cluster.directory(), config);
+    int stopped = processes.stopNamed(selection.namesOf(config, processes.runningRemoved()));
     out().println("Stopped " + counted(stopped, "node") + ".");
     return ExitCode.DONE;
   }

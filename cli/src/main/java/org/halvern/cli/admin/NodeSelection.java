@@ -2,6 +2,7 @@ package org.halvern.cli.admin;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.halvern.model.Refusal;
 import org.halvern.node.config.ClusterConfig;
 import org.halvern.node.config.HostConfig;
@@ -25,6 +26,18 @@ final class NodeSelection {
   }
 
   List<NodeConfig> of(ClusterConfig config) {
+    return of(config, List.of());
+  }
+
+  /** The selection's names, with those of the removed nodes that it covers. */
+  List<String> namesOf(ClusterConfig config, List<String> removed) {
+    return Stream.concat(
+            of(config, removed).stream().map(NodeConfig::name),
+            removed.stream().filter(name -> isEverything() || names.contains(name)))
+        .toList();
+  }
+
+  private List<NodeConfig> of(ClusterConfig config, List<String> removed) {
     List<String> hosts = config.hosts().stream().map(HostConfig::name).toList();
     if (host != null && !hosts.contains(host)) {
       throw bad("there is no host \"" + host + "\"; the hosts are " + String.join(", ", hosts));
@@ -32,7 +45,7 @@ final class NodeSelection {
     List<NodeConfig> onHost =
         config.nodes().stream().filter(n -> host == null || n.host().name().equals(host)).toList();
     for (String name : names) {
-      if (onHost.stream().noneMatch(node -> node.name().equals(name))) {
+      if (!removed.contains(name) && onHost.stream().noneMatch(node -> node.name().equals(name))) {
         String where = host == null ? "" : " on host " + host;
         throw bad("there is no node \"" + name + "\"" + where + "; 'halvern status' lists them");
       }

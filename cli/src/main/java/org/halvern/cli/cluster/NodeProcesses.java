@@ -88,27 +88,42 @@ public final class NodeProcesses {
     return process.start();
   }
 
-  /** Asks the nodes to end, kills any that do not, and returns how many were running. */
+  /** The nodes that still run from this folder, though they have left the configuration. */
+  public List<String> runningRemoved() {
+    return PidFile.nodesIn(directory).stream()
+        .filter(name -> config.node(name).isEmpty() && isRunning(name))
+        .toList();
+  }
+
   public int stop(List<NodeConfig> nodes) throws InterruptedException {
-    List<NodeConfig> running = nodes.stream().filter(this::isRunning).toList();
+    return stopNamed(nodes.stream().map(NodeConfig::name).toList());
+  }
+
+  /** Asks the nodes to end, kills any that do not, and returns how many were running. */
+  public int stopNamed(List<String> nodes) throws InterruptedException {
+    List<String> running = nodes.stream().filter(this::isRunning).toList();
     if (!end(running, ProcessHandle::destroy)) {
-      kill(running);
+      killNamed(running);
     }
     return running.size();
   }
 
   /** Ends the nodes at once, as a crash would. */
   public void kill(List<NodeConfig> nodes) throws InterruptedException {
+    killNamed(nodes.stream().map(NodeConfig::name).toList());
+  }
+
+  private void killNamed(List<String> nodes) throws InterruptedException {
     if (!end(nodes, ProcessHandle::destroyForcibly)) {
-      String left =
-          nodes.stream()
-              .filter(this::isRunning)
-              .map(NodeConfig::name)
-              .collect(Collectors.joining(", "));
+      String left = nodes.stream().filter(this::isRunning).collect(Collectors.joining(", "));
       throw new Refusal(
           Refusal.Kind.FORBIDDEN,
           "could not stop " + left + ": another user runs them, or something starts them again");
     }
+  }
+
+  private boolean isRunning(String node) {
+    return PidFile.of(directory, node).runningPid().isPresent();
   }
 
   /** The last line of a node's log, which says why if the node has just failed to start. */
@@ -119,10 +134,12 @@ public final class NodeProcesses {
     }
   }
 
-  private boolean end(List<NodeConfig> nodes, Consumer<ProcessHandle> signal)
+  private boolean end(List<String> nodes, Consumer<ProcessHandle> signal)
       throws InterruptedException {
-    for (NodeConfig node : nodes) {
-      pid(node).ifPresent(pid -> ProcessHandle.of(pid).ifPresent(signal));
+    for (String node : nodes) {
+      PidFile.of(directory, node)
+          .runningPid()
+          .ifPresent(pid -> ProcessHandle.of(pid).ifPresent(signal));
     }
     long deadline = System.nanoTime() + STOP_GRACE.toNanos();
     while (nodes.stream().anyMatch(this::isRunning)) {

@@ -13,8 +13,10 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.halvern.node.config.ClusterDirectory;
 
 /**
@@ -23,13 +25,25 @@ import org.halvern.node.config.ClusterDirectory;
  * recycled, or left from before a reboot, is never taken for the node.
  */
 public record PidFile(Path path) {
+  private static final String FOLDER = "run";
+  private static final String SUFFIX = ".pid";
+
   // Two locks, both past the text. The first keeps a second process out. The second is taken only
   // once the number is written, and is the one that readers test, so they never block a start.
   private static final long OWNED = 100;
   private static final long WRITTEN = 101;
 
   public static PidFile of(ClusterDirectory directory, String node) {
-    return new PidFile(directory.root().resolve("run").resolve(node + ".pid"));
+    return new PidFile(directory.root().resolve(FOLDER).resolve(node + SUFFIX));
+  }
+
+  /** The nodes that were ever started from the folder. */
+  static List<String> nodesIn(ClusterDirectory directory) {
+    return Stream.ofNullable(directory.root().resolve(FOLDER).toFile().list())
+        .flatMap(Stream::of)
+        .filter(file -> file.endsWith(SUFFIX))
+        .map(file -> file.substring(0, file.length() - SUFFIX.length()))
+        .toList();
   }
 
   /** Makes this process the node until the channel is closed. Empty if another process is. */

@@ -288,6 +288,27 @@ class RecoveryTest extends ThreeSites {
   }
 
   @Test
+  void aSnapshotStaysKnownAsLostAfterASecondLoss() {
+    a.write();
+    Snapshot kept = ledger.newest();
+    SiteLog restored = a.fork(new RemoteSiteLedger(ledger, "a"));
+    a.write();
+    Snapshot lost = ledger.newest();
+    acceptLoss(restored);
+    IntStream.range(0, 5).forEach(_ -> restored.write());
+    Snapshot between = ledger.newest();
+    SiteLog restoredAgain = restored.fork(new RemoteSiteLedger(ledger, "a"));
+    restored.write();
+
+    acceptLoss(restoredAgain);
+    restoredAgain.report();
+
+    assertThat(gone(lost)).containsExactly("a");
+    assertThat(gone(kept)).isEmpty();
+    assertThat(gone(between)).isEmpty();
+  }
+
+  @Test
   void releasingALostSnapshotLeavesThePinOfTheOneThatHasItsSequence() {
     Path copy = ledger.copy();
     a.write();

@@ -156,6 +156,29 @@ class RestoredSiteTest {
   }
 
   @Test
+  void aLostPartCanBeSentAgainThoughItsOtherSiteHasRetired() throws Exception {
+    List<String> sites = List.of("a", "b");
+    cluster = new TestCluster(root.resolve("net"), sites, 1, TestCluster.SMALL);
+    write("a-1", FIRST);
+    Path backup = backUp("a.zip");
+    Event moved = event("moved", 1, "p2");
+    cluster.at("b-1").part("move", sites, Event.retraction("moved", 2)).expect(202);
+    cluster.at("a-1").persistently(node -> node.part("move", sites, moved)).expect(200);
+    admin("sites/b/retire", "").expect(200);
+    cluster.stop("a-1", "b-1");
+    cluster.remove("b-1");
+    restore(backup, "a-1");
+    admin("sites/a/accept-loss", "").expect(200);
+    write("a-1", FIRST);
+
+    cluster.at("a-1").persistently(node -> node.part("move", sites, moved)).expect(200);
+
+    NodeClient.Reply other = cluster.at("a-1").part("other", sites, event("other", 1, "p3"));
+    assertThat(other.expect(409).error()).contains("not in the network");
+    assertThat(cluster.at("a-1").export().events()).containsExactlyInAnyOrder(FIRST, moved);
+  }
+
+  @Test
   void afterARebuildTwoRestartedReplicasWaitForTheThird() throws Exception {
     start(3);
     cluster.stop(REPLICAS);

@@ -250,6 +250,15 @@ final class Site {
     lossList.add(last.toBuilder().setPosition(Math.min(last.getPosition(), position)).build());
   }
 
+  /**
+   * Unlike {@link #hasKept}, it passes over losses of which nobody knows how far back they went.
+   */
+  boolean hasLost(Version old, long sequence) {
+    return lossList.stream()
+        .filter(loss -> loss.getPosition() > 0 && sequence <= loss.getSequence())
+        .anyMatch(loss -> old.getPoint().getPosition() > loss.getPosition());
+  }
+
   private boolean hasKept(Version old, long sequence) {
     long position = old.getPoint().getPosition();
     return !(lossPending && position > lossList.getLast().getPosition())

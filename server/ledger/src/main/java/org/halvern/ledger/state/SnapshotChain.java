@@ -140,14 +140,14 @@ final class SnapshotChain {
 
   /**
    * Whether the site has since gone back to before the version. Its replicas could not say so while
-   * they are silent, nor until their new history has passed it. Of a version that only an earlier
-   * loss took, they do.
+   * they are silent, nor until their new history has passed it.
    */
   private boolean isKnownLost(Cut cut, Version version) {
     Site site = sites.active(version.getSite());
     long keptPosition = site.latestLossPosition.orElse(site.point.getPosition());
-    return (site.lossPending || cut.getSequence() <= site.lossSequence)
-        && version.getPoint().getPosition() > keptPosition;
+    return site.hasLost(version, cut.getSequence())
+        || ((site.lossPending || cut.getSequence() <= site.lossSequence)
+            && version.getPoint().getPosition() > keptPosition);
   }
 
   /** A backup of the ledger can bring back a snapshot that had expired before an erasure. */

@@ -171,7 +171,7 @@ public final class WriteRoutes {
     List<String> known = node.cluster().sites();
     for (String other : correction.sites()) {
       // A part that is sent again gets its outcome, even once one of its sites has left.
-      if (!known.contains(other) && !writer.hasHadPart(correction.id(), other)) {
+      if (!known.contains(other) && !writer.mayHaveHadPart(correction.id(), other)) {
         throw new Refusal(Refusal.Kind.BAD_INPUT, "this network has no site \"" + other + "\"");
       }
     }

@@ -214,8 +214,10 @@ public final class EventWriter {
   }
 
   /** Whether this site has had a part of the correction that names the other site. */
-  public boolean hasHadPart(String correctionId, String otherSite) {
-    return state.contents().notes().mention(correctionId, otherSite);
+  public boolean mayHaveHadPart(String correctionId, String otherSite) {
+    // A loss takes notes too. The ledger then judges the part's sites.
+    return state.contents().notes().mention(correctionId, otherSite)
+        || state.contents().progress().enrolment().getLosses() > 0;
   }
 
   /** Withdraws a correction for good, or refuses with {@code CONFLICT} if it has taken effect. */

@@ -8,6 +8,7 @@
 - **A count of many distinct keys** under `ENDING`, `ITS END` or a visit costs that many for each step. `AT LEAST 50000 CODES OF` on a patient with so many is slow. From the code alone.
 - **An inner `ALL WITHIN` that holds an OR of sequences or a third limit** still [doubles the plan with each OR](../bugs/nested-all-within.md), and about a dozen are refused as `too_costly`.
 - **Old text in a third spelling**, neither NFC nor NFD, is found only by typing just that, and a tag's key only in NFC. Comparing normalized text in the store would find all, but the store would have to know each snapshot's rules. Loading it again mends it.
+- **Never tried on a cluster:** one patient at 40 sites under every strategy, the same patients in all four formats, and ATLAS with several deaths or with a sex or birth that differs between sites.
 
 ## Ruled out
 
@@ -18,3 +19,5 @@
 - **`includeMapped` is refused without a hierarchy** only if the vocabulary has no link of any kind, "Maps to" included. It would otherwise quietly find the concept alone.
 - **A definition that R parsed by `jsonlite::fromJSON`** has its lists turned into tables and its short ones into scalars. A tester saw 203 of 1,100 refused and none changed. The manual names `read_json`.
 - **The reading of `UNDER`** ends with a note on the codes that map into the set.
+- **Bounds just after `--replace` or `unload`, and with two sites missing.** On a cluster of four sites, 72 incomplete answers held the exact count of their snapshot, and their certain members were members.
+- **`AS WRITTEN`** gave Circe's rows and attrition for 1,200 random definitions on untidy data with backward rows and vague births, wherever Circe's own SQL ran.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.EnumMap;
 import java.util.Map;
 import org.halvern.model.Event;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -70,6 +71,16 @@ class DerivedTagsTest {
 
     assertThat(tagsOf(parse(Map.of(Field.TAGS, exported, field, text)))).isEqualTo(after);
     assertThat(parse(Map.of(Field.TAGS, exported))).isEqualTo(old);
+  }
+
+  @Test
+  @KnownBug("the old date stays")
+  void aCorrectionFromAnEarlierReleasesExportLosesItsWrittenDate() {
+    String exported = "table=drug_exposure;written_date=1900-01-01";
+
+    assertThat(parse(Map.of(Field.TAGS, exported, Field.TIME, "2024-01-03")).details().tags())
+        .withFailMessage("the old date stays")
+        .doesNotContainKey("written_date");
   }
 
   @Test

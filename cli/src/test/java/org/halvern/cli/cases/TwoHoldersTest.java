@@ -108,6 +108,15 @@ final class TwoHoldersTest {
   }
 
   @Test
+  void aWriteBelowAnExtractsRevisionHoldsItToo() throws IOException {
+    Path later = sites.file("id,revision,patient,code,time", "e1,3,p1,Y,2024-01-01");
+    sites.load(later, "--source", "monthly", "--replace").succeeded();
+    sites.write("a", event(1));
+    unload("monthly");
+    assertThat(ids()).containsExactly("e1");
+  }
+
+  @Test
   void andWhicheverHoldersExtractRevisesIt() throws IOException {
     sites.write("a", event(1));
     sites.load(file(2), "--source", "lab", "--replace").succeeded();

@@ -4,10 +4,9 @@ From reading the code, and not run.
 
 ## Open
 
-- A row with a date alone does not follow the start of a ward that has no code, if that came in another load.
+- A date alone that followed a ward with no code does not move back when that ward starts earlier or goes. It stays on its date until `--replace`.
 - A folder of several exports that has the stored newest one is not seen as late, though it may lack one in between. That matters only for resources with no version or time. Two of its files with the same bytes count as the first.
 - If one site fails to save its share of a dealt delta, the repeat does not move its stored dates alone for what the others have saved, since that is no longer new. They stay on their dates until `--replace`.
-- After a reload, a death with no date lay before the end of a visit that is part of an open stay and has no code of its own. A first load puts it after that end, which no stored event shows.
 - Two data sets that are first loaded at the same moment do not see each other's visit ids until one is replaced.
 
 ## Ruled out
@@ -25,7 +24,7 @@ From reading the code, and not run.
 
 ## Settled
 
-- [Older exports](../bugs/fhir-older-export-wins.md), [a second name](../bugs/instead-of-undoes-correction.md), [a new site](../bugs/new-site-takes-old-version.md), [a retracted death](../bugs/retracted-death-hides-later-one.md), [a death in `person`](../bugs/person-apart-from-its-tables.md), [wards](../bugs/delta-misses-stored-visit.md), [a third data set's visit](../bugs/visits-of-two-sources.md), [dates that did not move back](../bugs/delta-leaves-dates-alone.md) and [a forgotten file](../bugs/late-copy-of-a-file.md).
+- [Older exports](../bugs/fhir-older-export-wins.md), [a second name](../bugs/instead-of-undoes-correction.md), [a new site](../bugs/new-site-takes-old-version.md), [a retracted death](../bugs/retracted-death-hides-later-one.md), [a death in `person`](../bugs/person-apart-from-its-tables.md), [wards](../bugs/delta-misses-stored-visit.md), [a third data set's visit](../bugs/visits-of-two-sources.md), [a ward with no code](../bugs/ward-with-no-code.md), [dates that did not move back](../bugs/delta-leaves-dates-alone.md) and [a forgotten file](../bugs/late-copy-of-a-file.md).
 - [The heap that visits, deaths and corrected resources take](../bugs/findings-stall-replica.md).
 - [Loads at once](../bugs/holder-lost-in-a-race.md), [dealt deaths](../bugs/dealt-death-before-other-sites.md), [a merge's stays](../bugs/merge-keeps-two-stays.md), [dates alone](../bugs/delta-leaves-dates-alone.md) and [unknown identifiers](../bugs/fhir-unknown-identifier.md).
 - `--replace` undoing a file's corrections, contained resources, a deletion under a corrected first id, and a merge that leaves a corrected event: each has its file in `../bugs`.

@@ -25,6 +25,7 @@ import org.halvern.formats.source.Original;
 import org.halvern.formats.source.RowIds;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.model.Event;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -640,13 +641,50 @@ final class FhirRefreshTest {
   @Test
   void aVisitThatBecomesAStayNeedsItsWards() throws IOException {
     String whole = Fhir.stay("v", 2, "p1", "2024-01-01", "2024-01-02");
-    String ward =
-        Fhir.stay("w", 1, "p1", "2024-01-04", "2024-01-09")
-            .replace("'status'", "'partOf':{'reference':'Encounter/v'},'status'");
+    String ward = wardOfV(Fhir.stay("w", 1, "p1", "2024-01-04", "2024-01-09"));
     load(whole.replace("IMP", "AMB").replace("'2'", "'1'"), ward).succeeded();
     assertThat(load(whole).expect(2).err()).contains("lacks a ward of it");
     load(whole, ward).succeeded();
     assertThat(sites.with("ADT:admission")).containsExactly("p1 2024-01-01");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDateAloneFollowsTheStartOfAWardWithNoCode(boolean comesFirst) throws IOException {
+    String[] visits = {
+      Fhir.stay("v", 1, "p1", "2024-01-05T08:00:00Z", "2024-01-09"),
+      wardOfV(Fhir.stay("w", 1, "p1", "2024-01-05T14:00:00Z", "2024-01-07"))
+    };
+    Path result =
+        export(
+            Fhir.observation(
+                "k",
+                1,
+                "p1",
+                "2024-01-05",
+                "'encounter':{'reference':'Encounter/w'}," + Fhir.loinc("2823-3")));
+    (comesFirst ? sites.load(result, export(visits)) : sites.load(export(visits), result))
+        .succeeded();
+    assertThat(sites.only("p1", POTASSIUM).time()).isEqualTo(time("2024-01-05T14:00:00Z"));
+  }
+
+  @Test
+  @KnownBug("the death lies before the ward's end")
+  void aDeathWithNoDateFollowsTheEndOfAWardWithNoCode() throws IOException {
+    String open =
+        Fhir.stay("v", 1, "p1", "2024-01-05", "")
+            .replace(",'end':''", "")
+            .replace("finished", "in-progress");
+    load(patient("p1", 1, ""), open, wardOfV(Fhir.stay("w", 1, "p1", "2024-01-06", "2024-01-09")))
+        .succeeded();
+    load(patient("p1", 2, ",'deceasedBoolean':true")).succeeded();
+    assertThat(sites.with("PERSON:death"))
+        .as("the death lies before the ward's end")
+        .containsExactly("p1 2024-01-09");
+  }
+
+  private static String wardOfV(String visit) {
+    return visit.replace("'status'", "'partOf':{'reference':'Encounter/v'},'status'");
   }
 
   @Test

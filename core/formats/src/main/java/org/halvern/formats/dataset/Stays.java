@@ -173,6 +173,15 @@ final class Stays {
         entry.wardOf(admission.entry.rowKey, visit.end);
       }
     }
+    for (Happening visit : stay.visits) {
+      if (visit.fact.codes.isEmpty() && visit.start.isTimed()) {
+        visit.entry.needs.replaceAll(
+            need ->
+                Memos.isMemo(need) && !Memos.isOfLacking(need)
+                    ? Ward.starting(need, visit.start)
+                    : need);
+      }
+    }
     Entry own = admission.entry;
     if (!admission.fact.partOf.isEmpty()
         && own.table.equals("Encounter")

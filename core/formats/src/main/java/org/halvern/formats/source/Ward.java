@@ -1,7 +1,10 @@
 package org.halvern.formats.source;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableSortedMap;
 import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
 import org.halvern.formats.table.When;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record Ward(String whole, @Nullable When end) {
   private static final String TYPE = "Encounter";
   private static final String PREFIX = "ward ";
+  private static final String START_TAG = "start";
   private static final String APART = "apart ";
 
   public static Event memo(String id, ResourceVersion version, String wholeId, @Nullable When end) {
@@ -30,6 +34,25 @@ public record Ward(String whole, @Nullable When end) {
   public static Event memoOfApart(String id, ResourceVersion version, String wholeId) {
     String meaning = APART + RowIds.resourceOf(RowIds.ofResource(TYPE, wholeId, 0));
     return Memos.memo(RowIds.ofResource(TYPE, id, Memos.WARD_ORDINAL), TYPE, version, meaning);
+  }
+
+  /** A memo of a visit that gives no event, with the timed start that its dates alone follow. */
+  public static Event starting(Event memo, When start) {
+    var tags = new TreeMap<>(memo.details().tags());
+    tags.put(START_TAG, start.date() + " " + start.time());
+    return memo.with(memo.details().withTags(ImmutableSortedMap.copyOfSorted(tags)));
+  }
+
+  public static Optional<When> startIn(Event memo) {
+    return Optional.ofNullable(memo.details().tags().get(START_TAG))
+        .filter(_ -> Memos.isMemo(memo))
+        .map(Splitter.on(' ')::splitToList)
+        .map(
+            words ->
+                new When(
+                    Long.parseLong(words.getLast()),
+                    Long.parseLong(words.getFirst()),
+                    When.Precision.TIME));
   }
 
   public static boolean isMemoOfApart(Details details) {

@@ -60,6 +60,7 @@ final class DateMoves implements Closeable {
   private final LoadRequest request;
   private final PatientTable patients;
   private final Spool events;
+  private final UnseenWards wards;
   private final RoaringBitmap known = new RoaringBitmap();
 
   /** For each new event's dates, its patient's hash plus the date. */
@@ -70,6 +71,7 @@ final class DateMoves implements Closeable {
   DateMoves(LoadRequest request, PatientTable patients, Path folder) throws IOException {
     this.request = request;
     this.patients = patients;
+    wards = new UnseenWards(request);
     events = new Spool(folder);
   }
 
@@ -85,6 +87,7 @@ final class DateMoves implements Closeable {
 
   /** Returns whether it has taken this row of the load. */
   boolean take(Event event) {
+    wards.note(event);
     if (event.deleted() || !request.owns(event)) {
       return false;
     }
@@ -167,6 +170,7 @@ final class DateMoves implements Closeable {
       BiConsumer<Row, Event> move,
       @Nullable Crosscheck report)
       throws IOException {
+    wards.scanTheirEvents(stored, gone, this::noteDates);
     takeOutlinesOfOtherSites();
     var bytes = new ByteArrayOutputStream();
     var outline = new EventStreamWriter(bytes);
@@ -203,7 +207,10 @@ final class DateMoves implements Closeable {
           var times = new TreeSet<>(Lists.transform(lost, Event::time));
           List<Event> after =
               PlacedEvents.settle(
-                  before.stream().map(event -> PlacedEvents.released(event, times)).toList());
+                  before.stream()
+                      .map(event -> PlacedEvents.released(event, times))
+                      .map(event -> isOwn(event) ? wards.afterItsWard(event, finder, gone) : event)
+                      .toList());
           for (int i = 0; i < before.size(); i++) {
             Event old = before.get(i);
             if (isNew(old)) {

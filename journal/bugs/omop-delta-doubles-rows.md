@@ -10,4 +10,5 @@
 - **What a second review found.** A row whose date had changed too was doubled if it was one of over 256, or had been corrected. Now every key is tested, on several cores, by changing only the key's bytes (`RowContent`), and a correction keeps those bytes (`aDeltaStopsAtARedatedRowAmongMany`, `aDeltaStopsAtARedatedRowThatWasCorrected`). Where they are not known, as of 0.2.0's corrections, a delta stops as a whole extract does (`CorrectedByLastReleaseTest`).
 - **What was rejected.** A digest of the key on every event, which the rows of 0.2.0 lack. Stopping at every new row of a corrected patient and code, which would stop most later deltas.
 - **A row under another patient**, which a model testing the clients saw, was kept for both. It now stops the load if all else is the same (`ReassignedRows`, `aDeltaStopsAtARowThatHasGoneToAnotherPatient`). That costs a scan of the delta's tables.
+- **A row that no longer gives an event** left its old one standing, as a tester found. Skipped rows now send their keys too (`aDeltaStopsAtARowThatNoLongerGivesAnEvent`).
 - **What cannot be known.** A row with a stored key, another patient and other content is taken for a new one, since keys get renumbered. So is one whose content over 256 rows of the delta share.

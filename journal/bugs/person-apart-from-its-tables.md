@@ -7,3 +7,4 @@
 - **Cost.** One more look-up for each patient of a load without their birth. Someone with no year of birth, which the CDM forbids, stops each delta that has their row of `person`.
 - **What was rejected.** Making the event at the site, whose id is a hash of a row that the site does not have.
 - **Test.** `CorrectedRowsTest.aDeathInPersonCountsOnlyWithoutOneInDeath` and `aSexWithNoBirthComesWithThePatientsFirstEvent`.
+- **What a tester found then.** `person` alone revived a death that had been retracted in `death`, since only standing rows were seen. It now stops as for any changed row (`norDoesItCountInPlaceOfOneThatWasRetracted`).

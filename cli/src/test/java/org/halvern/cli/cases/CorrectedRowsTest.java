@@ -274,6 +274,33 @@ final class CorrectedRowsTest {
   }
 
   @Test
+  void norDoesItCountInPlaceOfOneThatWasRetracted() throws IOException {
+    String people =
+        "person_id,gender_concept_id,year_of_birth,death_datetime\np1,8507,1960,2024-05-01\n";
+    Path both = table("death", "person_id,death_date\np1,2024-05-01\n");
+    Files.writeString(both.resolve("person.csv"), people);
+    sites.load(both).succeeded();
+    sites.write("a", retraction(sites.only("p1", "PERSON:death")));
+    for (String option : List.of("--add", "--replace")) {
+      assertThat(sites.load(table("person", people), option).expect(2).err())
+          .contains("may be the same one");
+    }
+    sites.load(both, "--replace").succeeded();
+    assertThat(sites.with("PERSON:death")).isEmpty();
+  }
+
+  @Test
+  void aDeltaStopsAtARowThatNoLongerGivesAnEvent() throws IOException {
+    String header = "measurement_id,person_id,measurement_concept_id,measurement_date\n";
+    sites.load(table("measurement", header + "1,p1,5,2024-01-01\n")).succeeded();
+    String other = "\n2,p1,5,2024-01-02\n";
+    assertThat(
+            sites.load(table("measurement", header + "1,p1,5," + other), "--add").expect(2).err())
+        .contains("key and patient");
+    sites.load(table("measurement", header + "3,p1,5," + other), "--add").succeeded();
+  }
+
+  @Test
   void aSexWithNoBirthComesWithThePatientsFirstEvent() throws IOException {
     String people = "person_id,gender_concept_id,year_of_birth\np1,8507,\np2,8532,1960\n";
     sites.load(table("person", people)).succeeded();

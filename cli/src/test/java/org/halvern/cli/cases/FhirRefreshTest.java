@@ -594,6 +594,43 @@ final class FhirRefreshTest {
     assertThat(sites.with("PERSON:death")).containsExactly("new 2024-06-01");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aNewSurvivorsDeathFollowsTheEventsThatItGains(boolean isDealt) throws IOException {
+    Path first =
+        export(forEight(who -> patient(who, 1, ""), who -> result("a" + who, who, MORNING)));
+    String later = "2021-04-01T08:00:00Z";
+    Path merged =
+        delta(
+            1,
+            ObjectArrays.concat(
+                forEight(
+                    who -> patient(who, 2, mergedInto("new" + who)),
+                    who -> patient("new" + who, 1, ",'deceasedBoolean':true")),
+                IntStream.range(0, 4)
+                    .mapToObj(i -> result("b" + i, "p" + i, later))
+                    .toArray(String[]::new),
+                String.class));
+    (isDealt ? sites.run("load", "--deal", first, merged) : sites.load(first, merged)).succeeded();
+    assertThat(sites.with("PERSON:death"))
+        .containsExactly(
+            forEight(
+                who -> "new" + who + (who.compareTo("p4") < 0 ? " 2021-04-01" : " 2021-03-01")));
+    assertThat(deathTimes()).containsOnly(time(MORNING) + 1, time(later) + 1);
+  }
+
+  @Test
+  void aChainOfMergesIsNotUndoneInPartUnderACorrection() throws IOException {
+    String first = patient("x", 1, mergedInto("y"));
+    load(first, patient("y", 1, mergedInto("z")), patient("z", 1, ""), potassium("k", 1, "x", 7))
+        .succeeded();
+    Event wrong = sites.only("z", POTASSIUM);
+    sites.write("a", corrected(wrong, wrong.time(), 8));
+    assertThat(load(patient("y", 2, "")).expect(2).err()).contains("undoes a merge");
+    load(first, patient("y", 2, "")).succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("y 8.0");
+  }
+
   @Test
   void anUndoneMergeIsSeenAtEverySite() throws IOException {
     deal(

@@ -6,7 +6,9 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.dataset.Fact.Role;
 import org.halvern.formats.source.Memos;
@@ -107,18 +109,25 @@ record History(EventMaker maker, SiteChooser siteChooser, Terms terms) {
 
   /** An earlier load may have had the row in another form. */
   private static void tellOfRow(Entry row, Event first) {
-    long date = first.localDate();
-    Details table = Details.NONE.withTags(ImmutableSortedMap.of(Tags.TABLE, row.table));
     if (Notice.TABLES_OF_PATIENTS.contains(row.table)) {
-      row.needs.add(Notice.ROW_OF_PATIENT.asEvent(row.patient, date, table));
-    } else if (!row.rowKey.isEmpty() && row.rowKey.length() <= EventFields.MAX_TEXT_CHARS) {
-      row.needs.add(
-          Notice.ROW_KEY.asEvent(
-              row.patient,
-              date,
-              (double) RowContent.likenessOf(first),
-              table.withVisit(row.rowKey)));
+      row.needs.add(Notice.ROW_OF_PATIENT.asEvent(row.patient, first.localDate(), tableOf(row)));
+    } else {
+      keyOf(row, RowContent.likenessOf(first)).ifPresent(row.needs::add);
     }
+  }
+
+  /** Empty if the row has no key or patient that a stored one could have. */
+  static Optional<Event> keyOf(Entry row, long likeness) {
+    return Stream.of(row.rowKey, row.patient)
+            .allMatch(text -> !text.isEmpty() && text.length() <= EventFields.MAX_TEXT_CHARS)
+        ? Optional.of(
+            Notice.ROW_KEY.asEvent(
+                row.patient, 0, (double) likeness, tableOf(row).withVisit(row.rowKey)))
+        : Optional.empty();
+  }
+
+  private static Details tableOf(Entry row) {
+    return Details.NONE.withTags(ImmutableSortedMap.of(Tags.TABLE, row.table));
   }
 
   private Event noticeOf(Happening death) {

@@ -27,8 +27,8 @@ public enum Notice {
   /** A delta has the patient's row of the table that its tag names, which has one for each. */
   ROW_OF_PATIENT,
   /**
-   * A delta has a row of that table on that date, whose key is in place of the visit. Its value is
-   * {@link RowContent#likenessOf} it.
+   * A delta has a row of that table, whose key is in place of the visit. Its value is {@link
+   * RowContent#likenessOf} it.
    */
   ROW_KEY;
 

@@ -18,6 +18,7 @@ import org.halvern.formats.source.Crosscheck.LeftRow;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.Notice;
 import org.halvern.formats.source.Original;
+import org.halvern.formats.source.PersonMemos;
 import org.halvern.formats.source.RowIds;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
@@ -79,7 +80,9 @@ final class ChangedRows {
     if (original != null
         && !original.hasLeft()
         && request.isOwn(original)
-        && (original.table().isEmpty() || request.order().tables().contains(original.table()))) {
+        && (original.table().isEmpty()
+            || request.order().tables().contains(original.table())
+            || hidesDeathOfPerson(original))) {
       for (String key : keysOf(original, original)) {
         corrected.put(key, original);
       }
@@ -111,6 +114,14 @@ final class ChangedRows {
 
   private static List<String> keysOf(String patient, String code, List<String> aliases) {
     return Stream.concat(Stream.of(code), aliases.stream()).map(name -> patient + name).toList();
+  }
+
+  /** Whether it is a row of a table that the load lacks, without which a death in person counts. */
+  private boolean hidesDeathOfPerson(Original row) {
+    List<String> tables = request.order().tables();
+    return row.table().equals("death")
+        && !tables.contains("death")
+        && tables.contains(PersonMemos.TABLE);
   }
 
   private boolean mayStandBeside(Original row) {
@@ -160,6 +171,9 @@ final class ChangedRows {
             return;
           }
           left.add(new LeftRow(request.site(), original.id(), key));
+          if (hidesDeathOfPerson(original)) {
+            return;
+          }
           // With no option, the load may be a further part of the table.
           if ((newcomers.containsKey(key) && !mayStandBeside(original))
               || (request.removesRows() && !ofAnySource.contains(original.id()))) {

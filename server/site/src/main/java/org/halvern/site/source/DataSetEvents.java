@@ -434,7 +434,7 @@ final class DataSetEvents {
     String patient = request.patient(sent.patient());
     findings.omissions.note(need, shared.patients().numberOf(patient), sent.time());
     if ((need == NeededRows.VISITS || need == NeededRows.REPORTS)
-        && request.order().kind() == LoadOrder.Kind.RESOURCES
+        && request.mayMovePatients()
         && (!request.order().successors().isEmpty() || batch.wasMerged(patient))) {
       findings.omissions.noteOfMerging(need, patient);
     } else if (need == NeededRows.BIRTH) {
@@ -467,6 +467,9 @@ final class DataSetEvents {
     }
     int patient = shared.patients().numberOf(name);
     if (patient == PatientTable.ABSENT) {
+      if (notice == Notice.LAST_EVENT && request.mayMovePatients()) {
+        findings.undatedDeaths.noteOfNew(name, sent);
+      }
       return;
     }
     // A dealt load may have none of this patient's rows for this site any more.

@@ -108,7 +108,7 @@ final class DealtDeaths {
     for (String name : List.copyOf(Sets.union(lastEvents.keySet(), lostEvents.keySet()))) {
       if (told.get(name) == NO_DATE) {
         undated
-            .lastStanding(patients.numberOf(name))
+            .lastStanding(patients.numberOf(name), name)
             .ifPresent(last -> lastEvents.merge(name, last, Last::or));
       }
     }

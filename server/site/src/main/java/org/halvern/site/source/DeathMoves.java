@@ -3,6 +3,8 @@ package org.halvern.site.source;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.Memos;
 import org.halvern.model.Event;
@@ -82,8 +84,18 @@ record DeathMoves(BatchComparison.Shared shared, UndatedDeaths deaths, Differenc
             shared.request().order().kind() == LoadOrder.Kind.TABLES ? "death" : "Patient");
       }
       dealt.forEach(receding::remove);
+      Set<String> gaining =
+          moved.stream()
+              .filter(row -> !Differences.tableOf(row).equals("Patient"))
+              .map(Event::patient)
+              .collect(Collectors.toSet());
       for (PendingDeath death : stored) {
         int patient = patientOf(death.event());
+        if (patient == PatientTable.ABSENT && gaining.contains(death.event().patient())) {
+          move(
+              new PendingDeath(deaths.afterAllOfNew(death.event()), death.stored()), false, finder);
+          continue;
+        }
         boolean mayRecede = receding.contains(patient);
         move(
             mayRecede && isNew(death) && withHistory.contains(patient) ? unrecorded(death) : death,

@@ -10,6 +10,7 @@ import org.halvern.formats.source.Declared;
 import org.halvern.formats.source.MergeLink;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
+import org.halvern.storage.PatientTable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** What comparing some of a load's events with the store has shown. For one thread at a time. */
@@ -84,6 +85,9 @@ final class Differences {
   /** An event that the patient has after the load, and did not have among the stored ones. */
   void noteGained(int patient, Event event, BatchComparison.Shared shared) {
     undatedDeaths.noteStanding(patient, event);
+    if (patient == PatientTable.ABSENT && shared.request().mayMovePatients()) {
+      undatedDeaths.noteOfNew(event.patient(), event);
+    }
     shared
         .datedDeaths()
         .timeBeforeStored(patient, event)

@@ -153,6 +153,11 @@ public record LoadRequest(
     return isDataSet() && !replaces() && holdsRows();
   }
 
+  /** Whether a merge, or its undoing, may give stored events to another patient. */
+  boolean mayMovePatients() {
+    return order.kind() == LoadOrder.Kind.RESOURCES && holdsRows();
+  }
+
   /** Whether it adds new events that no source can hold, or is the site's first data set. */
   boolean isFreshIn(NewestRows stored) {
     return name.isEmpty()

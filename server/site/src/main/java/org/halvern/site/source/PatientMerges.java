@@ -33,6 +33,8 @@ import org.roaringbitmap.RoaringBitmap;
  */
 final class PatientMerges {
   private static final String OF_THE_PERSON = "PERSON:";
+  private static final String LACKS_MOVED =
+      "undoes a merge of two patients, and lacks events that it may have moved";
 
   /** Stored names of the Patient resources that the site has in a later version. */
   private final Set<String> outdated = new HashSet<>();
@@ -169,10 +171,33 @@ final class PatientMerges {
                       && row.details().tags().containsKey(Tags.WRITTEN_DATE))
                   || finder.find(Memos.idOfJoinedVisit(StoredIds.resourceOf(row.id()))).isPresent();
           if (isOld || dependsOnOther || (!record.isEmpty() && !records.containsKey(record))) {
-            throw refusal(
-                request, "undoes a merge of two patients, and lacks events that it may have moved");
+            throw refusal(request, LACKS_MOVED);
           }
         });
+    if (!shared.corrections().isEmpty() && !request.replaces()) {
+      shared
+          .stored()
+          .scanCorrections(
+              id -> CorrectedIds.mayBeOfDataSet(id) && !shared.corrections().wasMet(id),
+              row -> {
+                Event correction = row.event();
+                if (!correction.deleted()
+                    && undone.stream()
+                        .anyMatch(
+                            memo -> Memos.mayBeMergeInto(memo, request.idOf(correction.patient())))
+                    && StoredCorrections.storedOriginal(finder, correction.id())
+                        .filter(request::isOwn)
+                        .filter(original -> original.isOf(correction.patient()))
+                        .filter(
+                            original ->
+                                !original.record().isEmpty()
+                                    && !records.containsKey(original.record()))
+                        .isPresent()) {
+                  throw refusal(request, LACKS_MOVED);
+                }
+              },
+              _ -> {});
+    }
   }
 
   /** By their digests, the ids of the records that are merged, or were before this load. */

@@ -4,6 +4,8 @@ import com.carrotsearch.hppc.IntLongHashMap;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.halvern.formats.dataset.Codes;
@@ -57,6 +59,10 @@ final class UndatedDeaths {
 
   private final LastEvents standing = new LastEvents();
   private final LastEvents gone = new LastEvents();
+
+  /** Likewise by name, of patients who have no number yet. A merge may give them stored events. */
+  private final Map<String, Last> ofNew = new HashMap<>();
+
   private final RoaringBitmap toldAgain = new RoaringBitmap();
   private final RoaringBitmap dealt = new RoaringBitmap();
   private final RoaringBitmap withRecord = new RoaringBitmap();
@@ -86,6 +92,12 @@ final class UndatedDeaths {
     standing.note(patient, event);
   }
 
+  void noteOfNew(String patient, Event event) {
+    if (!event.deleted() && !event.code().equals(Codes.DEATH)) {
+      ofNew.merge(patient, lastOf(event), Last::or);
+    }
+  }
+
   /** The last of a dealt load's events, at whichever site. */
   void noteDealt(int patient, Event notice) {
     standing.note(patient, notice);
@@ -100,8 +112,17 @@ final class UndatedDeaths {
     return new Last(DatesAlone.lastDateOf(event), event.time());
   }
 
-  Optional<Last> lastStanding(int patient) {
-    return standing.of(patient);
+  Optional<Last> lastStanding(int patient, String name) {
+    return patient == PatientTable.ABSENT
+        ? Optional.ofNullable(ofNew.get(name))
+        : standing.of(patient);
+  }
+
+  /** Of a patient who has no number yet, and gains stored events. */
+  Event afterAllOfNew(Event death) {
+    return lastStanding(PatientTable.ABSENT, death.patient())
+        .map(last -> after(last, unrecorded(death), /* mayRecede= */ true))
+        .orElse(death);
   }
 
   /** The load has the Patient, and so any death that they still have. */
@@ -122,13 +143,15 @@ final class UndatedDeaths {
     for (var date : more.standing.dates) {
       standing.note(date.key, date.value, more.standing.time(date.key));
     }
+    more.ofNew.forEach((name, last) -> ofNew.merge(name, last, Last::or));
     toldAgain.or(more.toldAgain);
     dealt.or(more.dealt);
     withRecord.or(more.withRecord);
   }
 
   long heapBytes() {
-    return Held.inTables(standing.dates, standing.times, gone.dates, gone.times);
+    return Held.inEntries(ofNew.size())
+        + Held.inTables(standing.dates, standing.times, gone.dates, gone.times);
   }
 
   boolean isEmpty() {

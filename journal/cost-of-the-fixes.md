@@ -17,7 +17,20 @@ Each run timed 334 queries and checked 15 answers by brute force; none was refus
 
 `up` now waits for the nodes to warm up. The slower p99 and load were not profiled, and a p99 of 334 queries rests on three or four of them.
 An earlier comparison, of 8a64f722 with 15 s of warm-up, gave a p99 of 159, 168 and 151 ms against 157, 115 and 113, and a median of 35.3, 34.9 and 32.0 ms against 34.6, 30.6 and 30.4.
-Loads of data sets, failovers and the full size were not timed.
+Loads of data sets and the full size were not timed.
+
+## Failovers
+
+Release 0.2.0 and 91edf03f ran alternately, three clusters each, with one site of three replicas and three ledger nodes. **The machine was shared**, at 40 to 97 runnable threads on 32 cores, so only large differences would show.
+One client wrote single events at a follower. In each cluster the site's leader and the ledger's were each killed twice with `SIGKILL`. The figure is the longest wait for an acknowledgment after the kill.
+
+| | 0.2.0 | 91edf03f |
+| --- | --- | --- |
+| The site's leader, s | 1.53, 1.23, 1.36, 1.32, 1.41, 1.52 | 1.39, 1.39, 1.51, 1.63, 1.29, 1.35 |
+| The ledger's leader, s | 1.43, 1.19, 1.14, 1.39, 1.73, 1.43 | 1.58, 1.26, 1.35, 1.62, 1.77, 1.52 |
+| A write before each kill, range of the medians, ms | 27 to 48 | 26 to 61 |
+
+The medians are 1.39 against 1.39 s for the site, and 1.41 against 1.55 s for the ledger. That is within the spread of the election timer, which is 0.4 s.
 
 ## Promises
 

@@ -22,4 +22,6 @@ In the other run, the last replica was cut off while its siblings acknowledged a
 
 Both arguments rest on an answer being witnessed only by the site that asked. If every acknowledgment were also synced at most other sites, they could vouch for the ledger. That adds a round trip between hospitals to each write, and was not built.
 
+Another model read both arguments again, and found no hole. Two further ideas were weighed on paper. Restarted and Steady could log that Down is away and must not count until they both agree, but a disk that is rolled back forgets that entry too. And a mark in shared memory could show that a volume is as the last process left it. That is safe, but ends neither outage after a reboot, which is when most nodes restart at once.
+
 **Tests.** `RestartedLedgerTest.aDeadSiteDoesNotHoldUpTwoLedgerNodes` and `aSitesLastReplicaStillAnswers`, both expected to fail. `RollbackTest` has the runs that must stay safe.

@@ -4,10 +4,9 @@ All are from reading, unless they say otherwise.
 
 ## Open
 
-- **Pseudonyms that only a lost history had stay in the directory.** The site no longer knows them, so it cannot erase them. They could be blanked once the last snapshot of that history expires. The same holds for a name that a site erased while the ledger had also forgotten a loss.
+Neither loses data or changes an answer.
+
 - **After a loss that 0.2.0 accepted and the ledger forgot, snapshots of 0.1.0 are not renumbered.** If 0.1.0 once refused a load at that site, they answer incomplete for good. No answer is wrong.
-- **Sites that witness a revocation can all leave again.** If they were added after the point that the ledger is rolled back to, and have left `cluster.yaml` too, the others may vouch for the token.
-- **The record of an export made without the ledger waits in one replica's folder**, so one lost disk loses it.
 - **While a site is down, each release of one of its parts sorts all of its released parts again**, in the applying thread. Tens of thousands may delay other sites' writes.
 
 ## Ruled out
@@ -18,3 +17,23 @@ All are from reading, unless they say otherwise.
 - **Readings that a ledger node answers from its own store**: directory pages, names and chunks. They never change but by erasure, and the node first checks that it holds all that the caller has seen.
 - **A ledger backup from a node that lags.** The node commits an entry and applies it before the checkpoint is taken.
 - **A repeated `archive-audit`.** The request names the archive's last entry and hash, and one that is known changes nothing.
+- **A ledger cut from four or five nodes to two.** The two elect nobody and name the others (`ResizedGroupTest.twoThatStayOfFourOrFiveElectNobody`).
+- **A backup that is restored beside removed replicas that still run.** The site then has two leaders, but a write counts only once the ledger has moved from a base in the writer's own log. So one history gets every acknowledgment, and the other is set aside. Only the old replicas were seen to win.
+- **A decision that is matched by its stamp alone, after `accept-loss`.** The ledger forgets a site's parts at the loss. A model ran 12 old decisions, 14 new parts and a rebuild under traffic, and none was decided wrongly.
+- **A load that is adopted twice.** A deposed leader refuses late proposals, and a load that is sent again has new segment names.
+
+## Settled
+
+Each has its file in `journal/bugs`.
+
+| Lead | File |
+| --- | --- |
+| The witnesses of a revocation can all leave | `witness-of-a-revocation-retires.md` |
+| The record of an export without the ledger is on one disk | `late-audit-on-one-disk.md` |
+| An export just after a site shrinks | `export-after-a-cut.md` |
+| A ledger backup brings back erased patients | `erased-names-in-restored-snapshot.md` |
+| Renumbering after two losses | `second-loss-breaks-old-pin.md` |
+| An early withdrawal of 0.1.0 | `rebuild-undoes-old-withdrawal.md` |
+| `accept-loss` goes by position, or by a replica that replays | `abandoned-backup-wins.md`, `accept-loss-during-replay.md` |
+| A site that has not started | `laid-out-site-stops-answers.md`, which stays open |
+| Pseudonyms that only a lost history had | `pseudonyms-of-a-lost-history.md`, which stays open |

@@ -5,8 +5,7 @@
 - **Ratis discards a vote from an empty log** once the candidate has committed anything (`LeaderElection.nonEmptyLog`). A founder that never got a first entry thus cannot help elect a leader, until a third replica is back. It was left, since the check also guards against a founder's disk that was rolled back to empty.
 - **A truncation of a closed segment that fails before its rename** leaves a file shorter than its name says. The repair takes that for damage, so the replica rejoins, though it has lost nothing acknowledged.
 - **A failed sync of a folder is tried again, and then trusted.** That is sound only where the file system stops or retries after such a failure.
-- **`DataFolder.ownerOf` takes a label that it cannot `stat` for none.** The folder must then be proved like one of 0.1.0.
-- **A leader whose `cluster.yaml` is still the old one unseats nodes that were just added.** They must then rejoin.
+- **A leader whose `cluster.yaml` is still the old one unseats nodes that were just added.** They must then rejoin. It takes a majority of both lists, so nothing is lost, and `status` names the seats that its file lacks.
 - **A cut from five nodes to three stops the group while one of the three is down**, since the removed nodes can no longer be called.
 - Ratis's file calls were gone through in its source, but only some are failed in a test of the project's own: those of a start, a truncation and the vote.
 
@@ -30,6 +29,9 @@ Each has its file in `journal/bugs`.
 | A truncation forgets the members of its batch | `truncation-forgets-members.md` |
 | A hand-over that fails at once is never cleared | `failed-hand-over-never-cleared.md` |
 | An unreadable list of members is taken for none | `failed-stat-cuts-log.md` |
+| An unreadable label is taken for none, and a failed scratch folder gives 500 | `two-misread-io-errors.md` |
+| A follower that is far behind in applying wins | `winner-behind-in-applying.md` |
+| A renamed folder does not wait for removed nodes | `removed-majority-returns.md` |
 
 ## Runs of the checker
 

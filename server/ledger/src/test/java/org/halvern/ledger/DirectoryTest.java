@@ -33,6 +33,7 @@ import org.halvern.model.Directory;
 import org.halvern.model.RangeLists;
 import org.halvern.model.Ranges;
 import org.halvern.model.Snapshot;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -260,6 +261,30 @@ class DirectoryTest extends ThreeSites {
       LedgerCluster.await(
           () -> watched.covering(snapshot, Ledger.TIMEOUT).join().everyone().patientCount() == 4);
     }
+  }
+
+  @Test
+  @KnownBug("the names that the ledger still has")
+  void aNameThatOnlyALostHistoryHadGoesWithItsLastSnapshot() {
+    name(a, "kept");
+    SiteLog restored = a.fork(new RemoteSiteLedger(ledger, "a"));
+    name(a, "lost");
+    ledger.admin.acceptLoss(
+        "admin",
+        "a",
+        newest(a).version(),
+        Holdings.newBuilder().setPoint(restored.now().point()).build());
+    name(restored, "new");
+    directoryOf(ledger.newest());
+
+    ledger.admin.expire("admin", Duration.ZERO);
+
+    Command.Builder read = Command.newBuilder();
+    read.getReadDirectoryBuilder();
+    assertThat(ledger.call(read).getDirectoryPages().toString())
+        .contains("kept", "new")
+        .as("the names that the ledger still has")
+        .doesNotContain("lost");
   }
 
   @Test

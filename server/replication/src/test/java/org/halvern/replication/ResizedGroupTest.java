@@ -7,6 +7,7 @@ import static org.halvern.replication.TestGroup.await;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -260,6 +261,26 @@ class ResizedGroupTest {
       group.start("b", "c");
       TestGroup.never("the two that were removed elect a leader", group::hasLeader);
       group.start("a");
+      group.write(1);
+      group.awaitAgreement();
+    }
+  }
+
+  @Test
+  void aFolderUnderANewNameWaitsForMostOfItsGroupsFolders() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      group.kill(THREE);
+      Files.move(group.dataDir("a"), group.dataDir("d"));
+      group.network.group = List.of("d");
+      group.start("d");
+      await(
+          "d has decided",
+          () -> group.hasLeader() || group.describe().contains("are needed for a majority"));
+      assertThat(group.hasLeader()).as("d goes on beside b and c").isFalse();
+
+      Files.move(group.dataDir("b"), group.dataDir("e"));
+      group.network.group = List.of("d", "e");
+      group.start("e");
       group.write(1);
       group.awaitAgreement();
     }

@@ -288,7 +288,7 @@ final class GroupSupervisor {
       own.clearOutgoingMembers(); // They can no longer elect anyone by themselves.
     }
     List<String> electors = survey.removedElectors(own.build(), context.peers().group());
-    if (electors.isEmpty() || starter.replacesItsGroup()) {
+    if (electors.isEmpty() || starter.replacesItsGroup(survey)) {
       return Optional.empty();
     }
     return Optional.of(

@@ -2,6 +2,7 @@ package org.halvern.replication.membership;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.halvern.replication.CorruptFileException;
@@ -14,6 +15,7 @@ import org.halvern.replication.peers.MemberIds;
 import org.halvern.replication.ratis.RaftFolder;
 import org.halvern.replication.ratis.RatisMember;
 import org.halvern.replication.state.Applier;
+import org.halvern.replication.state.GroupSurvey;
 import org.halvern.replication.state.ReplicaContext;
 import org.halvern.replication.wire.Loan;
 import org.halvern.replication.wire.Manifest;
@@ -128,13 +130,19 @@ final class MemberStarter {
     return context.checkpoints().anyOnDisk() || raftFolder.hasSegments();
   }
 
-  /** Whether the folder is a restored backup, or was another node's: its members are no more. */
-  boolean replacesItsGroup() throws IOException {
-    return member().filter(own -> !own.hasIdentity()).isPresent()
-        && (raftFolder.isAsRestored()
-            || member().stream()
-                .flatMap(own -> own.standing().getMembersList().stream())
-                .noneMatch(id -> MemberIds.node(id).equals(node)));
+  /**
+   * Whether the members that the folder names are no more: it is a restored backup, or it was
+   * another node's and most of the group's folders are at hand.
+   */
+  boolean replacesItsGroup(GroupSurvey survey) throws IOException {
+    RatisMember own = member;
+    if (own == null || own.hasIdentity()) {
+      return false;
+    }
+    List<String> seats = own.standing().getMembersList();
+    return raftFolder.isAsRestored()
+        || (seats.stream().noneMatch(id -> MemberIds.node(id).equals(node))
+            && survey.logsAtHand() > seats.size() / 2);
   }
 
   /** Asks a leader to prove itself, and whether it holds all that is committed here. */

@@ -157,7 +157,11 @@ public record GroupSurvey(List<Standing> answers, Map<String, Problem> unheard) 
   }
 
   public boolean showsHistory() {
-    return answers.stream().anyMatch(answer -> answer.getLastTerm() > 0);
+    return logsAtHand() > 0;
+  }
+
+  public long logsAtHand() {
+    return answers.stream().filter(answer -> answer.getLastTerm() > 0).count();
   }
 
   /** Whether a majority is founding the group, and nobody has seen it exist before. */

@@ -250,11 +250,10 @@ final class Site {
     lossList.add(last.toBuilder().setPosition(Math.min(last.getPosition(), position)).build());
   }
 
-  /**
-   * Unlike {@link #hasKept}, it passes over losses of which nobody knows how far back they went.
-   */
-  boolean hasLost(Version old, long sequence) {
+  /** Whether a loss before the last took it. One of which nobody knows the depth does not count. */
+  boolean hasLostEarlier(Version old, long sequence) {
     return lossList.stream()
+        .limit(Math.max(0, lossList.size() - 1))
         .filter(loss -> loss.getPosition() > 0 && sequence <= loss.getSequence())
         .anyMatch(loss -> old.getPoint().getPosition() > loss.getPosition());
   }

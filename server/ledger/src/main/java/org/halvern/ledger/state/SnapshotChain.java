@@ -145,7 +145,7 @@ final class SnapshotChain {
   private boolean isKnownLost(Cut cut, Version version) {
     Site site = sites.active(version.getSite());
     long keptPosition = site.latestLossPosition.orElse(site.point.getPosition());
-    return site.hasLost(version, cut.getSequence())
+    return site.hasLostEarlier(version, cut.getSequence())
         || ((site.lossPending || cut.getSequence() <= site.lossSequence)
             && version.getPoint().getPosition() > keptPosition);
   }

@@ -1,11 +1,12 @@
-# A very wide list of codes stalled a small, full replica
+# A very wide list of codes stalled a small, full replica (partly open)
 
 - **Found by** the benchmark, and again just under the limit on plans by `CrowdedHeapTest`.
 - **How it showed.** With 512 MB and patients at 95% of their share, an `UNDER` of 170,000 codes took 12 to 13 s. In another run the replica collected garbage for over 25 s, and in one the site was named missing. No node ended.
 - **Causes, from the heap's histogram.** Each filter had its own range for every code, about 16 MB, and a query needs one for each step and probe: after three queries there were 1.4 million ranges. The cache held its filters softly but their selectors firmly, so the lists of ended queries could not give way.
 - **Fix.** Filters share the ranges of their list, and each adds 4 to 16 bytes a code (`FilteredRanges`). The cache's keys are soft too. The same three queries left 340,000 ranges, and the third took 4.6 s, down from 10, on a busy machine.
 - **That was not enough.** `CrowdedHeapTest` still named the site missing in one run of three. The collector's log showed 108 full collections that took 42 s, with 290 to 450 MB live: a heavy write's tail and a merge's series lay beside the plan. The serial collector's old generation was only 341 MB. And while such a tail left no room, a plan was charged half of nothing, and let in.
-- **Second fix.** A large plan waits for such a tail to be flushed. Heaps under 768 MB have four fifths in the old generation, and drop unused caches sooner. Three runs then passed, with 14 to 21 s of full collections.
+- **Second fix.** A large plan waits for such a tail to be flushed. Heaps under 768 MB have four fifths in the old generation, and drop unused caches sooner. Eight runs of eight then passed, with 12 to 25 s of full collections.
+- **Still marked as open.** Up to 445 MB of 494 were live in those runs. A merge's series, and entries being applied, are still not charged. Eight runs do not show that so rare a failure is gone.
 - **A wrong guess.** The first account blamed ranges for codes that the store lacks. Leaving those out needs a filter for each state of the store, and would not help a store that has them.
 - **Cost.** One more hash of a list of 128 codes or more, when a filter is built. Small heaps collect their young objects more often. Neither was measured.
 - **Tests.** `ReadCacheTest.filtersOfOneListShareItsRanges`, which replaces the test of that guess, `MemoryBudgetTest.aLargePlanWaitsOutWhatIsPassingEvenIfItIsAlone` and `CrowdedHeapTest`.

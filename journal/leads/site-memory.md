@@ -1,5 +1,9 @@
 # Leads on a site's memory and a node's threads
 
+## Open
+
+- **A merge's series are not charged.** With 262,000 codes in a segment they take some 50 MB, beside whatever the budgets admit. See [the wide list](../bugs/wide-list-stalls-replica.md).
+
 ## Settled
 
 - [A stalled write](../bugs/stalled-write-keeps-memory.md), and [a task that fails at every turn](../bugs/failing-task-not-shown.md).

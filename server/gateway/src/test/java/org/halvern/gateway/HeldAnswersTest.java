@@ -220,7 +220,7 @@ class HeldAnswersTest {
   }
 
   @Test
-  void aQueryIsChargedByItsWordsListsAndTextsBeforeItIsPlanned() throws IOException {
+  void aQueryIsChargedByItsWordsListsAndTextsBeforeItIsPlanned() throws Exception {
     String codes =
         IntStream.range(0, 10_000).mapToObj("\"C%d\""::formatted).collect(joining(" OR "));
     String tags =
@@ -236,7 +236,7 @@ class HeldAnswersTest {
     String longCodes =
         IntStream.range(0, 1300).mapToObj("\"%0250d\""::formatted).collect(joining(" OR "));
     for (String query : List.of(codes, tags, lists, longCodes)) {
-      Reply reply = cluster.query(Map.of("query", query, "timeoutMs", HOUR));
+      Reply reply = cluster.submit(Map.of("query", query, "timeoutMs", HOUR)).get();
       assertThat(reply.body().path("code").asText()).isEqualTo("too_costly");
     }
   }

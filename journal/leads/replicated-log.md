@@ -46,5 +46,6 @@ All were on a shared machine of 32 cores, with `--sites 2 --slips 1 --pace 0.5`.
 | 3102 | 10, likewise | With second names for the log at a start | Not noted | Every promise held |
 | 3103 | 12, likewise | With the log copied to added nodes | Not noted | Every promise held |
 | 3104 | 12, likewise | With repeated pre-votes answered outside Ratis | Not noted | Every promise held |
+| 3201 | 10, likewise | With quorums of seats, and the hand-over of a winner that lags | 0.68 | Every promise held. Writes resumed within 1.55 s of losing a site's leader, once, and 2.54 s of losing the ledger's, twice |
 
 A tester's random I/O errors on ten kinds of file call, under whole groups, ran for 150 s. After each of 21 spells service was back within 5 s, and nothing was lost.

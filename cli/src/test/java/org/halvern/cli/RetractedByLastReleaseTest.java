@@ -64,6 +64,21 @@ class RetractedByLastReleaseTest {
     assertThat(members("\"SNOMED:21\" OR \"SNOMED:22\"")).isEmpty();
   }
 
+  /**
+   * Two stays had their span and discharge retracted. Each now joins an earlier visit with no
+   * class, and that of the patient "longer" ends later too.
+   */
+  @Test
+  void aDischargeThatMovesToAnEarlierVisitStaysRetracted() {
+    load("a", input("earlier"), "earlier").succeeded();
+    load("a", input("earlier"), "earlier").succeeded();
+
+    assertThat(members("\"ADT:stay\" OR \"ADT:discharge\"")).doesNotContain("earlier");
+    assertThat(members("\"ADT:stay\" AND \"ADT:discharge\"")).contains("longer");
+    assertThat(members("\"ADT:admission\" AND \"SNOMED:13\" AND \"SNOMED:14\""))
+        .containsExactly("earlier");
+  }
+
   /** One of its rows is read otherwise now. The site's FHIR sources have retractions. */
   @Test
   void anUnchangedExtractDoesNotStopAtAnotherSourcesRetraction() {

@@ -76,6 +76,7 @@ final class EventMaker {
       }
       if (entry.version != null && isNewToItsResource(happening, code)) {
         id = RowIds.withPrevious(id, RowIds.ofResource(entry.table, entry.rowKey, 0));
+        id = withIdAtFormerAdmission(id, happening, code);
       }
       id = withFormerIds ? FormerIds.addedTo(id, happening, code) : id;
       events.add(event(id, happening, code, start.time(), details));
@@ -88,6 +89,20 @@ final class EventMaker {
     return stay != null
         && stay.admission.fact.isNewlyAStay
         && (code.text().equals(Codes.STAY) || code.text().equals(Codes.DISCHARGE));
+  }
+
+  /** Release 0.2 gave that visit an admission before its codes, and the span after them. */
+  private static String withIdAtFormerAdmission(String id, Happening happening, Fact.Code code) {
+    Happening former = happening.stay == null ? null : happening.stay.formerAdmission;
+    if (former == null) {
+      return id;
+    }
+    int ordinal =
+        code.text().equals(Codes.STAY)
+            ? former.fact.codes.size() + (former.fact.has(Codes.ICU_TRANSFER) ? 0 : 1)
+            : former.entry.facts.stream().mapToInt(fact -> fact.codes.size()).sum() + 2;
+    return RowIds.withPrevious(
+        id, RowIds.ofResource(former.entry.table, former.entry.rowKey, ordinal));
   }
 
   private static List<String> withinLimit(List<String> rowCodes, String own) {

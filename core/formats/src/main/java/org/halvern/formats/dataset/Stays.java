@@ -33,6 +33,9 @@ final class Stays {
     @Nullable Stay previous;
     @Nullable Stay next;
 
+    /** The visit to which release 0.2 gave the stay's end, if it took the first for no stay. */
+    @Nullable Happening formerAdmission;
+
     Stay(Happening first) {
       admission = first;
       end = first.end;
@@ -127,6 +130,14 @@ final class Stays {
   }
 
   private static void settle(Stay stay, List<Happening> happenings) {
+    if (stay.admission.fact.isNewlyAStay) {
+      List<Happening> known = stay.visits.stream().filter(v -> !v.fact.isNewlyAStay).toList();
+      for (Stay former : joinOverlapping(joinParts(known))) {
+        if (stay.open ? former.open : Objects.equals(former.end, stay.end)) {
+          stay.formerAdmission = former.admission;
+        }
+      }
+    }
     for (Happening visit : stay.visits) {
       if (visit != stay.admission) {
         visit.fact.codes.removeIf(code -> code.text().equals(Codes.ADMISSION));

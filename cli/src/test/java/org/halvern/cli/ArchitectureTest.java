@@ -169,7 +169,7 @@ class ArchitectureTest {
   void otherModulesUseOnlyTheApiOfStorage() {
     String api =
         "BatchOutcome|BulkWriter|CodeUsage|CorruptStoreException|EventBatch|EventStore|FrozenStore|MemoryLimit"
-            + "|NewestRows|PatientNumbers|PatientTable|PreparedBulk|Removal|SourceRows"
+            + "|NewestRows|PatientNumbers|PatientTable|PreparedBulk|Removal|Restated|SourceRows"
             + "|StoreOptions|StoreStats|StoreView";
     noClasses()
         .that()

@@ -153,7 +153,7 @@ public final class EventStore implements AutoCloseable {
    * Stores anew, with the same id and revision, each stored event whose text is not normal and
    * which the function changes. Earlier versions keep the old spelling, and so do waiting parts.
    */
-  public OldSpellings.Restated respell(long stamp, UnaryOperator<Event> normal) {
+  public Restated respell(long stamp, UnaryOperator<Event> normal) {
     try (StoreHead.Pin pin = head.pin()) {
       return new OldSpellings(pin.state, patients, normal)
           .restate(batch -> store(stamp, batch, false, LiveBatch::restating));

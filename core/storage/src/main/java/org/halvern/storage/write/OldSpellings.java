@@ -11,6 +11,7 @@ import org.halvern.model.Event;
 import org.halvern.model.Ranges;
 import org.halvern.model.Texts;
 import org.halvern.storage.PatientTable;
+import org.halvern.storage.Restated;
 import org.halvern.storage.segment.RowReader;
 import org.halvern.storage.segment.Segment;
 import org.halvern.storage.state.Content;
@@ -28,12 +29,6 @@ public final class OldSpellings {
 
   /** Rows to restate, and the patients whom they have now. */
   private record Found(RowSource source, RoaringBitmap rows, RoaringBitmap patients) {}
-
-  /**
-   * @param rows how many were stored anew
-   * @param someWait whether a part that still waits has such text too
-   */
-  public record Restated(long rows, boolean someWait) {}
 
   private final StoreState state;
   private final PatientTable patients;

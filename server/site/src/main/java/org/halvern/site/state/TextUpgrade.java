@@ -3,7 +3,7 @@ package org.halvern.site.state;
 import org.halvern.formats.NormalText;
 import org.halvern.site.proto.SiteCheckpoint;
 import org.halvern.storage.EventStore;
-import org.halvern.storage.write.OldSpellings;
+import org.halvern.storage.Restated;
 
 /**
  * Gives what earlier releases stored the text that this one would store, so that a pseudonym, visit
@@ -35,7 +35,7 @@ final class TextUpgrade {
     if (isDone() || format <= Commands.SECOND_FORMAT) {
       return 0;
     }
-    OldSpellings.Restated restated = store.respell(stamp, NormalText::of);
+    Restated restated = store.respell(stamp, NormalText::of);
     firstNormalPosition = restated.rows() == 0 ? 0 : stamp;
     oldPartsBefore = restated.someWait() ? stamp : 0;
     doneAt = stamp;

@@ -4,8 +4,9 @@ All are from reading, unless they say otherwise.
 
 ## Open
 
-Neither loses data or changes an answer.
-
+- **`SiteWitness.awaitedSites`, `WitnessQuorum.tell` and `Revocations.areHalf` count configured replicas, not seats.** It could matter if the ledger is rolled back while a site shrinks. For answers, the review that follows counts seats.
+- **`accept-loss` cannot see removed replicas if those that stay are empty or restored.**
+- **`retire-site` took 62 s to say that too few sites are up**, in a tester's run, and `status` then said that the retired site makes answers incomplete.
 - **After a loss that 0.2.0 accepted and the ledger forgot, snapshots of 0.1.0 are not renumbered.** If 0.1.0 once refused a load at that site, they answer incomplete for good. No answer is wrong.
 - **While a site is down, each release of one of its parts sorts all of its released parts again**, in the applying thread. Tens of thousands may delay other sites' writes.
 

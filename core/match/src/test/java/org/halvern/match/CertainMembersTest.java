@@ -35,7 +35,9 @@ class CertainMembersTest {
         "'S' THEN ('A' OR LAST 'B') AND 'S' WITHIN 1 DAY BEFORE IT",
         "'S' THEN ('A' OR LAST 'B') ALL WITHIN 1 DAY",
         "('S' OR ('T' THEN 'U') OR ('U' THEN 'T')) THEN ('A' OR LAST 'B' OR ('T' THEN 'U'))",
-        "('S' THEN 'A') OR ('S' THEN LAST 'B')"
+        "('S' THEN 'A') OR ('S' THEN LAST 'B')",
+        "'S' THEN ('A' OR LAST 'B') LASTING UNTIL 30 DAYS AFTER IT",
+        "'S' THEN ('A' OR LAST 'B') LASTING UNTIL THE NEXT 'other' JOINED WITHIN 1 DAY"
       })
   void aMatchThatTakesOnlyBranchesWhichNothingCanUndoIsCertain(String text) {
     add("a", "sure", "S", "A");

@@ -54,10 +54,21 @@ public final class Planner {
       Output output,
       Probes probes,
       ToDoubleFunction<Selector> eventsPerPatient) {
-    return new Planner(scale, eventsPerPatient).plan(stages, output, probes);
+    // A missing site can change anyone's periods, and yet leave them a certain member.
+    boolean countsApart =
+        output == Output.NONE
+            || stages.size() > 1
+            || (wantsPeriods(stages, output)
+                && plan(stages, scale, Output.NONE, probes, eventsPerPatient).units().stream()
+                    .anyMatch(unit -> unit.goals().stream().anyMatch(Unit.Goal::monotone)));
+    return new Planner(scale, eventsPerPatient).plan(stages, countsApart, output, probes);
   }
 
-  private Plan plan(List<Cohort> stages, Output output, Probes probes) {
+  private static boolean wantsPeriods(List<Cohort> stages, Output output) {
+    return output != Output.INDEX && stages.getLast().periods().isPresent();
+  }
+
+  private Plan plan(List<Cohort> stages, boolean countsApart, Output output, Probes probes) {
     List<Formula> formulas = new ArrayList<>();
     if (stages.size() > 1
         && stages.size() <= Unit.MOST_GOALS
@@ -70,10 +81,10 @@ public final class Planner {
                   .toList(),
               Output.NONE,
               (patterns, _) -> goals(patterns)));
-    } else if (stages.size() > 1 || output == Output.NONE) {
+    } else if (countsApart) {
       stages.forEach(stage -> formulas.add(formula(stage, Output.NONE)));
     }
-    listsPeriods = output != Output.INDEX && stages.getLast().periods().isPresent();
+    listsPeriods = wantsPeriods(stages, output);
     Formula index = output == Output.NONE ? null : formula(stages.getLast(), output);
     if (formulas.isEmpty()) {
       formulas.add(requireNonNull(index));

@@ -21,6 +21,7 @@ import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.StoredToken;
 import org.halvern.ledger.wire.TokenList;
+import org.halvern.ledger.wire.TokenName;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
 import org.halvern.node.auth.Authenticator;
@@ -60,10 +61,10 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
 
   private record Known(Principal holder, boolean revoked) {}
 
-  private record Copy(long version, Map<String, Known> byHash, Deadline lease) {}
+  private record Copy(long version, int epoch, Map<String, Known> byHash, Deadline lease) {}
 
   private final Ledger ledger;
-  private final Predicate<String> isRevokedBySites;
+  private final Predicate<TokenName> isRevokedBySites;
   private final Path file;
   private final InstantSource clock;
   private final Semaphore demand = new Semaphore(0);
@@ -76,9 +77,10 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
       new AtomicReference<>(new CompletableFuture<>());
 
   /**
-   * @param isRevokedBySites takes a token's name, and refuses if they cannot say
+   * @param isRevokedBySites refuses if they cannot say
    */
-  IssuedTokens(Ledger ledger, Predicate<String> isRevokedBySites, Path file, InstantSource clock) {
+  IssuedTokens(
+      Ledger ledger, Predicate<TokenName> isRevokedBySites, Path file, InstantSource clock) {
     this.isRevokedBySites = isRevokedBySites;
     this.ledger = ledger;
     this.file = file;
@@ -104,7 +106,9 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
         if (known == null || !anyCopyWillDo) {
           throw ledgerIsAway;
         }
-        known = new Known(known.holder, isRevokedBySites.test(known.holder.name()));
+        TokenName name =
+            TokenName.newBuilder().setName(known.holder.name()).setEpoch(current.epoch).build();
+        known = new Known(known.holder, isRevokedBySites.test(name));
       }
     }
     if (known == null) {
@@ -121,9 +125,11 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
   }
 
   /** By the last copy, however old. */
-  boolean listsAsRevoked(String name) {
-    return copy.byHash.values().stream()
-        .anyMatch(known -> known.revoked && known.holder.name().equals(name));
+  boolean listsAsRevoked(TokenName token) {
+    Copy last = copy;
+    return last.epoch == token.getEpoch()
+        && last.byHash.values().stream()
+            .anyMatch(known -> known.revoked && known.holder.name().equals(token.getName()));
   }
 
   @Override
@@ -159,7 +165,7 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
     try {
       Copy known = copy;
       if (ledger.call(Command.newBuilder().setTokenVersion(NOTHING)).getNumber() == known.version) {
-        copy = new Copy(known.version, known.byHash, lease);
+        copy = new Copy(known.version, known.epoch, known.byHash, lease);
       } else {
         TokenList list = ledger.call(Command.newBuilder().setReadTokens(NOTHING)).getTokenList();
         copy = copyOf(list, lease);
@@ -181,7 +187,7 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
       var holder = new Principal(token.getName(), roles, expires, token.getRequestsPerMinute());
       byHash.put(token.getHash(), new Known(holder, token.getRevoked()));
     }
-    return new Copy(list.getVersion(), byHash, lease);
+    return new Copy(list.getVersion(), list.getEpoch(), byHash, lease);
   }
 
   private void save(TokenList list) {

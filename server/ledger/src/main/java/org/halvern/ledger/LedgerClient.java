@@ -12,6 +12,7 @@ import org.halvern.ledger.wire.LedgerMethods;
 import org.halvern.ledger.wire.Names;
 import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.Seen;
+import org.halvern.ledger.wire.StoredToken;
 import org.halvern.ledger.wire.Testimony;
 import org.halvern.node.NodeContext;
 import org.halvern.node.config.Role;
@@ -64,23 +65,24 @@ public final class LedgerClient implements AutoCloseable {
         .handleBlocking(
             LedgerMethods.TELL_REVOKED,
             (token, _) -> {
-              revocations.remember(token.getName());
+              revocations.remember(token);
               return callBack();
             });
     node.rpcServer()
         .handleBlocking(
             LedgerMethods.RECALL_TOKEN,
             (token, _) ->
-                token.toBuilder()
+                StoredToken.newBuilder()
                     .setRevoked(
-                        revocations.wasTold(token.getName())
-                            || tokens.listsAsRevoked(token.getName()))
+                        seen().getEpoch() > token.getEpoch()
+                            || revocations.wasTold(token)
+                            || tokens.listsAsRevoked(token))
                     .build());
     node.rpcServer()
         .handleBlocking(
             LedgerMethods.POLL_TOKEN,
             (token, _) ->
-                token.toBuilder().setRevoked(revocations.isRevoked(token.getName())).build());
+                StoredToken.newBuilder().setRevoked(revocations.isRevoked(token)).build());
   }
 
   private Nothing callBack() {

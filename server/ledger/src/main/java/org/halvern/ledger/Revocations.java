@@ -17,7 +17,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.halvern.ledger.wire.LedgerMethods;
-import org.halvern.ledger.wire.StoredToken;
+import org.halvern.ledger.wire.TokenName;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
 import org.halvern.node.NodeContext;
@@ -44,8 +44,8 @@ public final class Revocations {
   private final Path file;
   private final Set<String> told = new TreeSet<>();
 
-  /** By the token's name. However many requests arrive, the sites are asked only so often. */
-  private final LoadingCache<String, CompletableFuture<Boolean>> polls =
+  /** However many requests arrive, the sites are asked only so often. */
+  private final LoadingCache<TokenName, CompletableFuture<Boolean>> polls =
       CacheBuilder.newBuilder()
           .expireAfterWrite(LEASE.dividedBy(2))
           .build(CacheLoader.from(this::poll));
@@ -60,8 +60,8 @@ public final class Revocations {
   }
 
   /** Returns once it is on disk. */
-  synchronized void remember(String name) {
-    told.add(name);
+  synchronized void remember(TokenName token) {
+    told.add(lineOf(token));
     try {
       ClusterDirectory.writePrivately(file, FILE_HEADER + "\n" + String.join("\n", told) + "\n");
     } catch (IOException e) {
@@ -69,20 +69,24 @@ public final class Revocations {
     }
   }
 
-  synchronized boolean wasTold(String name) {
-    return told.contains(name);
+  synchronized boolean wasTold(TokenName token) {
+    return told.contains(lineOf(token));
+  }
+
+  private static String lineOf(TokenName token) {
+    return token.getEpoch() + " " + token.getName();
   }
 
   /** Refuses unless enough sites answer, or one knows the token as revoked. */
-  boolean isRevoked(String name) {
-    return wasTold(name) || Deadline.after(TIMEOUT).await(polls.getUnchecked(name).copy(), UNHEARD);
+  boolean isRevoked(TokenName token) {
+    return wasTold(token)
+        || Deadline.after(TIMEOUT).await(polls.getUnchecked(token).copy(), UNHEARD);
   }
 
   /** Sites never call other sites, so a replica has the other nodes ask those. */
-  private CompletableFuture<Boolean> poll(String name) {
+  private CompletableFuture<Boolean> poll(TokenName token) {
     ClusterConfig cluster = node.cluster();
     String ownSite = node.self().site();
-    StoredToken token = StoredToken.newBuilder().setName(name).build();
     CompletableFuture<Boolean> isRevoked = new CompletableFuture<>();
     Multiset<String> heard = ConcurrentHashMultiset.create();
     List<CompletableFuture<?>> calls = new ArrayList<>();

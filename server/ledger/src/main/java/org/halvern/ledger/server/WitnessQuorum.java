@@ -6,7 +6,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.halvern.ledger.wire.LedgerMethods;
-import org.halvern.ledger.wire.StoredToken;
+import org.halvern.ledger.wire.TokenName;
 import org.halvern.model.Refusal;
 import org.halvern.node.NodeContext;
 
@@ -27,7 +27,7 @@ record WitnessQuorum(NodeContext node, LedgerMachine machine) {
 
   /** The same, for the revocation of a token. */
   Set<String> tellRevoked(String name, Duration timeout) {
-    StoredToken token = StoredToken.newBuilder().setName(name).build();
+    TokenName token = TokenName.newBuilder().setName(name).setEpoch(machine.epoch()).build();
     return SiteWitness.heardSites(
         node.cluster(), SiteWitness.tellAllNodes(node, LedgerMethods.TELL_REVOKED, token, timeout));
   }

@@ -358,7 +358,8 @@ public final class LedgerState implements AutoCloseable {
       case READ_FORMER_TOKENS ->
           result.setTokenList(trustedTokens().formerAfter(command.getReadFormerTokens()));
       case REVOKE_TOKEN -> tokens.revoke(command.getRevokeToken());
-      case READ_TOKENS -> result.setTokenList(trustedTokens().list());
+      case READ_TOKENS ->
+          result.setTokenList(trustedTokens().list().toBuilder().setEpoch(recovery.epoch()));
       case TOKEN_VERSION -> result.setNumber(trustedTokens().version());
       // Skipping a command that a newer leader logged would make this replica differ.
       case KIND_NOT_SET -> throw new IllegalStateException("a command is from a newer release");

@@ -22,17 +22,17 @@ public final class LedgerMethods {
       RpcMethod.unary("ledger.v3/CallBack", Nothing.parser(), Nothing.parser(), Role.LEDGER);
 
   /** A {@link #CALL_BACK} for which the node also saves that the token of this name is revoked. */
-  public static final RpcMethod<StoredToken, Nothing> TELL_REVOKED =
-      RpcMethod.unary("ledger.v3/TellRevoked", StoredToken.parser(), Nothing.parser(), Role.LEDGER);
+  public static final RpcMethod<TokenName, Nothing> TELL_REVOKED =
+      RpcMethod.unary("ledger.v3/TellRevoked", TokenName.parser(), Nothing.parser(), Role.LEDGER);
 
   /** Served by every node: whether it knows the token of this name as revoked. */
-  public static final RpcMethod<StoredToken, StoredToken> RECALL_TOKEN =
+  public static final RpcMethod<TokenName, StoredToken> RECALL_TOKEN =
       RpcMethod.unary(
-          "ledger.v3/RecallToken", StoredToken.parser(), StoredToken.parser(), Role.values());
+          "ledger.v3/RecallToken", TokenName.parser(), StoredToken.parser(), Role.values());
 
   /** For a site replica: the same, by the word of enough sites. */
-  public static final RpcMethod<StoredToken, StoredToken> POLL_TOKEN =
-      RpcMethod.unary("ledger.v3/PollToken", StoredToken.parser(), StoredToken.parser(), Role.SITE);
+  public static final RpcMethod<TokenName, StoredToken> POLL_TOKEN =
+      RpcMethod.unary("ledger.v3/PollToken", TokenName.parser(), StoredToken.parser(), Role.SITE);
 
   /**
    * Served by site replicas, to their siblings: they sync the mark as if they had been told it, and

@@ -283,7 +283,7 @@ class RestartedLedgerTest {
           (from, to) -> from.equals("a-1") && (LEDGERS.contains(to) || to.matches("[bc]-1"));
       cluster.stop("a-1");
       cluster.restart("a-1");
-      assertThat(status.getAsInt()).as("a valid token, by the copy on disk").isEqualTo(200);
+      assertThat(verdict(status)).as("a valid token, by the copy on disk").isEqualTo(200);
 
       cluster.stop("a-1");
       assertThat(revoke(cluster)).isEqualTo(200);
@@ -294,8 +294,42 @@ class RestartedLedgerTest {
       }
       cluster.restart("a-1");
 
-      assertThat(status.getAsInt()).as("a token whose revocation it missed").isEqualTo(401);
+      assertThat(verdict(status)).as("a token whose revocation it missed").isEqualTo(401);
     }
+  }
+
+  @Test
+  void aTokenThatARebuildVoidedReadsNoStatusWithoutTheLedger() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "b", "c"))) {
+      createToken(cluster);
+      IntSupplier status =
+          () ->
+              cluster.httpAs(ADA, "a-1", "GET", "/v1/status", "", RequestKey.fresh()).statusCode();
+      await(() -> status.getAsInt() == 200);
+      cluster.stop("a-1");
+      String confirmed = "{\"voidTokens\": true}";
+      assertThat(
+              cluster.http(cluster.leader(), "POST", "/v1/admin/rebuild", confirmed).statusCode())
+          .isEqualTo(200);
+      for (String node : List.of("b-1", "c-1")) {
+        var _ = cluster.client(node).reach();
+      }
+      LEDGERS.forEach(cluster::stop);
+      cluster.restart("a-1");
+
+      assertThat(verdict(status)).isEqualTo(401);
+    }
+  }
+
+  /** The first that is not 503, which a node gives while the sites are slow. */
+  private static int verdict(IntSupplier status) {
+    int[] last = {503};
+    await(
+        () -> {
+          last[0] = status.getAsInt();
+          return last[0] != 503;
+        });
+    return last[0];
   }
 
   private static void createToken(LedgerCluster cluster) throws IOException {

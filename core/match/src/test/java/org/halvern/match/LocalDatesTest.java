@@ -212,6 +212,17 @@ class LocalDatesTest {
   }
 
   @Test
+  void aSpanAtAnotherSiteEndsAPeriodThatWouldBeOpenWithoutIt() {
+    given("p D 2020-01-21", "p B 2020-01-01 2020-02-10", "p C 2020-04-23");
+    String during = "DURING ('D' LASTING UNTIL THE END OF 'B')";
+    assertThat(answer("BY DAY; 'C' AND " + during)).isEmpty();
+    assertThat(answer("BY DAY; 'C' AND NOT " + during)).containsOnlyKeys("p");
+    ParsedQuery query = ParsedQuery.parse(("BY DAY; 'C' AND " + during).replace('\'', '"'));
+    var plan = MemoryNetwork.plan(query, false, Planner.Output.NONE);
+    assertThat(new MemoryNetwork(events).run(plan, Set.of("site1")).certain()).isZero();
+  }
+
+  @Test
   void whoIsDuringAnEraIsCertainWhileASiteIsMissing() {
     given(
         "p drug 2020-01-01 2020-01-10",

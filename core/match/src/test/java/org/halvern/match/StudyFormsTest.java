@@ -3,8 +3,10 @@ package org.halvern.match;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -39,6 +41,9 @@ class StudyFormsTest {
   /** The seeds below this ask about rows that end before they start. */
   private static final int CENSORED = -1_000_000;
 
+  /** Those below this give each code one part, and each of a patient's codes one site. */
+  private static final int SEPARATE = -2_000_000;
+
   /** Another negative seed asks about clipped spans, or about all events. */
   private record Case(int seed, ParsedQuery query, List<SiteEvent> events) {
     static Optional<Case> of(int seed) {
@@ -48,21 +53,36 @@ class StudyFormsTest {
       String text =
           seed >= 0
               ? generator.query()
-              : seed < CENSORED
-                  ? generator.queryOfCensoredRows()
-                  : seed % 2 == 0
-                      ? generator.queryOfClippedSpans()
-                      : generator.query().replace("\"A\"", "\"*\"");
+              : seed < SEPARATE
+                  ? generator.queryOfSeparateCodes()
+                  : seed < CENSORED
+                      ? generator.queryOfCensoredRows()
+                      : seed % 2 == 0
+                          ? generator.queryOfClippedSpans()
+                          : generator.query().replace("\"A\"", "\"*\"");
       try {
         ParsedQuery query =
             ParsedQuery.parse(text)
                 .underRules(seed % 7 == 6 ? 1 : Snapshot.CURRENT_RULES)
                 .expand(TinyDomain.VOCABULARY);
-        return Optional.of(new Case(seed, query, generator.patients(16, SITES)));
+        List<SiteEvent> events = generator.patients(16, SITES);
+        return Optional.of(new Case(seed, query, seed < SEPARATE ? byCode(events) : events));
       } catch (Refusal refusal) {
         assertThat(refusal).as(text).hasMessageContaining("steps and guards");
         return Optional.empty();
       }
+    }
+
+    private static List<SiteEvent> byCode(List<SiteEvent> events) {
+      return events.stream()
+          .map(SiteEvent::event)
+          .filter(event -> event.details().rowCodes().isEmpty())
+          .map(
+              event -> {
+                int mixed = Objects.hash(event.patient(), event.code().charAt(0)) * 0x9E3779B9;
+                return new SiteEvent(SITES.get((mixed >>> 9) % SITES.size()), event);
+              })
+          .toList();
     }
 
     SortedMap<String, Long> expected(Cohort cohort) {
@@ -97,7 +117,8 @@ class StudyFormsTest {
   }
 
   private static Stream<Case> cases(int share) {
-    return IntStream.concat(
+    return Streams.concat(
+            IntStream.range(SEPARATE - SEEDS / share, SEPARATE),
             IntStream.range(CENSORED - SEEDS / share / 5, CENSORED),
             IntStream.range(-SEEDS / share / 3, SEEDS / share))
         .parallel()

@@ -42,8 +42,10 @@ public final class ListTimelines implements Timelines {
       @Override
       public long estimatedEvents() {
         // Estimates only steer the work, so these are wild, and differ between sites.
-        long mixed = (selector.hashCode() + events().count()) * 0x9E3779B97F4A7C15L;
-        return patients.size() * (mixed < 0 ? 1L : 100L);
+        // At half of them all codes are rare, which takes other shortcuts than any common one does.
+        long count = events().count();
+        boolean isCommon = (selector.hashCode() + count) * 0x9E3779B97F4A7C15L >= 0;
+        return count % 2 == 0 ? (isCommon ? 2 : 1) : patients.size() * (isCommon ? 100L : 1L);
       }
 
       @Override

@@ -1,8 +1,10 @@
 package org.halvern.testkit;
 
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Iterators;
 import java.time.LocalDate;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -23,6 +25,9 @@ public final class StudyGenerator {
   private final Random random;
   private final int stretch;
   private int offsetsGiven;
+
+  /** Set while each selector is to be another code. */
+  private @Nullable Iterator<String> codesInTurn;
 
   /**
    * @param stretch multiplies every distance in time
@@ -103,6 +108,22 @@ public final class StudyGenerator {
             pick("", "", "1 DAY AFTER "),
             operand(0),
             pick("", ", " + exit(1), ", THE END OF " + code()));
+  }
+
+  /**
+   * A short one in which each code plays one part, so that it matters whether more of its events
+   * can add a match or undo one. In a long query most codes can do both.
+   */
+  public String queryOfSeparateCodes() {
+    codesInTurn = Iterators.cycle("\"A\"", "\"B\"", "\"C\"", "\"D*\"");
+    String step = pick(0, 0, 0, 1) == 0 ? selector() : periods(0);
+    String test =
+        switch (random.nextInt(3)) {
+          case 0 -> pick("", "NOT ") + "DURING " + spans(0) + pick("", " " + between());
+          case 1 -> count() + periods(0) + " " + window();
+          default -> test(0);
+        };
+    return pick("", "BY DAY; ", "BY DAY; ", "AS WRITTEN; BY DAY; ") + step + " AND " + test;
   }
 
   /** One that asks what a clipped span holds, which {@link #query} seldom does. */
@@ -227,7 +248,7 @@ public final class StudyGenerator {
   }
 
   private String spans(int depth) {
-    return depth < 0 || random.nextInt(4) > 0
+    return depth < 0 || random.nextInt(4) > (codesInTurn == null ? 0 : 2)
         ? selector()
         : pick(periods(depth), "(\"A\" OR %s)".formatted(periods(depth)));
   }
@@ -261,6 +282,9 @@ public final class StudyGenerator {
   }
 
   private String selector() {
+    if (codesInTurn != null) {
+      return codesInTurn.next();
+    }
     return switch (random.nextInt(16)) {
       case 0, 1 -> "(END OF %s)".formatted(selector());
       case 2, 3, 4 -> "(%s%s)".formatted(selector(), filter());

@@ -89,7 +89,9 @@ final class Polarity {
         // A date alone can replace a time as the end, and hold less of another zone's day.
         boolean mayShrink =
             program.op(cover.joined()) instanceof Op.United united && united.hasDateEnds();
-        int more = mayShrink ? either : cover.end() ? direction : flip(direction);
+        // An exit never comes while no span holds its entry, so the first one brings it forward.
+        boolean fallsBack = cover.end() == (cover.orElse() > 0);
+        int more = mayShrink || fallsBack ? either : cover.end() ? direction : flip(direction);
         yield rows(cover.joined(), more, more) | visit(cover.at(), either, 0);
       }
       case Op.Birthday birthday -> visit(birthday.birth(), either, 0);

@@ -2,6 +2,7 @@
 
 ## Open
 
+- **Loads can keep large writes out.** A model testing the loads' shares saw writes of 50,000 events get 503 for about two minutes while eight loads ran in 512 MB. Loads may together hold all that large work may have. Keeping a part back for writes was not tried.
 - **A merge's series are not charged.** With 262,000 codes in a segment they take some 50 MB, beside whatever the budgets admit. See [the wide list](../bugs/wide-list-stalls-replica.md).
 
 ## Settled

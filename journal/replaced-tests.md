@@ -21,3 +21,16 @@ That model itself changed these, when [what is common](bugs/thresholds-without-n
 | --- | --- |
 | `BlurredNotesTest`, `SecurityTest`, `CodeSearchTest` | Groups that must be common have 21 patients or more, not 11. Ten must still be hidden. |
 | The checker's `common` | A code must be shown from 21 patients, not 11. |
+
+Two other models, which wrote none of these, compared them by reading.
+
+| Test | Verdict |
+| --- | --- |
+| `WritePathTest` | Nothing of 0.2.0's was changed or removed. |
+| `HalvernClientTest`, on overload | The old test demanded that `overloaded` be final, against its own `retry: elsewhere`. The new one is as strict. |
+| `NewLeaderTest`, on a follower's early question | The old test could fail on sound code. The new one still fails if an election waits for the witness. |
+| The checker's `common` | **Weaker** for 11 to 20 patients, as the product's secret threshold requires. The old rule was right for 0.2.0. That ten are hidden rests on `BlurredNotesTest`. |
+| `DerivedTagsTest`, on an earlier release's row | The old test demanded the unmarked export that caused [a bug](bugs/atlas-ignores-correction-of-old-row.md). The new ones are as strict about stored data. |
+| `ReadCacheTest` | The old one was marked, and demanded one design. The new one tests that filters share their ranges; nothing bounds the room that absent codes take. |
+| `FullMemoryTest` | Fuller, at 98% of the share and not 67%, but **easier in one way**: its names have 64 characters and not 5. The old input passes. |
+| The checker's `incomplete-tight`, and its excuse for a restarted node | Stricter. A query with exits is still owed no certain member, which hid [one loss of them](bugs/periods-lose-certain-members.md). |

@@ -7,3 +7,4 @@
 - **Cost.** A dealt delta is always checked twice, and up to four times if some site has no rows that stand or a death moves back. The outlines pass through the command, and a load whose outlines pass 12 MiB stops, unless it has `--yes`.
 - **What was rejected.** Sending every site the load's own dates, which would count outdated and unchanged rows, so that a whole export with no option passed the limit.
 - **Test.** `FhirRefreshTest.dealtDatesAloneEndAsInOneLoadWhicheverPartComesFirst`, in three zones, and `aDealtAdmissionPrecedesOtherSitesEventsOfItsDate`.
+- **What the fix broke**, as a tester found: the upgrade's reload of two million rows passed the limit, since each gains tags. An event that stays where it was no longer counts as new (`CorrectedRowsTest.aRowThatOnlyGainsTagsIsNotShownToOtherSites`).

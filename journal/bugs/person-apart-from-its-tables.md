@@ -8,3 +8,4 @@
 - **What was rejected.** Making the event at the site, whose id is a hash of a row that the site does not have.
 - **Test.** `CorrectedRowsTest.aDeathInPersonCountsOnlyWithoutOneInDeath` and `aSexWithNoBirthComesWithThePatientsFirstEvent`.
 - **What a tester found then.** `person` alone revived a death that had been retracted in `death`, since only standing rows were seen. It now stops as for any changed row (`norDoesItCountInPlaceOfOneThatWasRetracted`).
+- **And** a row of `death` with no date was lost if it came before all the patient's other rows. It now leaves a memo as a sex does, at one more look-up for each patient (`aDeathWithNoDateComesWithThePatientsOtherRows`).

@@ -11,6 +11,7 @@ From reading the code, and not run.
 
 ## Ruled out
 
+- A feed's own event with an id of 14 characters that 0.2.0 retracted stops each `--add` until one `--replace`, which the stop names. Nothing stored tells it from a data set's row.
 - Two needless stops of `--deal` lose nothing: `--instead-of` at a site that never had that source, and `--replace` when only one site's share halves.
 - A merge does not move what 0.2.0 corrected of a resource with one event until a load has that resource. Nothing stored says whose event it was, and the upgrade's reload has every resource.
 - An HTTP write that is repeated after the file which corrected it was unloaded is saved. The unload has erased the id, so the site cannot tell it from a new write, which it must not acknowledge and drop.

@@ -301,6 +301,45 @@ final class CorrectedRowsTest {
   }
 
   @Test
+  void aDeathWithNoDateComesWithThePatientsOtherRows() throws IOException {
+    String deaths = "person_id,death_date\np1,\np2,2024-03-01\n";
+    sites.load(table("death", deaths)).succeeded();
+    Path results = sites.omop("1,p1,7.1");
+    assertThat(sites.load(results).expect(2).err()).contains("whole table death");
+    Files.writeString(results.resolve("death.csv"), deaths);
+    sites.load(results).succeeded();
+    sites.load(sites.omop("2,p1,4"), "--add").succeeded();
+    assertThat(sites.with("PERSON:death")).containsExactly("p1 2024-01-01", "p2 2024-03-01");
+  }
+
+  @Test
+  void aRowThatOnlyGainsTagsIsNotShownToOtherSites() throws IOException {
+    var source = new SiteSource(sites.client(), "a", "omop");
+    var order =
+        new LoadOrder(
+            LoadOrder.Kind.TABLES,
+            LoadOrder.Mode.UNSAID,
+            "",
+            false,
+            LoadOrder.PatientIds.UNSAID,
+            List.of("measurement"),
+            Map.of(),
+            0);
+    Details tagged = Details.NONE.withTags(ImmutableSortedMap.of("table", "measurement"));
+    Event old = EventFields.of("cAAAAAAAAAAAAAA", 1, "p1", POTASSIUM, 60, 7, "", tagged);
+    source.load(order, body -> body.write(EventStream.encode(List.of(old))));
+    Event again =
+        old.with(tagged.withTags(ImmutableSortedMap.of("table", "measurement", "has_ids", "yes")));
+    assertThat(
+            source
+                .crosscheck(order, body -> body.write(EventStream.encode(List.of(again))))
+                .outlines()
+                .values())
+        .singleElement()
+        .satisfies(outline -> assertThat(EventStream.decode(outline)).isEmpty());
+  }
+
+  @Test
   void aSexWithNoBirthComesWithThePatientsFirstEvent() throws IOException {
     String people = "person_id,gender_concept_id,year_of_birth\np1,8507,\np2,8532,1960\n";
     sites.load(table("person", people)).succeeded();

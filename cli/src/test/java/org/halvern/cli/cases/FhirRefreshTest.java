@@ -508,6 +508,9 @@ final class FhirRefreshTest {
     sites.load(export(patient("p1", 3, death)), "--yes").succeeded();
     load(patient("p1", 4, death)).succeeded();
     assertThat(sites.with("PERSON:death")).containsExactly("p1 2023-06-01");
+    sites.write("a", retraction(sites.only("p1", "PERSON:death")));
+    load(patient("p1", 5, death)).succeeded();
+    assertThat(sites.with("PERSON:death")).isEmpty();
   }
 
   @Test
@@ -629,6 +632,16 @@ final class FhirRefreshTest {
     assertThat(load(patient("y", 2, "")).expect(2).err()).contains("undoes a merge");
     load(first, patient("y", 2, "")).succeeded();
     assertThat(sites.with(POTASSIUM)).containsExactly("y 8.0");
+  }
+
+  @Test
+  void aLinkByAnIdentifierNeedsThatPatient() throws IOException {
+    String link = ",'link':[{'type':'replaced-by','other':{'identifier':{'value':'17'}}}]";
+    String survivor = patient("new", 1, ",'identifier':[{'value':'17'}]");
+    load(patient("old", 1, link), survivor, potassium("k", 1, "old", 7)).succeeded();
+    assertThat(load(patient("old", 2, link)).expect(2).err()).contains("by an identifier");
+    load(patient("old", 2, link), survivor).succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("new 7.0");
   }
 
   @Test

@@ -232,6 +232,9 @@ final class SoundDates {
     }
     entry.needs(NeededRows.HISTORY, date);
     if (recorded == null && dated.isEmpty()) {
+      if (entry.table.equals(PersonMemos.UNDATED_DEATH.table())) {
+        entry.tells(PersonMemos.UNDATED_DEATH.of(entry.patient));
+      }
       return null;
     }
     entry.note("the death has no date, so it is put after all that is known of the patient");

@@ -20,6 +20,7 @@ import org.halvern.formats.fhir.Export.Place;
 import org.halvern.formats.fhir.Resources.Converted;
 import org.halvern.formats.source.Memos;
 import org.halvern.formats.source.MergeLink;
+import org.halvern.formats.source.NeededRows;
 import org.halvern.formats.source.Withdrawals;
 import org.halvern.model.Event;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +103,9 @@ public final class FhirImport {
       readEach(
           Set.of("Patient"),
           (patient, _) -> {
+            if (patients.hasUnknownLink(patient)) {
+              intake.toEverySite(NeededRows.PATIENTS.asEvent("", 0));
+            }
             for (MergeLink link : patients.linksOf(patient, isDelta())) {
               intake.toEverySite(link.asMemo(Copies.versionOf(patient)));
             }

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.source.Declared;
@@ -105,6 +106,18 @@ final class Patients {
   /** Whether another record's birth and sex count in place of this one's. */
   boolean isReplaced(String id, boolean isDelta) {
     return !survivor(id).equals(id) && (isInExport(survivor(id)) || isDelta);
+  }
+
+  /** Whether a merge names a record by an identifier that no Patient of the export has. */
+  boolean hasUnknownLink(JsonNode patient) {
+    return patient
+        .path("link")
+        .valueStream()
+        .filter(link -> Set.of("replaced-by", "replaces").contains(text(link.path("type"))))
+        .map(link -> FhirReference.of(link.path("other")))
+        .anyMatch(
+            other ->
+                other.id().isEmpty() && !other.token().isEmpty() && idsOf(other.token()).isEmpty());
   }
 
   private List<String> linked(JsonNode patient, String type) {

@@ -9,12 +9,18 @@ public enum PersonMemos {
   /** A death, of which a row of {@code death} tells too. */
   HIDDEN_DEATH,
   /** A sex, for which the patient has neither a birth nor any other date. */
-  UNDATED_SEX;
+  UNDATED_SEX,
+  /** Likewise a row of {@code death} with no date. */
+  UNDATED_DEATH;
 
   public static final String TABLE = "person";
 
   public Event of(String patient) {
-    return Memos.memo(idOf(patient), TABLE, ResourceVersion.UNKNOWN, name());
+    return Memos.memo(idOf(patient), table(), ResourceVersion.UNKNOWN, name());
+  }
+
+  public String table() {
+    return this == UNDATED_DEATH ? "death" : TABLE;
   }
 
   public String idOf(String patient) {

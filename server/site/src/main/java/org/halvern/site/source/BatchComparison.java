@@ -3,9 +3,11 @@ package org.halvern.site.source;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.source.CorrectedIds;
@@ -36,6 +38,7 @@ final class BatchComparison {
    * @param kept the source's rows that the load has too
    * @param overtaken the source's rows that go unless they are kept, even with no replace
    * @param retold rows that go, whose events the load stores again
+   * @param inPlace rows whose events the load changes in nothing that orders dates
    * @param mayHaveGaps whether an unloaded correction may have left a gap in a resource's ids
    * @param contained see {@link ContainedRows}
    * @param legacy null unless the load takes its place
@@ -49,6 +52,7 @@ final class BatchComparison {
       NewestRows.Marks kept,
       NewestRows.Marks overtaken,
       NewestRows.Marks retold,
+      NewestRows.Marks inPlace,
       TableCheck tables,
       StoredCorrections corrections,
       boolean mayHaveGaps,
@@ -74,6 +78,7 @@ final class BatchComparison {
           stored.new Marks(),
           stored.new Marks(),
           stored.new Marks(),
+          stored.new Marks(),
           new TableCheck(),
           corrections,
           request.followsRemoval(),
@@ -87,6 +92,10 @@ final class BatchComparison {
 
   final Differences findings = new Differences();
   final List<Event> newEvents = new ArrayList<>();
+
+  /** The ids of those that take the place of {@link Shared#inPlace} rows. */
+  final Set<String> inPlace = new HashSet<>();
+
   final NewestRows.Finder finder;
   private final Shared shared;
   private final LoadRequest request;
@@ -153,6 +162,10 @@ final class BatchComparison {
     } else if (request.replaces() || request.isDataSet()) {
 
       shared.overtaken.add(found.get());
+      if (DateMoves.lieAlike(event, found.get().event())) {
+        shared.inPlace.add(found.get());
+        inPlace.add(event.id());
+      }
       add(event);
     } else {
       compareByRevision(event, found.get().event());

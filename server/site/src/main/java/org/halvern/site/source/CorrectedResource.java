@@ -156,7 +156,11 @@ final class CorrectedResource {
     if (death == null) {
       return;
     }
-    boolean isAnswered = stored.stream().anyMatch(UndatedDeaths::isDeath);
+    boolean isAnswered =
+        stored.stream().anyMatch(UndatedDeaths::isDeath)
+            || (!UndatedDeaths.isOne(death)
+                && slots.stream()
+                    .anyMatch(slot -> slot.original != null && slot.original.saysTheSameAs(death)));
     for (Slot slot : List.copyOf(slots)) {
       if (slot.original == null
           || !slot.correction.deleted()

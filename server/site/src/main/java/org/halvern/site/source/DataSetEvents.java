@@ -410,6 +410,8 @@ final class DataSetEvents {
     if (!event.patient().equals(lastPatient)) {
       lastPatient = event.patient();
       lastNumber = shared.patients().numberOf(lastPatient);
+      findings.personRows.noteDate(
+          PersonMemos.UNDATED_DEATH, request.idOf(lastPatient), shared, batch);
     }
     findings.noteGained(lastNumber, event, shared);
     findings.borrowedDates.noteStanding(event);
@@ -438,9 +440,9 @@ final class DataSetEvents {
         && (!request.order().successors().isEmpty() || batch.wasMerged(patient))) {
       findings.omissions.noteOfMerging(need, patient);
     } else if (need == NeededRows.BIRTH) {
-      findings.personRows.noteUnborn(sent.patient(), shared, batch);
+      findings.personRows.noteDate(PersonMemos.UNDATED_SEX, sent.patient(), shared, batch);
     } else if (need == NeededRows.FIRST_EVENT) {
-      PersonRows.overtakeMemo(sent.patient(), shared, batch);
+      PersonRows.overtakeMemo(PersonMemos.UNDATED_SEX, sent.patient(), shared, batch);
     }
     // The load lacks this Patient, and so any link to another.
     if (need == NeededRows.BIRTH
@@ -456,9 +458,10 @@ final class DataSetEvents {
     if (notice == Notice.DEATH) {
       findings.dealtDeaths.noteTold(name, sent);
       findings.personRows.noteDeath(sent, shared);
+      PersonRows.overtakeMemo(PersonMemos.UNDATED_DEATH, sent.patient(), shared, batch);
     } else if (notice == Notice.ROW_OF_PATIENT
         && Differences.tableOf(sent).equals(PersonMemos.TABLE)) {
-      PersonRows.overtakeMemo(sent.patient(), shared, batch);
+      PersonRows.overtakeMemo(PersonMemos.UNDATED_SEX, sent.patient(), shared, batch);
     } else if (notice == Notice.NEW_SITE) {
       findings.omissions.noteNewSite();
     } else if (notice == Notice.ROW_KEY) {

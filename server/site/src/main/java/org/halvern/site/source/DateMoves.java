@@ -27,6 +27,7 @@ import org.halvern.formats.EventStreamWriter;
 import org.halvern.formats.dataset.PlacedEvents;
 import org.halvern.formats.dataset.Spool;
 import org.halvern.formats.source.Crosscheck;
+import org.halvern.formats.source.SourceNames;
 import org.halvern.model.Details;
 import org.halvern.model.End;
 import org.halvern.model.Event;
@@ -59,6 +60,12 @@ final class DateMoves implements Closeable {
 
   private final LoadRequest request;
   private final PatientTable patients;
+
+  /**
+   * In place of {@link #NEW}, for an event that moves nothing. No stored row of the source has it.
+   */
+  private final String inPlace;
+
   private final Spool events;
   private final UnseenWards wards;
   private final RoaringBitmap known = new RoaringBitmap();
@@ -71,6 +78,7 @@ final class DateMoves implements Closeable {
   DateMoves(LoadRequest request, PatientTable patients, Path folder) throws IOException {
     this.request = request;
     this.patients = patients;
+    inPlace = SourceNames.correctionsOf(request.name());
     wards = new UnseenWards(request);
     events = new Spool(folder);
   }
@@ -85,14 +93,38 @@ final class DateMoves implements Closeable {
                     .where(row -> !request.replaces(Differences.tableOf(row)))));
   }
 
-  /** Returns whether it has taken this row of the load. */
-  boolean take(Event event) {
+  static boolean lieAlike(Event one, Event other) {
+    return !one.deleted()
+        && !other.deleted()
+        && one.patient().equals(other.patient())
+        && one.code().equals(other.code())
+        && one.details().visit().equals(other.details().visit())
+        && liesAlike(End.at(one), End.at(other))
+        && liesAlike(one.details().end(), other.details().end());
+  }
+
+  private static boolean liesAlike(@Nullable End one, @Nullable End other) {
+    return one == null || other == null
+        ? one == null && other == null
+        : one.time() == other.time()
+            && one.dayShift() == other.dayShift()
+            && one.dateAlone() == other.dateAlone();
+  }
+
+  /**
+   * Returns whether it has taken this row of the load.
+   *
+   * @param isInPlace whether it lies where a row that goes did, and so moves nothing
+   */
+  boolean take(Event event, boolean isInPlace) {
     wards.note(event);
     if (event.deleted() || !request.owns(event)) {
       return false;
     }
-    noteDates(event);
-    keep(event.with(event.details().withSource(NEW)));
+    if (!isInPlace) {
+      noteDates(event);
+    }
+    keep(event.with(event.details().withSource(isInPlace ? inPlace : NEW)));
     return true;
   }
 
@@ -181,9 +213,7 @@ final class DateMoves implements Closeable {
           known::contains,
           row -> {
             Event event = row.event();
-            if (!event.deleted()
-                && request.owns(event)
-                && edgesOf(event).anyMatch(date -> isNear(event, date, 2 * REACH_DAYS))) {
+            if (!event.deleted() && request.owns(event) && isInReach(event)) {
               keep(event);
             }
           });
@@ -213,7 +243,7 @@ final class DateMoves implements Closeable {
                       .toList());
           for (int i = 0; i < before.size(); i++) {
             Event old = before.get(i);
-            if (isNew(old)) {
+            if (isNew(old) || old.details().source().equals(inPlace)) {
               add.accept(request.asOwn(after.get(i)));
             } else if (isOwn(old) && isSoundMove(old, after.get(i))) {
               move.accept(finder.find(old.id()).orElseThrow(), after.get(i));
@@ -221,7 +251,8 @@ final class DateMoves implements Closeable {
           }
           // The command refuses one that is past its limit.
           if (report != null && bytes.size() <= Crosscheck.MAX_OUTLINE_BYTES) {
-            write(after.stream().filter(DateMoves::isOwn).toList(), outline);
+            write(
+                after.stream().filter(event -> isOwn(event) && isInReach(event)).toList(), outline);
             for (Event mark : lost) {
               if (!mark.details().source().isEmpty()) {
                 outline.write(mark.with(mark.details().withSource("")));
@@ -280,6 +311,10 @@ final class DateMoves implements Closeable {
   private boolean isSoundMove(Event old, Event moved) {
     return !old.equals(moved)
         && (old.time() == moved.time() || isNear(old, old.localDate(), REACH_DAYS));
+  }
+
+  private boolean isInReach(Event event) {
+    return edgesOf(event).anyMatch(date -> isNear(event, date, 2 * REACH_DAYS));
   }
 
   private boolean isNear(Event event, long date, int days) {

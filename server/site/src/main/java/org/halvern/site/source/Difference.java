@@ -248,7 +248,7 @@ public final class Difference implements Closeable {
     long before = findings.events;
     findings.add(batch.findings);
     charge();
-    batch.newEvents.forEach(this::add);
+    batch.newEvents.forEach(event -> add(event, batch.inPlace.contains(event.id())));
     if (before / EVENTS_BETWEEN_PROGRESS < findings.events / EVENTS_BETWEEN_PROGRESS) {
       progress.found(addedCount);
     }
@@ -409,7 +409,11 @@ public final class Difference implements Closeable {
   }
 
   void add(Event event) {
-    if (dateMoves == null || !dateMoves.take(event)) {
+    add(event, /* isInPlace= */ false);
+  }
+
+  private void add(Event event, boolean isInPlace) {
+    if (dateMoves == null || !dateMoves.take(event, isInPlace)) {
       store(event);
     }
   }
@@ -446,7 +450,11 @@ public final class Difference implements Closeable {
     }
     Event event = row.event();
     if (request.isDataSet() && !event.deleted()) {
-      noteLost(event, shared);
+      if (shared.inPlace().contains(row)) {
+        findings.noteLost(event, shared);
+      } else {
+        noteLost(event, shared);
+      }
       findings.borrowedDates.noteGone(
           event, Objects.requireNonNullElse(request.successorOf(event.patient()), event.patient()));
     }

@@ -1,7 +1,6 @@
 package org.halvern.site.source;
 
 import static org.halvern.formats.source.PersonMemos.HIDDEN_DEATH;
-import static org.halvern.formats.source.PersonMemos.UNDATED_SEX;
 
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -28,7 +27,7 @@ final class PersonRows {
   /** The ids of the memos of deaths that the load's own still hide. */
   private final Set<String> stillHidden = new HashSet<>();
 
-  /** The memos of the sexes that the load has a date for. */
+  /** The memos of the sexes and deaths that the load has a date for. */
   private final List<Row> datable = new ArrayList<>();
 
   void noteDeath(Event notice, BatchComparison.Shared shared) {
@@ -43,25 +42,23 @@ final class PersonRows {
     }
   }
 
-  /** The load has rows of this patient, and no birth. */
-  void noteUnborn(String id, BatchComparison.Shared shared, BatchComparison batch) {
+  /** The load has a date that an earlier one lacked, if that left this memo. */
+  void noteDate(PersonMemos kind, String id, BatchComparison.Shared shared, BatchComparison batch) {
     LoadRequest request = shared.request();
-    if (request.order().kind() == LoadOrder.Kind.TABLES && !request.replaces(PersonMemos.TABLE)) {
-      memoOfSex(id, shared, batch).ifPresent(datable::add);
+    if (request.order().kind() == LoadOrder.Kind.TABLES && !request.replaces(kind.table())) {
+      memo(kind, id, shared, batch).ifPresent(datable::add);
     }
   }
 
-  /**
-   * The load has this patient's row of {@code person}, and so the memo if its sex still has no
-   * date.
-   */
-  static void overtakeMemo(String id, BatchComparison.Shared shared, BatchComparison batch) {
-    memoOfSex(id, shared, batch).ifPresent(shared.overtaken()::add);
+  /** The load has the row that left the memo, and so the memo too if that still has no date. */
+  static void overtakeMemo(
+      PersonMemos kind, String id, BatchComparison.Shared shared, BatchComparison batch) {
+    memo(kind, id, shared, batch).ifPresent(shared.overtaken()::add);
   }
 
-  private static Optional<Row> memoOfSex(
-      String id, BatchComparison.Shared shared, BatchComparison batch) {
-    return batch.findOwnId(shared.ids().of(UNDATED_SEX.idOf(id)).stored());
+  private static Optional<Row> memo(
+      PersonMemos kind, String id, BatchComparison.Shared shared, BatchComparison batch) {
+    return batch.findOwnId(shared.ids().of(kind.idOf(id)).stored());
   }
 
   long heapBytes() {
@@ -101,9 +98,13 @@ final class PersonRows {
 
   void check(BatchComparison.Shared shared, Omissions.Rest rest) {
     LoadRequest request = shared.request();
-    if (!datable.stream().allMatch(shared.overtaken()::contains)) {
-      throw Omissions.refusal(
-          request, "gives a date to a sex that an earlier load had none for", PersonMemos.TABLE);
+    for (Row memo : datable) {
+      if (!shared.overtaken().contains(memo)) {
+        throw Omissions.refusal(
+            request,
+            "gives a date to a sex or death that an earlier load had none for",
+            Differences.tableOf(memo.event()));
+      }
     }
     if (!diedAsPerson.isEmpty()) {
       rest.scan(

@@ -8,3 +8,4 @@
 - **Test.** `FhirRefreshTest.datesAloneEndAsInOneLoadWhicheverPartComesFirst`, `aDeathWithNoDateFollowsAStoredEventOfItsOwnLastDate` and `aDeathMovesBackWithTheEventThatItFollowed`; `RefreshModelTest`.
 - **What was rejected.** Placing every date afresh, since a ward with no code and a retracted event leave nothing stored, and right places would be lost.
 - **What the model found later.** It had allowed a diagnosis to stay where a deleted visit put it, and seed 7125 showed a death with no date staying late with it. A date alone that lies within seconds of an event that goes is now placed afresh, at every site (`PlacedEvents.released`), and the model allows no such difference. `dealtDatesAloneEndAsInOneLoadWhicheverPartComesFirst` ends by removing a part.
+- **And seed 8029** showed one that stayed late when the same delta also gave it another patient. Such dates are placed afresh too (`aDateAloneMovesBackThoughItsPatientIsMergedMeanwhile`).

@@ -635,6 +635,17 @@ final class FhirRefreshTest {
   }
 
   @Test
+  void aDateAloneMovesBackThoughItsPatientIsMergedMeanwhile() throws IOException {
+    String inVisit = "'encounter':{'reference':'Encounter/v'}," + Fhir.loinc("2823-3");
+    load(
+            Fhir.stay("v", 1, "old", "2024-01-05T14:00:00Z", "2024-01-09"),
+            Fhir.observation("k", 1, "old", "2024-01-05", inVisit))
+        .succeeded();
+    load(patient("old", 1, mergedInto("new")), deletion("Encounter/v")).succeeded();
+    assertThat(sites.only("new", POTASSIUM).time()).isEqualTo(time("2024-01-05"));
+  }
+
+  @Test
   void aLinkByAnIdentifierNeedsThatPatient() throws IOException {
     String link = ",'link':[{'type':'replaced-by','other':{'identifier':{'value':'17'}}}]";
     String survivor = patient("new", 1, ",'identifier':[{'value':'17'}]");

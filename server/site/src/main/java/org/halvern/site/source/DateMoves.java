@@ -104,11 +104,12 @@ final class DateMoves implements Closeable {
   }
 
   private static boolean liesAlike(@Nullable End one, @Nullable End other) {
-    return one == null || other == null
-        ? one == null && other == null
-        : one.time() == other.time()
-            && one.dayShift() == other.dayShift()
-            && one.dateAlone() == other.dateAlone();
+    if (one == null || other == null) {
+      return one == null && other == null;
+    }
+    return one.time() == other.time()
+        && one.dayShift() == other.dayShift()
+        && one.dateAlone() == other.dateAlone();
   }
 
   /**

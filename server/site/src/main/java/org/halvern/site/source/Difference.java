@@ -154,6 +154,8 @@ public final class Difference implements Closeable {
       }
       dateMoves = null;
       if (moves != null) {
+        // What placed a moved date alone may have gone under its former patient.
+        moved.forEach(moves::noteLost);
         moves.make(stored, gone, this::store, this::settle, isCheck ? crosscheck : null);
       }
       shared.corrections().keepThoseOfTheEmptied(stored, this::add);

@@ -203,6 +203,7 @@ public final class PlacedEvents {
   private static void tieStays(List<Happening> happenings) {
     Map<Edge, Stays.Stay> byStart = new HashMap<>();
     Map<Edge, Stays.Stay> byEnd = new HashMap<>();
+    Map<Edge, Stays.Stay> byEndDate = new HashMap<>();
     List<Stays.Stay> stays = new ArrayList<>();
     happenings.stream()
         .filter(span -> span.fact.has(Codes.STAY))
@@ -215,11 +216,20 @@ public final class PlacedEvents {
       byStart.put(new Edge(stay.admission, stay.admission.start), stay);
       if (stay.end != null) {
         byEnd.put(new Edge(stay.admission, stay.end), stay);
+        byEndDate.put(new Edge(stay.admission.entry.visit, stay.end.date()), stay);
       }
     }
     for (Happening happening : happenings) {
       var edge = new Edge(happening, happening.start);
-      Stays.Stay ended = happening.fact.role == Role.DISCHARGE ? byEnd.get(edge) : null;
+      // A discharge that was released lies before its span's end, which cannot pass its start.
+      Stays.Stay ended =
+          happening.fact.role == Role.DISCHARGE
+              ? byEnd.getOrDefault(
+                  edge,
+                  happening.start.isTimed()
+                      ? null
+                      : byEndDate.get(new Edge(edge.visit, happening.start.date())))
+              : null;
       if (ended != null) {
         happening.stay = ended;
         ended.discharge = happening;

@@ -8,3 +8,4 @@
 - **Test.** `FhirRefreshTest.aDealtDeathFollowsTheEventsOfItsDateAtOtherSites` and the two after it.
 - **What the model found.** A death that the server had taken back still stopped deltas (`aDealtDeathThatWasTakenBackStopsNoDelta`).
 - **What a lead showed.** A death with a date alone did not move back if the load had nothing of its patient but a deletion. The sites' outlines now name those patients (`soDoesADealtOneWhoseLoadHasOnlyTheDeletion`).
+- **What seed 8045 of the model showed.** An older delta's outdated stay moved a death with no date a day on, since the command cannot know that it is outdated. That load now stops (`anOutdatedResourceMovesNoDealtDeath`).

@@ -646,6 +646,17 @@ final class FhirRefreshTest {
   }
 
   @Test
+  void anOutdatedResourceMovesNoDealtDeath() throws IOException {
+    deal(
+        export(
+            patient("p1", 1, ",'deceasedBoolean':true"),
+            Fhir.stay("v", 2, "p1", "2024-01-05", "2024-01-06")));
+    Path older = export(Fhir.stay("v", 1, "p1", "2024-01-05", "2024-01-09"));
+    assertThat(sites.run("load", "--deal", older).expect(2).err()).contains("outdated resource");
+    assertThat(sites.with("PERSON:death")).containsExactly("p1 2024-01-06");
+  }
+
+  @Test
   void aLinkByAnIdentifierNeedsThatPatient() throws IOException {
     String link = ",'link':[{'type':'replaced-by','other':{'identifier':{'value':'17'}}}]";
     String survivor = patient("new", 1, ",'identifier':[{'value':'17'}]");

@@ -325,6 +325,18 @@ final class DataSetEvents {
 
   private void takeOutdated(Event event, Ids ids) {
     findings.outdated += event.deleted() ? 0 : 1;
+    if (!event.deleted()
+        && !request.order().confirmed()
+        && batch
+            .findOwnId(
+                shared.ids().of(Memos.idOfDealtDeath(request.idOf(event.patient()))).stored())
+            .isPresent()) {
+      // The command has told every site to put that death after this event.
+      throw Omissions.refusal(
+          request,
+          "has an outdated resource of a patient whose death has no date, and was dealt",
+          "current " + Differences.tableOf(event));
+    }
     if (!ids.isFirstOfResource()) {
       return;
     }

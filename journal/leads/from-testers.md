@@ -12,4 +12,4 @@ Each was seen once or comes from reading. None has a script.
 - An erased pseudonym once stayed on a disk for a round longer, after a sibling's disk was emptied. The 30 s for which a checkpoint is lent would explain it.
 - A tester's brute force, written before local dates and partial births changed, differed on 24 of 530 queries over such data, and on none of 589 over other data. The 24 were not examined one by one.
 - A node that missed a revocation may still give that token its status, if the ledger is down and enough sites have since been added, emptied or retired.
-- After the upgrade, a million padded pseudonyms counted twice against a replica's heap.
+- In one fuzzed upgrade with random retractions, a plain reload left 29 more events differing from a first load than `--replace` did. Their codes were the same.

@@ -41,7 +41,8 @@ record TotalsFolder(Path folder) {
     try (var draft =
         new Draft(ClusterDirectory.createPrivateFolder(folder).resolve(site + ".draft"))) {
       Files.write(draft.path(), Envelope.seal(body));
-      draft.cacheAs(folder.resolve(site));
+      // They cannot be fetched again while the site is down, as it may be after the same power cut.
+      draft.saveAs(folder.resolve(site));
     }
   }
 

@@ -4,7 +4,7 @@ What was run after nodes began to [warm up](bugs/cold-node-serves.md). All of it
 
 ## The fault checker
 
-Each seed had [its old options](checking-the-second-release.md#every-run), and was pinned to 8 cores that others could use too. No run gave a wrong cohort or lost a write. **No new seed was run.**
+Each seed had [its old options](checking-the-second-release.md#every-run), and was pinned to 8 cores that others could use too. None of these runs gave a wrong cohort or lost a write.
 
 | Seed | Code | Load: median, most | Faults | Outcome |
 | --- | --- | --- | --- | --- |
@@ -17,7 +17,24 @@ Each seed had [its old options](checking-the-second-release.md#every-run), and w
 
 Every refusal came as one site returned from a kill while another lacked the newest version. Each had an answer in hand that lacked a site which was back, and [so could not be given](bugs/working-site-named-missing.md).
 The first two failures had [a defect behind them](bugs/turn-kept-for-another-site.md), and each seed ran once more after its fix. In those runs the refused queries had 4 s. Most had begun a fuller run that nothing stalled, and it did not end in time; the others never got a turn.
-In 1152 both sites were back, and the first of some 35 waiting queries at a gateway ended 1.4 s later. We put that down to the lack of cores. **That is not shown**, since no quiet machine was to be had. Turns are not given by deadline, which would be the next thing to try.
+In 1152 both sites were back, and the first of some 35 waiting queries at a gateway ended 1.4 s later. We put that down to the lack of cores, which was wrong.
+
+The next runs had 8 cores from which other work was kept, though not its use of the disk. Each ran once on its commit. Seeds from 1200 are new, with TLS and [the options of those from 900](checking-the-new-engine.md#the-second-batch). From 6792c3ca the judge demands every certain member, and from 6dd51a16 it excuses a restarted node for 1 s.
+
+| Seed | Commit | Faults | Outcome |
+| --- | --- | --- | --- |
+| 1152 | b5288278 | 41 | **13 refusals**: [turns ignored deadlines](bugs/turns-ignore-deadlines.md) |
+| 1101 | b5288278 | 37 | **1 refusal**, likewise |
+| 1152 | 6792c3ca | 41 | **1 refusal**, under the fix's first form |
+| 1101 | 6dd51a16 | 37 | Passed, under that form too |
+| 1150 | 91edf03f | 24 | Passed |
+| 1152 | 8362b764 | 41 | No refusal, but **one answer [called common codes unmatched](bugs/gateway-without-totals.md)**. Its cores were shared |
+| 1203 | e5c18803 | 29 | Passed |
+| 1204 | 572639cd | 19 | Passed |
+| 1200 | ce40a089 | 26 | **13 [wrong cohorts](bugs/exit-at-another-site-ignored.md)** and 2 wrong `reachableCount`s, all of one query |
+| 1201 | adcd7a8b | 26 | Passed |
+
+Sixteen of the 20 new seeds are still to be run.
 
 Under the checker a warm-up took 1.5 to 11.3 s, with a median of 5.3 s in the first three seeds and 7.8 s in the second run of 1152. The judge excuses a node until 5 s after it serves, so its excuses are that much longer.
 

@@ -18,8 +18,10 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.halvern.model.Refusal;
 import org.halvern.node.DataFolder;
+import org.halvern.node.Deadline;
 import org.halvern.replication.files.Disk;
 import org.halvern.replication.state.Tuning;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -283,6 +285,22 @@ class ResizedGroupTest {
       group.start("e");
       group.write(1);
       group.awaitAgreement();
+    }
+  }
+
+  @Test
+  @KnownBug("two copies of a go on beside b and c")
+  void twoCopiesOfOneFolderAreNotMostOfItsGroup() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      group.kill(THREE);
+      Mishaps.copy(group.dataDir("a"), group.dataDir("d"));
+      Mishaps.copy(group.dataDir("a"), group.dataDir("e"));
+      group.network.group = List.of("d", "e");
+      group.start("d");
+      group.start("e");
+      Deadline enough = Deadline.after(Duration.ofSeconds(15));
+      await("they have had time to elect", () -> group.hasLeader() || enough.passed());
+      assertThat(group.hasLeader()).as("two copies of a go on beside b and c").isFalse();
     }
   }
 

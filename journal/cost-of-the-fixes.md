@@ -2,21 +2,22 @@
 
 ## Time
 
-Release 0.2.0 (c98a0e6e) and 73ca4ccb ran alternately, three times each, on an otherwise idle machine of 32 AMD EPYC cores.
+Release 0.2.0 (c98a0e6e) and 7e325a99 ran alternately, three times each, on an otherwise idle machine of 32 AMD EPYC cores.
 Four sites of three replicas held 40,000 synthetic patients. `bench` ran for 20 s after 10 s of warm-up, at 60,000 queries an hour and 5,000 written events a second.
 Each run timed 334 queries and checked 15 answers by brute force; none was refused or wrong. The file had 6,000 synthetic patients, and went to a new cluster of one site.
 
-| | 0.2.0 | 73ca4ccb |
+| | 0.2.0 | 7e325a99 |
 | --- | --- | --- |
-| Query, median, ms | 35.0, 35.8, 39.7 | 35.3, 36.2, 36.7 |
-| Query, p99, ms | 134, 156, 147 | **213, 194, 233** |
-| Write, p99, ms | 81, 78, 80 | 78, 78, 78 |
-| `generate`, s | 9.1, 7.8, 8.1 | 8.2, 8.7, 8.8 |
-| Loading the event file, s | 5.3, 5.9, 5.7 | **6.5, 7.0, 6.6** |
-| `up`, s | 6.4, 4.8, 5.2 | **11.3, 11.2, 12.1** |
+| Query, median, ms | 41.8, 42.1, 42.6 | 44.8, 45.2, 40.8 |
+| Query, p99, ms | 187, 187, 180 | **226, 260, 244** |
+| Query, slowest, ms | 488, 528, 456 | 358, 378, 303 |
+| Write, p99, ms | 89, 83, 83 | 86, 85, 83 |
+| `generate`, s | 9.6, 8.1, 8.0 | 10.3, 9.8, 9.3 |
+| Loading the event file, s | 6.4, 6.7, 6.9 | **7.7, 8.5, 6.9** |
+| `up`, s | 5.8, 5.9, 5.5 | **12.6, 13.7, 12.9** |
 
 `up` now waits for the nodes to warm up. The slower p99 and load were not profiled, and a p99 of 334 queries rests on three or four of them.
-An earlier comparison, of 8a64f722 with 15 s of warm-up, gave a p99 of 159, 168 and 151 ms against 157, 115 and 113, and a median of 35.3, 34.9 and 32.0 ms against 34.6, 30.6 and 30.4.
+Two earlier comparisons, on other machines, had a slower p99 too: a median of 159 against 115 ms at 8a64f722, and of 213 against 147 at 73ca4ccb.
 Loads of data sets and the full size were not timed.
 
 ## Failovers

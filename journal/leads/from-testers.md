@@ -18,3 +18,4 @@ Each was seen once or comes from reading. None has a script.
 - A replica with an old list of seats may block `accept-loss` for a newer restored backup.
 - Tokens that 0.2.0 saved have epoch 0. After a rebuild under that release, a valid one may be called revoked until the upgraded ledger answers.
 - A crash in `refound` just after `forgetRestore` may make a backup from a full disk wait for removed nodes.
+- Shown once by a script: with a site down, asking for `index` lowers `certainCount` for `"PERSON:birth"`, from 50 to 0. The bounds stay true.

@@ -8,6 +8,8 @@
 
 **Fix.** Such an edge moves both ways, if what stands in for a missing span lies on the side to which more spans move it.
 
+**The same fix for eras had a second hole**, which a model testing this one found by reading. Without `BY DAY`, more events of `THE NEXT` exit were taken only to shorten a period. But a date alone comes earlier than a time on that day, and holds more. Where ends may be dates alone, what sets them now counts both ways (`LocalDatesTest.anExitWithADateAloneAtAnotherSiteMayHoldMoreThanALaterTime`). No tester has tried that.
+
 **Cost.** Nobody whom a missing site knows is certain by such a period. Speed was not measured.
 
 **Why the random tests missed it.** Three reasons, and all are mended.

@@ -223,6 +223,22 @@ class LocalDatesTest {
   }
 
   @Test
+  void anExitWithADateAloneAtAnotherSiteMayHoldMoreThanALaterTime() {
+    given(
+        "p B 2019-12-30",
+        "p E 2020-01-02",
+        "p A 2020-01-01 2020-01-02",
+        "p other 2020-01-01",
+        "p E 2020-01-02T10:00Z");
+    String during =
+        "DURING ('B' LASTING UNTIL THE NEXT 'E') FROM 0 DAYS BEFORE TO 0 DAYS AFTER ITS END";
+    assertThat(answer("'A' AND " + during)).containsOnlyKeys("p");
+    ParsedQuery query = ParsedQuery.parse(("'A' AND NOT " + during).replace('\'', '"'));
+    var plan = MemoryNetwork.plan(query, false, Planner.Output.NONE);
+    assertThat(new MemoryNetwork(events).run(plan, Set.of("site1")).certain()).isZero();
+  }
+
+  @Test
   void whoIsDuringAnEraIsCertainWhileASiteIsMissing() {
     given(
         "p drug 2020-01-01 2020-01-10",

@@ -76,7 +76,9 @@ final class Polarity {
       case Op.Join join -> rows(join.of(), either, either);
       case Op.Clip clip -> rows(clip.of(), either, either);
       // They are only asked what they hold, and that grows as rows are added.
-      case Op.United united -> rows(united.of(), direction, direction);
+      // But an end that is earlier as an instant may be later by its local clock.
+      case Op.United united ->
+          rows(united.of(), direction, united.hasDateEnds() ? either : direction);
       case Op.Instants instants -> rows(instants.of(), direction, 0);
       case Op.Find find ->
           rows(find.among(), find.n() > 0 ? flip(direction) : direction, 0)

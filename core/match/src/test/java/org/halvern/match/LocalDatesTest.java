@@ -230,12 +230,13 @@ class LocalDatesTest {
         "p A 2020-01-01 2020-01-02",
         "p other 2020-01-01",
         "p E 2020-01-02T10:00Z");
+    // With an even number of events a store takes all codes for rare, and gives its own verdict.
+    given("q other 2020-01-01", "r other 2020-01-01", "s other 2020-01-01");
     String during =
         "DURING ('B' LASTING UNTIL THE NEXT 'E') FROM 0 DAYS BEFORE TO 0 DAYS AFTER ITS END";
     assertThat(answer("'A' AND " + during)).containsOnlyKeys("p");
-    ParsedQuery query = ParsedQuery.parse(("'A' AND NOT " + during).replace('\'', '"'));
-    var plan = MemoryNetwork.plan(query, false, Planner.Output.NONE);
-    assertThat(new MemoryNetwork(events).run(plan, Set.of("site1")).certain()).isZero();
+    assertThat(new MemoryNetwork(events).run(("'A' AND " + during).replace('\'', '"')).count())
+        .isOne();
   }
 
   @Test

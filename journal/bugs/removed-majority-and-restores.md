@@ -6,7 +6,7 @@
 
 **Cause.** `accept-loss` asks only configured replicas. A restored backup was known by having no log, and one from a full disk has some.
 
-**Fix.** A replica that waits for removed nodes does not say what it holds, so the act is refused. A restore marks the log that it brings, and the mark goes before the group is formed again.
+**Fix.** A replica that waits for removed nodes does not say what it holds, so the act is refused. A restore [marks](seats-that-are-long-gone.md) the log that it brings.
 
 **Cost.** Removed replicas whose disks are gone must be put back empty before `accept-loss`, as they had to be for the site to serve.
 

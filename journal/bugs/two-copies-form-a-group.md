@@ -1,9 +1,10 @@
-# Two copies of one folder pass for most of its group
-
-**Open.**
+# Two copies of one folder passed for most of its group
 
 - **Found by** a model testing [the wait for removed nodes](removed-majority-returns.md), on separate processes.
-- **How it shows.** A stopped ledger follower's folder is copied to two new nodes, which replace the ledger in `cluster.yaml` while the other two old nodes run on. A site with the new file acknowledges a write, and a gateway with the old one gives a complete answer without it.
-- **Cause.** Renamed folders need not wait for removed nodes once most of their group's logs are at hand. `GroupSurvey.logsAtHand` counts logs, and not the seats that they came from.
-- **Not tried,** for lack of time to have it tested: each node could name the member whose folder it has, so that only distinct seats count. Or renamed folders could lose the exception, which the manual does not promise.
-- **Test.** `ResizedGroupTest.twoCopiesOfOneFolderAreNotMostOfItsGroup`, marked as a known bug.
+- **How it showed.** A stopped ledger follower's folder was copied to two new nodes, which replaced the ledger in `cluster.yaml` while the other two old nodes ran on. A site with the new file acknowledged a write, and a gateway with the old one gave a complete answer without it.
+- **Cause.** Renamed folders did not wait for removed nodes once most of their group's logs were at hand. A folder with a checkpoint and no log did not wait at all, since it was taken for a restored backup.
+- **Fix.** Renamed folders have no exception, at sites or at the ledger. Only a folder that `restore` has marked is a backup.
+- **Weighed and dropped.** Counting distinct seats still lets copies of two nodes form a group while their originals run. Counting only folders that were moved, by their anchor files, is fooled by a cloned volume.
+- **Cost.** A group whose nodes are all renamed at once stops, and names the old ones to put back. They can be empty. The manual never offered that rename.
+- **What no node can see.** Copies that start under the *old* names at new addresses look like replaced machines. The runbook's first step for that is to stop the old ones for good.
+- **Tests.** `ResizedGroupTest.copiesUnderNewNamesDoNotStandForTheirGroup`, `aCopyThatLacksItsLogIsNoBackup` and `aGroupThatWasRenamedAtOnceGoesOnUnderItsOldNames`. They replace `aFolderUnderANewNameWaitsForMostOfItsGroupsFolders`, which demanded the exception.

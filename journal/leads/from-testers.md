@@ -15,7 +15,5 @@ Each was seen once or comes from reading. None has a script.
 - In one fuzzed upgrade with random retractions, a plain reload left 29 more events differing from a first load than `--replace` did. Their codes were the same.
 - Seen twice: a snapshot that is made after the upgrade, before a site with a padded code or visit has started, finishes with 0.2.0's answer. Only padded pseudonyms mark a site as unknown.
 - `LedgerState.report` sets `oldPartsBefore` after `take`, so a site's first report may publish a released part with old codes.
-- A replica with an old list of seats may block `accept-loss` for a newer restored backup.
 - Tokens that 0.2.0 saved have epoch 0. After a rebuild under that release, a valid one may be called revoked until the upgraded ledger answers.
-- A crash in `refound` just after `forgetRestore` may make a backup from a full disk wait for removed nodes.
 - Shown once by a script: with a site down, asking for `index` lowers `certainCount` for `"PERSON:birth"`, from 50 to 0. The bounds stay true.

@@ -106,7 +106,7 @@ public final class Replicas {
         restoreAttachments(backup, ReplicaContext.attachmentsIn(folder));
         return RaftFolder.in(folder).restore(log, source).mark();
       }
-      RaftFolder.in(folder).create(source.orElseThrow().manifest().getTerm());
+      RaftFolder.in(folder).restore(source.orElseThrow().lastEntry());
       return source.orElseThrow().history().mark();
     } catch (IOException e) {
       Disk.delete(folder);

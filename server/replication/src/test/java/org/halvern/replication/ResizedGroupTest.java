@@ -18,10 +18,11 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.halvern.model.Refusal;
 import org.halvern.node.DataFolder;
-import org.halvern.node.Deadline;
+import org.halvern.node.Problem;
 import org.halvern.replication.files.Disk;
+import org.halvern.replication.state.IdentityFile;
+import org.halvern.replication.state.ReplicaContext;
 import org.halvern.replication.state.Tuning;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -123,7 +124,7 @@ class ResizedGroupTest {
       group.kill(THREE);
       group.network.group = List.of("a");
       group.start("a");
-      awaitRefusalToGoOnAlone(group);
+      awaitRefusalOf(group, "[b, c]");
 
       group.network.group = List.of("a", "b");
       group.start("b");
@@ -240,7 +241,7 @@ class ResizedGroupTest {
       group.floor.set(witnessed);
       group.network.group = List.of("a");
       group.start("a");
-      awaitRefusalToGoOnAlone(group);
+      awaitRefusalOf(group, "[b, c]");
 
       group.network.group = THREE;
       group.start("b", "c");
@@ -268,50 +269,69 @@ class ResizedGroupTest {
     }
   }
 
-  @Test
-  void aFolderUnderANewNameWaitsForMostOfItsGroupsFolders() throws IOException {
+  /** Nothing in a folder shows that its node has stopped for good. */
+  @ParameterizedTest
+  @CsvSource({"a, a", "a, b"})
+  void copiesUnderNewNamesDoNotStandForTheirGroup(String first, String second) throws IOException {
     try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
       group.kill(THREE);
+      Mishaps.copy(group.dataDir(first), group.dataDir("d"));
+      Mishaps.copy(group.dataDir(second), group.dataDir("e"));
+      group.network.group = List.of("d", "e");
+      group.start("d", "e");
+
+      awaitRefusalOf(group, "[a, b, c]");
+      TestGroup.never("the copies go on beside their originals", group::hasLeader);
+    }
+  }
+
+  @Test
+  void aCopyThatLacksItsLogIsNoBackup() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      group.awaitCheckpoint("a");
+      group.kill(THREE);
+      Mishaps.copy(group.dataDir("a"), group.dataDir("d"));
+      Disk.delete(ReplicaContext.folderIn(group.dataDir("d")).resolve("log"));
+      group.network.group = List.of("d");
+      group.start("d");
+
+      awaitRefusalOf(group, "[a, b, c]");
+    }
+  }
+
+  @Test
+  void aGroupThatWasRenamedAtOnceGoesOnUnderItsOldNames() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 1, Tuning.DEFAULT)) {
+      group.kill("a");
       Files.move(group.dataDir("a"), group.dataDir("d"));
       group.network.group = List.of("d");
       group.start("d");
-      await(
-          "d has decided",
-          () -> group.hasLeader() || group.describe().contains("are needed for a majority"));
-      assertThat(group.hasLeader()).as("d goes on beside b and c").isFalse();
+      awaitRefusalOf(group, "[a]");
 
-      Files.move(group.dataDir("b"), group.dataDir("e"));
-      group.network.group = List.of("d", "e");
-      group.start("e");
+      group.network.group = List.of("a", "d");
+      group.start("a");
+      group.write(1);
+      group.awaitAgreement();
+      group.kill("a");
+      group.network.group = List.of("d");
       group.write(1);
       group.awaitAgreement();
     }
   }
 
-  @Test
-  @KnownBug("two copies of a go on beside b and c")
-  void twoCopiesOfOneFolderAreNotMostOfItsGroup() throws IOException {
-    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
-      group.kill(THREE);
-      Mishaps.copy(group.dataDir("a"), group.dataDir("d"));
-      Mishaps.copy(group.dataDir("a"), group.dataDir("e"));
-      group.network.group = List.of("d", "e");
-      group.start("d");
-      group.start("e");
-      Deadline enough = Deadline.after(Duration.ofSeconds(15));
-      await("they have had time to elect", () -> group.hasLeader() || enough.passed());
-      assertThat(group.hasLeader()).as("two copies of a go on beside b and c").isFalse();
-    }
-  }
-
-  @Test
-  void aBackupOfThreeIsRestoredAsAGroupOfOne() throws IOException {
+  /** It may have stopped while it formed the group, with a new id that its log does not name. */
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void aBackupOfThreeIsRestoredAsAGroupOfOne(boolean hasNewId) throws IOException {
     try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
       group.replica("a").backUp(root.resolve("backup"));
       group.kill(THREE);
       Disk.delete(group.dataDir("a"));
       try (DataFolder folder = group.open("a")) {
         Replicas.restoreBackup(root.resolve("backup"), folder);
+      }
+      if (hasNewId) {
+        new IdentityFile(ReplicaContext.folderIn(group.dataDir("a"))).grant("a#1");
       }
 
       group.network.group = List.of("a");
@@ -321,12 +341,35 @@ class ResizedGroupTest {
     }
   }
 
-  private static void awaitRefusalToGoOnAlone(TestGroup group) {
+  @Test
+  void theSeatsInAnOlderLogThanABackupsAreNotAwaited() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      group.kill("a");
+      group.write(1);
+      group.awaitAgreement();
+      group.replica("b").backUp(root.resolve("backup"));
+      group.write(1);
+      group.kill("b", "c");
+      group.network.group = List.of("a", "d");
+      group.start("a");
+      await("a misses b and c", group.replica("a")::awaitsRemovedNodes);
+      try (DataFolder folder = group.open("d")) {
+        Replicas.restoreBackup(root.resolve("backup"), folder);
+      }
+
+      group.start("d");
+
+      group.awaitProblem("d", Problem.Cause.DATA_LOST);
+      assertThat(group.replica("a").awaitsRemovedNodes()).isFalse();
+      group.awaitProblem("a", Problem.Cause.DATA_LOST);
+    }
+  }
+
+  private static void awaitRefusalOf(TestGroup group, String removed) {
     await(
-        "a has decided",
-        () ->
-            group.hasLeader() || group.replica("a").status().detail().contains("[b, c] have left"));
-    assertThat(group.hasLeader()).as("a goes on without most of its group").isFalse();
+        "they have decided",
+        () -> group.hasLeader() || group.describe().contains(removed + " have left"));
+    assertThat(group.hasLeader()).as("they go on without most of their group").isFalse();
   }
 
   private static boolean hasSeats(TestGroup group, String node, int seats) {

@@ -241,7 +241,9 @@ final class GroupSupervisor {
       Problem why = survey.whyNoLeader();
       Optional<Problem> removed = needOfRemovedNodes(survey);
       // What seems lost may only have left the configuration.
-      obstacle.setNoLeader(removed.filter(_ -> why.cause() == Problem.Cause.DATA_LOST).orElse(why));
+      boolean mayHaveLeft =
+          why.cause() == Problem.Cause.DATA_LOST && survey.isFurthest(context.peers().self());
+      obstacle.setNoLeader(removed.filter(_ -> mayHaveLeft).orElse(why));
       if (trusted && survey.holdsOtherHistory()) {
         context.signals().distrust("most of its group holds another history");
       } else if (survey.holdsOtherHistory() && context.witness().knowsLaterHistory()) {
@@ -275,20 +277,26 @@ final class GroupSupervisor {
     }
   }
 
-  /** For any thread. */
+  /** For any thread. The seats in a log that lags another may be long gone. */
   boolean awaitsRemovedNodes() throws IOException {
     GroupSurvey survey = GroupSurvey.take(context.peers(), standing(), () -> false);
-    return survey.leader().isEmpty() && needOfRemovedNodes(survey).isPresent();
+    return survey.leader().isEmpty()
+        && survey.isFurthest(context.peers().self())
+        && needOfRemovedNodes(survey).isPresent();
   }
 
   /** What to say if the group cannot safely be formed again without nodes that were taken out. */
   private Optional<Problem> needOfRemovedNodes(GroupSurvey survey) throws IOException {
+    RatisMember member = member().orElse(null);
+    if (member == null) {
+      return Optional.empty();
+    }
     Standing.Builder own = standing().toBuilder();
-    if (member().filter(RatisMember::areMembersCommitted).isPresent()) {
+    if (member.areMembersCommitted()) {
       own.clearOutgoingMembers(); // They can no longer elect anyone by themselves.
     }
     List<String> electors = survey.removedElectors(own.build(), context.peers().group());
-    if (electors.isEmpty() || starter.replacesItsGroup(survey)) {
+    if (electors.isEmpty() || member.areMembersRestored()) {
       return Optional.empty();
     }
     return Optional.of(

@@ -2,7 +2,6 @@ package org.halvern.replication.membership;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.halvern.replication.CorruptFileException;
@@ -15,7 +14,6 @@ import org.halvern.replication.peers.MemberIds;
 import org.halvern.replication.ratis.RaftFolder;
 import org.halvern.replication.ratis.RatisMember;
 import org.halvern.replication.state.Applier;
-import org.halvern.replication.state.GroupSurvey;
 import org.halvern.replication.state.ReplicaContext;
 import org.halvern.replication.wire.Loan;
 import org.halvern.replication.wire.Manifest;
@@ -130,21 +128,6 @@ final class MemberStarter {
     return context.checkpoints().anyOnDisk() || raftFolder.hasSegments();
   }
 
-  /**
-   * Whether the members that the folder names are no more: it is a restored backup, or it was
-   * another node's and most of the group's folders are at hand.
-   */
-  boolean replacesItsGroup(GroupSurvey survey) throws IOException {
-    RatisMember own = member;
-    if (own == null || own.hasIdentity()) {
-      return false;
-    }
-    List<String> seats = own.standing().getMembersList();
-    return raftFolder.isAsRestored()
-        || (seats.stream().noneMatch(id -> MemberIds.node(id).equals(node))
-            && survey.logsAtHand() > seats.size() / 2);
-  }
-
   /** Asks a leader to prove itself, and whether it holds all that is committed here. */
   PeerRequest.Builder confirmation() throws IOException {
     Mark own = committed().orElse(MarkHistory.EMPTY).mark();
@@ -249,7 +232,6 @@ final class MemberStarter {
     stop();
     EntryId last = check().orElseThrow(() -> new IOException("the log is gone"));
     String id = MemberIds.fresh(node);
-    raftFolder.forgetRestore();
     context.identity().grant(id);
     context.applier().restore();
     raftFolder.setSoleMember(id, last);

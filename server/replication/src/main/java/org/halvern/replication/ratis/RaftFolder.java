@@ -102,8 +102,7 @@ public final class RaftFolder {
       history = LogHistory.after(history, stored.entry());
     }
     TermIndex last = TermIndex.valueOf(contents.entries().getLast().entry());
-    create(last.getTerm());
-    Disk.replace(root.resolve(RESTORED), new byte[0]);
+    restore(new EntryId(last.getTerm(), last.getIndex()));
     try (CommitHint hint = openCommitHint()) {
       hint.raise(last);
     }
@@ -113,15 +112,15 @@ public final class RaftFolder {
     return history;
   }
 
-  /** Whether the folder has no log but what a backup brought. */
-  public boolean isAsRestored() throws IOException {
-    return !hasSegments() || Disk.exists(root.resolve(RESTORED));
+  /** Makes an empty log for a backup that ends with this entry. */
+  public void restore(EntryId last) throws IOException {
+    create(last.term());
+    writeNumber(RESTORED, last.index());
   }
 
-  /** Before a member adds to the log. */
-  public void forgetRestore() throws IOException {
-    Disk.delete(root.resolve(RESTORED));
-    Fsync.of(root);
+  /** Whether the entry at this index came with a backup. */
+  boolean isRestored(long index) throws IOException {
+    return readNumber(RESTORED).filter(last -> index <= last).isPresent();
   }
 
   public void delete() throws IOException {
@@ -287,14 +286,23 @@ public final class RaftFolder {
 
   /** The last request to forget history that this log has met, or 0. */
   public long forgotten() throws IOException {
-    Path file = root.resolve(FORGOTTEN);
-    Long position = Disk.exists(file) ? Longs.tryParse(Files.readString(file, ISO_8859_1)) : null;
-    return position == null ? 0 : position;
+    return readNumber(FORGOTTEN).orElse(0L);
   }
 
   /** The last step of such a request. A restart then spares what is found damaged later. */
   public void forgetDamage(long position) throws IOException {
     Disk.delete(root.resolve(DAMAGED));
-    Disk.replace(root.resolve(FORGOTTEN), Long.toString(position).getBytes(ISO_8859_1));
+    writeNumber(FORGOTTEN, position);
+  }
+
+  private Optional<Long> readNumber(String name) throws IOException {
+    Path file = root.resolve(name);
+    return Disk.exists(file)
+        ? Optional.ofNullable(Longs.tryParse(Files.readString(file, ISO_8859_1)))
+        : Optional.empty();
+  }
+
+  private void writeNumber(String name, long number) throws IOException {
+    Disk.replace(root.resolve(name), Long.toString(number).getBytes(ISO_8859_1));
   }
 }

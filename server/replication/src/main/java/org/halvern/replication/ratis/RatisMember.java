@@ -259,6 +259,11 @@ public final class RatisMember implements FloorGate.Candidate, AutoCloseable {
         || entries.indexHolding(floorGate.lastFloor()).stream().anyMatch(index -> change <= index);
   }
 
+  /** Whether the members that it knows are those of a restored backup, and so are no more. */
+  public boolean areMembersRestored() throws IOException {
+    return folder.isRestored(configuration().getLogEntryIndex());
+  }
+
   public Seating seating() {
     Applier.Progress applied = context.applier().progress();
     TermIndex last = entries.last();

@@ -157,11 +157,12 @@ public record GroupSurvey(List<Standing> answers, Map<String, Problem> unheard) 
   }
 
   public boolean showsHistory() {
-    return logsAtHand() > 0;
+    return answers.stream().anyMatch(answer -> answer.getLastTerm() > 0);
   }
 
-  public long logsAtHand() {
-    return answers.stream().filter(answer -> answer.getLastTerm() > 0).count();
+  /** Whether no replica that answered has a more advanced log than this node. */
+  public boolean isFurthest(String node) {
+    return answers.stream().max(BY_LOG).filter(best -> best.getNode().equals(node)).isPresent();
   }
 
   /** Whether a majority is founding the group, and nobody has seen it exist before. */

@@ -8,7 +8,7 @@
 
 **Fix.** Such an edge moves both ways, if what stands in for a missing span lies on the side to which more spans move it.
 
-**The same fix for eras had a second hole**, which a model testing this one found by reading. Without `BY DAY`, more events of `THE NEXT` exit were taken only to shorten a period. But a date alone comes earlier than a time on that day, and holds more. Where ends may be dates alone, what sets them now counts both ways (`LocalDatesTest.anExitWithADateAloneAtAnotherSiteMayHoldMoreThanALaterTime`). No tester has tried that.
+The same fix for eras had [a second hole](next-exit-at-another-site-ignored.md), which those mended tests also missed.
 
 **Cost.** Nobody whom a missing site knows is certain by such a period. Speed was not measured.
 
@@ -22,4 +22,4 @@ With only the first mended, 12,000 seeds passed. With all three, the usual 2,500
 
 **Wrong guesses.** The patient's own events gave the right answer, on a cluster and in memory, and so did all of the snapshot's in memory. We therefore blamed the store, and a corrected row's end. Shrinking the data on a real cluster left three events and one round.
 
-**Tests.** `LocalDatesTest.aSpanAtAnotherSiteEndsAPeriodThatWouldBeOpenWithoutIt` and `StudyFormsTest`.
+**Tests.** `LocalDatesTest.aSpanAtAnotherSiteEndsAPeriodThatWouldBeOpenWithoutIt`, `StudyFormsTest` and `StrayEventsTest`.

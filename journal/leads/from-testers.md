@@ -16,4 +16,3 @@ Each was seen once or comes from reading. None has a script.
 - Seen twice: a snapshot that is made after the upgrade, before a site with a padded code or visit has started, finishes with 0.2.0's answer. Only padded pseudonyms mark a site as unknown.
 - `LedgerState.report` sets `oldPartsBefore` after `take`, so a site's first report may publish a released part with old codes.
 - Tokens that 0.2.0 saved have epoch 0. After a rebuild under that release, a valid one may be called revoked until the upgraded ledger answers.
-- Shown once by a script: with a site down, asking for `index` lowers `certainCount` for `"PERSON:birth"`, from 50 to 0. The bounds stay true.

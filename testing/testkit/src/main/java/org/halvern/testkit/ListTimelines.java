@@ -20,11 +20,19 @@ import org.halvern.model.query.Selector;
 /** A site's events in plain lists, by local patient number. */
 public final class ListTimelines implements Timelines {
   final List<List<Event>> patients = new ArrayList<>();
+  private boolean isAllRare;
 
   public static ListTimelines of(Collection<List<Event>> patients) {
     ListTimelines timelines = new ListTimelines();
     timelines.patients.addAll(patients);
     return timelines;
+  }
+
+  /** The same, as a store that takes every code for a rare one. */
+  public ListTimelines allRare() {
+    ListTimelines rare = of(patients);
+    rare.isAllRare = true;
+    return rare;
   }
 
   @Override
@@ -43,7 +51,7 @@ public final class ListTimelines implements Timelines {
       public long estimatedEvents() {
         // Estimates only steer the work, so these are wild, and differ between sites.
         // At half of them all codes are rare, which takes other shortcuts than any common one does.
-        long count = events().count();
+        long count = isAllRare ? 0 : events().count();
         boolean isCommon = (selector.hashCode() + count) * 0x9E3779B97F4A7C15L >= 0;
         return count % 2 == 0 ? (isCommon ? 2 : 1) : patients.size() * (isCommon ? 100L : 1L);
       }

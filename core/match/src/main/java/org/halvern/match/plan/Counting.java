@@ -5,6 +5,7 @@ import static org.halvern.model.Times.FOREVER;
 import java.util.ArrayList;
 import java.util.List;
 import org.halvern.model.query.Anchor;
+import org.halvern.model.query.Cohort;
 import org.halvern.model.query.Exit;
 import org.halvern.model.query.Guard;
 import org.halvern.model.query.Pattern;
@@ -27,6 +28,22 @@ final class Counting {
           new Pattern.Each(all);
       case Pattern other -> other;
     };
+  }
+
+  /** Whether the index takes more of some pattern than the count does. */
+  static boolean needsMoreForStarts(Cohort cohort) {
+    return switch (cohort) {
+      case Cohort.Matching(Pattern pattern) -> needsMoreForStarts(pattern);
+      case Cohort.Union union -> union.branches().stream().anyMatch(Counting::needsMoreForStarts);
+      case Cohort.Intersection all -> needsMoreForStarts(all.included().getFirst());
+    };
+  }
+
+  private static boolean needsMoreForStarts(Pattern pattern) {
+    Pattern starts = forStarts(pattern);
+    return starts instanceof Pattern.Alternatives any
+        ? any.branches().stream().anyMatch(Counting::needsMoreForStarts)
+        : !starts.equals(forMembers(starts));
   }
 
   /** One that also has the same earliest start. */

@@ -54,11 +54,12 @@ public final class Planner {
       Output output,
       Probes probes,
       ToDoubleFunction<Selector> eventsPerPatient) {
-    // A missing site can change anyone's periods, and yet leave them a certain member.
+    // A missing site can change anyone's periods or first match, and yet leave them a certain
+    // member.
     boolean countsApart =
         output == Output.NONE
             || stages.size() > 1
-            || (wantsPeriods(stages, output)
+            || ((wantsPeriods(stages, output) || Counting.needsMoreForStarts(stages.getLast()))
                 && plan(stages, scale, Output.NONE, probes, eventsPerPatient).units().stream()
                     .anyMatch(unit -> unit.goals().stream().anyMatch(Unit.Goal::monotone)));
     return new Planner(scale, eventsPerPatient).plan(stages, countsApart, output, probes);

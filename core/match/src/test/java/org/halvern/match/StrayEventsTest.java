@@ -1,0 +1,123 @@
+package org.halvern.match;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.halvern.testkit.StrayEventsGenerator.AWAY;
+
+import com.google.common.collect.Maps;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.halvern.language.ParsedQuery;
+import org.halvern.match.merge.Findings;
+import org.halvern.match.merge.Member;
+import org.halvern.match.plan.Planner;
+import org.halvern.model.Event;
+import org.halvern.model.Snapshot;
+import org.halvern.reference.Reference;
+import org.halvern.testkit.ListTimelines;
+import org.halvern.testkit.SiteEvent;
+import org.halvern.testkit.StrayEventsGenerator;
+import org.junit.jupiter.api.Test;
+
+/**
+ * No event is passed over that could change what another site found. {@code -Dseeds=100000} runs
+ * longer, and {@code -Dseed} says from where.
+ */
+class StrayEventsTest {
+  private static final int FIRST_SEED = Integer.getInteger("seed", 0);
+  private static final int SEEDS = Integer.getInteger("seeds", 2500);
+  private static final int PATIENTS = 200;
+
+  private record Case(int seed, ParsedQuery query, List<SiteEvent> events) {
+    static Case of(int seed) {
+      var generator = new StrayEventsGenerator(seed);
+      return new Case(
+          seed,
+          ParsedQuery.parse(generator.query())
+              .underRules(seed % 11 == 10 ? 1 : Snapshot.CURRENT_RULES),
+          generator.patients(PATIENTS));
+    }
+
+    SortedMap<String, Long> expected() {
+      return new Reference(query.query()).members(SiteEvent.pooled(events));
+    }
+
+    Findings run(boolean attrition, Planner.Output output, Set<String> missing) {
+      MemoryNetwork network = new MemoryNetwork(events);
+      network.chooser = MemoryNetwork.anyStrategy(seed);
+      // Only where codes are rare does a site say who has each, and give its own verdicts.
+      network.stores = (_, store) -> seed % 5 == 4 ? store : ((ListTimelines) store).allRare();
+      return network.run(MemoryNetwork.plan(query, attrition, output), missing);
+    }
+
+    Set<String> members(boolean attrition, Planner.Output output, Set<String> missing) {
+      return MemoryNetwork.members(run(attrition, output, missing)).keySet();
+    }
+
+    @Override
+    public String toString() {
+      return "seed " + seed + ": " + query.text();
+    }
+  }
+
+  private static Stream<Case> cases(int share) {
+    return IntStream.range(FIRST_SEED, FIRST_SEED + SEEDS / share).parallel().mapToObj(Case::of);
+  }
+
+  @Test
+  void theCohortIsExact() {
+    cases(1)
+        .forEach(
+            each ->
+                assertThat(each.members(each.seed % 3 == 0, Planner.Output.NONE, Set.of()))
+                    .as("%s", each)
+                    .isEqualTo(each.expected().keySet()));
+  }
+
+  @Test
+  void indexDatesAndPeriodsAreExact() {
+    cases(4)
+        .forEach(
+            each -> {
+              Map<String, Member> members =
+                  MemoryNetwork.members(each.run(false, Planner.Output.DATED_INDEX, Set.of()));
+              assertThat(Maps.transformValues(members, Member::index))
+                  .as("%s", each)
+                  .isEqualTo(each.expected());
+              Reference reference = new Reference(each.query.query());
+              Map<String, List<Event>> own =
+                  SiteEvent.pooled(each.events).stream()
+                      .collect(Collectors.groupingBy(Event::patient));
+              members.forEach(
+                  (patient, member) -> {
+                    assertThat(reference.indexDate(own.get(patient)))
+                        .as("%s", each)
+                        .hasValue(member.indexDate());
+                    if (each.query.query().cohort().periods().isPresent()) {
+                      assertThat(member.periods())
+                          .as("%s", each)
+                          .isEqualTo(reference.periods(own.get(patient)));
+                    }
+                  });
+            });
+  }
+
+  @Test
+  void certainMembersAreMembersAndTheSameWhateverElseIsAsked() {
+    cases(4)
+        .forEach(
+            each -> {
+              Set<String> certain = each.members(false, Planner.Output.NONE, Set.of(AWAY));
+              assertThat(each.expected().keySet()).as("%s", each).containsAll(certain);
+              Planner.Output output = Planner.Output.values()[each.seed % 4];
+              boolean attrition = output == Planner.Output.NONE || each.seed % 3 == 0;
+              assertThat(each.members(attrition, output, Set.of(AWAY)))
+                  .as("%s with %s, attrition %s", each, output, attrition)
+                  .isEqualTo(certain);
+            });
+  }
+}

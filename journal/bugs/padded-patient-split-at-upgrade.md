@@ -3,7 +3,7 @@
 - **Found by** a model testing the fix of [padded writes](padded-write-doubled.md).
 - **How it showed.** A feed wrote its patient with a no-break space. After the upgrade its new events went to the trimmed name, so `a THEN b` missed him and `a AND NOT b` took him. A padded `visit_key` split likewise, and so did a FHIR delta's patient.
 - **Cause.** New text was normalized, and stored text was not.
-- **Fix.** One rule, `NormalText`, for both. Before a site's first entry of format 3 takes effect, each replica stores every such event anew, with the same id and revision (`TextUpgrade`, `OldSpellings`). Old snapshots keep the old rows. The leader logs an entry for this at once, which gives no version if nothing changes. The ledger marks a site with such a pseudonym as unknown until it has reported that, or a site that started late would split patients whom 0.2.0 had whole.
+- **Fix.** One rule, `NormalText`, for both. Before a site's first entry of format 3 takes effect, each replica stores every such event anew, with the same id and revision (`TextUpgrade`, `OldSpellings`). Old snapshots keep the old rows. The leader logs an entry for this at once, which gives no version if nothing changes. The ledger marks [every site](late-site-keeps-old-codes.md) as unknown until it has reported that, or a site that started late would split patients whom 0.2.0 had whole.
 - **What failed.** The first fix kept a patient's old spelling in writes. That worked only at a site which had the patient, and not for files or data sets.
 - **Not taken.** Comparing normal names in the directory cannot join two spellings at one site, which 0.1.0 and 0.2.0 made of one file. A table of old spellings at the ledger would have to be known to every load, and to outlive erasure and rebuilds.
 - **A trap.** An event whose id was derived from its old text would pass for a data set's of 0.1.0, and go with `unload --source legacy`. It gets a source that no user sees (`SourceNames.NOT_LEGACY`).

@@ -13,6 +13,4 @@ Each was seen once or comes from reading. None has a script.
 - A tester's brute force, written before local dates and partial births changed, differed on 24 of 530 queries over such data, and on none of 589 over other data. The 24 were not examined one by one.
 - A node that missed a revocation may still give that token its status, if the ledger is down and enough sites have since been added, emptied or retired.
 - In one fuzzed upgrade with random retractions, a plain reload left 29 more events differing from a first load than `--replace` did. Their codes were the same.
-- Seen twice: a snapshot that is made after the upgrade, before a site with a padded code or visit has started, finishes with 0.2.0's answer. Only padded pseudonyms mark a site as unknown.
-- `LedgerState.report` sets `oldPartsBefore` after `take`, so a site's first report may publish a released part with old codes.
 - Tokens that 0.2.0 saved have epoch 0. After a rebuild under that release, a valid one may be called revoked until the upgraded ledger answers.

@@ -34,7 +34,11 @@ public interface SiteLedger {
 
   /** The site's newest version, at the furthest position that it has reported. */
   default CompletableFuture<SiteVersion> floor() {
-    return standing().thenApply(Messages::floor);
+    return standing().thenApply(SiteLedger::floorOf);
+  }
+
+  static SiteVersion floorOf(Standing standing) {
+    return Messages.floor(standing);
   }
 
   /** The standing, whose first outcome is that of a reported part, unless that is settled. */

@@ -36,7 +36,7 @@ public record SiteReport(
     /** Empty for the arrival of a part that was settled by the position. */
     Optional<Note> note(long number, long position);
 
-    /** False while the version there may spell a patient as an earlier release did. */
+    /** False while the version there may spell its text as an earlier release did. */
     default boolean hasNormalTextAt(long position) {
       return true;
     }

@@ -88,6 +88,11 @@ final class DirectLedger implements Ledger, AutoCloseable {
     state.upgrade();
   }
 
+  /** As the first entry of this release does. */
+  synchronized void adoptCurrentRules() {
+    state.adoptRules(Snapshot.CURRENT_RULES);
+  }
+
   synchronized void refoundInFormat(int format, String... sites) {
     rollBackTo(folder.resolve(String.valueOf(++restarts)));
     state.upgradeTo(format);

@@ -28,6 +28,8 @@ public final class SiteLog implements SiteLedger.Lineage, SiteReport.Facts {
   private final Map<Long, Note> settlements = new HashMap<>();
   private final Random random;
   private long expiredBefore;
+  private long firstNormalPosition;
+  private long oldPartsBefore;
   private Enrolment enrolment = Enrolment.getDefaultInstance();
 
   public SiteLog(String name, SiteLedger ledger) {
@@ -67,6 +69,27 @@ public final class SiteLog implements SiteLedger.Lineage, SiteReport.Facts {
   /** Commits an entry that gives up all earlier versions. */
   public synchronized void expire() {
     expiredBefore = append();
+  }
+
+  /** From now on it has text as an earlier release stored it. */
+  synchronized void spellOtherwise() {
+    firstNormalPosition = Long.MAX_VALUE;
+  }
+
+  /** Commits the entry that makes all text normal but that of waiting parts. */
+  synchronized void respell() {
+    firstNormalPosition = append();
+    oldPartsBefore = firstNormalPosition;
+  }
+
+  @Override
+  public synchronized boolean hasNormalTextAt(long position) {
+    return position >= firstNormalPosition;
+  }
+
+  @Override
+  public synchronized long oldPartsBefore() {
+    return oldPartsBefore;
   }
 
   public synchronized void erase(int... ordinals) {

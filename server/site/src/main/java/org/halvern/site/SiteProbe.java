@@ -4,6 +4,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.halvern.ledger.SiteLedger;
+import org.halvern.ledger.wire.Standing;
 import org.halvern.model.Refusal;
 import org.halvern.model.SiteVersion;
 import org.halvern.model.Times;
@@ -60,12 +61,14 @@ final class SiteProbe {
   }
 
   private void takeSteps(Deadline deadline) {
-    SiteVersion newest = Probe.fromLedger(ledger.floor(), deadline);
+    Standing standing = Probe.fromLedger(ledger.standing(), deadline);
+    SiteVersion newest = SiteLedger.floorOf(standing);
     reachLeader(deadline);
     try (StoreView view = views.open(newest, deadline.left())) {
       latestEventTime = view.latestTime();
     }
-    if (state.contents().mayHaveOldSpellingsAt(newest.position())) {
+    if (standing.getMaySpellOtherwise()
+        || state.contents().mayHaveOldSpellingsAt(newest.position())) {
       throw new Refusal(
           Refusal.Kind.UNAVAILABLE, "is normalizing the text that an earlier release stored");
     }

@@ -25,7 +25,6 @@ import org.halvern.ledger.wire.Names;
 import org.halvern.ledger.wire.PackedNames;
 import org.halvern.ledger.wire.Version;
 import org.halvern.model.Ranges;
-import org.halvern.model.Texts;
 
 /**
  * Each site's patient names by ordinal, as pages on disk. The pages also form one chain, in order
@@ -243,23 +242,6 @@ final class DirectoryStore {
           return true;
         });
     return found;
-  }
-
-  /** Whether the site has ever had a pseudonym with padding or with accents apart. */
-  boolean hasOldSpellings(Site site) {
-    boolean[] found = {false};
-    store.scan(
-        key(site.name, 0, 0),
-        key(site.name, site.history + 1, 0),
-        (_, value) -> {
-          found[0] =
-              PackedNames.unpack(Store.parse(value, Names.parser())).stream()
-                  .anyMatch(
-                      name ->
-                          !Ranges.isErased(name) && !Texts.isNormalName(new String(name, UTF_8)));
-          return !found[0];
-        });
-    return found[0];
   }
 
   /** Some of the site's names, in order from an ordinal; none past the last. */

@@ -146,7 +146,8 @@ public final class LedgerState implements AutoCloseable {
     }
     if (rules > rules()) {
       if (rules() < RULES_OF_NORMAL_TEXT) {
-        sites.all().forEach(site -> site.hasOldSpellings = directory.hasOldSpellings(site));
+        // Only a site can tell whether its codes, units and tags are normal.
+        sites.all().forEach(site -> site.mayHaveOldText = true);
       }
       store.putLong(RULES_KEY, rules);
     }
@@ -397,7 +398,7 @@ public final class LedgerState implements AutoCloseable {
       }
       if (report.getHasNormalText()) {
         site.oldPartsBefore = report.getOldPartsBefore();
-        site.hasOldSpellings &=
+        site.mayHaveOldText &=
             site.behind || report.getPoint().getPosition() > site.point.getPosition();
       }
       if ((speltOtherwise && !site.maySpellOtherwise()) || (wasUnheard && !site.unheard)) {

@@ -53,10 +53,10 @@ final class Site {
   boolean upgraded;
 
   /**
-   * It has a pseudonym that is not normal, and has yet to report that it has changed that. Other
-   * sites may have done so, so this one may know a patient under another name than theirs.
+   * An earlier release ran it, and it has yet to report that its text is normal. That of other
+   * sites may have changed, so this one may spell a patient, code or unit otherwise than they do.
    */
-  boolean hasOldSpellings;
+  boolean mayHaveOldText;
 
   /** See {@code Report.old_parts_before}. */
   long oldPartsBefore;
@@ -116,7 +116,7 @@ final class Site {
     behind = standing.getBehind();
     unheard = stored.getUnheard();
     upgraded = stored.getUpgraded();
-    hasOldSpellings = stored.getHasOldSpellings();
+    mayHaveOldText = stored.getMayHaveOldText();
     oldPartsBefore = stored.getOldPartsBefore();
     joining = standing.getJoining();
     retired = standing.getRetired();
@@ -139,9 +139,9 @@ final class Site {
     }
   }
 
-  /** Whether its version may have a patient under another name than other sites have. */
+  /** Whether its version may spell some text otherwise than other sites do. */
   boolean maySpellOtherwise() {
-    return hasOldSpellings
+    return mayHaveOldText
         || version.getReleasedPartsList().stream().anyMatch(stamp -> stamp < oldPartsBefore);
   }
 
@@ -314,7 +314,7 @@ final class Site {
         .addAllLossList(lossList)
         .setUnheard(unheard)
         .setUpgraded(upgraded)
-        .setHasOldSpellings(hasOldSpellings)
+        .setMayHaveOldText(mayHaveOldText)
         .setOldPartsBefore(oldPartsBefore)
         .setLossPending(lossPending)
         .setLossPosition(lossPosition)

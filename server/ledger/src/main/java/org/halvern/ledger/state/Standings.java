@@ -34,6 +34,7 @@ record Standings(KnownSites sites, SnapshotChain chain, Recovery recovery, long 
     return site.standing()
         .setOldestReadablePosition(chain.oldestReadablePosition(site))
         .setLossPending(site.lossPending)
+        .setMaySpellOtherwise(site.maySpellOtherwise())
         .setLedgerId(ledgerId)
         .setEpoch(recovery.epoch())
         .setDoubt(recovery.doubtOf(site.name));

@@ -121,6 +121,7 @@ public final class Reporter {
     return known == null
         || lastFailure != null
         || known.getFloor().getPosition() < progress.position()
+        || known.getMaySpellOtherwise()
         || known.getOutcomesCount() > 0;
   }
 

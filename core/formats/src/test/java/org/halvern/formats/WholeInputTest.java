@@ -2,6 +2,7 @@ package org.halvern.formats;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
@@ -12,11 +13,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.zip.GZIPOutputStream;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
 import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
 import org.halvern.formats.omop.OmopVocabulary;
+import org.halvern.formats.table.Shards;
 import org.halvern.model.Refusal;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -158,6 +161,14 @@ class WholeInputTest {
     assertThatThrownBy(this::omop).hasMessageContaining("only 2 of the files");
     write(name.formatted(1), rows.formatted(8));
     assertThat(omop().siteOfEvent()).hasSize(3);
+  }
+
+  @Test
+  void aRandomNameIsNoShard() {
+    assertThatCode(() -> Shards.requireAll(List.of(Path.of("tmpbm3of6kq.csv"))))
+        .doesNotThrowAnyException();
+    assertThatThrownBy(() -> Shards.requireAll(List.of(Path.of("labs3of6_final.csv"))))
+        .hasMessageContaining("only 1 of the files");
   }
 
   @ParameterizedTest

@@ -14,7 +14,7 @@ import org.halvern.model.Refusal;
 /** Files that say how many of them there are, as in {@code 00001-of-00003}. */
 public final class Shards {
   private static final Pattern NUMBERED =
-      Pattern.compile("(?<!\\d)(\\d{1,9})[-_ ]?of[-_ ]?(\\d{1,9})(?!\\d)");
+      Pattern.compile("(?<!\\d)(\\d{1,9})[-_ ]?of[-_ ]?(\\d{1,9})(?![\\da-z])");
 
   private static final String TIMESTAMP = "\\d([-_t:. ]?\\d){3,}";
 

@@ -1,17 +1,22 @@
 # A gateway without totals told a `counts` token that no site had its codes
 
-**Mended for a power cut. Open for a gateway on a new disk.**
+**Found by** the fault checker (seed 1152), just after a power cut of every node, and again after the first fix.
 
-**Found by** the fault checker (seed 1152), once, just after a power cut of every node.
+**How it showed.** A complete answer with a count of 110 listed all three of its codes in `unmatchedCodes`. The check of units and the notes were skipped too.
 
-**How it showed.** A complete answer with a count of 110 listed all three of its codes in `unmatchedCodes`. By reading, the check of units and the notes would have been skipped too.
+**Cause.** Such a token hears only of codes that the sites' totals show to be common. A query waited an eighth of its time for totals, and then took what the gateway had. That could be nothing, or a list from before a load. A query that waited for a missing site also kept its first plan, and so never learnt that site's codes.
 
-**Cause.** Such a token hears only of codes that the sites' totals show to be common. A query waits an eighth of its time for totals, and then takes what the gateway has. The gateway had none: it wrote them without syncing, as a copy that can be fetched again.
+**What failed.** The first fix only synced the totals' files. That does nothing for a new disk, or for totals that were never fetched.
 
-**Fix.** They are synced. That also keeps `maxCount` tight for a site that stays down after the cut.
+**Fix.**
 
-**Cost.** Two syncs at a gateway for each renewal of a site's totals. Not measured.
+- A complete answer needs totals of every site that has patients, from which at most a tenth of its rows have since changed. If the plan lacked some, the gateway waits half of the time that is left, plans again and asks again. Otherwise it refuses as `unavailable`, at no charge.
+- It checks only after the sites have answered, so that one which is down does not hold the bounds up.
+- Totals that the disk does not take are kept in memory, or a gateway with a full disk would refuse for ever.
+- Whether one plain code is common is left to the sites, which know it for the very snapshot. A query of over 1,000 codes still goes by the totals.
 
-**Not tried,** for lack of time: refusing a complete answer while the gateway has no totals of a site that has patients. A gateway whose disk is full never keeps any, so it would have to use them from memory first.
+**What stays.** Units, notes and prefixes go by the latest totals and not the snapshot's. They can lag a change of under a tenth of a large site's rows by up to 15 minutes, and do not know what was unloaded since an old snapshot. The manual says so.
 
-**Tests.** `GatewayTest.aGatewayWithoutTotalsCallsNoCommonCodeUnmatched`, marked as a known bug. The sync has no test but the checker's power cuts.
+**Cost.** Such a query runs twice or is refused, where it used to answer wrongly. Three syncs for each renewal of a site's totals. Not measured.
+
+**Tests.** `LackingTotalsTest`. `TotalsFolderTest` sees the syncs and their order through the JVM's flight recorder.

@@ -34,6 +34,8 @@ final class Asker {
   /** How long a site that has changed may hold a blurred query up with its totals. */
   private static final Duration MOST_WAIT_FOR_TOTALS = Duration.ofSeconds(1);
 
+  private static final Duration TOTALS_POLL = Duration.ofMillis(100);
+
   /**
    * Virtual threads are not preempted. On those, a surge's planning would keep its later requests
    * from even being read, and then go on past their deadlines.
@@ -62,6 +64,7 @@ final class Asker {
   private final KnownTotals totals;
   private final BlurKeys keys;
   private @Nullable Blurring blurring;
+  private boolean lackedTotals;
 
   /** As the ledger knows the question, once {@link #noted} is done. */
   private boolean isUnfinished;
@@ -129,6 +132,7 @@ final class Asker {
               snapshot, Comparators.min(MOST_WAIT_FOR_TOTALS, deadline.left().dividedBy(8)));
       BlurKeys.Grant grant = BlurKeys.await(asked, deadline);
       isUnfinished = grant.wasUnfinished();
+      lackedTotals = !codes.lacking(snapshot).isEmpty();
       Disclosure disclosure = Disclosure.blurred(grant.key().toByteArray());
       blurring =
           new Blurring(
@@ -138,6 +142,31 @@ final class Asker {
               isUnfinished ? 0 : weight);
     }
     return blurring;
+  }
+
+  /** Whether its first plan took some site's codes for rare, for want of that site's totals. */
+  boolean lackedTotals() {
+    return lackedTotals;
+  }
+
+  /** Waits half of the time that is left for every site's totals, which later plans then go by. */
+  void awaitTotals(Snapshot snapshot, Deadline deadline) throws InterruptedException {
+    Deadline end = Deadline.after(deadline.left().dividedBy(2));
+    NetworkCodes codes = totals.renewedFor(snapshot, end.leftAtMost(TOTALS_POLL));
+    while (!codes.lacking(snapshot).isEmpty()) {
+      if (end.passed()) {
+        throw new TotalsLacking(codes.lacking(snapshot));
+      }
+      Thread.sleep(end.leftAtMost(TOTALS_POLL));
+      codes = totals.renewedFor(snapshot, end.leftAtMost(TOTALS_POLL));
+    }
+    Blurring first = requireNonNull(blurring);
+    blurring =
+        new Blurring(
+            first.disclosure,
+            codes.common(first.disclosure.threshold()),
+            first.question,
+            first.paid);
   }
 
   /** Makes asking the same again free while it is unfinished, and no longer. */

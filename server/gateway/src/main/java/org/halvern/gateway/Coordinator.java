@@ -154,6 +154,21 @@ record Coordinator(
       Attempt attempt, Question question, MemoryBudget.Account memory, BooleanSupplier abandoned)
       throws InterruptedException {
     Asker asker = attempt.asker;
+    QueryResult answer = ask(attempt, question, memory, abandoned);
+    // Only now, since a site that is down gives no totals, and must not hold the bounds up.
+    if (answer.isComplete() && asker.lackedTotals()) {
+      asker.awaitTotals(answer.snapshot(), attempt.deadline);
+      Question again =
+          asker.plan(question.query(), attempt.request, answer.snapshot(), attempt.deadline);
+      answer = ask(attempt, again, memory, abandoned);
+    }
+    return asker.checked(answer);
+  }
+
+  private QueryResult ask(
+      Attempt attempt, Question question, MemoryBudget.Account memory, BooleanSupplier abandoned)
+      throws InterruptedException {
+    Asker asker = attempt.asker;
     Snapshots.Found found = attempt.found;
     Snapshot snapshot = found.snapshot();
     Deadline deadline = attempt.deadline;
@@ -183,17 +198,16 @@ record Coordinator(
       findings = findings.withoutMembers();
     }
     memory.shrinkTo(planBytes + findings.memberBytes());
-    return asker.checked(
-        new QueryResult(
-            question,
-            snapshot,
-            ImmutableSortedSet.copyOf(outcome.missingSites()),
-            found.lostSites(),
-            findings,
-            new QueryResult.Timing(
-                NANOSECONDS.toMillis(outcome.startNanos() - queued),
-                NANOSECONDS.toMillis(attempt.snapshotNanos),
-                NANOSECONDS.toMillis(System.nanoTime() - attempt.startNanos))));
+    return new QueryResult(
+        question,
+        snapshot,
+        ImmutableSortedSet.copyOf(outcome.missingSites()),
+        found.lostSites(),
+        findings,
+        new QueryResult.Timing(
+            NANOSECONDS.toMillis(outcome.startNanos() - queued),
+            NANOSECONDS.toMillis(attempt.snapshotNanos),
+            NANOSECONDS.toMillis(System.nanoTime() - attempt.startNanos)));
   }
 
   /**

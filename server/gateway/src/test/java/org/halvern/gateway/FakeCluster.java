@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.halvern.gateway.codes.KnownTotals;
+import org.halvern.gateway.codes.CodeCensus;
 import org.halvern.gateway.codes.Vocabularies;
 import org.halvern.gateway.flow.FlowSettings;
 import org.halvern.gateway.run.SystemClock;
@@ -40,6 +40,7 @@ import org.halvern.match.wire.Workers;
 import org.halvern.model.Directory;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
+import org.halvern.model.SiteVersion;
 import org.halvern.model.Snapshot;
 import org.halvern.model.Vocabulary;
 import org.halvern.node.Deadline;
@@ -57,6 +58,8 @@ import org.halvern.node.rpc.Transport;
 import org.halvern.node.summaries.SiteCalls;
 import org.halvern.node.summaries.SummaryCall;
 import org.halvern.node.summaries.SummaryReply;
+import org.halvern.node.summaries.Totals;
+import org.halvern.node.summaries.TotalsCall;
 import org.halvern.testkit.MemorySites;
 import org.halvern.testkit.TinyDomain;
 
@@ -110,6 +113,9 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
   /** Sites that hold another history. */
   final Set<String> rewoundSites = ConcurrentHashMap.newKeySet();
 
+  /** What a site gives when it is asked for its totals. The others refuse. */
+  final Map<String, Totals> totals = new ConcurrentHashMap<>();
+
   /** The shares that have reached the second gateway. */
   final AtomicInteger helpedShares = new AtomicInteger();
 
@@ -124,6 +130,7 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
 
   private final SystemClock clock = new SystemClock();
   private final List<Relay> relays = new ArrayList<>();
+  private final List<CodeCensus> censuses = new ArrayList<>();
   private final MemorySites data;
   private final ClusterDirectory directory;
   private final ClusterConfig config;
@@ -157,16 +164,12 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
           Node.start(
               directory,
               name,
-              node ->
-                  new GatewayNode(
-                      node,
-                      clock,
-                      this,
-                      directories,
-                      this,
-                      KnownTotals.NONE,
-                      new FreeKeys(),
-                      settings)));
+              node -> {
+                CodeCensus census = new CodeCensus(node, this, _ -> {});
+                censuses.add(census);
+                return new GatewayNode(
+                    node, clock, this, directories, this, census, new FreeKeys(), settings);
+              }));
     }
   }
 
@@ -182,6 +185,11 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
     server.handle(SiteCalls.PING, (_, _) -> CompletableFuture.completedFuture(true));
     server.handleBlocking(
         SiteCalls.SUMMARIZE, (asked, call) -> summarize(node.name(), matcher, asked, call));
+    server.handleBlocking(
+        TotalsCall.METHOD,
+        (wanted, _) ->
+            Optional.ofNullable(totals.get(wanted.getSite()))
+                .orElseThrow(() -> new Refusal(ErrorCode.UNAVAILABLE, "no totals")));
     server.start();
     replicas.put(node.name(), server);
   }
@@ -193,6 +201,11 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
     startReplica(moved);
     relays.add(new Relay(config.node(replica).orElseThrow().rpcPort(), moved.rpcPort()));
     return relays.getLast();
+  }
+
+  /** The site lists no codes, as of that version. */
+  void publishNoCodes(String site, SiteVersion version) {
+    totals.put(site, Totals.newBuilder().setVersion(SiteCalls.encode(version)).build());
   }
 
   void stopReplica(String replica) {
@@ -317,6 +330,7 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
   @Override
   public void close() {
     never.cancel(false);
+    censuses.forEach(CodeCensus::close);
     http.shutdownNow();
     clock.close();
     gateways.values().forEach(Node::close);

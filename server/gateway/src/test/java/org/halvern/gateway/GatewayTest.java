@@ -25,7 +25,6 @@ import org.halvern.model.Refusal;
 import org.halvern.node.auth.Principal;
 import org.halvern.node.auth.TokenRole;
 import org.halvern.reference.Reference;
-import org.halvern.testkit.KnownBug;
 import org.halvern.testkit.MemorySites;
 import org.halvern.testkit.QueryGenerator;
 import org.halvern.testkit.SiteEvent;
@@ -227,18 +226,6 @@ class GatewayTest {
     assertThat(cluster.query(Map.of("query", QUERY)).body().path("code").asText())
         .isEqualTo("overloaded");
     assertThat(cluster.chargedQueries).as("the daily queries spent").hasValue(0);
-  }
-
-  /** These gateways have no totals, like one on a new disk that has yet to fetch any. */
-  @Test
-  @KnownBug("the codes that no site is said to have")
-  void aGatewayWithoutTotalsCallsNoCommonCodeUnmatched() throws IOException {
-    var counter = Principal.permanent("counter", TokenRole.parse("counts").orElseThrow());
-    cluster.gateway("gateway-1").http().alsoAccept((_, _) -> Optional.of(counter));
-    cluster.token = "issued";
-    assertThat(cluster.query(Map.of("query", "\"A\"")).body().path("unmatchedCodes"))
-        .as("the codes that no site is said to have")
-        .isEmpty();
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ImmutableSet;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -243,6 +244,7 @@ class HeldAnswersTest {
 
   @Test
   void theLimitOnMemoryTellsABlurredTokenNoExactSize() throws IOException {
+    cluster.newest(Duration.ZERO).join().sites().forEach(cluster::publishNoCodes);
     Principal blurred = Principal.permanent("blurred", TokenRole.parse("counts").orElseThrow());
     cluster.gateway("gateway-1").http().alsoAccept((_, _) -> Optional.of(blurred));
     // Its text leaves about as much room as its members and the usual ballast take.

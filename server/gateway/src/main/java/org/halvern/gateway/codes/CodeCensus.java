@@ -5,6 +5,7 @@ import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -95,7 +96,7 @@ public final class CodeCensus implements KnownTotals, AutoCloseable {
   Count at(Snapshot snapshot, Duration mostWait) {
     Set<String> missing = new TreeSet<>(published.renew(snapshot, mostWait));
     Deadline deadline = Deadline.after(mostWait);
-    while (isOutdated() && !deadline.passed()) {
+    while (isOutdated(snapshot) && !deadline.passed()) {
       sumAgain()
           .thenApply(_ -> true)
           .completeOnTimeout(false, deadline.left().toNanos(), TimeUnit.NANOSECONDS)
@@ -115,13 +116,15 @@ public final class CodeCensus implements KnownTotals, AutoCloseable {
     return Map.copyOf(Maps.transformValues(published.held(), PublishedTotals.Held::version));
   }
 
-  private boolean isOutdated() {
+  private boolean isOutdated(Snapshot snapshot) {
     Sum last = sum;
     Map<String, SiteVersion> versions = heldVersions();
     return !versions.equals(last.versions)
         && (last.reuse.passed()
             || !versions.keySet().equals(last.versions.keySet())
-            || rowsChanged(versions) > GROWTH * rowsChanged(last.versions));
+            || rowsChanged(versions) > GROWTH * rowsChanged(last.versions)
+            || last.codes.lacking(snapshot).stream()
+                .anyMatch(site -> !Objects.equals(versions.get(site), last.versions.get(site))));
   }
 
   private static long rowsChanged(Map<String, SiteVersion> versions) {

@@ -7,13 +7,14 @@ import java.util.TreeSet;
 import org.halvern.node.summaries.StoredCodes;
 import org.halvern.node.summaries.Totals;
 import org.halvern.node.summaries.TotalsCall;
+import org.halvern.node.summaries.TotalsReuse;
 
 /** Sums the sites' lists of codes in bounded memory. Once that is spent it takes nothing new. */
 final class CodeTotals {
   private final Map<String, StoredCode> codes = new HashMap<>();
   private final Set<String> partialSites = new TreeSet<>();
+  private final Map<String, TotalsReuse> summed = new HashMap<>();
   private long freeBytes;
-  private long patients;
 
   CodeTotals(long heapBytes) {
     this.freeBytes = heapBytes;
@@ -36,13 +37,13 @@ final class CodeTotals {
         partial = true;
       }
     }
-    patients += totals.getVersion().getPatientCount();
+    summed.put(site, TotalsReuse.ofNew(totals));
     if (partial) {
       partialSites.add(site);
     }
   }
 
   NetworkCodes sum() {
-    return new NetworkCodes(codes, partialSites, patients);
+    return new NetworkCodes(codes, partialSites, summed);
   }
 }

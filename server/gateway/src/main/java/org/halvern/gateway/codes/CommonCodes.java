@@ -3,6 +3,7 @@ package org.halvern.gateway.codes;
 import com.google.common.collect.Comparators;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -55,13 +56,19 @@ public final class CommonCodes {
         probes.units().size()
             + probes.events().stream().filter(probe -> filterOf(probe).isPresent()).count();
     int most = Math.clamp(MOST_PROBED_IN_ALL / Math.max(1, lists), 1, MOST_PROBED);
+    // A site can tell by itself whether one code is common, and does so for the very snapshot.
+    boolean asksSites = probes.events().size() <= MOST_PROBED;
     return new Probes(
         probes.events().stream()
             .map(
                 probe ->
                     filterOf(probe)
                         .<Selector>map(filter -> filter.on(commonest(filter.of(), most, deadline)))
-                        .orElseGet(() -> commonest(probe, 1, deadline)))
+                        .orElseGet(
+                            () ->
+                                asksSites && probe instanceof Selector.Code
+                                    ? new Selector.AnyOf(List.of(probe))
+                                    : commonest(probe, 1, deadline)))
             .toList(),
         probes.units().stream()
             .map(probe -> inEachUnit(commonest(probe, most, deadline), most))

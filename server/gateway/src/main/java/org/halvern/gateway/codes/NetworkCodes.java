@@ -1,35 +1,53 @@
 package org.halvern.gateway.codes;
 
+import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.halvern.match.plan.Planner;
+import org.halvern.model.Snapshot;
 import org.halvern.model.query.CodeCounts;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Threshold;
+import org.halvern.node.summaries.TotalsReuse;
 import org.jspecify.annotations.Nullable;
 
 /** The codes that sites store, summed over the network. Immutable. */
 public final class NetworkCodes {
-  static final NetworkCodes NONE = new NetworkCodes(Map.of(), Set.of(), 0);
+  static final NetworkCodes NONE = new NetworkCodes(Map.of(), Set.of(), Map.of());
 
   final Map<String, StoredCode> byCode;
 
   /** The sites that have codes which are not counted. */
   final Set<String> partialSites;
 
+  private final Map<String, TotalsReuse> summed;
+
+  /** Each counted once at every site that knows them. */
   private final long patients;
+
   private final CodeCounts events;
   private @Nullable CommonCodes common;
 
-  /**
-   * @param patients each counted once at every site that knows them
-   */
-  NetworkCodes(Map<String, StoredCode> byCode, Set<String> partialSites, long patients) {
+  NetworkCodes(
+      Map<String, StoredCode> byCode, Set<String> partialSites, Map<String, TotalsReuse> summed) {
     this.byCode = byCode;
     this.partialSites = partialSites;
-    this.patients = patients;
+    this.summed = summed;
+    patients = summed.values().stream().mapToLong(each -> each.listed().patientCount()).sum();
     events = new CodeCounts(byCode.entrySet(), Map.Entry::getKey, code -> code.getValue().events());
+  }
+
+  /** The sites of a snapshot whose codes these say nothing of, or too little to go by. */
+  public Set<String> lacking(Snapshot snapshot) {
+    return Maps.filterEntries(
+            snapshot.sites(),
+            site -> {
+              TotalsReuse known = summed.get(site.getKey());
+              return site.getValue().patientCount() > 0
+                  && (known == null || known.isFarBehind(site.getValue()));
+            })
+        .keySet();
   }
 
   /** The threshold changes only if the ledger is rebuilt. */

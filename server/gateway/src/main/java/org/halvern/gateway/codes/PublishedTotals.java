@@ -49,7 +49,7 @@ final class PublishedTotals {
   private static final Comparator<Snapshot> BY_AGE =
       Comparator.comparingLong(PublishedTotals::epochOf).thenComparingLong(Snapshot::sequence);
 
-  /** What is on disk for a site. */
+  /** What is kept of a site. */
   record Held(TotalsReuse reuse, int codeCount) {
     SiteVersion version() {
       return reuse.listed();
@@ -66,6 +66,10 @@ final class PublishedTotals {
   private final Semaphore places = new Semaphore(SITES_AT_ONCE);
   private final Cache<String, Optional<SiteTotals>> opened =
       CacheBuilder.newBuilder().softValues().build();
+
+  /** Those that the disk did not take. */
+  private final Cache<String, Totals> unsaved = CacheBuilder.newBuilder().softValues().build();
+
   private @Nullable Snapshot newest;
 
   PublishedTotals(NodeContext node, long heapBytesPerSite) throws IOException {
@@ -82,9 +86,15 @@ final class PublishedTotals {
   }
 
   Optional<Totals> read(String site) {
-    Optional<Totals> totals = folder.read(site);
-    if (totals.isEmpty()) {
-      held.remove(site); // So that a damaged file is fetched again.
+    Held known = held.get(site);
+    Optional<Totals> totals =
+        Optional.ofNullable(unsaved.getIfPresent(site)).or(() -> folder.read(site));
+    if (known != null
+        && totals
+            .filter(
+                each -> SiteCalls.decode(each.getVersion()).version() >= known.version().version())
+            .isEmpty()) {
+      held.remove(site, known); // So that what is damaged or was never saved is fetched again.
     }
     return totals;
   }
@@ -106,7 +116,8 @@ final class PublishedTotals {
   }
 
   /**
-   * Asks the sites that have changed, and returns those that have not answered.
+   * Asks the sites that have changed by the newest snapshot seen, and returns those that have not
+   * answered.
    *
    * @param mostWait counted from when a site was asked, which may be before this call
    */
@@ -128,22 +139,22 @@ final class PublishedTotals {
   }
 
   private synchronized Map<String, Fetch> startDue(Snapshot snapshot) {
-    boolean isNewest = newest == null || BY_AGE.compare(snapshot, newest) >= 0;
-    if (isNewest) {
+    if (newest == null || BY_AGE.compare(snapshot, newest) >= 0) {
       newest = snapshot;
       for (String retired : Sets.difference(held().keySet(), snapshot.sites().keySet())) {
         held.remove(retired);
+        unsaved.invalidate(retired);
         folder.delete(retired);
       }
     }
     fetches.values().removeIf(fetch -> fetch.succeeded.isDone());
     Map<String, Fetch> due = new HashMap<>();
-    snapshot
+    newest
         .sites()
         .forEach(
             (site, version) -> {
               Held known = held.get(site);
-              if (isNewest && (known == null || !known.reuse.covers(version))) {
+              if (known == null || !known.reuse.covers(version)) {
                 due.put(site, fetches.computeIfAbsent(site, _ -> start(site, version)));
               }
             });
@@ -166,17 +177,22 @@ final class PublishedTotals {
     places.acquireUninterruptibly();
     try {
       Optional<Totals> totals = askAnyReplica(site, version);
-      if (totals.isPresent()) {
-        folder.write(site, totals.get());
-        note(site, totals.get());
-      }
+      totals.ifPresent(each -> keep(site, each));
       return totals.isPresent();
-    } catch (IOException e) {
-      LOG.warn("Could not keep the totals of site {}: {}", site, e.toString());
-      return false;
     } finally {
       places.release();
     }
+  }
+
+  private void keep(String site, Totals totals) {
+    try {
+      folder.write(site, totals);
+      unsaved.invalidate(site);
+    } catch (IOException e) {
+      LOG.warn("Could not save the totals of site {}: {}", site, e.toString());
+      unsaved.put(site, totals);
+    }
+    note(site, totals);
   }
 
   private Optional<Totals> askAnyReplica(String site, SiteVersion version) {

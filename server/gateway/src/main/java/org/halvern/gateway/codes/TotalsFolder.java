@@ -1,5 +1,7 @@
 package org.halvern.gateway.codes;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import org.halvern.model.Draft;
 import org.halvern.model.Envelope;
+import org.halvern.model.Fsync;
 import org.halvern.node.config.ClusterDirectory;
 import org.halvern.node.summaries.Totals;
 import org.slf4j.Logger;
@@ -43,6 +46,7 @@ record TotalsFolder(Path folder) {
       Files.write(draft.path(), Envelope.seal(body));
       // They cannot be fetched again while the site is down, as it may be after the same power cut.
       draft.saveAs(folder.resolve(site));
+      Fsync.of(requireNonNull(folder.toAbsolutePath().getParent()));
     }
   }
 

@@ -36,9 +36,15 @@ public record TotalsReuse(SiteVersion listed, long events, Deadline end) {
 
   /** The reuse ends early if much has changed, as in a load. */
   public boolean covers(SiteVersion version) {
-    return listed.equals(version)
-        || (!end.passed()
-            && version.rowsChangedSince(listed).orElse(Long.MAX_VALUE)
-                <= events / EVENTS_PER_CHANGE);
+    return listed.equals(version) || (!end.passed() && isNear(version));
+  }
+
+  /** Whether the site has changed much between the list and this later version. */
+  public boolean isFarBehind(SiteVersion version) {
+    return listed.version() < version.version() && !isNear(version);
+  }
+
+  private boolean isNear(SiteVersion version) {
+    return version.rowsChangedSince(listed).orElse(Long.MAX_VALUE) <= events / EVENTS_PER_CHANGE;
   }
 }

@@ -32,5 +32,5 @@ Two other models, which wrote none of these, compared them by reading.
 | The checker's `common` | **Weaker** for 11 to 20 patients, as the product's secret threshold requires. The old rule was right for 0.2.0. That ten are hidden rests on `BlurredNotesTest`. |
 | `DerivedTagsTest`, on an earlier release's row | The old test demanded the unmarked export that caused [a bug](bugs/atlas-ignores-correction-of-old-row.md). The new ones are as strict about stored data. |
 | `ReadCacheTest` | The old one was marked, and demanded one design. The new one tests that filters share their ranges; nothing bounds the room that absent codes take. |
-| `FullMemoryTest` | Fuller, at 98% of the share and not 67%, but **easier in one way**: its names have 64 characters and not 5. The old input passes. |
+| `FullMemoryTest` | Fuller, at 98% of the share and not 67%. For a while its names had 64 characters and not 5, which hid [a failure](bugs/erased-patients-keep-room.md). It now has both. |
 | The checker's `incomplete-tight`, and its excuse for a restarted node | Stricter. A query with exits is still owed no certain member, which hid [one loss of them](bugs/periods-lose-certain-members.md). |

@@ -23,8 +23,8 @@ public record MemoryLimit(long machineBytes, long heapBytes, LongSupplier availa
   /** An erasure and a restart each hold most of that a second time. */
   private static final double PATIENTS_SHARE = 1 / 3.0;
 
-  /** Beside that, so that a full site can be loaded again after it was erased. */
-  private static final double ERASED_SHARE = 1 / 12.0;
+  /** Beside that, so that a full site of even the shortest names can be erased and loaded again. */
+  private static final double ERASED_SHARE = 1 / 8.0;
 
   private static final double NOTES_SHARE = 1 / 6.0;
 

@@ -26,6 +26,8 @@ import org.halvern.storage.StoreOptions;
 import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FullMemoryTest {
   /** Room for 120 rows of the tail, at 2.5 bytes for each id. */
@@ -73,20 +75,22 @@ class FullMemoryTest {
     }
   }
 
-  @Test
-  void aRefusedLoadLeavesItsRoomToTheMendedOne(@TempDir Path root) throws Exception {
-    loadAfterRefusals(root, 1);
+  @ParameterizedTest
+  @ValueSource(ints = {5, 64})
+  void aRefusedLoadLeavesItsRoomToTheMendedOne(int nameLength, @TempDir Path root)
+      throws Exception {
+    loadAfterRefusals(root, nameLength, 1);
   }
 
   @Test
   @KnownBug("larger heap")
   void howeverOftenItWasRefused(@TempDir Path root) throws Exception {
-    loadAfterRefusals(root, 3);
+    loadAfterRefusals(root, 64, 3);
   }
 
   /** Of patients who take 98% of their share. */
-  private static void loadAfterRefusals(Path root, int refusals) throws Exception {
-    String padding = "x".repeat(59);
+  private static void loadAfterRefusals(Path root, int nameLength, int refusals) throws Exception {
+    String padding = "x".repeat(nameLength - "p0000".length());
     var roomFor3000 =
         new MemoryLimit(
             1L << 40, 3 * 3000 * PatientTable.heapBytesOf("p0000" + padding), () -> Long.MAX_VALUE);

@@ -1,5 +1,6 @@
 package org.halvern.node.work;
 
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -7,6 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
+import org.halvern.node.Deadline;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,9 @@ public final class MemoryBudget {
   /** An account is large once it holds more than this part of the budget. */
   private static final int LARGE_PART = 64;
 
+  /** A request that is refused for lack of room is expected back within this. */
+  public static final Duration SENT_AGAIN_WITHIN = Duration.ofSeconds(5);
+
   private final long limitBytes;
   private final String shortage;
   private final Optional<String> tooLarge;
@@ -26,6 +31,7 @@ public final class MemoryBudget {
   private final AtomicLong largeBytes = new AtomicLong();
   private final AtomicLong usedBytes = new AtomicLong();
   private final Map<String, AtomicLong> usedBytesByToken = new ConcurrentHashMap<>();
+  private volatile Deadline refusedComesBack = Deadline.now();
 
   /**
    * @param shortage what a request is told if others hold what it needs
@@ -82,6 +88,11 @@ public final class MemoryBudget {
     return usedBytes.get();
   }
 
+  /** Whether a request that did not fit is likely to ask again. */
+  public boolean isAwaited() {
+    return !refusedComesBack.passed();
+  }
+
   private long room() {
     return Math.max(0, limitBytes - lentBytes.getAsLong() - passingBytes.getAsLong());
   }
@@ -91,7 +102,12 @@ public final class MemoryBudget {
     return room() / 4 * 3;
   }
 
-  /** The same, once what is passing has gone. */
+  /** The part of {@link #largeLimit} that none holds. */
+  public long spareLargeBytes() {
+    return Math.max(0, largeLimit() - largeBytes.get());
+  }
+
+  /** The {@link #largeLimit} once what is passing has gone. */
   public long usualLargeLimit() {
     return Math.max(0, limitBytes - lentBytes.getAsLong()) / 4 * 3;
   }
@@ -137,6 +153,7 @@ public final class MemoryBudget {
       boolean mayOverdraw = tooLarge.isEmpty() && used == heldBytes + bytes;
       if ((used > room() && !mayOverdraw) || leavesTooLittle) {
         usedBytes.addAndGet(-bytes);
+        refusedComesBack = Deadline.after(SENT_AGAIN_WITHIN);
         throw heldBytes + bytes > limitBytes && tooLarge.isPresent()
             ? new Refusal(ErrorCode.TOO_COSTLY, tooLarge.get())
             : new Refusal(ErrorCode.SHORT_OF_MEMORY, shortage);

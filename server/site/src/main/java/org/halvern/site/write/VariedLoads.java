@@ -1,5 +1,6 @@
 package org.halvern.site.write;
 
+import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
@@ -43,7 +44,12 @@ final class VariedLoads {
 
   VariedLoads(long heapBytes, MemoryBudget budget, Duration patience) {
     int turns = Math.clamp(heapBytes / HEAP_BYTES_PER_TURN, 1, Integer.MAX_VALUE);
-    shares = new LoadShares(budget, MOST_HELD_BYTES, turns);
+    shares =
+        new LoadShares(
+            budget,
+            MOST_HELD_BYTES,
+            turns,
+            Comparators.min(patience, MemoryBudget.SENT_AGAIN_WITHIN));
     variedBytes = heapBytes / VARIED_PART;
     mostNameBytes = heapBytes / NAMES_PART;
     this.patience = patience;
@@ -93,7 +99,7 @@ final class VariedLoads {
 
     private void charge(Event event) {
       if (seriesHashes.checkedAdd(31 * event.code().hashCode() + event.unit().hashCode())) {
-        codeBytes += HEAP_BYTES_PER_CODE;
+        codeBytes += HEAP_BYTES_PER_CODE + 2L * (event.code().length() + event.unit().length());
       }
       if (nameBytes < mostNameBytes && patientHashes.checkedAdd(event.patient().hashCode())) {
         nameBytes += PatientTable.heapBytesOf(event.patient());

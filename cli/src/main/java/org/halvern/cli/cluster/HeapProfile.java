@@ -47,7 +47,9 @@ enum HeapProfile {
               List.of(
                   "-XX:+UseSerialGC",
                   "-XX:MaxNewSize=" + heapMiB / 5 + "m",
-                  "-XX:SoftRefLRUPolicyMSPerMB=50");
+                  "-XX:SoftRefLRUPolicyMSPerMB=50",
+                  // By default a full collection leaves a twentieth of it as garbage.
+                  "-XX:MarkSweepDeadRatio=0");
           case LARGE ->
               List.of(
                   "-XX:+UseG1GC",

@@ -1,5 +1,7 @@
 package org.halvern.storage;
 
+import java.util.function.LongSupplier;
+
 /**
  * Sizes that trade memory against speed. No answer and no outcome depends on them.
  *
@@ -7,8 +9,14 @@ package org.halvern.storage;
  * @param segmentRows the size of a full segment; building one takes about 100 bytes a row off-heap
  * @param cacheBytes heap for the moments of wide selectors, which each round of a query asks for
  * @param background whether the store flushes and compacts on threads of its own
+ * @param mergeHeapBytes what a merge may hold at the moment; with less, it makes smaller segments
  */
-public record StoreOptions(int tailRows, int segmentRows, long cacheBytes, boolean background) {
+public record StoreOptions(
+    int tailRows,
+    int segmentRows,
+    long cacheBytes,
+    boolean background,
+    LongSupplier mergeHeapBytes) {
   private static final int MIN_SEGMENT_ROWS = 16;
   private static final int MAX_SEGMENT_ROWS = 12_000_000;
 
@@ -18,6 +26,14 @@ public record StoreOptions(int tailRows, int segmentRows, long cacheBytes, boole
           "tailRows must be at least 1, and segmentRows from %d to %d"
               .formatted(MIN_SEGMENT_ROWS, MAX_SEGMENT_ROWS));
     }
+  }
+
+  public StoreOptions(int tailRows, int segmentRows, long cacheBytes, boolean background) {
+    this(tailRows, segmentRows, cacheBytes, background, () -> Long.MAX_VALUE);
+  }
+
+  public StoreOptions withMergeHeap(LongSupplier bytes) {
+    return new StoreOptions(tailRows, segmentRows, cacheBytes, background, bytes);
   }
 
   /** The system properties {@code halvern.storage.tailRows} and {@code .segmentRows} apply. */

@@ -162,7 +162,13 @@ final class EventStoreTest {
             return hasRoomFor(bytes);
           }
         };
-    new Compactor(store.head(), folder.resolve("work"), OPTIONS.segmentRows(), disk, () -> false)
+    new Compactor(
+            store.head(),
+            folder.resolve("work"),
+            OPTIONS.segmentRows(),
+            disk,
+            () -> false,
+            OPTIONS.mergeHeapBytes())
         .merge(store.head().state().segments());
     assertThat(Overlap.groups(store.head().state().segments()))
         .allMatch(group -> group.size() == 1);

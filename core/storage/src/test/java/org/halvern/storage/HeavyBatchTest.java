@@ -2,11 +2,14 @@ package org.halvern.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Lists;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
@@ -37,6 +40,42 @@ final class HeavyBatchTest {
       assertThat(store.stats().tailRows()).isZero();
       assertThat(eventsOf(store).containsAll(events)).isTrue();
     }
+  }
+
+  @Test
+  void aMergeOfManyCodesTakesOnlyTheHeapThatIsSpare(@TempDir Path folder) {
+    var spare = new AtomicLong(1 << 20);
+    List<Event> events = ofDistinctCodes(20_000, "");
+    try (EventStore store = EventStore.create(folder, OPTIONS.withMergeHeap(spare::get))) {
+      Fixtures.apply(store, 1, events.subList(0, 16_000));
+      store.maintenance().flush();
+      Fixtures.apply(store, 2, events.subList(16_000, 20_000));
+
+      store.compact();
+      assertThat(store.head().state().segments()).allMatch(layer -> layer.rows() < 7000);
+      assertThat(eventsOf(store).equals(Set.copyOf(events))).isTrue();
+
+      spare.set(Long.MAX_VALUE);
+      store.compact();
+      assertThat(store.head().state().segments()).hasSize(1);
+    }
+  }
+
+  @Test
+  void longCodesAndUnitsFillASegmentSooner(@TempDir Path folder) {
+    List<Event> events = ofDistinctCodes(95_000, "x".repeat(240));
+    try (EventStore store = EventStore.create(folder.resolve("work"), OPTIONS)) {
+      Fixtures.register(store, events);
+      Fixtures.load(store, 1, Fixtures.bulk(folder.resolve("bulk"), events, OPTIONS));
+
+      assertThat(store.head().state().segments()).hasSizeGreaterThan(1);
+    }
+  }
+
+  private static List<Event> ofDistinctCodes(int count, String padding) {
+    return Lists.transform(
+        ContiguousSet.closedOpen(0, count).asList(),
+        n -> new Event("e" + n, 1, false, RandomData.name(n % 100), n + padding, n, n, padding));
   }
 
   private static Set<Event> eventsOf(EventStore store) {

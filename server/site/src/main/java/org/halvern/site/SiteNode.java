@@ -41,6 +41,7 @@ import org.halvern.site.write.Reporter;
 import org.halvern.site.write.Siblings;
 import org.halvern.site.write.SiteLog;
 import org.halvern.site.write.StoreMemory;
+import org.halvern.storage.StoreOptions;
 
 /** One running replica of a site. */
 public final class SiteNode implements AutoCloseable {
@@ -67,7 +68,10 @@ public final class SiteNode implements AutoCloseable {
             node, ledger, ledgerClient.snapshots(), new AddressCheck(node), this::enrolment);
     Path scratch = node.dataDir().resolve(SCRATCH_FOLDER);
     Folders.discard(scratch);
-    state = new SiteState(scratch, settings.store(), this::reportDamage);
+    MemoryBudget largeWork = StoreMemory.forLargeWork(settings.memory(), this::contents);
+    StoreOptions options =
+        settings.store().withMergeHeap(() -> StoreMemory.forMerge(settings.memory(), largeWork));
+    state = new SiteState(scratch, options, this::reportDamage);
     replica = Replicas.create(node, state, witness, space);
 
     Reporter reporter = new Reporter(replica, state, ledger);
@@ -77,7 +81,6 @@ public final class SiteNode implements AutoCloseable {
     StoreMemory memory = new StoreMemory(settings.memory(), state);
     EventWriter writer = new EventWriter(log, state, memory);
     Eraser eraser = new Eraser(log, state, reporter);
-    MemoryBudget largeWork = StoreMemory.forLargeWork(settings.memory(), state);
     BulkLoader loader =
         new BulkLoader(
             log,

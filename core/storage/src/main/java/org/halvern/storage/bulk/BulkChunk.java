@@ -31,8 +31,6 @@ public final class BulkChunk implements AutoCloseable {
 
   private static final long MAX_NAME_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
-  private static final int BYTES_PER_SERIES = 200;
-
   private final int usualRows;
   private final RowBuffer rows = new RowBuffer(1 << 12);
   private final LongArrayList noKills = new LongArrayList(0);
@@ -52,9 +50,7 @@ public final class BulkChunk implements AutoCloseable {
 
   /** Roughly. */
   public long heapBytes() {
-    return rows.variants.heapBytes()
-        + nameBytes
-        + (long) BYTES_PER_SERIES * rows.allSeries().size();
+    return rows.dictionaryBytes() + nameBytes;
   }
 
   /** Whether to end here. A cut between patients keeps a sorted file's segments disjoint. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.halvern.storage.MemoryLimit;
 import org.halvern.storage.segment.Segment;
@@ -35,6 +36,7 @@ public final class Compactor {
   private final int segmentRows;
   private final Disk disk;
   private final BooleanSupplier cancelled;
+  private final LongSupplier mostHeapBytes;
 
   /** The free space where the store writes. */
   public interface Disk {
@@ -45,7 +47,13 @@ public final class Compactor {
   }
 
   public Compactor(
-      StoreHead head, Path folder, int segmentRows, Disk disk, BooleanSupplier cancelled) {
+      StoreHead head,
+      Path folder,
+      int segmentRows,
+      Disk disk,
+      BooleanSupplier cancelled,
+      LongSupplier mostHeapBytes) {
+    this.mostHeapBytes = mostHeapBytes;
     this.head = head;
     this.folder = folder;
     this.segmentRows = segmentRows;
@@ -100,6 +108,7 @@ public final class Compactor {
       List<Layer> inputs =
           pin.state.segments().stream().filter(layer -> sources.contains(layer.source())).toList();
       try (var rewrite = new Rewrite(inputs, head.retention(), folder, segmentRows, cancelled)) {
+        rewrite.limitHeapTo(mostHeapBytes);
         rewrite.copySegments(cuts);
         List<Segment> outputs = rewrite.install(head);
         rewrites.incrementAndGet();

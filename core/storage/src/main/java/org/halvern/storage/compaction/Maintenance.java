@@ -61,7 +61,14 @@ public final class Maintenance implements Compactor.Disk, AutoCloseable {
     this.idGroups = idGroups;
     segmentRows = options.segmentRows();
     policy = new CompactionPolicy(segmentRows);
-    compactor = new Compactor(head, folder, segmentRows, this, () -> closing || pauses.get() > 0);
+    compactor =
+        new Compactor(
+            head,
+            folder,
+            segmentRows,
+            this,
+            () -> closing || pauses.get() > 0,
+            options.mergeHeapBytes());
     background = options.background();
     threads.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     if (options.background()) {

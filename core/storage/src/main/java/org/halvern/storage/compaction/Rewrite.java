@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.halvern.storage.files.FileRef;
 import org.halvern.storage.segment.RowBuffer;
 import org.halvern.storage.segment.RowReader;
@@ -29,6 +30,8 @@ import org.halvern.storage.state.Tail;
  * ranges of patients, then swaps those in. Writes go on meanwhile.
  */
 public final class Rewrite implements AutoCloseable {
+  private static final int ROWS_BETWEEN_HEAP_CHECKS = 256;
+
   private final List<Layer> inputs;
   private final Retention retention;
   private final Path folder;
@@ -39,6 +42,7 @@ public final class Rewrite implements AutoCloseable {
   private final LongArrayList rowKills = new LongArrayList();
   private final LongConsumer addRowKill = rowKills::add;
   private long newestStamp;
+  private LongSupplier mostHeapBytes = () -> Long.MAX_VALUE;
 
   /** The inputs are all segments, pinned by the caller, or all tails that have rows. */
   public Rewrite(
@@ -53,6 +57,11 @@ public final class Rewrite implements AutoCloseable {
     this.segmentRows = segmentRows;
     this.cancelled = cancelled;
     rows = new RowBuffer((int) Math.min(CompactionPolicy.rowsOf(inputs), largestOutput()));
+  }
+
+  /** Has it end a segment early whenever that takes more heap than there is at the time. */
+  void limitHeapTo(LongSupplier mostHeapBytes) {
+    this.mostHeapBytes = mostHeapBytes;
   }
 
   public void copyTails() {
@@ -132,9 +141,14 @@ public final class Rewrite implements AutoCloseable {
       rowKills.removeAll((LongPredicate) retention.withdrawn()::contains);
     }
     rows.add(id, revision, retention.simplify(born), rowKills, patient, content);
-    if (rows.size() >= largestOutput() || rows.isOutOfRoom()) {
+    if (rows.size() >= largestOutput() || rows.isOutOfRoom() || takesTooMuchHeap()) {
       writeSegment();
     }
+  }
+
+  private boolean takesTooMuchHeap() {
+    return rows.size() % ROWS_BETWEEN_HEAP_CHECKS == 0
+        && rows.heapBytes() > mostHeapBytes.getAsLong();
   }
 
   private int largestOutput() {

@@ -16,9 +16,13 @@ public final class RowBuffer implements AutoCloseable {
 
   private static final int MAX_SERIES = 1 << 18;
 
+  /** For its series and variants. A flush, a merge and loads may each be filling a buffer. */
+  private static final long MAX_DICTIONARY_BYTES =
+      Math.min(Runtime.getRuntime().maxMemory() / 10, 96 << 20);
+
   final RowRecords records;
 
-  public VariantDictionary.Writer variants = new VariantDictionary.Writer();
+  VariantDictionary.Writer variants = new VariantDictionary.Writer();
   VisitColumns.Ids visitIds = new VisitColumns.Ids();
   boolean hasDetails;
   boolean hasKills;
@@ -62,10 +66,21 @@ public final class RowBuffer implements AutoCloseable {
     return size == MAX_ROWS
         || records.isOutOfRoom()
         || series.all().size() >= MAX_SERIES
-        || (hasDetails && (variants.isOutOfRoom() || visitIds.isOutOfRoom()));
+        || dictionaryBytes() >= MAX_DICTIONARY_BYTES
+        || (hasDetails && visitIds.isOutOfRoom());
   }
 
-  public List<SeriesTable.Draft> allSeries() {
+  /** Roughly the heap that its series and variants take. */
+  public long dictionaryBytes() {
+    return series.heapBytes() + variants.heapBytes();
+  }
+
+  /** Likewise, with its visits' ids. */
+  public long heapBytes() {
+    return dictionaryBytes() + visitIds.heapBytes();
+  }
+
+  List<SeriesTable.Draft> allSeries() {
     return series.all();
   }
 

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The series of a segment that is being built, numbered as they are first seen. */
 final class SeriesDrafts {
+  /** Besides its texts: the draft, its entry in the map, and its places when it is written. */
+  private static final int HEAP_BYTES_PER_SERIES = 170;
+
   private record Name(String code, String unit) {}
 
   private final Map<Name, SeriesTable.Draft> byName = new HashMap<>();
@@ -16,6 +19,8 @@ final class SeriesDrafts {
 
   /** The latest series for each hash, found in two cache misses where the map takes five. */
   private final SeriesTable.@Nullable Draft[] recent = new SeriesTable.Draft[1 << 17];
+
+  private long heapBytes;
 
   SeriesTable.Draft of(String code, String unit) {
     int slot = ((code.hashCode() + 31 * unit.hashCode()) * 0x9E3779B9) >>> 12 & (recent.length - 1);
@@ -31,14 +36,21 @@ final class SeriesDrafts {
     return all;
   }
 
+  long heapBytes() {
+    return heapBytes;
+  }
+
   void clear() {
+    heapBytes = 0;
     byName.clear();
     all.clear();
     Arrays.fill(recent, null);
   }
 
   private SeriesTable.Draft add(Name name) {
-    all.add(new SeriesTable.Draft(all.size(), name.code, name.unit));
-    return all.getLast();
+    var draft = new SeriesTable.Draft(all.size(), name.code, name.unit);
+    all.add(draft);
+    heapBytes += HEAP_BYTES_PER_SERIES + 2L * (draft.codeBytes.length + name.unit.length());
+    return draft;
   }
 }

@@ -145,10 +145,6 @@ public final class VariantDictionary {
 
   /** Numbers variants as they are first seen, after {@link Details#NONE}. */
   public static final class Writer {
-    /** A flush, a merge and loads may each be filling one. */
-    private static final long MAX_HEAP_BYTES =
-        Math.min(Runtime.getRuntime().maxMemory() / 10, 96 << 20);
-
     private final VariantNumbers variants = new VariantNumbers();
     private long heapBytes;
 
@@ -156,12 +152,8 @@ public final class VariantDictionary {
       numberOf(Details.NONE);
     }
 
-    public long heapBytes() {
+    long heapBytes() {
       return heapBytes;
-    }
-
-    boolean isOutOfRoom() {
-      return heapBytes >= MAX_HEAP_BYTES;
     }
 
     int numberOf(Details details) {

@@ -78,6 +78,9 @@ public final class VisitColumns {
     private static final int MAX_IDS = 1 << 21;
     private static final int MAX_CHARS = 1 << 25;
 
+    /** Its slot and place in the table, and its numbers when it is written. */
+    private static final int HEAP_BYTES_PER_ID = 28;
+
     private final NameTable table = new NameTable();
     private String last = "";
     private int lastKey = NONE;
@@ -85,6 +88,10 @@ public final class VisitColumns {
 
     boolean isEmpty() {
       return table.size() == 0;
+    }
+
+    long heapBytes() {
+      return chars + (long) HEAP_BYTES_PER_ID * table.size();
     }
 
     boolean isOutOfRoom() {

@@ -54,21 +54,31 @@ public final class StoreMemory {
    * What large writes, queries and loads share. Their own limits, with those of the patients and
    * notes, come to more than the heap. The rest is for entries being applied, and for small work.
    */
-  public static MemoryBudget forLargeWork(MemoryLimit limit, SiteState state) {
+  public static MemoryBudget forLargeWork(MemoryLimit limit, Supplier<Contents> contents) {
     return new MemoryBudget(
             limit.heapBytes() / 3 * 2,
             "other large requests fill this replica's heap; try again shortly",
             Optional.empty())
-        .less(weighing(state, all -> all.store().patients().heapBytes() + all.notes().heapBytes()))
+        .less(
+            weighing(contents, all -> all.store().patients().heapBytes() + all.notes().heapBytes()))
         // A flush builds dictionaries that are as large as its tail.
-        .lessForNow(weighing(state, all -> 2 * all.store().fullTailBytes()));
+        .lessForNow(weighing(contents, all -> 2 * all.store().fullTailBytes()));
   }
 
-  private static LongSupplier weighing(SiteState state, ToLongFunction<Contents> bytes) {
+  /**
+   * A merge takes what large work leaves, so it neither refuses a request nor crowds the heap. It
+   * always gets enough to make segments of a fair size.
+   */
+  public static long forMerge(MemoryLimit limit, MemoryBudget largeWork) {
+    return Math.max(limit.heapBytes() / 32, largeWork.spareLargeBytes());
+  }
+
+  private static LongSupplier weighing(
+      Supplier<Contents> contents, ToLongFunction<Contents> bytes) {
     Supplier<Long> weight =
         () -> {
           try {
-            return bytes.applyAsLong(state.contents());
+            return bytes.applyAsLong(contents.get());
           } catch (Refusal loading) {
             return 0L;
           }

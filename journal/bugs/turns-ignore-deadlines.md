@@ -15,6 +15,6 @@
 - That the earlier refusals came from a crowded machine. They repeated with the cores to themselves.
 - That ordering the turns would do. The run then waited at the site behind older ones, and as many were refused.
 - That the run of a query in danger should be hurried. Seed 1152 then refused one query in place of 13: it had begun its run a moment before the site returned, and all the hurried ones overtook it. A rank is fixed when a run starts, so the usual rank must be the right one, and the exception must go backwards.
-- That the last refusal of that seed came from turns which were held by queries with an answer to give. It had waited about 1.5 s for one, and then had 1 s at a site whose one warm replica took 1.5 s for each. Two changes were tried in the simulation, five seeds at each of 15 settings, and both were dropped. Letting such a query in beside the holders raised the refusals, from none to 69 of 500 at one setting. Taking the holders' turns away lowered them at four settings and raised them at four. What is left is the site's lack of cores.
+- That the last refusal of that seed came from turns which were held by queries with an answer to give. It had waited about 1.5 s for one, and then had 1 s at a site whose one warm replica took 1.5 s for each. Two changes were tried in the simulation, five seeds at each of 15 settings, and both were dropped. Letting such a query in beside the holders raised the refusals, from none to 69 of 500 at one setting. Taking the holders' turns away lowered them at five settings and raised them at five. What is left is the site's lack of cores.
 
 **Test.** `TurnsTest`.

@@ -128,7 +128,7 @@ class AtlasRulesTest {
     assertThat(rows("\"STAY\" LASTING UNTIL 1 DAY AFTER ITS END"))
         .containsExactlyInAnyOrder(
             "west,2020-01-01,2020-01-04,2020-01-02T04:00:00Z,2020-01-05T05:00:00Z",
-            "east,2020-01-02,2020-01-06,2020-01-01T14:00:00Z,2020-01-06T23:59:59Z",
+            "east,2020-01-02,2020-01-06,2020-01-01T14:00:00Z,2020-01-06T12:59:59Z",
             "still,2020-01-02,,2020-01-02T00:00:00Z,");
   }
 

@@ -294,6 +294,41 @@ class LocalDatesTest {
   }
 
   @Test
+  void aClipGoesByTheEntrysDateWhereItsExitHasAnEarlierOne() {
+    given("p drug 2021-01-01", "p bleed 2020-12-31T21:00-05:00");
+    assertMembers("'drug' LASTING UNTIL THE NEXT 'bleed' CLIPPED TO '2020-12-31'");
+    assertMembers("'drug' LASTING UNTIL THE NEXT 'bleed' CLIPPED FROM '2021-01-01'", "p");
+  }
+
+  @Test
+  void aPeriodFromATimeToADateAloneLastsAsLongInEveryZone() {
+    given(
+        "utc stay 2020-03-01T18:00Z 2020-03-01",
+        "east stay 2020-03-01T18:00+10:00 2020-03-01",
+        "west stay 2020-03-01T18:00-08:00 2020-03-01");
+    assertThat(answer("'stay' LASTING UNTIL ITS END").values())
+        .flatMap(Member::periods)
+        .map(period -> period.end() - period.start())
+        .containsOnly(6 * 3600L - 1);
+  }
+
+  @Test
+  void aPeriodToTheLastDateIsNotOpenWestOfUtc() {
+    given("p stay 2020-03-01T18:00-08:00 9999-12-31");
+    assertThat(answer("'stay' LASTING UNTIL ITS END").get("p").periods())
+        .map(Period::isOpen)
+        .containsExactly(false);
+  }
+
+  @Test
+  void anEntryWhoseExitComesBeforeItIsDroppedThoughTheNextEventHasThatDate() {
+    given("p drug 2020-01-02 2020-01-02", "p bleed 2020-01-01T21:00-05:00");
+    assertMembers(
+        "AS WRITTEN; 'drug' LASTING UNTIL THE EARLIEST OF"
+            + " (ITS END, THE NEXT 'bleed', 1 DAY BEFORE ITS END)");
+  }
+
+  @Test
   void whatIsDuringAClippedSpanGoesByItsLocalDateOnTheFirstDate() {
     given(
         "eve seen 2019-06-01T12:00-05:00 2021-06-01T12:00-05:00",

@@ -7,7 +7,8 @@ import java.util.List;
 /**
  * A patient's time in a cohort. Its dates are local, each as its 00:00 UTC.
  *
- * @param end whole days from the start, if both are dates alone; otherwise its last instant
+ * @param end whole days from the start, if both are dates alone; otherwise its last instant, in the
+ *     start's zone if the end is a date alone
  */
 public record Period(long start, long startDate, long end, long endDate) {
   /** Whether no exit came. */

@@ -93,7 +93,9 @@ final class Spans {
     }
     Moment lastDate = new Moment(dates.max(), Times.startOfDay(dates.max()), Kind.DATE_END);
     to = dates.max() >= FOREVER || to.isAtOrBefore(lastDate) ? to : lastDate;
-    if (!from.isAtOrBefore(to) || to.local() < dates.min()) {
+    if (!from.isAtOrBefore(to)
+        || from.local() > dates.max()
+        || Math.max(from.local(), to.local()) < dates.min()) {
       return Optional.empty();
     }
     if (from.local() < dates.min()) {
@@ -112,7 +114,10 @@ final class Spans {
     Moment from = period.from();
     Moment to = period.to();
     boolean isOfDates = from.isDate() && to.isDateEnd();
-    long end = isOfDates ? from.time() + from.secondsUntil(to) : to.time();
+    long end = to.isDateEnd() ? from.time() + from.secondsUntil(to) : to.time();
+    if (!isOfDates) {
+      end = to.time() > Times.LATEST ? to.time() : Math.min(end, Times.LATEST);
+    }
     long endDate = to.isDateEnd() && !isOfDates ? Times.startOfDay(to.clock()) : to.date();
     return new Period(
         from.time(), from.date(), Math.max(from.time(), end), Math.max(from.date(), endDate));

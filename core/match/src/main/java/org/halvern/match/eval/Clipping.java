@@ -35,10 +35,13 @@ final class Clipping {
         end = dates.max();
         ofEnd = ofLastDate;
       }
-      if (!Datings.inOrder(start, ofStart, end, ofEnd) || Datings.local(end, ofEnd) < dates.min()) {
+      // An end in another zone, or after a date alone, can have an earlier date than the start.
+      long localStart = Datings.local(start, ofStart);
+      if (!Datings.inOrder(start, ofStart, end, ofEnd)
+          || localStart > dates.max()
+          || Math.max(localStart, Datings.local(end, ofEnd)) < dates.min()) {
         continue;
       }
-      long localStart = Datings.local(start, ofStart);
       if (localStart < dates.min()
           || (localStart == dates.min() && start <= localStart && Datings.isDate(ofStart))) {
         // East of UTC, a period can end on the first date before that date's 00:00 UTC.

@@ -57,6 +57,8 @@ public record Member(String name, List<long[]> outputs) {
       last = start + localEnd - localStart;
     } else if (Datings.isDateEnd(ofEnd)) {
       localEnd = Datings.clock(end, ofEnd);
+      // The day ends in the start's zone, which does not decide whether the period is open.
+      last = end > Times.LATEST ? end : Math.min(start + localEnd - localStart, Times.LATEST);
     }
     return new Period(
         start,

@@ -52,20 +52,23 @@ record PeriodLowering(ProgramBuilder ops, StepLowering steps, Lowering sequences
     int lasting =
         ops.add(new Op.Span(ops.keep(entries, lasts), ops.start(), ops.extreme(false, exits)));
     return periods.censorsBackwardRows() && periods.mayEndEarly()
-        ? ops.union(
-            List.of(lasting, censored(ops.keep(entries, ops.not(lasts)), periods.exits(), dated)))
+        ? ops.union(List.of(lasting, censored(entries, periods.exits(), dated)))
         : lasting;
   }
 
   /** See {@link Pattern.Periods#censorsBackwardRows}. */
-  private int censored(int dropped, List<Exit> exits, boolean dated) {
+  private int censored(int entries, List<Exit> exits, boolean dated) {
+    List<Integer> backward = new ArrayList<>();
     List<Integer> censors = new ArrayList<>();
     List<Integer> others = new ArrayList<>(List.of(ops.fixed(FOREVER)));
     for (Exit exit : exits) {
-      if (!exit.followsOwnEnd()) {
+      if (exit.followsOwnEnd()) {
+        backward.add(ops.not(ops.inOrder(ops.start(), time(exit, dated))));
+      } else {
         (exit instanceof Exit.Next ? censors : others).add(time(exit, dated));
       }
     }
+    int dropped = ops.keep(entries, ops.add(new Op.Some(1, List.copyOf(backward))));
     int censor = ops.extreme(false, censors);
     int isEarliest = ops.inOrder(censor, ops.extreme(false, others));
     return ops.add(new Op.Span(ops.keep(dropped, isEarliest), ops.start(), censor));

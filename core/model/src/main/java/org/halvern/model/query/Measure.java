@@ -8,6 +8,7 @@ import org.halvern.model.AsWritten;
 import org.halvern.model.Bound;
 import org.halvern.model.Event;
 import org.halvern.model.NewerTags;
+import org.halvern.model.RepeatedTags;
 
 /** A test that reads an event's tags, and perhaps its value. */
 public sealed interface Measure {
@@ -35,8 +36,7 @@ public sealed interface Measure {
   record TagNotIn(String key, Set<String> values) implements OfTags {
     @Override
     public boolean holds(Map<String, String> tags) {
-      String value = tags.get(key);
-      return value == null || !values.contains(value);
+      return !RepeatedTags.hasAny(tags, key, values);
     }
   }
 
@@ -45,8 +45,7 @@ public sealed interface Measure {
       implements OfTags {
     @Override
     public boolean holds(Map<String, String> tags) {
-      String value = tags.getOrDefault(key, tags.get(other));
-      return negated != (value != null && values.contains(value));
+      return negated != RepeatedTags.hasAny(tags, tags.containsKey(key) ? key : other, values);
     }
   }
 

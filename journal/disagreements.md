@@ -9,7 +9,7 @@ A model listed 30 places where the manual differed from the brief, the contract 
 | 3 | A site is missing after ledger nodes restart | **Open**, as a known issue: a restart [cannot be told from a rollback](bugs/restart-looks-like-rollback.md). |
 | 4 | A `forgotten` site has no upper bound | Stands. Such a site may know anyone, so any bound could be false. |
 | 5 | Mixed units and `UNDER` are refused on 0.1.0's snapshots too | **Stands.** It is a refusal, and never another cohort. |
-| 6 | Sending 0.1.0's files again | [Mended](bugs/file-misses-former-spelling.md) for padded or unnormalized text. **Stands** for the columns `end` and `tags`, as in 0.2.0: a row with an id is refused, and one without is doubled. Nothing tells 0.1.0's copy from a bare event that was written beside it. The changelog gives the remedy. |
+| 6 | Sending 0.1.0's files again | [Mended](bugs/file-misses-former-spelling.md) for padded or unnormalized text. With the columns `end` and `tags`, a row without an id is [no longer doubled](bugs/first-release-file-doubles.md): it is refused as one with an id is, until it has a higher revision. |
 | 7 | A repeated part after a retirement, or while a site is unconfirmed | A part that was taken gets its outcome again; one that newly names a retired site gets 409. The wait for an unconfirmed site goes with 3. |
 | 8 | Late FHIR loads | [Mended](bugs/fhir-older-export-wins.md). The last load wins only where the input has no version or time. |
 | 9 | A changed row beside its correction | [Mended](bugs/changed-row-beside-correction.md): the load stops. |

@@ -15,8 +15,6 @@ All of Us's tree also has 581380, 581381 and 581383 under intensive care, so the
 
 ## Open
 
-- A moved date alone is exported as a time, so its copy has the same instant and local date but no longer counts as a date alone.
-- The Java client's binary `load` turns half a surrogate pair into `?`. No valid Unicode has one.
 - The random queries have no births tagged `table=person`, so `AGE BY YEAR` as written is always false in them. The ATLAS library covers it.
 
 ## Ruled out

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.halvern.client.Correction;
@@ -86,6 +87,44 @@ class SpelledByEarlierReleasesTest {
     assertThat(rowsWith("NOID:")).isEqualTo(2);
   }
 
+  /** 0.1.0 would have stored the same event had no-ids.csv had more columns. */
+  @Test
+  void aRowThatTheFirstReleaseMayHaveStoredBareIsNotDoubled() throws IOException {
+    List<String> lines = Files.readAllLines(input("no-ids.csv"));
+
+    assertThat(tryLoad(lines.get(0) + ",tags\n" + lines.get(1) + ",route=oral\n"))
+        .contains("remove those columns");
+  }
+
+  /** A write with a time in UTC is stored just as 0.1.0 stored a row. */
+  @Test
+  void aHigherRevisionOfSuchARowReachesItsEvent() throws IOException {
+    CLUSTER.client().write("a", List.of(event("", "kept", "BARE"), event("", "gone", "BARE")));
+    String header = "patient,revision,deleted,code,time,end,tags\n";
+    String rest = ",BARE," + Instant.ofEpochSecond(LATER) + ",open,route=oral\n";
+
+    for (int repeat = 0; repeat < 2; repeat++) {
+      load("a", header + "kept,2," + rest + "gone,2,true" + rest + "new,1," + rest);
+    }
+
+    assertThat(tryLoad(header + "gone,1," + rest)).contains("remove those columns");
+    assertThat(members("\"BARE\" WITH \"route=oral\"")).containsExactlyInAnyOrder("kept", "new");
+    assertThat(rowsWith("BARE")).isEqualTo(2);
+  }
+
+  @Test
+  void aRowThatIsStoredBothWaysIsNotHalfRetracted() throws IOException {
+    String header = "patient,revision,deleted,code,time,tags\n";
+    String rest = ",TWICE," + Instant.ofEpochSecond(LATER) + ",route=oral\n";
+    load("a", header + "twice,1," + rest);
+    CLUSTER.client().write("a", List.of(event("", "twice", "TWICE")));
+
+    load("a", header + "twice,1," + rest);
+
+    assertThat(tryLoad(header + "twice,2,true" + rest)).contains("has it twice");
+    assertThat(rowsWith("TWICE")).isEqualTo(2);
+  }
+
   /** Each release loaded a file with the id that has an accent, and 0.2.0 had the other written. */
   @Test
   void aFileRetractsEverySpellingOfItsIds() throws IOException {
@@ -140,6 +179,12 @@ class SpelledByEarlierReleasesTest {
 
   private static void load(String site, String rows) throws IOException {
     CLUSTER.run("load", "--site", site, CLUSTER.file(rows.hashCode() + ".csv", rows)).succeeded();
+  }
+
+  /** Why site a refuses the rows. */
+  private static String tryLoad(String rows) throws IOException {
+    Path file = CLUSTER.file(rows.hashCode() + ".csv", rows);
+    return CLUSTER.run("load", "--site", "a", file).expect(2).err();
   }
 
   private static long rowsWith(String text) {

@@ -22,6 +22,11 @@ class TextRulesTest {
         client.write("a", List.of(event("A", "Jos\u00e9\u00a0", 0)));
         load(client, event("B", "Jose\u0301", 60));
         assertThatThrownBy(() -> load(client, event("C", "NA", 0))).hasMessageContaining("missing");
+        for (Event half : List.of(event("D", "p\ud800", 0), event("\udc00", "p", 0))) {
+          assertThatThrownBy(() -> load(client, half)).hasMessageContaining("not valid Unicode");
+          assertThatThrownBy(() -> client.write("a", List.of(half)))
+              .hasMessageContaining("not valid Unicode");
+        }
       }
       assertThat(cluster.run(List.of("query", "--members", "\"A\" THEN \"B\"")).succeeded().out())
           .endsWith("Members:\nJos\u00e9\n");

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.EnumSet;
 import java.util.List;
+import org.halvern.formats.DerivedTags;
 import org.halvern.formats.Field;
 import org.halvern.model.Bound;
 import org.halvern.model.Event;
@@ -53,7 +54,7 @@ final class ClientJson {
       if (field == Field.VALUE && event.details().bound().equals(Bound.EXACT)) {
         json.put(field.label(), event.value());
       } else if (field == Field.TAGS) {
-        event.details().tags().forEach(json.putObject(field.label())::put);
+        DerivedTags.inText(event).forEach(json.putObject(field.label())::put);
       } else {
         json.put(field.label(), text);
       }

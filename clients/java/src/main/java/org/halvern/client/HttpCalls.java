@@ -1,6 +1,7 @@
 package org.halvern.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Utf8;
 import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.io.InputStream;
@@ -219,7 +220,17 @@ final class HttpCalls implements AutoCloseable {
     JsonNode tree = body instanceof JsonNode node ? node : ClientJson.MAPPER.valueToTree(body);
     return authorized()
         .header("Content-Type", "application/json")
-        .method(method, HttpRequest.BodyPublishers.ofString(tree.toString()));
+        .method(method, HttpRequest.BodyPublishers.ofString(requireUnicode(tree.toString())));
+  }
+
+  /** Half a surrogate pair would be sent as {@code ?}, which could join two pseudonyms. */
+  private static String requireUnicode(String text) {
+    try {
+      var _ = Utf8.encodedLength(text);
+      return text;
+    } catch (IllegalArgumentException _) {
+      throw new Refusal(Refusal.Kind.BAD_INPUT, "some text of the request is not valid Unicode");
+    }
   }
 
   /** Every attempt that is made from one builder has the same key, so a node can tell a repeat. */

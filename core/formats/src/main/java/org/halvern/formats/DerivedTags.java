@@ -1,7 +1,10 @@
 package org.halvern.formats;
 
+import static java.util.stream.Collectors.joining;
+
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import java.util.HexFormat;
 import java.util.List;
@@ -17,6 +20,7 @@ import java.util.stream.Stream;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.omop.OmopCodes;
 import org.halvern.model.AsWritten;
+import org.halvern.model.Details;
 import org.halvern.model.End;
 import org.halvern.model.Event;
 import org.halvern.model.NewerTags;
@@ -33,6 +37,9 @@ public final class DerivedTags {
 
   private static final int DIGEST_CHARS = 8;
   private static final Pattern MARK_FORM = Pattern.compile("( ?[0-9a-f]{8}-[0-9a-f]{8})+");
+
+  /** Begins the word that says that the time with its digest is a date alone. */
+  private static final String MOVED_DATE = digest("date alone") + "-";
 
   private static final String GENDER = "gender";
   private static final List<String> IDS = List.of(NewerTags.STANDARD_ID, NewerTags.SOURCE_ID);
@@ -138,11 +145,25 @@ public final class DerivedTags {
         || !areAmong(tags)) {
       return event;
     }
-    var mark = new StringJoiner(" ");
-    GROUPS.stream().filter(group -> group.isIn(tags)).forEach(group -> mark.add(group.word(event)));
     var withMark = new TreeMap<>(tags);
-    withMark.putIfAbsent(MARK, mark.toString());
+    withMark.putIfAbsent(MARK, markOf(event));
     return with(event, withMark);
+  }
+
+  /**
+   * The event's tags for a file or JSON. A date alone that a load has moved is written as a time
+   * there, which any program can parse, so the mark says what it is.
+   */
+  public static Map<String, String> inText(Event event) {
+    Map<String, String> tags = event.details().tags();
+    if (!event.details().dateAlone() || event.time() == event.localDate()) {
+      return tags;
+    }
+    var withMark = new TreeMap<>(tags);
+    String mark = withMark.merge(MARK, movedDateWord(event), (old, word) -> old + " " + word);
+    boolean fits =
+        withMark.size() <= EventFields.MAX_TAGS && mark.length() <= EventFields.MAX_TEXT_CHARS;
+    return fits && MARK_FORM.matcher(mark).matches() ? withMark : tags;
   }
 
   /**
@@ -154,8 +175,61 @@ public final class DerivedTags {
     if (mark == null || !MARK_FORM.matcher(mark).matches()) {
       return event;
     }
-    var tags = new TreeMap<>(event.details().tags());
+    Map<String, String> tags = freshTags(event, mark);
     tags.remove(MARK);
+    Details details = event.details();
+    return with(
+        mark.contains(movedDateWord(event))
+            ? event.with(details.withDating(details.dayShift(), true))
+            : event,
+        tags);
+  }
+
+  /** Whether it may have been made from an export of release 0.2, which had no mark. */
+  public static boolean mayLackItsMark(Event correction) {
+    Map<String, String> tags = correction.details().tags();
+    return correction.revision() > 1
+        && !correction.deleted()
+        && !tags.containsKey(NewerTags.HAS_IDS)
+        && isRowOfLastRelease(tags)
+        && areAmong(tags);
+  }
+
+  /** What {@link #asCorrectionOf} needs of a data set's event; empty for most. */
+  public static String markOfOldExport(Event row) {
+    Map<String, String> tags =
+        Maps.filterKeys(row.details().tags(), key -> !NewerTags.KEYS.contains(key));
+    return isRowOfLastRelease(tags) ? markOf(byDates(with(row, tags))) : "";
+  }
+
+  /** The correction as it would be stored had its export had this {@link #markOfOldExport}. */
+  public static Event asCorrectionOf(String mark, Event correction) {
+    return mayLackItsMark(correction)
+        ? with(correction, freshTags(byDates(correction), mark))
+        : correction;
+  }
+
+  /** Loads since that export may have moved a date alone within its day. */
+  private static Event byDates(Event event) {
+    End end = event.details().end();
+    return event.at(
+        event.localDate(),
+        event.details().withEnd(end == null ? null : new End(end.localDate(), 0, true)));
+  }
+
+  private static String markOf(Event event) {
+    return GROUPS.stream()
+        .filter(group -> group.isIn(event.details().tags()))
+        .map(group -> group.word(event))
+        .collect(joining(" "));
+  }
+
+  private static String movedDateWord(Event event) {
+    return MOVED_DATE + digest(Long.toString(event.time()));
+  }
+
+  private static Map<String, String> freshTags(Event event, String mark) {
+    var tags = new TreeMap<>(event.details().tags());
     List<String> words = Splitter.on(' ').splitToList(mark);
     for (Group group : GROUPS) {
       if (group.isIn(event.details().tags())
@@ -165,7 +239,7 @@ public final class DerivedTags {
         group.renew.accept(event, tags);
       }
     }
-    return with(event, tags);
+    return tags;
   }
 
   /** Release 0.2 wrote no {@code has_ids}. A hospital's own event may name a table too. */

@@ -113,7 +113,7 @@ public final class DetailTexts {
     }
   }
 
-  static String formatTags(ImmutableSortedMap<String, String> tags) {
+  static String formatTags(Map<String, String> tags) {
     return tags.isEmpty()
         ? ""
         : formatList(tags.entrySet().stream().map(t -> t.getKey() + "=" + t.getValue()).toList());

@@ -298,7 +298,11 @@ public final class EventFields {
     if (trim(text).length() != text.length()) {
       throw new BadField(field, "begins or ends with white space");
     }
-    // Half a surrogate pair has no UTF-8 form, so it would not survive being stored.
+    checkUnicode(field, text);
+  }
+
+  /** Half a surrogate pair has no UTF-8 form, so it would not survive being stored. */
+  static void checkUnicode(Field field, String text) {
     for (int i = 0; i < text.length(); i++) {
       char c = text.charAt(i);
       if (Character.isSurrogate(c)

@@ -1,10 +1,13 @@
 package org.halvern.formats;
 
+import com.google.common.collect.Sets;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.halvern.formats.table.CellText;
 import org.halvern.formats.table.DelimitedRows;
@@ -22,6 +25,10 @@ import org.jspecify.annotations.Nullable;
 public final class EventFileReader implements Closeable {
   private static final List<String> LABELS =
       Arrays.stream(Field.values()).map(Field::label).toList();
+
+  /** The columns that release 0.1 passed over. */
+  private static final Set<Field> NEWER_FIELDS =
+      Sets.immutableEnumSet(Field.END, Field.TAGS, Field.VISIT_KEY, Field.ROW_CODES);
 
   private final InputStream input;
   private final String name;
@@ -55,8 +62,8 @@ public final class EventFileReader implements Closeable {
     rows.read(
         RowEvents::new,
         (Read row, long _) -> {
-          for (String id : row.formerIds) {
-            hints.write(FormerReadings.hint(id));
+          for (Event hint : row.hints) {
+            hints.write(hint);
           }
           sink.write(row.event);
         });
@@ -103,7 +110,7 @@ public final class EventFileReader implements Closeable {
     }
   }
 
-  private record Read(Event event, List<String> formerIds) {}
+  private record Read(Event event, List<Event> hints) {}
 
   /** Makes the events of some rows, on one thread. */
   private final class RowEvents implements Table.Conversion<Read> {
@@ -123,11 +130,9 @@ public final class EventFileReader implements Closeable {
       wasReadOtherwise = false;
       try {
         Event event = read(row, this::byPresentRule);
+        boolean mayBeBare = mayHaveBeenBare(row);
         return new Read(
-            event,
-            wasReadOtherwise
-                ? FormerReadings.otherIds(event, FormerReadings.of(rule -> read(row, rule)))
-                : List.of());
+            event, wasReadOtherwise || mayBeBare ? hintsOf(row, event, mayBeBare) : List.of());
       } catch (BadField e) {
         throw row.bad(Math.max(0, position(e.field())), String.valueOf(e.getMessage()));
       }
@@ -135,6 +140,44 @@ public final class EventFileReader implements Closeable {
 
     private Event read(Row row, UnaryOperator<String> rule) {
       return EventFields.parse(field -> text(row, field, rule), this::time, row.numbers()::parse);
+    }
+
+    private boolean mayHaveBeenBare(Row row) {
+      if (!text(row, Field.ID, CellText::trim).isBlank()) {
+        return false;
+      }
+      for (Field field : NEWER_FIELDS) {
+        if (position(field) >= 0 && !row.cell(position(field)).isEmpty()) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    private List<Event> hintsOf(Row row, Event event, boolean mayBeBare) {
+      List<String> ids =
+          wasReadOtherwise
+              ? FormerReadings.otherIds(event, FormerReadings.of(rule -> read(row, rule)))
+              : List.of();
+      List<Event> hints = new ArrayList<>();
+      ids.forEach(id -> hints.add(FormerReadings.hint(id)));
+      if (mayBeBare) {
+        List<Event> bare =
+            wasReadOtherwise
+                ? FormerReadings.of(rule -> readBare(row, rule))
+                : List.of(readBare(row, CellText::trim));
+        FormerReadings.otherIds(event, bare).stream()
+            .filter(id -> !ids.contains(id))
+            .forEach(id -> hints.add(FormerReadings.hintOfBareRow(id)));
+      }
+      return hints;
+    }
+
+    private Event readBare(Row row, UnaryOperator<String> rule) {
+      return EventFields.parse(
+          field -> NEWER_FIELDS.contains(field) ? "" : text(row, field, rule),
+          this::time,
+          row.numbers()::parse);
     }
 
     private DatedTime time(String text) {

@@ -111,7 +111,7 @@ public final class EventStreamWriter implements EventSink {
       writeBlocks();
     }
     encoder.writeRawByte((byte) flags);
-    encoder.writeStringNoTag(event.id());
+    writeText(Field.ID, event.id());
     if ((flags & EventStream.HAS_REVISION) != 0) {
       encoder.writeUInt64NoTag(event.revision());
     }
@@ -177,9 +177,9 @@ public final class EventStreamWriter implements EventSink {
   private void writeContent(Event event, int flags) throws IOException {
     if ((flags & EventStream.HAS_PATIENT) != 0) {
       patient = event.patient();
-      encoder.writeStringNoTag(patient);
+      writeText(Field.PATIENT, patient);
     }
-    writeWord(event.code());
+    writeWord(Field.CODE, event.code());
     encoder.writeSInt64NoTag(event.time() - time);
     time = event.time();
     if ((flags & EventStream.HAS_HUNDREDTHS) != 0) {
@@ -188,7 +188,7 @@ public final class EventStreamWriter implements EventSink {
       encoder.writeDoubleNoTag(event.value());
     }
     if ((flags & EventStream.HAS_UNIT) != 0) {
-      writeWord(event.unit());
+      writeWord(Field.UNIT, event.unit());
     }
     if ((flags & EventStream.HAS_DETAILS) != 0) {
       writeDetails(event.details());
@@ -220,7 +220,7 @@ public final class EventStreamWriter implements EventSink {
     }
     if (newVisit) {
       visit = details.visit();
-      encoder.writeStringNoTag(visit);
+      writeText(Field.VISIT_KEY, visit);
     }
   }
 
@@ -236,15 +236,15 @@ public final class EventStreamWriter implements EventSink {
     if (bound.kind() == Bound.Kind.RANGE) {
       encoder.writeDoubleNoTag(bound.upper());
     }
-    writeWord(variant.source());
+    writeWord(Field.TAGS, variant.source());
     encoder.writeUInt32NoTag(variant.tags().size());
     for (Map.Entry<String, String> tag : variant.tags().entrySet()) {
-      writeWord(tag.getKey());
-      writeWord(tag.getValue());
+      writeWord(Field.TAGS, tag.getKey());
+      writeWord(Field.TAGS, tag.getValue());
     }
     encoder.writeUInt32NoTag(variant.rowCodes().size());
     for (String code : variant.rowCodes()) {
-      writeWord(code);
+      writeWord(Field.ROW_CODES, code);
     }
     variants.add(variant);
     if (variants.weight() >= EventStream.maxVariantsWeight(number)) {
@@ -256,12 +256,23 @@ public final class EventStreamWriter implements EventSink {
     return Math.round(event.value() * 100);
   }
 
-  private void writeWord(String word) throws IOException {
+  private void writeWord(Field field, String word) throws IOException {
     int index = wordIndexes.findOrAdd(word);
     encoder.writeUInt32NoTag(index + 1);
     if (index == WordIndexes.ABSENT) {
-      encoder.writeStringNoTag(word);
+      writeText(field, word);
     }
+  }
+
+  /** The encoder would write a {@code ?} for what is no Unicode, and no reader could tell. */
+  private void writeText(Field field, String text) throws IOException {
+    try {
+      EventFields.checkUnicode(field, text);
+    } catch (BadField e) {
+      finished = true; // Half of the event is written.
+      throw e;
+    }
+    encoder.writeStringNoTag(text);
   }
 
   /** The encoder's total wraps in a long stream, which leaves the difference right. */

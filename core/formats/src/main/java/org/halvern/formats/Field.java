@@ -48,7 +48,7 @@ public enum Field {
       case VALUE -> new BoundedValue(event.value(), details.bound()).text();
       case UNIT -> event.unit();
       case END -> DetailTexts.formatEnd(event);
-      case TAGS -> DetailTexts.formatTags(details.tags());
+      case TAGS -> DetailTexts.formatTags(DerivedTags.inText(event));
       case VISIT_KEY -> details.visit();
       case ROW_CODES -> DetailTexts.formatList(details.rowCodes());
     };

@@ -21,6 +21,9 @@ public final class FormerReadings {
   private static final String TAG = "former_id";
   private static final Details MARK = Details.NONE.withTags(ImmutableSortedMap.of(TAG, "next"));
 
+  private static final Details BARE_MARK =
+      Details.NONE.withTags(ImmutableSortedMap.of(TAG, "bare"));
+
   private FormerReadings() {}
 
   /** Whether some release read this text otherwise than this one. */
@@ -57,6 +60,15 @@ public final class FormerReadings {
   /** Tells a site, in a file's stream, that the next event may be stored under this id. */
   public static Event hint(String formerId) {
     return Event.retraction(formerId, 1).with(MARK);
+  }
+
+  /** Likewise for the id of its row without the columns that release 0.1 passed over. */
+  static Event hintOfBareRow(String formerId) {
+    return Event.retraction(formerId, 1).with(BARE_MARK);
+  }
+
+  public static boolean isOfBareRow(Event hint) {
+    return hint.details().tags().equals(BARE_MARK.tags());
   }
 
   /** A hint is never stored. */

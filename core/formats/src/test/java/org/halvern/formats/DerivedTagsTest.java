@@ -2,10 +2,11 @@ package org.halvern.formats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import org.halvern.model.Event;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -73,14 +74,40 @@ class DerivedTagsTest {
     assertThat(parse(Map.of(Field.TAGS, exported))).isEqualTo(old);
   }
 
-  @Test
-  @KnownBug("the old date stays")
-  void aCorrectionFromAnEarlierReleasesExportLosesItsWrittenDate() {
-    String exported = "table=drug_exposure;written_date=1900-01-01";
+  @ParameterizedTest
+  @CsvSource({
+    "TIME, 2024-01-03, written_date",
+    "END, 2024-02-01, written_end",
+    "VALUE, 7, written_value",
+    "PATIENT, q, ''"
+  })
+  void aCorrectionFromAnEarlierReleasesExportIsComparedWithItsRow(
+      Field field, String text, String lost) {
+    String exported =
+        "table=measurement;written_date=1900-01-01;written_end=none;written_value=none";
+    Event sent = parse(Map.of(Field.REVISION, "2", Field.TAGS, exported, field, text));
+    // A later load has moved the row within its day.
+    Event row = STORED.at(STORED.time() + 60, STORED.details());
 
-    assertThat(parse(Map.of(Field.TAGS, exported, Field.TIME, "2024-01-03")).details().tags())
-        .withFailMessage("the old date stays")
-        .doesNotContainKey("written_date");
+    Event fix = DerivedTags.asCorrectionOf(DerivedTags.markOfOldExport(row), sent);
+
+    assertThat(fix.details().tags())
+        .isEqualTo(Maps.filterKeys(sent.details().tags(), key -> !key.equals(lost)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "-1, 7200", "-1, 72000", "1, 80000"})
+  void aMovedDateAloneStaysOneThroughText(int dayShift, int seconds) {
+    for (Event event : List.of(STORED, parse(Map.of()))) {
+      Event moved = event.at(event.time() + seconds, event.details().withDating(dayShift, true));
+      Event shown = DerivedTags.marked(moved);
+
+      assertThat(EventFields.parse(field -> field.textOf(shown))).isEqualTo(moved);
+      Event retimed =
+          EventFields.parse(
+              field -> field == Field.TIME ? "2024-01-02T09:00:00Z" : field.textOf(shown));
+      assertThat(retimed.details().dateAlone()).isFalse();
+    }
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.halvern.formats.DerivedTags;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
@@ -23,6 +24,7 @@ import org.halvern.model.Event;
  * @param record see {@link Records}
  * @param hasLeft whether its row has left the extract
  * @param row its {@link RowContent} as text, or empty
+ * @param mark see {@link DerivedTags#markOfOldExport}
  */
 public record Original(
     String id,
@@ -34,9 +36,11 @@ public record Original(
     String content,
     String record,
     boolean hasLeft,
-    String row) {
+    String row,
+    String mark) {
   private static final String TAG = "original";
   private static final String ROW_TAG = "row";
+  private static final String MARK_TAG = "mark";
   private static final String ID_END = "!";
   private static final String SEX = "PERSON:sex:";
   private static final int DIGEST_CHARS = 8;
@@ -58,7 +62,8 @@ public record Original(
         false,
         RowContent.of(event, new StoredIds(event.details().source()))
             .map(RowContent::toText)
-            .orElse(""));
+            .orElse(""),
+        DerivedTags.markOfOldExport(event));
   }
 
   /** Whether a higher revision of this stored row corrects a data set's event. */
@@ -97,7 +102,8 @@ public record Original(
             words.get(3),
             words.get(4),
             Boolean.parseBoolean(words.get(5)),
-            row.details().tags().getOrDefault(ROW_TAG, "")));
+            row.details().tags().getOrDefault(ROW_TAG, ""),
+            row.details().tags().getOrDefault(MARK_TAG, "")));
   }
 
   public static String patientOf(Event event) {
@@ -145,16 +151,16 @@ public record Original(
 
   public Original ofRecord(String newRecord) {
     return new Original(
-        id, source, table, patient, code, aliases, content, newRecord, hasLeft, row);
+        id, source, table, patient, code, aliases, content, newRecord, hasLeft, row, mark);
   }
 
   public Original asLeft() {
-    return new Original(id, source, table, patient, code, aliases, content, record, true, "");
+    return new Original(id, source, table, patient, code, aliases, content, record, true, "", mark);
   }
 
   public Original ofPatientOf(Event moved) {
     return new Original(
-        id, source, table, patientOf(moved), code, aliases, content, record, hasLeft, row);
+        id, source, table, patientOf(moved), code, aliases, content, record, hasLeft, row, mark);
   }
 
   /**
@@ -179,6 +185,9 @@ public record Original(
             Boolean.toString(hasLeft)));
     if (!row.isEmpty()) {
       tags.put(ROW_TAG, row);
+    }
+    if (!mark.isEmpty()) {
+      tags.put(MARK_TAG, mark);
     }
     if (!table.isEmpty()) {
       tags.put(Declared.TABLE_TAG, table);

@@ -13,7 +13,6 @@ import org.halvern.formats.EventFields;
 import org.halvern.formats.EventSource;
 import org.halvern.formats.EventStream;
 import org.halvern.formats.EventStreamReader;
-import org.halvern.formats.NormalText;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadReport;
 import org.halvern.formats.source.SourceNames;
@@ -101,11 +100,12 @@ final class LoadRoutes {
   }
 
   /** The command names a source, and its files can keep a word for "missing" literal. */
-  private static EventSource ofProgram(EventSource sent) {
+  private EventSource ofProgram(EventSource sent) {
+    FormerSpellings former = spellings.get();
     return sent.map(
         event -> {
           EventFields.checkNamesSomeone(EventFields.normal(event.patient()));
-          return NormalText.of(event);
+          return former.asStored(event);
         });
   }
 

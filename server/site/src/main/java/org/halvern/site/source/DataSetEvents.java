@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.halvern.formats.DerivedTags;
 import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.source.Crosscheck;
 import org.halvern.formats.source.Crosscheck.Last;
@@ -295,15 +296,26 @@ final class DataSetEvents {
     }
     batch.relyOn(correction);
     Original original = corrections.noteMet(batch.finder, correction, event);
-    Optional<Event> moved =
-        request.isOwn(original)
-            ? PatientMerges.move(correction, original, event.patient(), corrections)
-            : Optional.empty();
-    moved.ifPresent(batch.newEvents::add);
+    if (request.isOwn(original)) {
+      // Release 0.2 stored a correction with the tags of the fields that it had changed.
+      boolean isOfEvent =
+          correction.id().equals(event.id()) || correction.code().equals(event.code());
+      Event fresh =
+          isOfEvent ? DerivedTags.asCorrectionOf(original.mark(), correction) : correction;
+      PatientMerges.move(fresh, original, event.patient(), corrections)
+          .or(() -> fresh.equals(correction) ? Optional.empty() : renew(fresh, original))
+          .ifPresent(batch.newEvents::add);
+    }
     if (!ids.resource().isEmpty()) {
       // A resource's rows are found by counting up, and keep its version.
       batch.compare(request.placeholder(event, ResourceVersion.of(event)));
     }
+  }
+
+  private Optional<Event> renew(Event correction, Original original) {
+    corrections.noteMoved(correction, original);
+    return Optional.of(
+        PatientMerges.ofPatient(correction, correction.revision() + 1, correction.patient()));
   }
 
   /** Release 0.1 had no spans, so only the event at this one's end could be corrected. */

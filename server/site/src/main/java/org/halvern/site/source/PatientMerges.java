@@ -362,7 +362,7 @@ final class PatientMerges {
     return Optional.of(moved);
   }
 
-  private static Event ofPatient(Event event, long revision, String patient) {
+  static Event ofPatient(Event event, long revision, String patient) {
     return new Event(
         event.id(),
         revision,

@@ -6,7 +6,7 @@
 
 **Cause.** An erasure is safe because every snapshot with those patients has expired, which a ledger backup undoes. The site reported the erasure again, the names went, and only the site's own 410 guarded the snapshot.
 
-**Fix.** A report says before which position the site has given up its versions. When a rebuilt ledger learns of an erasure, its older snapshots from before that position get 410.
+**Fix.** A report says before which position the site has given up its versions. Once a rebuilt ledger has heard that, its older snapshots from before that position get 410. At first that took an erasure in the same report, and a model testing the core got a false certain member from one that came later.
 
 **Cost.** One more field in a report.
 

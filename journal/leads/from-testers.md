@@ -7,10 +7,7 @@ Each was seen once or comes from reading. None has a script.
 - `TagSieve` scans every series' tags for each criterion, so the library's definition 1318 can pass its minute on a crowded machine. Alone it took 7.6 s.
 - On an idle machine with TLS, a restart of a site's three replicas once took 25 s to serve, and one killed replica 18 s. Four runs of each, on a crowded machine, took 12 to 15 s and 7 to 8 s, two thirds of it before the ports opened. A node may also [warm up](../bugs/cold-node-serves.md) for 10 s, while it already votes and takes writes.
 - `HedgingTest.aReplicaThatAnswersPingsButLagsItsRoundIsHedged` once took 1,029 ms of its 1,000, at four runnable threads a core.
-- After a site is retired, `status` once said that it made answers incomplete.
 - While eight large loads ran at a replica of 512 MB, writes of 50,000 events got 503, once for two minutes on end. Small writes and queries went on.
 - An erased pseudonym once stayed on a disk for a round longer, after a sibling's disk was emptied. The 30 s for which a checkpoint is lent would explain it.
 - A tester's brute force, written before local dates and partial births changed, differed on 24 of 530 queries over such data, and on none of 589 over other data. The 24 were not examined one by one.
-- A node that missed a revocation may still give that token its status, if the ledger is down and enough sites have since been added, emptied or retired.
 - In one fuzzed upgrade with random retractions, a plain reload left 29 more events differing from a first load than `--replace` did. Their codes were the same.
-- Tokens that 0.2.0 saved have epoch 0. After a rebuild under that release, a valid one may be called revoked until the upgraded ledger answers.

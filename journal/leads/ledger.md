@@ -4,9 +4,7 @@ All are from reading, unless they say otherwise.
 
 ## Open
 
-- **`SiteWitness.awaitedSites`, `WitnessQuorum.tell` and `Revocations.areHalf` count configured replicas, not seats.** It could matter if the ledger is rolled back while a site shrinks. For answers, the review that follows counts seats.
-- **`accept-loss` cannot see removed replicas if those that stay are empty or restored.**
-- **`retire-site` took 62 s to say that too few sites are up**, in a tester's run, and `status` then said that the retired site makes answers incomplete.
+- **A ledger that is founded anew gives gateways snapshots with every version 0, until its rebuild.** A tester saw one. They are incomplete, have no bounds, and are void afterwards. Refusing a gateway that knows another ledger would not cover a new gateway, and would lock out one that had met a ledger founded by mistake.
 - **After a loss that 0.2.0 accepted and the ledger forgot, snapshots of 0.1.0 are not renumbered.** If 0.1.0 once refused a load at that site, they answer incomplete for good. No answer is wrong.
 - **While a site is down, each release of one of its parts sorts all of its released parts again**, in the applying thread. Tens of thousands may delay other sites' writes.
 
@@ -37,4 +35,7 @@ Each has its file in `journal/bugs`.
 | An early withdrawal of 0.1.0 | `rebuild-undoes-old-withdrawal.md` |
 | `accept-loss` goes by position, or by a replica that replays | `abandoned-backup-wins.md`, `accept-loss-during-replay.md` |
 | A site that has not started | `laid-out-site-stops-answers.md`, which stays open |
-| Pseudonyms that only a lost history had | `pseudonyms-of-a-lost-history.md`, which stays open |
+| Pseudonyms that only a lost history had | `pseudonyms-of-a-lost-history.md` |
+| Witnesses were counted without their seats | `witnesses-counted-without-seats.md`, `revoked-token-reads-status.md` |
+| `accept-loss` and removed replicas | `accept-loss-forgets-removed-replicas.md`, `seats-that-are-long-gone.md` |
+| `status` after a retirement | `status-misses-a-retired-site.md` |

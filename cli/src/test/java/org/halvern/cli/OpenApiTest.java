@@ -30,6 +30,7 @@ import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.vocabulary.VocabularyBuilder;
 import org.halvern.ledger.IssuedTokens;
 import org.halvern.model.Event;
+import org.halvern.model.SiteVersion;
 import org.halvern.node.LoopbackLayout;
 import org.halvern.node.Node;
 import org.halvern.node.auth.Authenticator;
@@ -185,6 +186,8 @@ class OpenApiTest {
     call(200, "gateway", "POST", "/v1/vocabularies", file.toByteArray());
     call(200, "gateway", "GET", "/v1/vocabularies", null);
     call(200, "gateway", "GET", "/v1/vocabularies/1", null);
+    // As after a rebuild of the ledger.
+    call(404, "gateway", "GET", "/v1/vocabularies/" + (SiteVersion.EPOCH_SPAN + 1), null);
     assertThat(call(200, "gateway", "GET", "/v1/codes?search=x", null).path("codes")).hasSize(1);
     call(200, "gateway", "POST", "/v1/code-names", Map.of("codes", List.of("x", "X")));
     call(200, "gateway", "POST", "/v1/readings", Map.of("query", EVERY_SHAPE));

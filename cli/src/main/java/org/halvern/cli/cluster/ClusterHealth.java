@@ -2,12 +2,15 @@ package org.halvern.cli.cluster;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.halvern.language.LaggingSites;
 import org.halvern.node.Problem;
@@ -17,6 +20,9 @@ import org.halvern.node.config.Role;
 /** What the reports of all nodes add up to: what works, what is wrong, and what to do. */
 public record ClusterHealth(List<NodeReport> reports) {
   private static final int MOST_NAMES_LISTED = 8;
+  private static final List<String> RETIRED =
+      List.of(
+          "retired, so new answers do not miss it. 'halvern retire-site' takes it out of cluster.yaml, or says what that waits for.");
 
   /** Whether every site can be written to and queried, though perhaps with nodes missing. */
   public boolean serves() {
@@ -35,7 +41,7 @@ public record ClusterHealth(List<NodeReport> reports) {
 
   /** Whether each group could spare a node, whatever the state of any other group. */
   public boolean isWhole() {
-    return reports.stream().allMatch(NodeReport::serving)
+    return inNetwork().stream().allMatch(NodeReport::serving)
         && groups().stream().allMatch(group -> group.ownOutage().isEmpty());
   }
 
@@ -52,13 +58,13 @@ public record ClusterHealth(List<NodeReport> reports) {
 
   /** Whether a write or a query would succeed at every node. */
   public boolean isWell() {
-    return serves() && reports.stream().allMatch(NodeReport::ready);
+    return serves() && inNetwork().stream().allMatch(NodeReport::ready);
   }
 
   /** Sentences on what stops no request, but may surprise whoever reads an answer. */
   public List<String> notes() {
     Map<String, Long> latestTimes = new TreeMap<>();
-    for (NodeReport report : reports) {
+    for (NodeReport report : inNetwork()) {
       report
           .latestEventTime()
           .ifPresent(time -> latestTimes.merge(report.node().requireSite(), time, Math::max));
@@ -87,8 +93,9 @@ public record ClusterHealth(List<NodeReport> reports) {
       (explained ? group.ownOutage() : group.outage()).ifPresent(problems::add);
     }
     Map<String, List<NodeReport>> nodesByProblem = new LinkedHashMap<>();
+    Set<String> retired = retiredSites();
     for (NodeReport report : reports) {
-      for (String problem : problemsOf(report)) {
+      for (String problem : retired.contains(report.node().site()) ? RETIRED : problemsOf(report)) {
         nodesByProblem.computeIfAbsent(problem, _ -> new ArrayList<>()).add(report);
       }
     }
@@ -101,8 +108,18 @@ public record ClusterHealth(List<NodeReport> reports) {
         .anyMatch(group -> group.role() == Role.LEDGER && group.outage().isPresent());
   }
 
+  /** A retired site stays in cluster.yaml until {@code retire-site} has succeeded. */
+  private List<NodeReport> inNetwork() {
+    Set<String> retired = retiredSites();
+    return reports.stream().filter(report -> !retired.contains(report.node().site())).toList();
+  }
+
+  private Set<String> retiredSites() {
+    return reports.stream().flatMap(NodeReport::retiredSites).collect(toCollection(HashSet::new));
+  }
+
   private List<GroupHealth> groups() {
-    return reports.stream()
+    return inNetwork().stream()
         .collect(groupingBy(report -> report.node().group(), LinkedHashMap::new, toList()))
         .values()
         .stream()

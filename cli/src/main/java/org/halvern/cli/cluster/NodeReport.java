@@ -66,6 +66,11 @@ public record NodeReport(
         .map(date -> LocalDate.parse(date).toEpochDay() * Times.SECONDS_PER_DAY);
   }
 
+  /** Only the ledger's leader names any. */
+  Stream<String> retiredSites() {
+    return said.path("retiredSites").valueStream().map(JsonNode::asText);
+  }
+
   public boolean leader() {
     return said.path("leader").asBoolean();
   }

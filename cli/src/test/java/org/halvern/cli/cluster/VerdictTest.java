@@ -72,6 +72,17 @@ class VerdictTest {
         .noneMatch(line -> line.contains("halvern up"));
   }
 
+  @Test
+  void aRetiredSiteThatIsStillConfiguredIsNoOutage() throws IOException {
+    ClusterHealth health = health(Map.of("a-1", FOREIGN, "a-2", FOREIGN, "a-3", FOREIGN));
+    health.reports().stream()
+        .filter(report -> report.node().name().equals("ledger-1"))
+        .forEach(leader -> ((ObjectNode) leader.said()).putArray("retiredSites").add("a"));
+
+    assertThat(health.isWell()).isTrue();
+    assertThat(health.problems()).singleElement().asString().startsWith("a-1, a-2, a-3: retired");
+  }
+
   private static ClusterHealth health(Map<String, Problem> problems) throws IOException {
     var layout = new Layout((_, _) -> List.of(HostConfig.loopback()), _ -> 1, Path.of("data"));
     List<NodeConfig> nodes = layout.cluster(new Layout.Shape(List.of("a"), 3, 3, 2), false).nodes();

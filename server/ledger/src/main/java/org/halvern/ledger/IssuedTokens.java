@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Nothing;
@@ -23,6 +24,7 @@ import org.halvern.ledger.wire.StoredToken;
 import org.halvern.ledger.wire.TokenList;
 import org.halvern.ledger.wire.TokenName;
 import org.halvern.model.Refusal;
+import org.halvern.model.SiteVersion;
 import org.halvern.node.Deadline;
 import org.halvern.node.auth.Authenticator;
 import org.halvern.node.auth.Permission;
@@ -61,10 +63,12 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
 
   private record Known(Principal holder, boolean revoked) {}
 
-  private record Copy(long version, int epoch, Map<String, Known> byHash, Deadline lease) {}
+  private record Copy(
+      long version, int epoch, long witnesses, Map<String, Known> byHash, Deadline lease) {}
 
   private final Ledger ledger;
   private final Predicate<TokenName> isRevokedBySites;
+  private final LongSupplier witnesses;
   private final Path file;
   private final InstantSource clock;
   private final Semaphore demand = new Semaphore(0);
@@ -78,14 +82,23 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
 
   /**
    * @param isRevokedBySites refuses if they cannot say
+   * @param witnesses the copy is read again, used or not, whenever this changes
    */
   IssuedTokens(
-      Ledger ledger, Predicate<TokenName> isRevokedBySites, Path file, InstantSource clock) {
+      Ledger ledger,
+      Predicate<TokenName> isRevokedBySites,
+      LongSupplier witnesses,
+      Path file,
+      InstantSource clock) {
+    this.witnesses = witnesses;
     this.isRevokedBySites = isRevokedBySites;
     this.ledger = ledger;
     this.file = file;
     this.clock = clock;
     this.copy = copyOf(load(), Deadline.now());
+    if (!wasReadAmong(witnesses.getAsLong())) {
+      demand.release();
+    }
     this.checker = Thread.startVirtualThread(NodeThreads.vital(this::keepChecking));
   }
 
@@ -132,6 +145,11 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
             .anyMatch(known -> known.revoked && known.holder.name().equals(token.getName()));
   }
 
+  /** Whether the last copy was read while these were the {@link Revocations#witnesses}. */
+  boolean wasReadAmong(long witnesses) {
+    return copy.witnesses == witnesses;
+  }
+
   @Override
   public void close() {
     checker.interrupt();
@@ -149,7 +167,7 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
     try {
       while (true) {
         boolean asked = demand.tryAcquire(LEASE.toMillis() / 2, TimeUnit.MILLISECONDS);
-        if (asked || !inUse.passed()) {
+        if (asked || !inUse.passed() || !wasReadAmong(witnesses.getAsLong())) {
           demand.drainPermits();
           check(nextCheck.getAndSet(new CompletableFuture<>()));
           Thread.sleep(CHECK_SPACING);
@@ -164,10 +182,16 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
     Deadline lease = Deadline.after(LEASE);
     try {
       Copy known = copy;
-      if (ledger.call(Command.newBuilder().setTokenVersion(NOTHING)).getNumber() == known.version) {
-        copy = new Copy(known.version, known.epoch, known.byHash, lease);
+      long among = witnesses.getAsLong();
+      if (known.witnesses == among
+          && ledger.call(Command.newBuilder().setTokenVersion(NOTHING)).getNumber()
+              == known.version) {
+        copy = new Copy(known.version, known.epoch, among, known.byHash, lease);
       } else {
-        TokenList list = ledger.call(Command.newBuilder().setReadTokens(NOTHING)).getTokenList();
+        TokenList list =
+            ledger.call(Command.newBuilder().setReadTokens(NOTHING)).getTokenList().toBuilder()
+                .setWitnesses(among)
+                .build();
         copy = copyOf(list, lease);
         save(list);
       }
@@ -187,7 +211,7 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
       var holder = new Principal(token.getName(), roles, expires, token.getRequestsPerMinute());
       byHash.put(token.getHash(), new Known(holder, token.getRevoked()));
     }
-    return new Copy(list.getVersion(), list.getEpoch(), byHash, lease);
+    return new Copy(list.getVersion(), list.getEpoch(), list.getWitnesses(), byHash, lease);
   }
 
   private void save(TokenList list) {
@@ -205,7 +229,10 @@ public final class IssuedTokens implements Authenticator, AutoCloseable {
       String text = Files.exists(file) ? Files.readString(file) : "";
       if (text.startsWith(FILE_HEADER)) {
         byte[] bytes = Base64.getDecoder().decode(text.substring(FILE_HEADER.length()));
-        return TokenList.parseFrom(bytes).toBuilder().setVersion(-1).build();
+        TokenList list = TokenList.parseFrom(bytes);
+        // Release 0.2.0 saved no epoch, but each one starts the versions afresh.
+        int epoch = (int) (list.getVersion() / SiteVersion.EPOCH_SPAN);
+        return list.toBuilder().setEpoch(epoch).setVersion(-1).build();
       }
     } catch (IOException | IllegalArgumentException e) {
       LOG.warn("Passing over {}, which is damaged", file);

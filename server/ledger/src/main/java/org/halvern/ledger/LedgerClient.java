@@ -14,10 +14,12 @@ import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.Seen;
 import org.halvern.ledger.wire.StoredToken;
 import org.halvern.ledger.wire.Testimony;
+import org.halvern.ledger.wire.TokenName;
+import org.halvern.model.Refusal;
 import org.halvern.node.NodeContext;
 import org.halvern.node.config.Role;
 import org.halvern.replication.Mark;
-import org.halvern.replication.Replica;
+import org.halvern.replication.Seating;
 import org.jspecify.annotations.Nullable;
 
 /** A node's way to the ledger. Make one for each node, while its role starts. */
@@ -54,6 +56,7 @@ public final class LedgerClient implements AutoCloseable {
         new IssuedTokens(
             ledger,
             revocations::isRevoked,
+            () -> node.self().role() == Role.SITE ? Revocations.witnesses(node.cluster()) : 0,
             node.dataDir().resolve(TOKENS_FILE),
             InstantSource.system());
     lateAudit = new LateAudit(node, ledger, audit);
@@ -69,15 +72,7 @@ public final class LedgerClient implements AutoCloseable {
               return callBack();
             });
     node.rpcServer()
-        .handleBlocking(
-            LedgerMethods.RECALL_TOKEN,
-            (token, _) ->
-                StoredToken.newBuilder()
-                    .setRevoked(
-                        seen().getEpoch() > token.getEpoch()
-                            || revocations.wasTold(token)
-                            || tokens.listsAsRevoked(token))
-                    .build());
+        .handleBlocking(LedgerMethods.RECALL_TOKEN, (token, _) -> recall(token, revocations));
     node.rpcServer()
         .handleBlocking(
             LedgerMethods.POLL_TOKEN,
@@ -85,15 +80,27 @@ public final class LedgerClient implements AutoCloseable {
                 StoredToken.newBuilder().setRevoked(revocations.isRevoked(token)).build());
   }
 
-  private Nothing callBack() {
+  private StoredToken recall(TokenName token, Revocations revocations) {
+    boolean isWitness = tokens.wasReadAmong(token.getWitnesses());
+    boolean revoked =
+        seen().getEpoch() > token.getEpoch()
+            || revocations.wasTold(token)
+            || tokens.listsAsRevoked(token);
+    if (!revoked && !isWitness) {
+      throw new Refusal(Refusal.Kind.UNAVAILABLE, "this replica may have missed a revocation");
+    }
+    return StoredToken.newBuilder().setRevoked(revoked).build();
+  }
+
+  private Testimony callBack() {
     reach();
     witnessing.sync();
-    return Nothing.getDefaultInstance();
+    return witnessing.complete(Testimony.newBuilder());
   }
 
   /** Sets what this node tells a ledger that checks itself, besides the marks that it has seen. */
-  public void testify(Supplier<Testimony.Builder> testimony, Replica replica) {
-    witnessing.countBy(replica::seating);
+  public void testify(Supplier<Testimony.Builder> testimony, Supplier<Seating> seating) {
+    witnessing.countBy(seating);
     this.testimony = testimony;
   }
 
@@ -138,7 +145,7 @@ public final class LedgerClient implements AutoCloseable {
 
   /** For a replica of the named site, which should keep the result. */
   public SiteLedger site(String name) {
-    return new RemoteSiteLedger(ledger, name);
+    return new RemoteSiteLedger(ledger, name, () -> witnessing.replicasOf(name));
   }
 
   /**

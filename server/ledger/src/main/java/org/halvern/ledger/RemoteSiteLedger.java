@@ -2,11 +2,14 @@ package org.halvern.ledger;
 
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.Point;
+import org.halvern.ledger.wire.Report;
 import org.halvern.ledger.wire.Standing;
 import org.halvern.model.Refusal;
 import org.halvern.node.work.KeptThreads;
@@ -18,6 +21,7 @@ final class RemoteSiteLedger implements SiteLedger {
 
   private final Ledger ledger;
   private final String site;
+  private final Supplier<Set<String>> replicas;
 
   /** The ledger's latest answer, on which the next report is first based. */
   private volatile Standing known = Standing.getDefaultInstance();
@@ -25,7 +29,11 @@ final class RemoteSiteLedger implements SiteLedger {
   /** The points of the reports in flight, at any of which the ledger may be by now. */
   private final Queue<Point> inFlight = new ConcurrentLinkedQueue<>();
 
-  RemoteSiteLedger(Ledger ledger, String site) {
+  /**
+   * @param replicas gives the nodes that may hold what the site reports
+   */
+  RemoteSiteLedger(Ledger ledger, String site, Supplier<Set<String>> replicas) {
+    this.replicas = replicas;
     this.ledger = ledger;
     this.site = site;
   }
@@ -85,11 +93,9 @@ final class RemoteSiteLedger implements SiteLedger {
         return standing;
       }
       Standing before = standing;
-      standing =
-          requireHeld(
-              learn(command().setReport(report.pageAfter(before).addAllOtherBases(otherBases))),
-              report,
-              lineage);
+      Report.Builder page =
+          report.pageAfter(before).addAllOtherBases(otherBases).addAllReplicas(replicas.get());
+      standing = requireHeld(learn(command().setReport(page)), report, lineage);
       long ahead = standing.getFloor().getPosition() - report.position();
       if (ahead >= 0 && !standing.getBehind()) {
         return standing;

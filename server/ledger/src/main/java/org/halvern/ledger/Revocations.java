@@ -5,6 +5,8 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -29,7 +31,8 @@ import org.halvern.node.config.Role;
 /**
  * Tells without the ledger whether a token was revoked. Most replicas of most sites have saved a
  * revocation before it is acknowledged, so half of the replicas of half of the sites include one
- * that has.
+ * that has. That holds while the replicas stay the same, so one counts only if it has read all
+ * tokens since they last changed, and since its folder was made.
  */
 public final class Revocations {
   /** How old the sites' word can be. It is kept by at most two nodes in turn. */
@@ -57,6 +60,16 @@ public final class Revocations {
       // Any byte can be read so, and a damaged line only names no token.
       Files.readAllLines(file, StandardCharsets.ISO_8859_1).stream().skip(1).forEach(told::add);
     }
+  }
+
+  /** A hash of the names of all sites' replicas. */
+  static long witnesses(ClusterConfig cluster) {
+    Hasher names = Hashing.farmHashFingerprint64().newHasher();
+    cluster.nodes(Role.SITE).stream()
+        .map(NodeConfig::name)
+        .sorted()
+        .forEach(name -> names.putString(name + ' ', StandardCharsets.UTF_8));
+    return names.hash().asLong();
   }
 
   /** Returns once it is on disk. */
@@ -87,6 +100,7 @@ public final class Revocations {
   private CompletableFuture<Boolean> poll(TokenName token) {
     ClusterConfig cluster = node.cluster();
     String ownSite = node.self().site();
+    TokenName question = token.toBuilder().setWitnesses(witnesses(cluster)).build();
     CompletableFuture<Boolean> isRevoked = new CompletableFuture<>();
     Multiset<String> heard = ConcurrentHashMultiset.create();
     List<CompletableFuture<?>> calls = new ArrayList<>();
@@ -94,7 +108,7 @@ public final class Revocations {
       if (other.role() == Role.SITE && (ownSite == null || ownSite.equals(other.site()))) {
         calls.add(
             node.rpcClient()
-                .callDirect(other, LedgerMethods.RECALL_TOKEN, token, TIMEOUT)
+                .callDirect(other, LedgerMethods.RECALL_TOKEN, question, TIMEOUT)
                 .thenAccept(
                     known -> {
                       if (known.getRevoked()) {

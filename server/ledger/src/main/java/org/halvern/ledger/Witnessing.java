@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BinaryOperator;
@@ -115,6 +116,13 @@ final class Witnessing {
 
   void countBy(Supplier<Seating> seating) {
     this.seating = seating;
+  }
+
+  /** Those that are configured, and those that this replica knows to have seats. */
+  Set<String> replicasOf(String site) {
+    Set<String> replicas = new TreeSet<>(seating.get().nodes());
+    node.cluster().replicas(site).forEach(replica -> replicas.add(replica.name()));
+    return replicas;
   }
 
   /** Adds the marks and the seats, which are read last since the rest vouches for them. */

@@ -40,6 +40,22 @@ class BlobsTest extends ThreeSites {
     assertThat(out.toByteArray()).isEqualTo(large);
   }
 
+  /** Gateways keep vocabularies by version, and outlive the ledger. */
+  @Test
+  void aVocabularyThatIsLoadedJustBeforeARebuildTakesNoLostOnesVersion() throws IOException {
+    Blobs blobs = new Blobs(ledger);
+    long lost = blobs.setVocabulary(blobs.put(ByteSource.empty()), RequestKey.fresh());
+    ledger.refound("a");
+    String next = blobs.put(ByteSource.wrap(new byte[1]));
+    blobs.setVocabulary(next, RequestKey.fresh());
+
+    ledger.rebuild(0, "a");
+
+    long version = ledger.newest().vocabularyVersion();
+    assertThat(version).isGreaterThan(lost);
+    assertThat(blobs.vocabulary(version)).isEqualTo(next);
+  }
+
   @Test
   void aBlobThatWasCutShortIsAbsentUntilItIsSentAgain() throws IOException {
     Blobs blobs = new Blobs(ledger);

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.halvern.ledger.state.LedgerState;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Genesis;
@@ -51,7 +52,11 @@ final class DirectLedger implements Ledger, AutoCloseable {
   }
 
   SiteLog site(String name) {
-    return new SiteLog(name, new RemoteSiteLedger(this, name));
+    return new SiteLog(name, callsOf(name));
+  }
+
+  SiteLedger callsOf(String site) {
+    return new RemoteSiteLedger(this, site, Set::of);
   }
 
   Snapshot newest() {

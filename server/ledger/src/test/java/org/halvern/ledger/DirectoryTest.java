@@ -33,7 +33,6 @@ import org.halvern.model.Directory;
 import org.halvern.model.RangeLists;
 import org.halvern.model.Ranges;
 import org.halvern.model.Snapshot;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -149,7 +148,7 @@ class DirectoryTest extends ThreeSites {
   @Test
   void aCopyOfPagesThatTheLedgerHasForgottenIsNeverUsed() {
     name(a, "p1");
-    SiteLog sameSite = a.fork(new RemoteSiteLedger(ledger, "a"));
+    SiteLog sameSite = a.fork(ledger.callsOf("a"));
     Path earlier = ledger.copy();
     name(a, "p7");
     directoryOf(ledger.newest());
@@ -163,7 +162,7 @@ class DirectoryTest extends ThreeSites {
   @Test
   void afterALossEachSnapshotKeepsTheNamesOfItsOwnHistory() {
     name(a, "kept");
-    SiteLog restored = a.fork(new RemoteSiteLedger(ledger, "a"));
+    SiteLog restored = a.fork(ledger.callsOf("a"));
     name(a, "lost");
     Snapshot before = ledger.newest();
 
@@ -264,10 +263,9 @@ class DirectoryTest extends ThreeSites {
   }
 
   @Test
-  @KnownBug("the names that the ledger still has")
   void aNameThatOnlyALostHistoryHadGoesWithItsLastSnapshot() {
     name(a, "kept");
-    SiteLog restored = a.fork(new RemoteSiteLedger(ledger, "a"));
+    SiteLog restored = a.fork(ledger.callsOf("a"));
     name(a, "lost");
     ledger.admin.acceptLoss(
         "admin",
@@ -288,9 +286,44 @@ class DirectoryTest extends ThreeSites {
   }
 
   @Test
+  void theNamesOfALostHistoryStayWhileASnapshotOrAPinHasIt() {
+    name(a, "kept");
+    SiteLog restored = a.fork(ledger.callsOf("a"));
+    name(a, "lost", "resent");
+    String pinned = ledger.newest().id();
+    ledger.admin.acceptLoss(
+        "admin",
+        "a",
+        newest(a).version(),
+        Holdings.newBuilder().setPoint(restored.now().point()).build());
+    ledger.admin.expire("admin", Duration.ofDays(1));
+    ledger.admin.pin("admin", pinned, "");
+    ledger.admin.expire("admin", Duration.ZERO);
+    name(restored, "new");
+    ledger.admin.expire("admin", Duration.ZERO);
+    Snapshot old = ledger.snapshots.find(pinned, Ledger.TIMEOUT).join().snapshot();
+    assertThat(namesIn(old, "a")).containsExactly("kept", "lost", "resent");
+
+    ledger.restartFromCheckpoint();
+    ledger.admin.release("admin", pinned);
+    ledger.admin.expire("admin", Duration.ZERO);
+    name(restored, "resent");
+
+    try (DirectoryFollower late = new DirectoryFollower(ledger)) {
+      for (DirectoryFollower each : List.of(follower, late)) {
+        assertThat(namesIn(each.covering(ledger.newest(), Ledger.TIMEOUT).join(), "a"))
+            .containsExactly("kept", "new", "resent");
+      }
+    }
+    Command.Builder read = Command.newBuilder();
+    read.getReadDirectoryBuilder();
+    assertThat(ledger.call(read).getDirectoryPages().toString()).doesNotContain("lost");
+  }
+
+  @Test
   void anErasureReachesTheListsOfEarlierHistories() {
     name(a, "kept", "secret");
-    SiteLog restored = a.fork(new RemoteSiteLedger(ledger, "a"));
+    SiteLog restored = a.fork(ledger.callsOf("a"));
     Snapshot before = ledger.newest();
     name(a, "lost");
     ledger.admin.acceptLoss(
@@ -327,7 +360,7 @@ class DirectoryTest extends ThreeSites {
   void theDigestFollowsTheContentsAndNotTheFiles() throws IOException {
     name(a, "p");
     Path earlier = ledger.copy();
-    name(a.fork(new RemoteSiteLedger(ledger, "a")), "q");
+    name(a.fork(ledger.callsOf("a")), "q");
     long digest = LedgerDigest.of(ledger.copy());
     ledger.restartFromCheckpoint();
     assertThat(LedgerDigest.of(ledger.copy())).isEqualTo(digest);

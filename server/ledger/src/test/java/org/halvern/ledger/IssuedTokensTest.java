@@ -4,14 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Result;
 import org.halvern.ledger.wire.StoredToken;
+import org.halvern.ledger.wire.TokenList;
 import org.halvern.model.Refusal;
+import org.halvern.model.SiteVersion;
 import org.halvern.node.auth.Authenticator;
 import org.halvern.node.auth.Permission;
 import org.halvern.node.auth.Principal;
@@ -33,7 +37,7 @@ class IssuedTokensTest {
   @BeforeEach
   void issue(@TempDir Path folder) throws IOException {
     ledger = new DirectLedger(folder, "a");
-    tokens = new IssuedTokens(this::send, _ -> false, folder.resolve("tokens"), () -> now);
+    tokens = new IssuedTokens(this::send, _ -> false, () -> 0, folder.resolve("tokens"), () -> now);
     StoredToken token =
         StoredToken.newBuilder()
             .setName("ada")
@@ -92,6 +96,27 @@ class IssuedTokensTest {
         .hasMessageContaining("revoked");
     assertThatThrownBy(() -> tokens.authenticate(TOKEN, Permission.STATUS))
         .hasMessageContaining("revoked");
+  }
+
+  @Test
+  void aCopyThatTheLastReleaseSavedAfterARebuildHasThatEpoch(@TempDir Path folder)
+      throws IOException {
+    TokenList old =
+        ledger.admin.tokens().toBuilder()
+            .clearEpoch()
+            .setVersion(SiteVersion.EPOCH_SPAN + 1)
+            .build();
+    Path file =
+        Files.writeString(
+            folder.resolve("tokens"),
+            "halvern issued tokens, version 1\n"
+                + Base64.getEncoder().encodeToString(old.toByteArray()));
+    cutOff = true;
+
+    try (var upgraded =
+        new IssuedTokens(this::send, token -> token.getEpoch() < 1, () -> 0, file, () -> now)) {
+      assertThat(upgraded.authenticate(TOKEN, Permission.STATUS)).isPresent();
+    }
   }
 
   @Test

@@ -118,7 +118,7 @@ class RecoveryTest extends ThreeSites {
   @Test
   void aRebuiltLedgerLearnsOfALossThatWasAccepted() {
     a.write();
-    SiteLog restored = a.fork(new RemoteSiteLedger(ledger, "a"));
+    SiteLog restored = a.fork(ledger.callsOf("a"));
     a.appendPatients(List.of("lost"));
     long lostVersion = a.write().version();
     Path copy = ledger.copy();
@@ -136,7 +136,7 @@ class RecoveryTest extends ThreeSites {
   @Test
   void aForgottenLossDoesNotGiveALostVersionTheNewHistorysPatients() {
     a.write();
-    SiteLog restored = a.fork(new RemoteSiteLedger(ledger, "a"));
+    SiteLog restored = a.fork(ledger.callsOf("a"));
     a.appendPatients(List.of("lost"));
     SiteVersion lost = a.write();
     String id = ledger.newest().id();
@@ -156,8 +156,9 @@ class RecoveryTest extends ThreeSites {
         .isEqualTo(lost);
   }
 
-  @Test
-  void aSnapshotThatABackupBringsBackFromBeforeAnErasureStaysExpired() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSnapshotThatABackupBringsBackFromBeforeAnErasureStaysExpired(boolean erasedFirst) {
     a.appendPatients(List.of("shared"));
     a.report();
     Snapshot expired = ledger.newest();
@@ -165,12 +166,21 @@ class RecoveryTest extends ThreeSites {
     a.report();
     Snapshot kept = ledger.newest();
     Path backup = ledger.copy();
-    a.erase(0);
-    a.report();
+    Runnable erase =
+        () -> {
+          a.erase(0);
+          a.report();
+        };
+    if (erasedFirst) {
+      erase.run();
+    }
 
     ledger.rollBackTo(backup);
     ledger.rebuild(0, "a", "b", "c");
     Stream.of(a, b, c).forEach(SiteLog::write);
+    if (!erasedFirst) {
+      erase.run();
+    }
 
     assertRefused(EXPIRED, () -> gone(expired));
     assertThat(gone(kept)).isEmpty();
@@ -180,7 +190,7 @@ class RecoveryTest extends ThreeSites {
   void aLostVersionMayKnowAnyoneOnceAnErasureHasReachedItsPatients() {
     a.write();
     Snapshot kept = ledger.newest();
-    SiteLog restored = a.fork(new RemoteSiteLedger(ledger, "a"));
+    SiteLog restored = a.fork(ledger.callsOf("a"));
     a.appendPatients(List.of("p"));
     a.report();
     Snapshot lost = ledger.newest();
@@ -204,7 +214,7 @@ class RecoveryTest extends ThreeSites {
     Snapshot kept = ledger.newest();
     SiteLog restored = a;
     for (int loss = 1; loss <= 2; loss++) {
-      SiteLog backup = restored.fork(new RemoteSiteLedger(ledger, "a"));
+      SiteLog backup = restored.fork(ledger.callsOf("a"));
       restored.write();
       acceptLoss(backup);
       backup.write();
@@ -245,7 +255,7 @@ class RecoveryTest extends ThreeSites {
   void aForgottenLossLeavesAnEarlierSnapshotWholeWhenAnErasureFollows() {
     a.write();
     Snapshot kept = ledger.newest();
-    SiteLog restored = a.fork(new RemoteSiteLedger(ledger, "a"));
+    SiteLog restored = a.fork(ledger.callsOf("a"));
     a.appendPatients(List.of("p"));
     a.report();
     Snapshot lost = ledger.newest();
@@ -270,7 +280,7 @@ class RecoveryTest extends ThreeSites {
   void restoringAHistoryThatWasGivenUpLosesAllOfTheOneThatReplacedIt() {
     a.write();
     Snapshot kept = ledger.newest();
-    SiteLog older = a.fork(new RemoteSiteLedger(ledger, "a"));
+    SiteLog older = a.fork(ledger.callsOf("a"));
     IntStream.range(0, 5).forEach(_ -> a.write());
     acceptLoss(older);
     older.appendPatients(List.of("p"));
@@ -291,13 +301,13 @@ class RecoveryTest extends ThreeSites {
   void aSnapshotStaysKnownAsLostAfterASecondLoss() {
     a.write();
     Snapshot kept = ledger.newest();
-    SiteLog restored = a.fork(new RemoteSiteLedger(ledger, "a"));
+    SiteLog restored = a.fork(ledger.callsOf("a"));
     a.write();
     Snapshot lost = ledger.newest();
     acceptLoss(restored);
     IntStream.range(0, 5).forEach(_ -> restored.write());
     Snapshot between = ledger.newest();
-    SiteLog restoredAgain = restored.fork(new RemoteSiteLedger(ledger, "a"));
+    SiteLog restoredAgain = restored.fork(ledger.callsOf("a"));
     restored.write();
 
     acceptLoss(restoredAgain);

@@ -9,6 +9,7 @@ import static org.halvern.model.Refusal.Kind.UNAVAILABLE;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -55,7 +56,8 @@ class ReportsTest extends ThreeSites {
                 held.add(() -> result.complete(ledger.send(command, timeout)));
                 return result.join();
               },
-              "a");
+              "a",
+              Set::of);
       CompletableFuture<SiteVersion> floor = distant.floor();
       held.take().run();
       floor.join();
@@ -77,7 +79,7 @@ class ReportsTest extends ThreeSites {
   @Test
   void aRetryThatFindsItsEventsStoredIsStillCoveredFirst() {
     long stored = a.append();
-    SiteLog nextLeader = a.fork(new RemoteSiteLedger(ledger, "a"));
+    SiteLog nextLeader = a.fork(ledger.callsOf("a"));
     assertThat(shows(a, stored)).isFalse();
     nextLeader.report();
     assertThat(shows(a, stored)).isTrue();
@@ -86,7 +88,7 @@ class ReportsTest extends ThreeSites {
   @Test
   void aNewLeaderExtendsWhatItsPredecessorReported() {
     a.write();
-    SiteLog nextLeader = a.fork(new RemoteSiteLedger(ledger, "a"));
+    SiteLog nextLeader = a.fork(ledger.callsOf("a"));
     assertThat(nextLeader.write().position()).isEqualTo(2);
   }
 
@@ -106,7 +108,7 @@ class ReportsTest extends ThreeSites {
   @Test
   void anAcceptedLossGivesANewVersionAndShutsOutTheLostHistory() {
     a.write();
-    SiteLog restored = a.fork(new RemoteSiteLedger(ledger, "a"));
+    SiteLog restored = a.fork(ledger.callsOf("a"));
     a.write();
     long lost = a.write().version();
     ledger.admin.expire("admin", Duration.ZERO);
@@ -135,7 +137,7 @@ class ReportsTest extends ThreeSites {
   void aLostVersionIsMarkedAndNoOtherIs() {
     a.write();
     Snapshot kept = ledger.newest();
-    SiteLog restored = a.fork(new RemoteSiteLedger(ledger, "a"));
+    SiteLog restored = a.fork(ledger.callsOf("a"));
     a.write();
     long lostVersion = a.write().version();
     Snapshot lost = ledger.newest();
@@ -148,7 +150,7 @@ class ReportsTest extends ThreeSites {
     Snapshot between = ledger.newest();
     assertThat(goneIn(between)).isEmpty();
 
-    SiteLog restoredAgain = restored.fork(new RemoteSiteLedger(ledger, "a"));
+    SiteLog restoredAgain = restored.fork(ledger.callsOf("a"));
     restored.write();
     long lostAgain = restored.write().version();
     Snapshot later = ledger.newest();

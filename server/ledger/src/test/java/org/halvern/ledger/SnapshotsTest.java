@@ -9,6 +9,7 @@ import static org.halvern.model.Refusal.Kind.UNAVAILABLE;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
@@ -54,7 +55,7 @@ class SnapshotsTest extends ThreeSites {
     try (LedgerState forgetful = new LedgerState(folder.resolve("forgetful"))) {
       shared.forEach(forgetful::apply);
       Ledger forked = (command, _) -> forgetful.apply(command);
-      new SiteLog("b", new RemoteSiteLedger(forked, "b")).write();
+      new SiteLog("b", new RemoteSiteLedger(forked, "b", Set::of)).write();
       Snapshots snapshots = snapshotsOf(forked);
       Snapshot twin = snapshots.newest(Ledger.TIMEOUT).join();
       assertThat(twin.sequence()).isEqualTo(forgotten.sequence());

@@ -112,7 +112,7 @@ public final class SiteNode implements AutoCloseable {
     new BackupRoute(node, replica, ledgerClient, witness, eraser, scratch).serve();
     AuditRoutes.serve(node, ledgerClient.audit());
     ledgerClient.showHoldings(this::holdings, reporter::holds);
-    ledgerClient.testify(this::testimony, replica);
+    ledgerClient.testify(this::testimony, replica::seating);
     SiteStatus status =
         new SiteStatus(
             replica,

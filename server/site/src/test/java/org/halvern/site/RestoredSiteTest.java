@@ -137,6 +137,18 @@ class RestoredSiteTest {
   }
 
   @Test
+  void noLossIsAcceptedWhileRemovedReplicasMayHoldMoreThanABackup() throws Exception {
+    start(3);
+    Path backup = backUp("a.zip");
+    write("a-2", event("later", 1, "p2"));
+    cluster.stop(REPLICAS);
+    cluster.remove("a-2", "a-3");
+    restore(backup, "a-1");
+
+    assertThat(admin("sites/a/accept-loss", "").expect(409).error()).contains("[a-2, a-3]");
+  }
+
+  @Test
   void aBackupFromAFullDiskDoesNotWaitForRemovedReplicas() throws Exception {
     start(3);
     cluster.at("a-1").persistently(NodeClient::export).expect(200);

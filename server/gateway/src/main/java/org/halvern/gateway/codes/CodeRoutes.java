@@ -228,7 +228,7 @@ public final class CodeRoutes {
   }
 
   private void download(Context request) throws IOException {
-    long version = Parameters.number("version", request.pathParam("version"), Integer.MAX_VALUE);
+    long version = Parameters.number("version", request.pathParam("version"), Long.MAX_VALUE);
     StreamedReply.send(
         request, VocabularyFile.MEDIA_TYPE, out -> vocabularies.copyTo(version, out));
   }

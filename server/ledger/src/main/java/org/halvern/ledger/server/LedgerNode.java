@@ -49,7 +49,8 @@ public final class LedgerNode {
     CommandQueue commands = new CommandQueue(replica::propose);
     LedgerClient client = new LedgerClient(node);
     continuity.watch(replica);
-    client.testify(() -> Testimony.newBuilder().setCounts(continuity.isUnbroken()), replica);
+    client.testify(
+        () -> Testimony.newBuilder().setCounts(continuity.isUnbroken()), replica::seating);
     Reviewer reviewer = new Reviewer(node, replica, machine, commands, continuity, client);
     node.rpcServer()
         .handleBlocking(

@@ -38,6 +38,8 @@ record LedgerStatus(
     }
     if (member.leader() && ready) {
       describe(machine.doubts(), problems, details);
+      details.put(
+          "retiredSites", machine.knownSites().stream().filter(machine::isRetired).toList());
     }
     boolean starting = member.state() == NodeStatus.State.SERVING && !ready;
     return new NodeStatus(

@@ -51,6 +51,17 @@ final class LossSurvey {
       // The ledger has forgotten that loss. Only the site can say how far back it went.
       return Optional.empty();
     }
+    List<String> removed =
+        standing.getReplicasList().stream()
+            .filter(name -> replicas.stream().noneMatch(replica -> replica.name().equals(name)))
+            .toList();
+    if (!removed.isEmpty()) {
+      throw new Refusal(
+          Refusal.Kind.CONFLICT,
+          ("%s have left cluster.yaml since site %s's last write, and may hold it. Put them back and"
+                  + " start them, empty if their disks are gone")
+              .formatted(removed, site));
+    }
     if (most.getPoint().getPosition() == 0) {
       throw new Refusal(
           Refusal.Kind.CONFLICT,

@@ -1,14 +1,10 @@
 package org.halvern.ledger.server;
 
-import static java.util.stream.Collectors.toSet;
-
 import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,7 +16,6 @@ import org.halvern.ledger.wire.Doubts;
 import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.Result;
 import org.halvern.ledger.wire.Review;
-import org.halvern.ledger.wire.Seatings;
 import org.halvern.ledger.wire.Testimony;
 import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
@@ -31,7 +26,6 @@ import org.halvern.node.config.Role;
 import org.halvern.node.rpc.RpcException;
 import org.halvern.node.work.NodeThreads;
 import org.halvern.replication.Replica;
-import org.halvern.replication.Seating;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -227,7 +221,9 @@ final class Reviewer implements AutoCloseable {
             vouching.add(witness.name());
           }
         });
-    Set<String> confirmed = vouchedFor(cluster, heard, vouching);
+    HeardReplicas replicas = new HeardReplicas(cluster, heard);
+    List<String> confirmed =
+        cluster.sites().stream().filter(site -> replicas.confirm(site, vouching)).sorted().toList();
     Set<String> witnessing = new HashSet<>(confirmed);
     cluster.sites().stream()
         .filter(
@@ -240,29 +236,6 @@ final class Reviewer implements AutoCloseable {
         .addAllConfirmedSites(confirmed)
         .setWitnessed(new WitnessQuorum(node, machine).sufficesToTrust(witnessing))
         .build();
-  }
-
-  /**
-   * The sites whose vouching replicas meet every majority that may have acknowledged a write.
-   * Removed replicas count until they lose their seats. Added ones need only answer, since they
-   * cannot serve before their site is confirmed and has a leader.
-   */
-  private static Set<String> vouchedFor(
-      ClusterConfig cluster, Map<NodeConfig, Testimony> heard, Set<String> vouching) {
-    Set<String> mostVouch = SiteWitness.heardSites(cluster, vouching);
-    Set<String> answering = heard.keySet().stream().map(NodeConfig::name).collect(toSet());
-    Set<String> confirmed = new TreeSet<>();
-    for (String site : SiteWitness.heardSites(cluster, answering)) {
-      Optional<Seating> seats =
-          Seatings.newest(
-              cluster.replicas(site).stream().map(heard::get).filter(Objects::nonNull).toList());
-      if (mostVouch.contains(site)
-          ? seats.orElse(Seating.NONE).meetsEveryQuorum(vouching)
-          : seats.filter(known -> known.isQuorum(vouching)).isPresent()) {
-        confirmed.add(site);
-      }
-    }
-    return confirmed;
   }
 
   /** Returns once this replica has applied the command. */

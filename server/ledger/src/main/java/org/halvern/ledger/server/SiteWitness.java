@@ -2,18 +2,14 @@ package org.halvern.ledger.server;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.halvern.ledger.wire.LedgerMethods;
 import org.halvern.ledger.wire.Nothing;
 import org.halvern.ledger.wire.Seen;
@@ -72,14 +68,13 @@ final class SiteWitness implements Witness {
     return Optional.of(
         () -> {
           ClusterConfig cluster = node.cluster();
-          Map<String, Seen> answers = poll(cluster);
+          Map<NodeConfig, Testimony> answers = poll(cluster);
           List<NodeConfig> needed =
               awaitedSites(cluster, answers).stream()
                   .flatMap(site -> cluster.replicas(site).stream())
                   .filter(_ -> !isWaived())
                   .toList();
-          poll(node, needed, LONG_TIMEOUT)
-              .forEach((witness, testimony) -> answers.put(witness.name(), testimony.getSeen()));
+          answers.putAll(poll(node, needed, LONG_TIMEOUT));
           Mark highest = highest(answers);
           List<String> unheard = awaitedSites(cluster, answers);
           if (!unheard.isEmpty() && !isWaived()) {
@@ -98,12 +93,13 @@ final class SiteWitness implements Witness {
   @Override
   public boolean recognizes(Predicate<Mark> holds) {
     ClusterConfig cluster = node.cluster();
-    Map<String, Seen> answers = poll(cluster);
+    Map<NodeConfig, Testimony> answers = poll(cluster);
     List<NodeConfig> replicas = cluster.nodes(Role.SITE);
     List<Seen> marks =
         replicas.stream()
-            .map(replica -> answers.get(replica.name()))
+            .map(answers::get)
             .filter(Objects::nonNull)
+            .map(Testimony::getSeen)
             .toList();
     if (2 * marks.size() < replicas.size()) {
       throw new ProblemRefusal(
@@ -125,7 +121,7 @@ final class SiteWitness implements Witness {
   public boolean knowsLaterHistory() {
     return machine.isFounded()
         && poll(node.cluster()).values().stream()
-            .anyMatch(seen -> seen.getEpoch() > machine.epoch());
+            .anyMatch(heard -> heard.getSeen().getEpoch() > machine.epoch());
   }
 
   @Override
@@ -133,28 +129,10 @@ final class SiteWitness implements Witness {
     return isWaived();
   }
 
-  private List<String> awaitedSites(ClusterConfig cluster, Map<String, Seen> answers) {
-    return unheardSites(cluster, answers.keySet()).stream()
-        .filter(site -> !machine.isRetired(site))
-        .toList();
-  }
-
-  /** The sites of which a majority answered. */
-  static Set<String> heardSites(ClusterConfig cluster, Set<String> answered) {
-    Set<String> heard = new TreeSet<>(cluster.sites());
-    unheardSites(cluster, answered).forEach(heard::remove);
-    return heard;
-  }
-
-  /** The sites of which no majority answered. */
-  static List<String> unheardSites(ClusterConfig cluster, Set<String> answered) {
+  private List<String> awaitedSites(ClusterConfig cluster, Map<NodeConfig, Testimony> answers) {
+    HeardReplicas heard = new HeardReplicas(cluster, answers);
     return cluster.sites().stream()
-        .filter(
-            site -> {
-              List<NodeConfig> replicas = cluster.replicas(site);
-              return replicas.stream().map(NodeConfig::name).filter(answered::contains).count()
-                  <= replicas.size() / 2;
-            })
+        .filter(site -> !heard.meetEveryQuorum(site) && !machine.isRetired(site))
         .toList();
   }
 
@@ -183,16 +161,14 @@ final class SiteWitness implements Witness {
     return !waiverEnds.passed() && machine.epoch() == waivedEpoch;
   }
 
-  /** By node name. */
-  private Map<String, Seen> poll(ClusterConfig cluster) {
+  private Map<NodeConfig, Testimony> poll(ClusterConfig cluster) {
     CompletableFuture<Void> checked =
         CompletableFuture.runAsync(continuity::check, Thread::startVirtualThread);
-    Map<String, Seen> answers = new HashMap<>();
-    poll(
+    Map<NodeConfig, Testimony> answers =
+        poll(
             node,
             cluster.nodes().stream().filter(witness -> witness.role() != Role.LEDGER).toList(),
-            TIMEOUT)
-        .forEach((witness, testimony) -> answers.put(witness.name(), testimony.getSeen()));
+            TIMEOUT);
     checked.join();
     return answers;
   }
@@ -203,16 +179,15 @@ final class SiteWitness implements Witness {
     return ask(node, witnesses, LedgerMethods.TESTIFY, Nothing.getDefaultInstance(), timeout);
   }
 
-  /** Makes every node in reach a witness of all that the ledger has committed, and names them. */
-  static Set<String> tellAllNodes(NodeContext node, Duration timeout) {
+  /** Makes every node in reach a witness of all that the ledger has committed. */
+  static HeardReplicas tellAllNodes(NodeContext node, Duration timeout) {
     return tellAllNodes(node, LedgerMethods.CALL_BACK, Nothing.getDefaultInstance(), timeout);
   }
 
-  static <Q> Set<String> tellAllNodes(
-      NodeContext node, RpcMethod<Q, Nothing> method, Q request, Duration timeout) {
-    return ask(node, node.cluster().nodes(), method, request, timeout).keySet().stream()
-        .map(NodeConfig::name)
-        .collect(Collectors.toSet());
+  static <Q> HeardReplicas tellAllNodes(
+      NodeContext node, RpcMethod<Q, Testimony> method, Q request, Duration timeout) {
+    ClusterConfig cluster = node.cluster();
+    return new HeardReplicas(cluster, ask(node, cluster.nodes(), method, request, timeout));
   }
 
   private static <Q, R> Map<NodeConfig, R> ask(
@@ -234,8 +209,9 @@ final class SiteWitness implements Witness {
     return answers;
   }
 
-  private synchronized Mark highest(Map<String, Seen> answers) {
-    for (Seen answer : answers.values()) {
+  private synchronized Mark highest(Map<NodeConfig, Testimony> answers) {
+    for (Testimony testimony : answers.values()) {
+      Seen answer = testimony.getSeen();
       if (machine.isForeign(highestHeard)
           || (!machine.isForeign(answer)
               && LedgerMethods.SEEN_ORDER.compare(answer, highestHeard) > 0)) {

@@ -22,14 +22,14 @@ record WitnessQuorum(NodeContext node, LedgerMachine machine) {
    * @return the sites of which most replicas took part
    */
   Set<String> tell(Duration timeout) {
-    return SiteWitness.heardSites(node.cluster(), SiteWitness.tellAllNodes(node, timeout));
+    return SiteWitness.tellAllNodes(node, timeout).sitesWithQuorum();
   }
 
   /** The same, for the revocation of a token. */
   Set<String> tellRevoked(String name, Duration timeout) {
     TokenName token = TokenName.newBuilder().setName(name).setEpoch(machine.epoch()).build();
-    return SiteWitness.heardSites(
-        node.cluster(), SiteWitness.tellAllNodes(node, LedgerMethods.TELL_REVOKED, token, timeout));
+    return SiteWitness.tellAllNodes(node, LedgerMethods.TELL_REVOKED, token, timeout)
+        .sitesWithQuorum();
   }
 
   /** Refuses to acknowledge an act that is done, and that too few sites know of. */

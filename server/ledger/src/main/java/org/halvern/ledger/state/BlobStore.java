@@ -64,11 +64,22 @@ final class BlobStore {
     chunkCount(id);
     long version = vocabularyVersion();
     if (version == 0 || !vocabularyBlob(version).equals(id)) {
-      version = Math.max(version, epochStart) + 1;
-      store.put(KeySpace.VOCABULARIES.key(version), id.getBytes(UTF_8));
-      store.putLong(VOCABULARY_VERSION, version);
+      addVersion(id, epochStart);
     }
-    return version;
+    return vocabularyVersion();
+  }
+
+  /** The vocabulary may have taken its version from one that was lost, and that gateways keep. */
+  void renumberVocabulary(long epochStart) {
+    if (vocabularyVersion() > 0) {
+      addVersion(vocabularyBlob(vocabularyVersion()), epochStart);
+    }
+  }
+
+  private void addVersion(String id, long epochStart) {
+    long version = Math.max(vocabularyVersion(), epochStart) + 1;
+    store.put(KeySpace.VOCABULARIES.key(version), id.getBytes(UTF_8));
+    store.putLong(VOCABULARY_VERSION, version);
   }
 
   String vocabularyBlob(long version) {

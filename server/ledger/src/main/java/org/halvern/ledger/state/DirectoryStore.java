@@ -2,6 +2,10 @@ package org.halvern.ledger.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.carrotsearch.hppc.LongHashSet;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
@@ -16,6 +20,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.halvern.ledger.wire.Blanking;
 import org.halvern.ledger.wire.Cut;
 import org.halvern.ledger.wire.DirectoryPage;
@@ -41,6 +46,11 @@ final class DirectoryStore {
 
   /** Pages stay out of the store's blob files, from which an erased name would not go. */
   private static final int PAGE_BYTES = Store.LARGE_VALUE_BYTES * 3 / 4;
+
+  /** A blanking must fit in one reply. */
+  private static final int BLANKING_NAMES = REPLY_BYTES / 5;
+
+  private static final HashFunction NAME_HASH = Hashing.farmHashFingerprint64();
 
   private final Store store;
   private DirectoryPlace place;
@@ -152,24 +162,59 @@ final class DirectoryStore {
     Blanking.Builder blanking = Blanking.newBuilder().setSite(site.name);
     blanking.addListsBuilder().setHistory(site.history).addAllOrdinals(ordinals);
     for (int history = 0; history < site.history; history++) {
-      BitSet same = ordinalsOf(site, history, erased);
+      BitSet same = ordinalsOf(site, history, name -> erased.contains(ByteBuffer.wrap(name)));
       blank(site, history, same, _ -> {});
       if (history == site.history - 1) {
         same.or(kept);
       }
       blanking.addListsBuilder().setHistory(history).addAllOrdinals(same.stream().boxed().toList());
     }
+    publish(site, blanking, ordinals);
+    return blanking.getListsList().stream().skip(1).anyMatch(list -> list.getOrdinalsCount() > 0);
+  }
+
+  /**
+   * Blanks the names that only the site's earlier histories have, since the site cannot erase what
+   * it no longer knows. No snapshot may still name those histories.
+   */
+  void forgetEarlierHistories(Site site) {
+    // Hashes take far less heap than names, and a clash can only spare a name.
+    LongHashSet present = new LongHashSet();
+    List<byte[]> page = PackedNames.unpack(namesFrom(site, 0));
+    for (int next = page.size(); !page.isEmpty(); next += page.size()) {
+      page.forEach(name -> present.add(NAME_HASH.hashBytes(name).asLong()));
+      page = PackedNames.unpack(namesFrom(site, next));
+    }
+    for (int history = 0; history < site.history; history++) {
+      BitSet lost =
+          ordinalsOf(site, history, name -> !present.contains(NAME_HASH.hashBytes(name).asLong()));
+      for (List<Integer> some : Lists.partition(lost.stream().boxed().toList(), BLANKING_NAMES)) {
+        BitSet ordinals = new BitSet();
+        some.forEach(ordinals::set);
+        blank(site, history, ordinals, _ -> {});
+        Blanking.Builder blanking = Blanking.newBuilder().setSite(site.name);
+        blanking.addListsBuilder().setHistory(history).addAllOrdinals(some);
+        // No ordinal is negative, so no erasure has the same hash.
+        publish(site, blanking, Iterables.concat(List.of(-1 - history), some));
+      }
+    }
+    site.forgottenHistories = site.history;
+  }
+
+  /**
+   * @param distinction goes into the hash by which a copy names the blankings that it has had
+   */
+  private void publish(Site site, Blanking.Builder blanking, Iterable<Integer> distinction) {
     store.reclaim(key(site.name, 0, 0), key(site.name, site.history + 1, 0));
     Hasher erasures =
         Hashing.farmHashFingerprint64()
             .newHasher()
             .putLong(place.getErasures())
             .putString(site.name, UTF_8);
-    ordinals.forEach(erasures::putInt);
+    distinction.forEach(erasures::putInt);
     blanking.setErasures(erasures.hash().asLong());
     store.put(KeySpace.BLANKINGS.key(place.getErasures()), blanking.build());
     moveTo(place.toBuilder().setErasures(blanking.getErasures()));
-    return blanking.getListsList().stream().skip(1).anyMatch(list -> list.getOrdinalsCount() > 0);
   }
 
   /** The directory's erasures, if names of them may still lie in the log. */
@@ -209,8 +254,7 @@ final class DirectoryStore {
             int first = endOf(key) - names.getLengthsCount();
             PackedNames left = new PackedNames();
             for (byte[] name : PackedNames.unpack(names)) {
-              boolean goes =
-                  ordinals.get(first + left.count()) && name.length > 0 && !Ranges.isErased(name);
+              boolean goes = ordinals.get(first + left.count()) && namesSomeone(name);
               if (goes) {
                 gone.accept(ByteBuffer.wrap(name));
               }
@@ -223,25 +267,25 @@ final class DirectoryStore {
         });
   }
 
-  private BitSet ordinalsOf(Site site, int history, Set<ByteBuffer> wanted) {
+  /** Of the names that are not blank. */
+  private BitSet ordinalsOf(Site site, int history, Predicate<byte[]> wanted) {
     BitSet found = new BitSet();
     store.scan(
         key(site.name, history, 0),
         key(site.name, history + 1, 0),
         (key, value) -> {
-          Names names = Store.parse(value, Names.parser());
-          int[] ordinal = {endOf(key) - names.getLengthsCount()};
-          PackedNames.forEach(
-              names,
-              (utf8, offset, length) -> {
-                if (wanted.contains(ByteBuffer.wrap(utf8, offset, length))) {
-                  found.set(ordinal[0]);
-                }
-                ordinal[0]++;
-              });
+          List<byte[]> names = PackedNames.unpack(Store.parse(value, Names.parser()));
+          int ordinal = endOf(key) - names.size();
+          for (byte[] name : names) {
+            found.set(ordinal++, namesSomeone(name) && wanted.test(name));
+          }
           return true;
         });
     return found;
+  }
+
+  private static boolean namesSomeone(byte[] name) {
+    return name.length > 0 && !Ranges.isErased(name);
   }
 
   /** Some of the site's names, in order from an ordinal; none past the last. */

@@ -262,6 +262,7 @@ public final class LedgerState implements AutoCloseable {
         // Publishing lets the snapshot before it age, even if nobody asks for another.
         publish();
         retention().tick(command.getTick());
+        forgetEarlierHistories();
         sites.all().stream().filter(each -> each.abandoning).forEach(corrections::abandonOnceHeard);
       }
       case REGISTER ->
@@ -386,12 +387,11 @@ public final class LedgerState implements AutoCloseable {
       boolean wasUnheard = site.unheard;
       boolean speltOtherwise = site.maySpellOtherwise();
       int knownLosses = site.losses;
-      long knownErasures = directory.place().getErasures();
       reports().take(recovery.undoubted(site), report);
       if (site.losses > knownLosses && format == FORMAT) {
         site.noteForgottenLosses(knownLosses, logged.getKeptThroughList());
       }
-      if (wasUnheard && directory.place().getErasures() != knownErasures && format == FORMAT) {
+      if (wasUnheard && format == FORMAT) {
         site.blankedThrough = chain.newestSequence();
         site.blankedBeforePosition =
             Math.max(site.blankedBeforePosition, report.getExpiredBefore());
@@ -423,6 +423,9 @@ public final class LedgerState implements AutoCloseable {
     recovery.rebuild(rebuild);
     tokens.revokeAll(recovery.epochStart());
     audit.skipTo(recovery.epochStart());
+    if (format == FORMAT) {
+      blobs.renumberVocabulary(recovery.epochStart());
+    }
     retention().hold();
     publish();
     return recovery.epoch();
@@ -462,6 +465,17 @@ public final class LedgerState implements AutoCloseable {
       throw new Refusal(Refusal.Kind.BAD_INPUT, "the age of snapshots to expire is negative");
     }
     publish();
-    return retention().expire(olderThanMillis);
+    long expired = retention().expire(olderThanMillis);
+    forgetEarlierHistories();
+    return expired;
+  }
+
+  /** One site at a time, since it reads all of the site's names while other commands wait. */
+  private void forgetEarlierHistories() {
+    sites.all().stream()
+        .filter(site -> format == FORMAT && site.forgottenHistories < site.history)
+        .filter(chain::hasOnlyPresentHistory)
+        .findFirst()
+        .ifPresent(directory::forgetEarlierHistories);
   }
 }

@@ -35,6 +35,7 @@ record Reports(DirectoryStore directory, Corrections corrections, SnapshotChain 
     }
     boolean wasBehind = site.behind || !site.upgraded;
     site.point = report.getPoint();
+    site.replicas = report.getReplicasList();
     site.behind = true;
     if (!site.upgraded) {
       startOver(site, Math.min(report.getInheritedPatients(), site.patientCount));

@@ -43,6 +43,12 @@ final class Site {
 
   int keptPatients;
 
+  /** So many of the first lists have lost the names that a later one lacked. */
+  int forgottenHistories;
+
+  /** Those that may hold {@link #point}, whether or not they are still configured. */
+  List<String> replicas = List.of();
+
   /** The version does not cover {@link #point}, or some of the site's notes are not here yet. */
   boolean behind;
 
@@ -78,8 +84,8 @@ final class Site {
   boolean lossPending;
 
   /**
-   * The last snapshot from before the ledger learned of an erasure that it had forgotten. Those
-   * that a backup brought back may have events of patients whose names are now blank.
+   * The last snapshot from before it reported to a rebuilt ledger. Those that a backup brought back
+   * may have events of patients whom the site is free to erase.
    */
   long blankedThrough;
 
@@ -113,6 +119,8 @@ final class Site {
     noteCount = standing.getNoteCount();
     history = stored.getHistory();
     keptPatients = stored.getKeptPatients();
+    forgottenHistories = stored.getForgottenHistories();
+    replicas = standing.getReplicasList();
     behind = standing.getBehind();
     unheard = stored.getUnheard();
     upgraded = stored.getUpgraded();
@@ -289,6 +297,7 @@ final class Site {
     return Standing.newBuilder()
         .setVersion(version)
         .setFloor(point)
+        .addAllReplicas(replicas)
         .setPatientCount(patientCount)
         .setNoteCount(noteCount)
         .setBehind(behind)
@@ -307,6 +316,7 @@ final class Site {
         .addAllUntold(untold.values())
         .setHistory(history)
         .setKeptPatients(keptPatients)
+        .setForgottenHistories(forgottenHistories)
         .setAbandoning(abandoning)
         .setBlankedThrough(blankedThrough)
         .setBlankedBeforePosition(blankedBeforePosition)

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.halvern.ledger.wire.Cut;
 import org.halvern.ledger.wire.Pin;
 import org.halvern.ledger.wire.StoredPin;
@@ -88,8 +89,7 @@ final class SnapshotChain {
     if (cut.getVersionsList().stream().anyMatch(version -> lacksNames(cut, version))) {
       throw new Refusal(
           Refusal.Kind.EXPIRED,
-          "that snapshot had expired before the ledger was rebuilt, and a site has erased patients"
-              + " since; run the query on the newest");
+          "that snapshot had expired before the ledger was rebuilt; run the query on the newest");
     }
     return handOut(cut);
   }
@@ -150,9 +150,9 @@ final class SnapshotChain {
             && version.getPoint().getPosition() > keptPosition);
   }
 
-  /** A backup of the ledger can bring back a snapshot that had expired before an erasure. */
+  /** A backup of the ledger can bring back a snapshot that a site has given up, and may erase. */
   private boolean lacksNames(Cut cut, Version version) {
-    if (!sites.isKnown(version.getSite())) {
+    if (version.getUnknown() || !sites.isKnown(version.getSite())) {
       return false;
     }
     Site site = sites.named(version.getSite());
@@ -241,6 +241,17 @@ final class SnapshotChain {
     // A site that the oldest snapshot lacks was added later, at position 0.
     long position = oldestPositions.getOrDefault(site.name, 0L);
     return lossIsRetained(site) ? Math.min(position, site.lossPosition) : position;
+  }
+
+  /** Whether every snapshot that is left has the site's present list of patients. */
+  boolean hasOnlyPresentHistory(Site site) {
+    Predicate<Version> ofSite = version -> version.getSite().equals(site.name);
+    Predicate<Version> present = version -> version.getHistory() == site.history;
+    return stored(oldestSequence).getVersionsList().stream().anyMatch(ofSite.and(present))
+        && pins.headMap(oldestSequence).values().stream()
+            .flatMap(pin -> pin.getCut().getVersionsList().stream())
+            .filter(ofSite)
+            .allMatch(present);
   }
 
   private boolean lossIsRetained(Site site) {

@@ -18,14 +18,16 @@ public final class LedgerMethods {
    * Served by every node: it calls the ledger, and syncs the mark of the answer. Telling it a mark
    * instead could overwrite one that the ledger has forgotten.
    */
-  public static final RpcMethod<Nothing, Nothing> CALL_BACK =
-      RpcMethod.unary("ledger.v3/CallBack", Nothing.parser(), Nothing.parser(), Role.LEDGER);
+  public static final RpcMethod<Nothing, Testimony> CALL_BACK =
+      RpcMethod.unary("ledger.v3/CallBack", Nothing.parser(), Testimony.parser(), Role.LEDGER);
 
   /** A {@link #CALL_BACK} for which the node also saves that the token of this name is revoked. */
-  public static final RpcMethod<TokenName, Nothing> TELL_REVOKED =
-      RpcMethod.unary("ledger.v3/TellRevoked", TokenName.parser(), Nothing.parser(), Role.LEDGER);
+  public static final RpcMethod<TokenName, Testimony> TELL_REVOKED =
+      RpcMethod.unary("ledger.v3/TellRevoked", TokenName.parser(), Testimony.parser(), Role.LEDGER);
 
-  /** Served by every node: whether it knows the token of this name as revoked. */
+  /**
+   * Served by every node: whether the token of this name is revoked. It refuses if it cannot say.
+   */
   public static final RpcMethod<TokenName, StoredToken> RECALL_TOKEN =
       RpcMethod.unary(
           "ledger.v3/RecallToken", TokenName.parser(), StoredToken.parser(), Role.values());

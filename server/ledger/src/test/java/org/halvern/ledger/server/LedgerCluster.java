@@ -25,6 +25,7 @@ import java.util.function.UnaryOperator;
 import org.halvern.ledger.LedgerClient;
 import org.halvern.ledger.RequestKey;
 import org.halvern.ledger.SiteLog;
+import org.halvern.ledger.wire.Testimony;
 import org.halvern.model.Snapshot;
 import org.halvern.node.LoopbackLayout;
 import org.halvern.node.Node;
@@ -35,6 +36,7 @@ import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
 import org.halvern.node.http.Json;
 import org.halvern.replication.Replicas;
+import org.halvern.replication.Seating;
 
 /**
  * Three real ledger nodes, a gateway and sites, in this JVM over real sockets. Sites and the
@@ -51,6 +53,9 @@ public final class LedgerCluster implements AutoCloseable {
 
   /** Whether such connections are silent. */
   public volatile BiPredicate<String, String> cut = (_, _) -> false;
+
+  /** By node, the seats that a site's replica claims to know. */
+  final Map<String, Seating> seats = new ConcurrentHashMap<>();
 
   private final Path root;
   private final ClusterDirectory shared;
@@ -210,7 +215,11 @@ public final class LedgerCluster implements AutoCloseable {
               return LedgerNode.start(node, timing);
             }
             : node -> {
-              clients.put(name, new LedgerClient(node));
+              LedgerClient client = new LedgerClient(node);
+              client.testify(
+                  () -> Testimony.newBuilder().setCounts(true),
+                  () -> seats.getOrDefault(name, Seating.NONE));
+              clients.put(name, client);
               return clients.get(name);
             };
     nodes.put(name, Node.start(viewOf(name), name, role));

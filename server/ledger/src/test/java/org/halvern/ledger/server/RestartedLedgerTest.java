@@ -17,11 +17,16 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.halvern.ledger.RequestKey;
 import org.halvern.node.config.NodeConfig;
+import org.halvern.replication.Mark;
+import org.halvern.replication.Seating;
 import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -251,6 +256,7 @@ class RestartedLedgerTest {
       String retire = "/v1/admin/sites/c/retire";
 
       assertThat(cluster.http(cluster.leader(), "POST", retire, "").statusCode()).isEqualTo(503);
+      assertThat(cluster.status(cluster.leader()).path("retiredSites")).hasToString("[\"c\"]");
       cluster.restart("a-1");
       assertThat(cluster.http(cluster.leader(), "POST", retire, "").statusCode()).isEqualTo(200);
     }
@@ -319,6 +325,87 @@ class RestartedLedgerTest {
 
       assertThat(verdict(status)).isEqualTo(401);
     }
+  }
+
+  @Test
+  void aReplicaThatWasEmptiedDoesNotVouchForATokensStatus() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "b", "c"))) {
+      IntSupplier status = missRevocationAtA(cluster);
+      MoreFiles.deleteDirectoryContents(
+          cluster.dataDir("b-1"), RecursiveDeleteOption.ALLOW_INSECURE);
+      cluster.restart("b-1");
+      cluster.restart("a-1");
+
+      assertNeverServed(status);
+    }
+  }
+
+  @Test
+  void aSiteThatMissedARevocationDoesNotVouchOnceItsWitnessesHaveLeft() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "b", "c"))) {
+      IntSupplier status = missRevocationAtA(cluster);
+      cluster.configure(nodes -> nodes.stream().filter(node -> !"c".equals(node.site())).toList());
+      cluster.restart("a-1");
+
+      assertNeverServed(status);
+    }
+  }
+
+  /** Only the gateway, which missed it too, is left running. Returns a request at site a. */
+  private static IntSupplier missRevocationAtA(LedgerCluster cluster) throws IOException {
+    createToken(cluster);
+    IntSupplier status =
+        () -> cluster.httpAs(ADA, "a-1", "GET", "/v1/status", "", RequestKey.fresh()).statusCode();
+    await(() -> status.getAsInt() == 200);
+    List.of("a-1", GATEWAY).forEach(cluster::stop);
+    assertThat(revoke(cluster)).isEqualTo(200);
+    LEDGERS.forEach(cluster::stop);
+    List.of("b-1", "c-1").forEach(cluster::stop);
+    cluster.restart(GATEWAY);
+    return status;
+  }
+
+  /** A first request may be refused just because the nodes have yet to connect. */
+  private static void assertNeverServed(IntSupplier status) {
+    assertThat(IntStream.generate(status).limit(5))
+        .as("a revoked token's status")
+        .containsOnly(503);
+  }
+
+  /** The two that were taken out may be put back, and then speak for their site. */
+  @Test
+  void aReplicaThatIsAMinorityOfItsSeatsIsNoWitnessOfARevocation() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a"))) {
+      createToken(cluster);
+      cluster.seats.put("a-1", seats("a-1", "a-2", "a-3"));
+      assertThat(revoke(cluster)).isEqualTo(503);
+
+      cluster.seats.put("a-1", seats("a-1"));
+      assertThat(revoke(cluster)).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void twoRestartedNodesWaitForTheSeatsOfASiteThatWasCut() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a"))) {
+      List<String> pair = LEDGERS.subList(0, 2);
+      cluster.seats.put("a-1", seats("a-1", "a-2", "a-3"));
+      LEDGERS.forEach(cluster::stop);
+      for (String node : pair) {
+        cluster.restart(node);
+      }
+      Supplier<String> status = () -> pair.stream().map(cluster::status).toList().toString();
+
+      await(() -> status.get().matches(".*(\"leader\":true|sites \\[a]).*"));
+      assertThat(status.get()).doesNotContain("\"leader\":true");
+
+      cluster.seats.put("a-1", seats("a-1", "a-2"));
+      assertThat(cluster.leader()).isIn(pair);
+    }
+  }
+
+  private static Seating seats(String... nodes) {
+    return new Seating(Set.of(Set.of(nodes)), 1, 1, Mark.START);
   }
 
   /** The first that is not 503, which a node gives while the sites are slow. */

@@ -1,0 +1,67 @@
+package org.halvern.ledger.server;
+
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Maps;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.halvern.ledger.wire.Seatings;
+import org.halvern.ledger.wire.Testimony;
+import org.halvern.node.config.ClusterConfig;
+import org.halvern.node.config.NodeConfig;
+import org.halvern.replication.Seating;
+
+/**
+ * Whether the nodes that answered speak for their sites. They must be most of the configured
+ * replicas, and enough of the seats, which removed replicas keep until a change is complete.
+ */
+record HeardReplicas(ClusterConfig cluster, Map<NodeConfig, Testimony> heard) {
+  /** The sites at which whatever these nodes were told is known to a quorum. */
+  Set<String> sitesWithQuorum() {
+    return cluster.sites().stream()
+        .filter(
+            site ->
+                areMost(site, names(site))
+                    && seats(site).orElse(Seating.NONE).isQuorum(names(site)))
+        .collect(toSet());
+  }
+
+  /** Whether one of them knows whatever a quorum of the site was told. */
+  boolean meetEveryQuorum(String site) {
+    return meetEveryQuorum(site, names(site));
+  }
+
+  /**
+   * Whether those of them that vouch meet every majority that may have acknowledged a write. Added
+   * replicas need only answer, since they cannot serve before their site is confirmed and has a
+   * leader.
+   */
+  boolean confirm(String site, Set<String> vouching) {
+    return meetEveryQuorum(site, vouching)
+        || (areMost(site, names(site))
+            && seats(site).filter(all -> all.isQuorum(vouching)).isPresent());
+  }
+
+  private boolean meetEveryQuorum(String site, Set<String> nodes) {
+    return areMost(site, nodes) && seats(site).orElse(Seating.NONE).meetsEveryQuorum(nodes);
+  }
+
+  private boolean areMost(String site, Set<String> nodes) {
+    long present =
+        cluster.replicas(site).stream().filter(one -> nodes.contains(one.name())).count();
+    return 2 * present > cluster.replicas(site).size();
+  }
+
+  private Optional<Seating> seats(String site) {
+    return Seatings.newest(of(site).values());
+  }
+
+  private Set<String> names(String site) {
+    return of(site).keySet().stream().map(NodeConfig::name).collect(toSet());
+  }
+
+  private Map<NodeConfig, Testimony> of(String site) {
+    return Maps.filterKeys(heard, node -> site.equals(node.site()));
+  }
+}

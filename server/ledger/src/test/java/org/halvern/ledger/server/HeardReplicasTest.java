@@ -1,0 +1,33 @@
+package org.halvern.ledger.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Collections2;
+import com.google.common.collect.Maps;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import org.halvern.ledger.wire.Testimony;
+import org.halvern.node.LoopbackLayout;
+import org.halvern.node.config.ClusterConfig;
+import org.junit.jupiter.api.Test;
+
+class HeardReplicasTest {
+  @Test
+  void everySiteMustBeHeardThroughAMajority() throws IOException {
+    ClusterConfig cluster = LoopbackLayout.plan(List.of("a", "b"), 3, 3, 1);
+
+    assertThat(unheardSites(cluster, Set.of("a-1", "a-3", "b-2", "b-3"))).isEmpty();
+    assertThat(unheardSites(cluster, Set.of("a-1", "a-2", "a-3", "b-1"))).containsExactly("b");
+  }
+
+  private static List<String> unheardSites(ClusterConfig cluster, Set<String> answered) {
+    HeardReplicas heard =
+        new HeardReplicas(
+            cluster,
+            Maps.toMap(
+                Collections2.filter(cluster.nodes(), node -> answered.contains(node.name())),
+                _ -> Testimony.getDefaultInstance()));
+    return cluster.sites().stream().filter(site -> !heard.meetEveryQuorum(site)).toList();
+  }
+}

@@ -7,11 +7,11 @@
 - **`AS WRITTEN` builds whole events** wherever it needs ends. One patient of 200,000 amended rows can pass the deadline. It is linear, and cancellable.
 - **A count of many distinct keys** under `ENDING`, `ITS END` or a visit costs that many for each step. `AT LEAST 50000 CODES OF` on a patient with so many is slow. From the code alone.
 - **An inner `ALL WITHIN` that holds an OR of sequences or a third limit** still [doubles the plan with each OR](../bugs/nested-all-within.md), and about a dozen are refused as `too_costly`.
-- **Old text in a third spelling**, neither NFC nor NFD, is found only by typing just that, and a tag's key only in NFC. Comparing normalized text in the store would find all, but the store would have to know each snapshot's rules. Loading it again mends it.
 - **Never tried on a cluster:** one patient at 40 sites under every strategy, the same patients in all four formats, and ATLAS with several deaths or with a sex or birth that differs between sites.
 
 ## Ruled out
 
+- **Old text in a third spelling**, neither NFC nor NFD. Sites now [normalize what they have stored](../bugs/padded-patient-split-at-upgrade.md). On a cluster that both releases had filled, each of four spellings found such a code, prefix, unit, tag key and value. Only `UNDER` a code that an old vocabulary spells so needs that spelling, until the upgrade has loaded the vocabulary again.
 - **A period that ends after the year 9999 counts as open.** No time or date could show its end, and no event can follow it. The manual now says so.
 - **The history checker's brute force** writes only times in UTC and already keeps an open end open, so the changed meanings do not reach it.
 - **A changed event that is sent in binary with its mark** loses its stale tags like any other. `WritePathTest` now tries it.

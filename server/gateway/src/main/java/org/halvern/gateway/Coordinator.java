@@ -7,13 +7,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Maps;
 import java.security.SecureRandom;
-import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.halvern.formats.atlas.AtlasDefinition;
@@ -36,7 +34,6 @@ import org.halvern.model.Snapshot;
 import org.halvern.model.Vocabulary;
 import org.halvern.node.Deadline;
 import org.halvern.node.work.MemoryBudget;
-import org.halvern.node.work.Priority;
 import org.halvern.node.work.Scheduler;
 
 /** Takes one query from its text to its answer: parse, get a snapshot, plan, queue, run. */
@@ -59,9 +56,6 @@ record Coordinator(
 
   private static final long CLIENT_WATCH_MILLIS = 100;
 
-  /** What a character of a query costs to parse. It lets short texts pass a queue of long ones. */
-  private static final long NANOS_PER_CHARACTER = 1000;
-
   private static final SecureRandom SALTS = new SecureRandom();
 
   /**
@@ -79,15 +73,16 @@ record Coordinator(
       long startNanos,
       BooleanSupplier abandoned)
       throws InterruptedException {
-    ParsedQuery written = request.atlas().isPresent() ? null : parse(request.text(), memory);
+    Deadline deadline = deadlineOf(request, startNanos);
+    ParsedQuery written =
+        request.atlas().isPresent() ? null : parse(request.text(), memory, startNanos, deadline);
     Attempt attempt = begin(request, asker, startNanos);
     Snapshot snapshot = attempt.found.snapshot();
-    Deadline deadline = attempt.deadline;
 
     ParsedQuery query =
         (written != null
                 ? written
-                : translate(request.atlas().orElseThrow(), snapshot, memory, deadline))
+                : translate(request.atlas().orElseThrow(), snapshot, memory, startNanos, deadline))
             .underRules(snapshot.rules());
     try {
       query = expand(query, snapshot, memory, deadline);
@@ -133,10 +128,13 @@ record Coordinator(
       CompletableFuture<Directory> directory,
       long snapshotNanos) {}
 
-  private Attempt begin(QueryBody request, Asker asker, long startNanos) {
+  private static Deadline deadlineOf(QueryBody request, long startNanos) {
     long timeoutNanos = request.timeout().toNanos();
-    Deadline deadline =
-        new Deadline(startNanos + timeoutNanos - Math.min(DELIVERY_NANOS, timeoutNanos / 10));
+    return new Deadline(startNanos + timeoutNanos - Math.min(DELIVERY_NANOS, timeoutNanos / 10));
+  }
+
+  private Attempt begin(QueryBody request, Asker asker, long startNanos) {
+    Deadline deadline = deadlineOf(request, startNanos);
     long asked = System.nanoTime();
     Act act = Act.query(asker.name(), request.text(), request.options());
     Snapshots.Found found = joined(snapshots.take(request.snapshot(), act, deadline.left()));
@@ -264,20 +262,33 @@ record Coordinator(
     }
   }
 
-  /** By the newest vocabulary. */
-  ParsedQuery translate(AtlasDefinition atlas, MemoryBudget.Account memory, Deadline deadline) {
-    return translate(atlas, joined(snapshots.newest(deadline.left())), memory, deadline);
+  /** Without running it. An ATLAS definition goes by the newest vocabulary. */
+  ParsedQuery read(QueryBody request, MemoryBudget.Account memory) {
+    long startNanos = System.nanoTime();
+    Deadline deadline = Deadline.after(request.timeout());
+    if (request.atlas().isEmpty()) {
+      return parse(request.text(), memory, startNanos, deadline);
+    }
+    Snapshot newest = joined(snapshots.newest(deadline.left()));
+    return translate(request.atlas().get(), newest, memory, startNanos, deadline);
   }
 
   private ParsedQuery translate(
-      AtlasDefinition atlas, Snapshot snapshot, MemoryBudget.Account memory, Deadline deadline) {
+      AtlasDefinition atlas,
+      Snapshot snapshot,
+      MemoryBudget.Account memory,
+      long startNanos,
+      Deadline deadline) {
     if (snapshot.vocabularyVersion() == 0) {
       throw new Refusal(
           Refusal.Kind.BAD_INPUT,
           "An ATLAS definition names concepts by id, and this snapshot has no vocabulary; an admin loads OMOP's with: halvern vocabulary --dir D FOLDER");
     }
     return parse(
-        atlas.query(vocabularies.concepts(snapshot.vocabularyVersion(), deadline)), memory);
+        atlas.query(vocabularies.concepts(snapshot.vocabularyVersion(), deadline)),
+        memory,
+        startNanos,
+        deadline);
   }
 
   private ParsedQuery expand(
@@ -290,14 +301,10 @@ record Coordinator(
     return query.expand(vocabulary);
   }
 
-  /** Under the scheduler, which bounds how many megabyte texts are being parsed at once. */
-  ParsedQuery parse(String text, MemoryBudget.Account memory) {
+  private ParsedQuery parse(
+      String text, MemoryBudget.Account memory, long startNanos, Deadline deadline) {
     memory.charge(QueryWeight.toParse(text));
-    AtomicReference<ParsedQuery> parsed = new AtomicReference<>();
-    scheduler
-        .job(Priority.aged(0, NANOS_PER_CHARACTER * text.length()), () -> false)
-        .run(1, _ -> parsed.set(ParsedQuery.parse(text)));
-    ParsedQuery query = Objects.requireNonNull(parsed.get());
+    ParsedQuery query = Parsing.parse(scheduler, text, startNanos, deadline);
     memory.charge(QueryWeight.ofLists(query));
     return query;
   }

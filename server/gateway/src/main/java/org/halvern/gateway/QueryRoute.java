@@ -17,7 +17,6 @@ import org.halvern.ledger.BlurKeys;
 import org.halvern.match.plan.Planner;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
-import org.halvern.node.Deadline;
 import org.halvern.node.auth.Permission;
 import org.halvern.node.auth.Principal;
 import org.halvern.node.http.ClientWatch;
@@ -59,12 +58,7 @@ record QueryRoute(
   private void explain(Context http, Principal principal) throws IOException {
     try (MemoryBudget.Account account = memory.openFor(principal.name())) {
       QueryBody request = QueryBody.from(read(http, account), List.of("query", "atlas"));
-      ParsedQuery query =
-          request
-              .atlas()
-              .map(
-                  atlas -> coordinator.translate(atlas, account, Deadline.after(request.timeout())))
-              .orElseGet(() -> coordinator.parse(request.text(), account));
+      ParsedQuery query = coordinator.read(request, account);
       http.contentType(Json.CONTENT_TYPE)
           .result(ReadingWriter.json(query, request.atlas().isPresent()));
     }

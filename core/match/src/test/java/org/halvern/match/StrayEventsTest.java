@@ -113,7 +113,7 @@ class StrayEventsTest {
             each -> {
               Set<String> certain = each.members(false, Planner.Output.NONE, Set.of(AWAY));
               assertThat(each.expected().keySet()).as("%s", each).containsAll(certain);
-              Planner.Output output = Planner.Output.values()[each.seed % 4];
+              Planner.Output output = List.of(Planner.Output.values()).get(each.seed % 4);
               boolean attrition = output == Planner.Output.NONE || each.seed % 3 == 0;
               assertThat(each.members(attrition, output, Set.of(AWAY)))
                   .as("%s with %s, attrition %s", each, output, attrition)

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -21,7 +20,6 @@ class StayRetractedByLastReleaseTest {
   }
 
   @Test
-  @KnownBug("the retracted stay after the reload")
   void aStayThatAnotherVisitNowGivesStaysRetracted() throws IOException {
     cluster.useFreshFolder(StayRetractedByLastReleaseTest.class);
     Path root = cluster.directory().root();

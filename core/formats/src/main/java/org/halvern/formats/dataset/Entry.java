@@ -55,6 +55,15 @@ public final class Entry {
   /** The row as release 0.2 read it, if this or another row of the patient was read otherwise. */
   @Nullable Entry previous;
 
+  /** The codes of the events that it gives for a whole stay, or a whole time in intensive care. */
+  List<Joint> joints = List.of();
+
+  /**
+   * @param dating the row that gives the event its time
+   * @param rows all that the event stands for
+   */
+  record Joint(String code, Entry dating, List<Entry> rows) {}
+
   /** Where the row was read, for the report. */
   int file;
 
@@ -221,6 +230,11 @@ public final class Entry {
    */
   public Fact visit(String kind, @Nullable When start) {
     return add(kind.equals(Codes.ADMISSION) ? Role.INPATIENT_VISIT : Role.VISIT, start).code(kind);
+  }
+
+  void givesFor(String code, Entry dating, List<Entry> rows) {
+    joints = joints.isEmpty() ? new ArrayList<>(3) : joints;
+    joints.add(new Joint(code, dating, rows));
   }
 
   Fact add(Role role, @Nullable When start) {

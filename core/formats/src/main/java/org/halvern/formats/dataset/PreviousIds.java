@@ -43,15 +43,19 @@ final class PreviousIds {
       }
     }
     var previousEvents = new IdentityHashMap<Entry, List<Event>>();
+    var joints = new PreviousJoints();
     for (List<Entry> rows : patients.values()) {
-      history.settleAsBefore(rows).forEach(old -> previousEvents.put(old.entry(), old.events()));
+      for (Outcome old : history.settleAsBefore(rows)) {
+        previousEvents.put(old.entry(), old.events());
+        joints.add(old);
+      }
     }
     return outcomes.stream()
-        .map(row -> tie(row, previousEvents.getOrDefault(row.entry().previous, List.of())))
+        .map(row -> tie(row, previousEvents.getOrDefault(row.entry().previous, List.of()), joints))
         .toList();
   }
 
-  private static Outcome tie(Outcome row, List<Event> previous) {
+  private static Outcome tie(Outcome row, List<Event> previous, PreviousJoints joints) {
     Set<String> ids = row.events().stream().map(event -> RowIds.own(event.id())).collect(toSet());
     Set<String> codes = row.events().stream().map(Event::code).collect(toSet());
     List<Event> gone = where(previous, old -> !ids.contains(RowIds.own(old.id())));
@@ -61,13 +65,16 @@ final class PreviousIds {
     for (Event event : row.events()) {
       List<Event> same =
           where(previous, old -> EventFields.composed(old.code()).equals(event.code()));
+      List<Event> others = joints.givenByOthers(row.entry(), event, !same.isEmpty());
       if (same.isEmpty()) {
         same = where(recoded, old -> columnOf(old).equals(columnOf(event)));
       }
       // An event that is new to its row must not bring back what was retracted of that row.
       String id = event.id();
-      for (Event old : Iterables.limit(same.isEmpty() ? gone : same, MAX_COUNTERPARTS)) {
-        id = RowIds.withPrevious(id, old.id());
+      List<Event> own = same.isEmpty() ? gone : same;
+      for (Event old : Iterables.limit(others.isEmpty() ? own : others, MAX_COUNTERPARTS)) {
+        // What release 0.1 gave another row was never this event.
+        id = RowIds.withPrevious(id, others.isEmpty() ? old.id() : RowIds.own(old.id()));
       }
       events.add(
           new Event(

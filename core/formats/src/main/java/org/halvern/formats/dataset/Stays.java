@@ -1,5 +1,6 @@
 package org.halvern.formats.dataset;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -159,6 +160,20 @@ final class Stays {
       stay.discharge.stay = stay;
       happenings.add(stay.discharge);
     }
+    noteRows(stay);
+  }
+
+  private static void noteRows(Stay stay) {
+    Entry first = stay.admission.entry;
+    List<Entry> rows = Lists.transform(stay.visits, visit -> visit.entry);
+    first.givesFor(Codes.ADMISSION, first, rows);
+    first.givesFor(Codes.STAY, first, rows);
+    for (Happening visit : stay.visits) {
+      if (stay.end != null && stay.end.equals(visit.end)) {
+        first.givesFor(Codes.DISCHARGE, visit.entry, rows);
+        return;
+      }
+    }
   }
 
   /**
@@ -279,6 +294,7 @@ final class Stays {
     }
     transfers.sort(BY_START);
     Happening current = null;
+    List<Entry> rows = new ArrayList<>(0);
     for (Happening next : transfers) {
       boolean isThere =
           current != null
@@ -288,7 +304,10 @@ final class Stays {
       if (!isThere) {
         next.fact.code(Codes.ICU_TRANSFER);
         current = next;
+        rows = new ArrayList<>(1);
+        next.entry.givesFor(Codes.ICU_TRANSFER, next.entry, rows);
       }
+      rows.add(next.entry);
     }
   }
 }

@@ -55,7 +55,7 @@ class CorrectedByLastReleaseTest {
     for (Run load :
         List.of(
             load("renumbered", "results", "--replace"), load("renumbered", "results", "--add"))) {
-      assertThat(load.expect(2).err()).contains("retracted under release 0.2.0");
+      assertThat(load.expect(2).err()).contains("may be the same one");
     }
     load("results", "results", "--replace", "--yes").succeeded();
     assertThat(load("renumbered", "results", "--replace").expect(2).err())

@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -19,7 +18,7 @@ import org.junit.jupiter.api.Test;
  */
 class RetractedByLastReleaseTest {
   private static final TestCluster CLUSTER = new TestCluster();
-  private static final String STOP = "retracted under release 0.2.0";
+  private static final String STOP = "may be the same one";
   private static final String RESULT = "\"LOINC:2823-3\"";
 
   @BeforeAll
@@ -109,10 +108,8 @@ class RetractedByLastReleaseTest {
   }
 
   @Test
-  @KnownBug("the stop names the new row")
   void theStopNamesTheRowThatMayBringTheEventBack() throws IOException {
     assertThat(load("b", renumbered("confirmed"), "confirmed", "--replace").expect(2).err())
-        .as("the stop names the new row")
         .contains("may be the same one");
     assertThat(members(RESULT)).doesNotContain("confirmed-wrong");
   }

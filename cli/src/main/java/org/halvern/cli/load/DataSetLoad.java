@@ -175,11 +175,14 @@ record DataSetLoad(
         refusals.add(refusal);
       }
     }
-    if (!refusals.isEmpty()) {
+    Crosscheck all = Crosscheck.of(reports);
+    if (!refusals.isEmpty() && !all.leftRows().isEmpty() && !order.crosscheck().isReported()) {
+      // The other sites name their changed rows only once they have heard of each other's.
+      return check(order.with(all), shares);
+    } else if (!refusals.isEmpty()) {
       List<String> reasons = refusals.stream().map(Refusal::getMessage).distinct().toList();
       throw new Refusal(refusals.getFirst().code(), String.join(System.lineSeparator(), reasons));
     }
-    Crosscheck all = Crosscheck.of(reports);
     if (all.outlines().values().stream().mapToLong(outline -> outline.length).sum()
         > Crosscheck.MAX_OUTLINE_BYTES) {
       if (!order.confirmed()) {

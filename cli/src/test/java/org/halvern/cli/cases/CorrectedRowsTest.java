@@ -11,6 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.halvern.client.SiteSource;
 import org.halvern.formats.EventFields;
@@ -129,6 +131,29 @@ final class CorrectedRowsTest {
     sites.load(changed, "--replace", "--yes").succeeded();
     sites.load(sites.omop("1,p1,7.2", "2,p2,5", "3,p1,4"), "--replace").succeeded();
     assertThat(sites.with(POTASSIUM)).containsExactly("p1 4.0", "p1 7.2", "p2 5.0");
+  }
+
+  /** Every row is renumbered, and the last load would also halve the table. */
+  @ParameterizedTest
+  @ValueSource(strings = {"--site=a", "--deal"})
+  void theStopNamesEveryRowThatItsYesWouldBringBack(String where) throws IOException {
+    IntFunction<List<String>> rows =
+        first -> IntStream.range(0, 40).mapToObj(i -> first + i + ",p" + i % 4 + "," + i).toList();
+    sites.run("load", where, sites.omop(rows.apply(0))).succeeded();
+    Predicate<Event> isWrong = event -> event.value() >= 4 && event.value() < 10;
+    for (String site : Hospitals.SITES) {
+      sites.events(site).stream().filter(isWrong).forEach(e -> sites.write(site, retraction(e)));
+    }
+    Path whole = sites.omop(rows.apply(100));
+    Path part = sites.omop(rows.apply(100).subList(0, 12));
+    String stop = sites.run("load", where, "--replace", whole).expect(2).err();
+    assertThat(sites.run("load", where, "--replace", part).expect(2).err())
+        .contains("would leave", "may be the same one");
+
+    sites.run("load", where, "--replace", "--yes", whole).succeeded();
+    assertThat(sites.events().stream().filter(isWrong))
+        .hasSize(6)
+        .allSatisfy(event -> assertThat(stop).contains(event.id()));
   }
 
   @Test

@@ -64,6 +64,20 @@ final class UpgradeReloadTest {
   }
 
   @Test
+  void theStopNamesARenumberedRowThatWasRetracted() throws IOException {
+    Event wrong = oldResult("a", 1, 7.1);
+    oldResult("a", 2, 5);
+    sites.write("a", retraction(wrong));
+    Path extract = sites.omop("9,p1,7.1", "2,p2,5");
+    String stop = sites.load(extract, "--instead-of", "legacy").expect(2).err();
+    reload(extract);
+
+    assertThat(stop)
+        .contains("events removed", wrong.id(), sites.only("p1", POTASSIUM).id())
+        .doesNotContain(sites.only("p2", POTASSIUM).id());
+  }
+
+  @Test
   void visitsThatAreNowJoinedLoseTheirOwnAdmissions() throws IOException {
     oldVisit(1, "p1", "10", "15");
     oldVisit(2, "p1", "12", "28");

@@ -11,6 +11,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -170,10 +171,24 @@ public final class NewestRows implements AutoCloseable {
 
     /** The id's stored row, and its rows in corrections that still wait. */
     public List<Event> findWithWaiting(String id) {
+      return findAll(id, standing::stands);
+    }
+
+    /**
+     * The id's first revision, even if a later one has taken its place. Compaction drops such a row
+     * at its own pace, so another replica may lack it.
+     */
+    public Optional<Event> findFirstRevision(String id) {
+      return findAll(id, (source, row) -> source.revision(row) == 1).stream()
+          .filter(event -> !event.deleted())
+          .findAny();
+    }
+
+    private List<Event> findAll(String id, BiPredicate<RowSource, Integer> wanted) {
       List<Event> events = new ArrayList<>();
       ObjIntConsumer<RowSource> note =
           (source, row) -> {
-            if (row < sizeOf(source) && standing.stands(source, row)) {
+            if (row < sizeOf(source) && wanted.test(source, row)) {
               events.add(source.event(row, id, patients));
             }
           };

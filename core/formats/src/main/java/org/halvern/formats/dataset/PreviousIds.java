@@ -43,7 +43,7 @@ final class PreviousIds {
       }
     }
     var previousEvents = new IdentityHashMap<Entry, List<Event>>();
-    var joints = new PreviousJoints();
+    var joints = new PreviousJoints(history.terms().corrections());
     for (List<Entry> rows : patients.values()) {
       for (Outcome old : history.settleAsBefore(rows)) {
         previousEvents.put(old.entry(), old.events());

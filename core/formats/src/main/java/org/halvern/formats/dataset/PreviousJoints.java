@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.halvern.formats.dataset.Entry.Joint;
 import org.halvern.formats.dataset.History.Outcome;
+import org.halvern.formats.source.RowIds;
 import org.halvern.model.Event;
 
 /**
@@ -18,11 +19,20 @@ final class PreviousJoints {
 
   private record Given(Event event, Entry by, Entry dating) {}
 
+  private final KnownCorrections corrections;
+
   /** By each row that they stood for, as that release read it. */
   private final Map<Key, Given> given = new HashMap<>();
 
+  PreviousJoints(KnownCorrections corrections) {
+    this.corrections = corrections;
+  }
+
   void add(Outcome previous) {
     for (Event event : previous.events()) {
+      if (!previous.entry().joints.isEmpty() && wasLeftOut(event)) {
+        continue;
+      }
       jointsOf(previous.entry(), event)
           .forEach(
               joint -> {
@@ -64,6 +74,11 @@ final class PreviousJoints {
             old ->
                 joint.code().equals(Codes.STAY)
                     || joint.rows().stream().anyMatch(row -> old.dating.equals(row.previous)));
+  }
+
+  /** For a correction under release 0.1, so that nobody could correct it again. */
+  private boolean wasLeftOut(Event event) {
+    return RowIds.ofFirstRelease(event.id()).stream().anyMatch(corrections::hasFormer);
   }
 
   private static Stream<Joint> jointsOf(Entry row, Event event) {

@@ -1,8 +1,10 @@
 package org.halvern.site.source;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -12,7 +14,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.halvern.formats.EventTimes;
 import org.halvern.formats.source.CorrectedIds;
 import org.halvern.formats.source.Crosscheck.LeftRow;
 import org.halvern.formats.source.LoadOrder;
@@ -40,14 +41,20 @@ final class ChangedRows {
   /** For each such patient and code, a new event of the load. */
   private final Map<String, Event> newcomers = new ConcurrentHashMap<>();
 
-  /** The ids that release 0.2 retracted, of whose rows nothing is known. */
+  /** The ids that release 0.2 retracted, of whose rows it kept no record. */
   private final List<String> unknown = new ArrayList<>();
+
+  /** By patient and each code, the ids that earlier releases corrected, where a row still shows. */
+  private final ListMultimap<String, String> traced = ArrayListMultimap.create();
+
+  /** The first of the events that the site has under no id. */
+  private final List<Event> newRows = new ArrayList<>();
 
   /** The keys of the corrected rows that other sites of a dealt load have lost. */
   private final Set<String> leftElsewhere;
 
   private final boolean hasUnknownElsewhere;
-  private volatile boolean hasNewRows;
+  private long newRowCount;
 
   ChangedRows(LoadRequest request, NewestRows stored, StoredCorrections corrections) {
     this.request = request;
@@ -56,6 +63,9 @@ final class ChangedRows {
             .map(LeftRow::key)
             .collect(Collectors.toSet());
     hasUnknownElsewhere = leftElsewhere.contains("");
+    if (request.isDataSet() && request.replacesLegacy() && !request.order().confirmed()) {
+      traceFirstRelease(stored);
+    }
     if (corrections.isEmpty()
         || request.order().kind() != LoadOrder.Kind.TABLES
         || !(request.holdsRows() || request.removesRows() || request.followsRemoval())) {
@@ -64,18 +74,48 @@ final class ChangedRows {
     try (NewestRows.Finder finder = stored.new Finder()) {
       stored.scanCorrections(
           id -> id.length() == RowIds.CONTENT_CHARS && CorrectedIds.mayBeOfDataSet(id),
-          row -> consider(row.event(), StoredCorrections.storedOriginal(finder, row.event().id())),
+          row -> consider(row.event(), finder),
           _ -> {});
     }
   }
 
-  private void consider(Event correction, Optional<Original> known) {
+  private void traceFirstRelease(NewestRows stored) {
+    try (NewestRows.Finder finder = stored.new Finder()) {
+      stored.scanCorrections(
+          id -> id.length() > RowIds.CONTENT_CHARS && !RowIds.ofFirstRelease(id).isEmpty(),
+          row ->
+              Stream.concat(
+                      finder.findFirstRevision(row.event().id()).stream(), Stream.of(row.event()))
+                  .filter(form -> !form.deleted())
+                  .forEach(this::trace),
+          _ -> {});
+    }
+  }
+
+  private void trace(Event form) {
+    keysOf(form).forEach(key -> traced.put(key, form.id()));
+  }
+
+  /** The row that was retracted stays on disk until a compaction after its last snapshot. */
+  private void considerUnknown(String id, NewestRows.Finder finder) {
+    Optional<Event> row = finder.findFirstRevision(id);
+    if (row.isEmpty()) {
+      unknown.add(id);
+    } else if (Original.isDue(row.get()) && request.isOwn(Original.of(id, row.get()))) {
+      // Its code or pseudonym may be spelled otherwise now, so any new row still stops the load.
+      unknown.add(id);
+      trace(row.get());
+    }
+  }
+
+  private void consider(Event correction, NewestRows.Finder finder) {
+    Optional<Original> known = StoredCorrections.storedOriginal(finder, correction.id());
     Original original = known.orElse(null);
     if (original == null && !correction.deleted()) {
       ofAnySource.add(correction.id());
       original = Original.of(correction.id(), request.asOwn(correction));
     } else if (original == null && request.mayRefreshOlderRelease()) {
-      unknown.add(correction.id());
+      considerUnknown(correction.id(), finder);
     }
     if (original != null
         && !original.hasLeft()
@@ -109,11 +149,22 @@ final class ChangedRows {
             : request.holdsRows() && row.rowContent().isPresent();
     return mayStandBeside(row) && needsNoOtherDate
         ? form.aliases().stream().limit(1).map(code -> form.patient() + code).toList()
-        : keysOf(form.patient(), form.code(), form.aliases());
+        : keysOf(form.patient(), form.code(), form.content(), form.aliases());
   }
 
-  private static List<String> keysOf(String patient, String code, List<String> aliases) {
-    return Stream.concat(Stream.of(code), aliases.stream()).map(name -> patient + name).toList();
+  private static List<String> keysOf(Event event) {
+    return keysOf(
+        Original.patientOf(event),
+        Original.codeOf(event),
+        Original.contentOf(event),
+        Original.aliasesOf(event));
+  }
+
+  private static List<String> keysOf(
+      String patient, String code, String content, List<String> aliases) {
+    return Stream.concat(Stream.of(code, code + content), aliases.stream())
+        .map(name -> patient + name)
+        .toList();
   }
 
   /** Whether it is a row of a table that the load lacks, without which a death in person counts. */
@@ -138,12 +189,21 @@ final class ChangedRows {
   }
 
   boolean hasUnknown() {
-    return !unknown.isEmpty() || hasUnknownElsewhere;
+    return !unknown.isEmpty() || !traced.isEmpty() || hasUnknownElsewhere;
   }
 
   /** The site has an event of the load under no id. Any thread may call it. */
-  void noteNewRow() {
-    hasNewRows = true;
+  void noteNewRow(Event event) {
+    if (!traced.isEmpty()) {
+      keysOf(event).stream()
+          .filter(traced::containsKey)
+          .forEach(key -> newcomers.putIfAbsent(key, event));
+    }
+    synchronized (newRows) {
+      if (newRowCount++ < Suspects.MOST_NAMED) {
+        newRows.add(event);
+      }
+    }
   }
 
   /** Any thread may call it. */
@@ -151,73 +211,67 @@ final class ChangedRows {
     if (event.deleted() || (corrected.isEmpty() && leftElsewhere.isEmpty())) {
       return;
     }
-    for (String key :
-        keysOf(Original.patientOf(event), Original.codeOf(event), Original.aliasesOf(event))) {
+    for (String key : keysOf(event)) {
       if (corrected.containsKey(key) || leftElsewhere.contains(key)) {
         newcomers.putIfAbsent(key, event);
       }
     }
   }
 
-  /** Returns the rows that have left, and remembers them, so that each stops one load at most. */
-  List<LeftRow> check(StoredCorrections corrections) {
-    List<LeftRow> left = new ArrayList<>();
-    unknown.stream()
-        .filter(id -> !corrections.wasMet(id))
-        .forEach(id -> left.add(new LeftRow(request.site(), id, "")));
+  /**
+   * Returns the rows that have left, and remembers them, so that each stops one load at most.
+   *
+   * @param isCheck whether the sites of a dealt load will hear of them, and check again
+   */
+  List<LeftRow> check(StoredCorrections corrections, boolean isCheck) {
     corrected.forEach(
         (key, original) -> {
-          if (corrections.wasMet(original.id())) {
-            return;
-          }
-          left.add(new LeftRow(request.site(), original.id(), key));
-          if (hidesDeathOfPerson(original)) {
-            return;
-          }
           // With no option, the load may be a further part of the table.
-          if ((newcomers.containsKey(key) && !mayStandBeside(original))
-              || (request.removesRows() && !ofAnySource.contains(original.id()))) {
+          if (!corrections.wasMet(original.id())
+              && !hidesDeathOfPerson(original)
+              && ((newcomers.containsKey(key) && !mayStandBeside(original))
+                  || (request.removesRows() && !ofAnySource.contains(original.id())))) {
             corrections.note(original.asLeft());
           }
         });
     if (request.order().confirmed()) {
       return List.of();
     }
-    Iterables.concat(left, request.order().crosscheck().leftRows())
-        .forEach(this::requireNoNewcomer);
-    return left;
+    // A stop before all sites have reported would name only some of the pairs.
+    String reasons =
+        !isCheck || request.order().crosscheck().isReported() ? reasons(corrections) : "";
+    if (!reasons.isEmpty()) {
+      throw new Refusal(Refusal.Kind.BAD_INPUT, reasons);
+    }
+    return left(corrections);
   }
 
-  private void requireNoNewcomer(LeftRow row) {
-    if (row.key().isEmpty() && hasNewRows) {
-      throw new Refusal(
-          Refusal.Kind.BAD_INPUT,
-          ("at site %s, the event %s was retracted under release 0.2.0, and this extract lacks its"
-                  + " row. If that row has changed or was renumbered, the load would bring it back."
-                  + " Load the last extract first with --replace, or give --yes if the event was another source's"
-                  + " or its row is gone")
-              .formatted(row.site(), row.id()));
-    }
-    Event newcomer = newcomers.get(row.key());
-    if (newcomer != null) {
-      throw refusal(row, newcomer);
-    }
+  /** The {@code --yes} that answers another stop would also save these rows unseen. */
+  Refusal addedTo(Refusal stop, StoredCorrections corrections) {
+    String reasons =
+        stop.kind() == Refusal.Kind.BAD_INPUT && !request.order().confirmed()
+            ? reasons(corrections)
+            : "";
+    return reasons.isEmpty()
+        ? stop
+        : new Refusal(stop.code(), stop.getMessage() + System.lineSeparator() + reasons);
   }
 
-  private Refusal refusal(LeftRow row, Event newcomer) {
-    return new Refusal(
-        Refusal.Kind.BAD_INPUT,
-        ("at site %s, the event %s was corrected or retracted by id, and its row has left the table"
-                + " %s. A new row of the same patient and code has come, which may be the same one,"
-                + " changed: the event %s at site %s, %s on %s. Give --yes to save it beside the correction,"
-                + " and retract it by that id if it is the same")
-            .formatted(
-                row.site(),
-                row.id(),
-                Differences.tableOf(newcomer),
-                newcomer.id(),
-                request.site(),
-                newcomer.code(),
-                EventTimes.formatDate(newcomer.localDate())));
+  private List<LeftRow> left(StoredCorrections corrections) {
+    return Streams.concat(
+            unknown.stream().map(id -> new LeftRow(request.site(), id, "")),
+            traced.entries().stream()
+                .map(row -> new LeftRow(request.site(), row.getValue(), row.getKey())),
+            corrected.entries().stream()
+                .map(row -> new LeftRow(request.site(), row.getValue().id(), row.getKey())))
+        .filter(row -> !corrections.wasMet(row.id()))
+        .toList();
+  }
+
+  private String reasons(StoredCorrections corrections) {
+    return new Suspects(request.site(), newcomers, newRows, newRowCount)
+        .of(
+            ImmutableSet.copyOf(
+                Iterables.concat(left(corrections), request.order().crosscheck().leftRows())));
   }
 }

@@ -64,7 +64,7 @@ final class DataSetEvents {
     if (!sent.deleted()
         && shared.changedRows().hasUnknown()
         && corrections.idsOf(sent.id()).allMatch(id -> batch.finder.find(id).isEmpty())) {
-      shared.changedRows().noteNewRow();
+      shared.changedRows().noteNewRow(batch.asStored(sent, ids.stored()));
     }
     if (sent.deleted() || corrections.isEmpty()) {
       take(sent, ids, null);

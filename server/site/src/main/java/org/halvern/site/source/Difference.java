@@ -121,25 +121,12 @@ public final class Difference implements Closeable {
       findings.personRows.hideDeaths(shared, this);
       rowKeys.overtakeRowsOfPatients(shared, this);
       findings.merges.dropLinks(shared, findings);
-      if (legacy == null) {
-        LegacyEvents.requireChoice(request, stored, findings);
-      } else {
-        legacyComparison = legacy.remove(request, findings, this::list);
+      try {
+        removeWhatGoes(shared);
+      } catch (Refusal stop) {
+        throw shared.changedRows().addedTo(stop, shared.corrections());
       }
-      Consumer<Row> lose = row -> lose(row, shared);
-      shared.overtaken().forEachNotIn(shared.kept(), lose);
-      shared.kept().addAll(shared.overtaken());
-      if (request.replaces()) {
-        scanRest(shared, inTables(), _ -> true, lose);
-        requireHalfOfEachTable();
-      } else if (request.order().kind() == LoadOrder.Kind.TABLES
-          && request.order().mode() == LoadOrder.Mode.UNSAID) {
-        requireNothingLacking(shared);
-      }
-      if (!request.order().confirmed()) {
-        requireNothingOmitted(shared);
-      }
-      crosscheck.leftRows().addAll(shared.changedRows().check(shared.corrections()));
+      crosscheck.leftRows().addAll(shared.changedRows().check(shared.corrections(), isCheck));
       if (!request.order().confirmed()) {
         rowKeys.requireNoneChanged(
             restOf(shared), shared.changedRows().unmet(shared.corrections()));
@@ -167,6 +154,28 @@ public final class Difference implements Closeable {
     }
     added.finish();
     removed.finish();
+  }
+
+  private void removeWhatGoes(BatchComparison.Shared shared) throws IOException {
+    LegacyRows legacy = shared.legacy();
+    if (legacy == null) {
+      LegacyEvents.requireChoice(request, shared.stored(), findings);
+    } else {
+      legacyComparison = legacy.remove(request, findings, this::list);
+    }
+    Consumer<Row> lose = row -> lose(row, shared);
+    shared.overtaken().forEachNotIn(shared.kept(), lose);
+    shared.kept().addAll(shared.overtaken());
+    if (request.replaces()) {
+      scanRest(shared, inTables(), _ -> true, lose);
+      requireHalfOfEachTable();
+    } else if (request.order().kind() == LoadOrder.Kind.TABLES
+        && request.order().mode() == LoadOrder.Mode.UNSAID) {
+      requireNothingLacking(shared);
+    }
+    if (!request.order().confirmed()) {
+      requireNothingOmitted(shared);
+    }
   }
 
   public long addedCount() {

@@ -150,7 +150,7 @@ record DataSetLoad(
     if (shares.size() == 1) {
       return order;
     }
-    Crosscheck known = check(order, shares);
+    Crosscheck known = check(order.with(Crosscheck.AWAITED), shares);
     Crosscheck before = Crosscheck.NONE;
     for (int checks = 1; checks < MOST_CHECKS && known.needsAnotherCheck(before); checks++) {
       before = known;
@@ -176,7 +176,7 @@ record DataSetLoad(
       }
     }
     Crosscheck all = Crosscheck.of(reports);
-    if (!refusals.isEmpty() && !all.leftRows().isEmpty() && !order.crosscheck().isReported()) {
+    if (!refusals.isEmpty() && !all.leftRows().isEmpty() && order.crosscheck().isAwaited()) {
       // The other sites name their changed rows only once they have heard of each other's.
       return check(order.with(all), shares);
     } else if (!refusals.isEmpty()) {

@@ -119,7 +119,7 @@ final class SiteShare implements Closeable {
   }
 
   /** An earlier load may have dealt this resource, visit or stay to another site. */
-  private static final class News {
+  private final class News {
     /** The patient whose events are passing, and those of their visits that other sites know of. */
     private String patient = "";
 
@@ -135,10 +135,13 @@ final class SiteShare implements Closeable {
         patient = event.patient();
         visitsTold.clear();
       }
-      if (event.code().equals(Codes.STAY)) {
-        told.add(
-            Notice.STAY_ELSEWHERE.asEvent(
-                patient, event.time(), event.details().withRowCodes(List.of())));
+      boolean isStay = event.code().equals(Codes.STAY);
+      if (isStay || event.code().equals(Codes.ICU_TRANSFER)) {
+        Notice notice = isStay ? Notice.STAY_ELSEWHERE : Notice.TRANSFER_ELSEWHERE;
+        told.add(notice.asEvent(patient, event.time(), event.details().withRowCodes(List.of())));
+      }
+      if (event.code().equals(Codes.BIRTH) && kind == LoadOrder.Kind.TABLES) {
+        told.add(Notice.BIRTH_ELSEWHERE.asEvent(patient, event.localDate(), Details.NONE));
       }
       String visit = event.details().visit();
       if (!visit.isEmpty() && visitsTold.add(visit)) {

@@ -25,7 +25,6 @@ import org.halvern.formats.source.Original;
 import org.halvern.formats.source.RowIds;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.model.Event;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -458,6 +457,35 @@ final class FhirRefreshTest {
   }
 
   @Test
+  void norDoesAFolderThatHasTheNewestAndLacksOneInBetween() throws IOException {
+    Path folder = sites.folder();
+    Path second = delta(2, potassium("k1", 0, "p1", 4));
+    Files.move(delta(1, potassium("k1", 0, "p1", 9)), folder.resolve("1"));
+    Files.move(delta(3, potassium("k3", 0, "p3", 3)), folder.resolve("3"));
+    for (Path export : List.of(folder.resolve("1"), second, folder.resolve("3"))) {
+      sites.load(export).succeeded();
+    }
+    assertThat(sites.load(folder).expect(2).err()).contains("is older than one");
+
+    // The fourth has the bytes of the first.
+    Files.move(second, folder.resolve("2"));
+    Files.move(delta(4, potassium("k1", 0, "p1", 9)), folder.resolve("4"));
+    sites.load(folder).succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("p1 9.0", "p3 3.0");
+  }
+
+  /** After a first load, only one site has the survivor's Patient. */
+  @Test
+  void anOutdatedSurvivorUndoesNoDealtMerge() throws IOException {
+    String[] results =
+        IntStream.range(0, 8).mapToObj(i -> potassium("k" + i, 1, "old", i)).toArray(String[]::new);
+    String survivor = patient("new", 2, Fhir.replacing("old"));
+    sites.run("load", "--deal", export(results), export(survivor)).succeeded();
+    sites.run("load", "--deal", export(patient("new", 1, ""))).succeeded();
+    assertThat(sites.with(POTASSIUM)).hasSize(8).allMatch(result -> result.startsWith("new "));
+  }
+
+  @Test
   void exportsOfOtherTypesOrGroupsComeInAnyOrder() throws IOException {
     sites.load(whole(9, patient("p1", 1, ""))).succeeded();
     for (int day : new int[] {5, 4}) {
@@ -741,7 +769,6 @@ final class FhirRefreshTest {
   }
 
   @Test
-  @KnownBug("the death lies before the ward's end")
   void aDeathWithNoDateFollowsTheEndOfAWardWithNoCode() throws IOException {
     String open =
         Fhir.stay("v", 1, "p1", "2024-01-05", "")
@@ -753,6 +780,63 @@ final class FhirRefreshTest {
     assertThat(sites.with("PERSON:death"))
         .as("the death lies before the ward's end")
         .containsExactly("p1 2024-01-09");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--site=a", "--deal"})
+  void andMovesWithThatWard(String where) throws IOException {
+    String open =
+        Fhir.stay("v", 1, "p1", "2024-01-05", "")
+            .replace(",'end':''", "")
+            .replace("finished", "in-progress");
+    String dead = patient("p1", 2, ",'deceasedBoolean':true");
+    String ward = wardOfV(Fhir.stay("w", 1, "p1", "2024-01-06", "2024-01-09T12:00:00Z"));
+    sites.run("load", where, export(patient("p1", 1, ""), open, ward)).succeeded();
+    sites.run("load", where, export(dead)).succeeded();
+    assertThat(deathTimes()).containsExactly(time("2024-01-09T12:00:01Z"));
+
+    int version = 1;
+    for (String day : List.of("2024-01-20", "2024-01-07")) {
+      ward = wardOfV(Fhir.stay("w", ++version, "p1", "2024-01-06", day));
+      sites.run("load", where, export(dead, open, ward)).succeeded();
+      assertThat(sites.with("PERSON:death")).containsExactly("p1 " + day);
+    }
+    sites.run("load", where, export(dead, Fhir.deletion("Encounter/w"))).succeeded();
+    assertThat(sites.with("PERSON:death")).containsExactly("p1 2024-01-05");
+  }
+
+  @Test
+  void alsoIfTheWardComesAloneInADelta() throws IOException {
+    String open =
+        Fhir.stay("v", 1, "p1", "2024-01-05", "")
+            .replace(",'end':''", "")
+            .replace("finished", "in-progress");
+    String result = "'encounter':{'reference':'Encounter/w'}," + Fhir.loinc("2823-3");
+    load(
+            patient("p1", 1, ",'deceasedBoolean':true"),
+            open,
+            Fhir.observation("k", 1, "p1", "2024-01-06", result))
+        .succeeded();
+    int version = 0;
+    for (String[] ward :
+        new String[][] {
+          {"2024-01-06T14:00:00Z", "2024-01-09"}, {"2024-01-06T09:00:00Z", "2024-01-08"}
+        }) {
+      String resource = wardOfV(Fhir.stay("w", ++version, "p1", ward[0], ward[1]));
+      sites
+          .load(
+              sites.folder(
+                  "all.ndjson",
+                  Fhir.lines(List.of(resource)),
+                  "manifest.json",
+                  Fhir.manifest(version, true)))
+          .succeeded();
+      assertThat(sites.with("PERSON:death")).containsExactly("p1 " + ward[1]);
+      assertThat(sites.only("p1", POTASSIUM).time()).isEqualTo(time(ward[0]));
+    }
+    load(Fhir.deletion("Encounter/w")).succeeded();
+    assertThat(sites.with("PERSON:death")).containsExactly("p1 2024-01-06");
+    assertThat(sites.only("p1", POTASSIUM).time()).isEqualTo(time("2024-01-06"));
   }
 
   private static String wardOfV(String visit) {

@@ -128,6 +128,26 @@ class RacingLoadsTest {
     run("load", "--site", "b", "--source", "more", omop("more-at-b", "")).succeeded();
   }
 
+  @Test
+  void twoDataSetsThatLoadAtOnceKeepTheirVisitsApart() throws Exception {
+    try (var between = new Middleman()) {
+      between.once(
+          "POST /v1/sources/.*/loads/.*",
+          request -> {
+            loadVisit("2015");
+            return request.send();
+          });
+      loadVisit("2024");
+    }
+    assertThat(run("export", "--site", "a").succeeded().out()).contains("v@2024-01-01");
+  }
+
+  private static void loadVisit(String year) throws IOException {
+    String stay = Fhir.stay("v", 1, "visitor", year + "-01-01", year + "-01-03");
+    Path file = Files.writeString(folder.resolve(year + ".ndjson"), Fhir.lines(List.of(stay)));
+    run("load", "--site", "a", "--source", "visits" + year, file).succeeded();
+  }
+
   private interface Act {
     void run() throws IOException;
   }

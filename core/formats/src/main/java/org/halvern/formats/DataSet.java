@@ -94,7 +94,7 @@ public record DataSet(String format, List<Path> files, Importer importer) implem
   static DataSet ofFhir(List<FoundFile> found) throws IOException {
     FhirFiles files = FhirFiles.among(found);
     Set<Path> read = new HashSet<>(files.withResources());
-    read.addAll(files.duplicates());
+    read.addAll(files.duplicates().keySet());
     // A shard that holds nothing is known only by a name like that of the others.
     Set<String> series = read.stream().map(DataSet::withoutDigits).collect(Collectors.toSet());
     Shards.requireAll(

@@ -1,5 +1,7 @@
 package org.halvern.storage;
 
+import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.LongIntHashMap;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -220,6 +222,47 @@ public final class NewestRows implements AutoCloseable {
     public void close() {
       copies.values().forEach(CopiedIds.Copy::close);
       lookup.close();
+    }
+  }
+
+  /** Rows by a key, in a few bytes each. One thread fills it, and then any may read it. */
+  public final class Index {
+    private final List<RowSource> sources = new ArrayList<>();
+    private final IntArrayList numbers = new IntArrayList();
+
+    /** For each key the place of its last row, and for each row that of the one before, or -1. */
+    private final LongIntHashMap lasts = new LongIntHashMap();
+
+    private final IntArrayList earlier = new IntArrayList();
+
+    public void put(long key, Row row) {
+      earlier.add(lasts.getOrDefault(key, -1));
+      lasts.put(key, numbers.size());
+      sources.add(row.source);
+      numbers.add(row.number);
+    }
+
+    public List<Row> get(long key) {
+      List<Row> rows = new ArrayList<>(0);
+      for (int place = lasts.getOrDefault(key, -1); place >= 0; place = earlier.get(place)) {
+        rows.add(rowAt(place));
+      }
+      return rows;
+    }
+
+    public void forEach(Consumer<Row> action) {
+      for (int place = 0; place < numbers.size(); place++) {
+        action.accept(rowAt(place));
+      }
+    }
+
+    public int size() {
+      return numbers.size();
+    }
+
+    private Row rowAt(int place) {
+      RowSource source = sources.get(place);
+      return new Row(source.event(numbers.get(place), patients), source, numbers.get(place));
     }
   }
 

@@ -6,11 +6,15 @@ import org.halvern.formats.BadField;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.Field;
 import org.halvern.formats.dataset.Fact.Role;
+import org.halvern.formats.source.Awaited;
 import org.halvern.formats.source.Memos;
 import org.halvern.formats.source.NeededRows;
+import org.halvern.formats.source.Notice;
 import org.halvern.formats.source.ResourceVersion;
+import org.halvern.formats.source.RowIds;
 import org.halvern.formats.source.Ward;
 import org.halvern.formats.table.When;
+import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.model.Times;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +67,9 @@ public final class Entry {
    * @param rows all that the event stands for
    */
   record Joint(String code, Entry dating, List<Entry> rows) {}
+
+  /** The memos and notices of what its facts await. */
+  List<Event> waits = List.of();
 
   /** Where the row was read, for the report. */
   int file;
@@ -137,7 +144,7 @@ public final class Entry {
   }
 
   /** Says that the resource gives no admission only because it lies within that visit. */
-  public void wardOf(String whole, @Nullable When end) {
+  void wardOf(String whole, @Nullable When end) {
     if (version != null && table.equals("Encounter")) {
       needs.add(Ward.memo(rowKey, version, whole, end));
     }
@@ -230,6 +237,32 @@ public final class Entry {
    */
   public Fact visit(String kind, @Nullable When start) {
     return add(kind.equals(Codes.ADMISSION) ? Role.INPATIENT_VISIT : Role.VISIT, start).code(kind);
+  }
+
+  /**
+   * Says what would make the fact give other events.
+   *
+   * @param at null if the load has that, so that an earlier load's memo can go
+   */
+  void awaits(Awaited kind, Fact fact, @Nullable When at) {
+    if (at == null && version != null) {
+      return; // A resource's memos go with its version.
+    }
+    String code = fact.codes.isEmpty() ? "" : fact.codes.getFirst().text();
+    String written = fact.start == null ? "" : Long.toString(fact.start.time());
+    String id =
+        RowIds.ofResource(
+            kind.name(), String.join("\n", table, rowKey, patient, visit, code, written), 0);
+    waits = waits.isEmpty() ? new ArrayList<>(2) : waits;
+    if (at == null) {
+      waits.add(Notice.WAIT_OVER.asEvent(patient, 0, Details.NONE.withVisit(id)));
+      return;
+    }
+    var wait = new Awaited.Wait(kind, kind.keyOf(patient, visit, version != null), at);
+    waits.add(
+        version == null
+            ? wait.asMemo(id, table, ResourceVersion.UNKNOWN, "")
+            : wait.asMemo(id, table, version, rowKey));
   }
 
   void givesFor(String code, Entry dating, List<Entry> rows) {

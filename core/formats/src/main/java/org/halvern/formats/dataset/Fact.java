@@ -57,6 +57,7 @@ public final class Fact {
   /** Whether release 0.2 made no stay of this resource. */
   boolean isNewlyAStay;
 
+  boolean wasAdmittedEarlier;
   double endAge = Double.NaN;
   String partOf = "";
   StayRows.Edge edge = StayRows.Edge.NONE;
@@ -178,6 +179,7 @@ public final class Fact {
   public Fact admittedEarlier() {
     if (role == Role.INPATIENT_VISIT) {
       role = Role.VISIT;
+      wasAdmittedEarlier = true;
       codes.removeIf(code -> code.text.equals(Codes.ADMISSION));
     }
     return this;

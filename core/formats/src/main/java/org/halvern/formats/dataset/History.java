@@ -3,10 +3,12 @@ package org.halvern.formats.dataset;
 import com.google.common.collect.ImmutableSortedMap;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.halvern.formats.EventFields;
@@ -57,6 +59,7 @@ record History(EventMaker maker, SiteChooser siteChooser, Terms terms) {
     Stays.settle(happenings, standsAlone);
     endPeriods(happenings);
     DatesAlone.settle(happenings);
+    tellOfWaits(entries);
     if (!happenings.isEmpty()) {
       tellOfDeath(happenings, entries.getFirst().needs);
     }
@@ -82,6 +85,21 @@ record History(EventMaker maker, SiteChooser siteChooser, Terms terms) {
       outcomes.add(new Outcome(entry, entry.skipped.isEmpty() ? made : List.of(), byHash));
     }
     return outcomes;
+  }
+
+  /** Rows with no key may be alike, and a load has each id once. */
+  private static void tellOfWaits(List<Entry> entries) {
+    Set<String> told = new HashSet<>();
+    for (Entry entry : entries) {
+      for (Event wait : entry.waits) {
+        if (!Memos.isMemo(wait)) {
+          entry.needs.add(wait);
+        } else if (told.add(wait.id())) {
+          entry.needs.add(wait);
+          entry.needs.add(Notice.WAITS.asEvent(entry.patient, 0, wait.details()));
+        }
+      }
+    }
   }
 
   /** What becomes of a death with no date that an earlier load had. */

@@ -146,7 +146,7 @@ public final class Intake {
   }
 
   private static void dropEmptyFacts(Entry entry) {
-    entry.facts.removeIf(fact -> fact.codes.isEmpty() && !fact.intensiveCare);
+    entry.facts.removeIf(fact -> fact.codes.isEmpty() && !fact.intensiveCare && !fact.isVisit());
     if (entry.facts.isEmpty()) {
       entry.skip("it has no code");
     }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.halvern.formats.EventTimes;
 import org.halvern.formats.dataset.Fact.Role;
+import org.halvern.formats.source.Awaited;
 import org.halvern.formats.source.NeededRows;
 import org.halvern.formats.source.PersonMemos;
 import org.halvern.formats.table.When;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Gives one patient's facts sound dates in place of missing, partial and placeholder ones. */
 final class SoundDates {
   static final long YEAR_3000 = When.of(LocalDate.of(3000, 1, 1), DAY).date();
+  private static final When ANY_DATE = When.day(YEAR_3000);
   private static final int OLDEST_AGE = 150;
 
   private final List<Entry> entries;
@@ -90,7 +92,7 @@ final class SoundDates {
     When start =
         switch (fact.role) {
           case BIRTH -> sound(fact.start);
-          case SEX -> dateOfSex(entry);
+          case SEX -> dateOfSex(entry, fact);
           case DEATH -> dateOfDeath(entry, fact);
           default -> start(entry, fact);
         };
@@ -125,12 +127,14 @@ final class SoundDates {
       bornBy = Math.min(bornBy, own.date() + (own.isPartial() ? 0 : 366 * SECONDS_PER_DAY));
     } else if (fact.age >= 0) {
       bornBy = Times.EARLIEST;
+      entry.awaits(Awaited.BIRTH, fact, birth == null ? ANY_DATE : null);
     }
     if (own != null && !own.isPartial()) {
       return own;
     }
     When ofVisit = fact.isVisit() ? firstDateIn(entry.visit) : visitStarts.get(entry.visit);
     if (own != null) {
+      awaitVisit(entry, fact, ofVisit);
       return within(own, ofVisit, entry);
     }
     if (birth != null && fact.age >= 0 && fact.age <= OLDEST_AGE) {
@@ -141,7 +145,9 @@ final class SoundDates {
     if (fallback != null) {
       entry.note("it has no date of its own, so the date of its record is taken");
       return fallback;
-    } else if (ofVisit != null) {
+    }
+    awaitVisit(entry, fact, ofVisit);
+    if (ofVisit != null) {
       entry.note("it has no sound date, so its visit's is taken");
       return When.day(ofVisit.date());
     }
@@ -153,6 +159,17 @@ final class SoundDates {
       entry.note("it has no sound start, so its end is taken");
     }
     return end;
+  }
+
+  private static void awaitVisit(Entry entry, Fact fact, @Nullable When ofVisit) {
+    if (entry.visit.isEmpty()) {
+      return;
+    }
+    if (fact.isVisit()) {
+      entry.awaits(Awaited.ROW_OF_VISIT, fact, ofVisit == null ? ANY_DATE : ofVisit);
+    } else {
+      entry.awaits(Awaited.VISIT, fact, ofVisit == null ? ANY_DATE : null);
+    }
   }
 
   /** The visit's date if it lies in the month or year; or else the first that the patient lived. */
@@ -196,8 +213,13 @@ final class SoundDates {
     return firstDates.get(visit);
   }
 
-  private @Nullable When dateOfSex(Entry entry) {
+  private @Nullable When dateOfSex(Entry entry, Fact fact) {
+    // In other formats the birth is in the same row.
+    boolean isOwnRow = entry.rowKey.isEmpty() && entry.facts.size() == 1;
     if (birth != null) {
+      if (isOwnRow) {
+        entry.awaits(Awaited.FIRST_EVENT, fact, null);
+      }
       return When.day(birth.date());
     }
     Optional<Long> first = dated.stream().map(h -> h.start.date()).min(Long::compare);
@@ -206,6 +228,8 @@ final class SoundDates {
       if (first.isEmpty()) {
         entry.tells(PersonMemos.UNDATED_SEX.of(entry.patient));
       }
+    } else if (isOwnRow) {
+      entry.awaits(Awaited.FIRST_EVENT, fact, first.map(When::day).orElse(ANY_DATE));
     }
     return first.map(When::day).orElse(null);
   }
@@ -260,6 +284,7 @@ final class SoundDates {
     if (end == null && fact.endAge >= 0 && fact.endAge <= OLDEST_AGE) {
       if (birth == null) {
         bornBy = Times.EARLIEST;
+        happening.entry.awaits(Awaited.BIRTH, fact, ANY_DATE);
       } else {
         happening.entry.note(
             "it has no end, so the day on which the patient reached its age is taken");

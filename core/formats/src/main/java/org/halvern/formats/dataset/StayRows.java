@@ -5,9 +5,11 @@ import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.halvern.formats.source.Awaited;
 
 /** Ends one patient's admissions, in a format that has each discharge as a row of its own. */
 final class StayRows {
@@ -56,7 +58,19 @@ final class StayRows {
     if (!marks.isEmpty()) {
       marks.sort(IN_TIME);
       pairById(marks);
-      pairByTime(marks, entries);
+      Set<String> admitted =
+          entries.stream()
+              .filter(entry -> entry.facts.stream().anyMatch(fact -> fact.has(Codes.ADMISSION)))
+              .map(entry -> entry.visit)
+              .collect(toSet());
+      Set<Mark> paired = pairByTime(marks, admitted);
+      for (Mark end : marks) {
+        if (end.ends()) {
+          boolean isPaired =
+              paired.contains(end) || (!end.visit().isEmpty() && admitted.contains(end.visit()));
+          end.entry.awaits(Awaited.ADMISSION, end.fact, isPaired ? null : end.fact.start);
+        }
+      }
       pairInFileOrder(entries);
     }
   }
@@ -77,13 +91,9 @@ final class StayRows {
     }
   }
 
-  /** Where either has no id, a discharge ends the latest admission. */
-  private static void pairByTime(List<Mark> marks, List<Entry> entries) {
-    Set<String> admitted =
-        entries.stream()
-            .filter(entry -> entry.facts.stream().anyMatch(fact -> fact.has(Codes.ADMISSION)))
-            .map(entry -> entry.visit)
-            .collect(toSet());
+  /** Where either has no id, a discharge ends the latest admission. Returns those that do. */
+  private static Set<Mark> pairByTime(List<Mark> marks, Set<String> admitted) {
+    Set<Mark> paired = new HashSet<>();
     Mark waiting = null;
     for (Mark mark : marks) {
       if (!mark.ends()) {
@@ -93,8 +103,10 @@ final class StayRows {
               || (waiting.visit().isEmpty() && !admitted.contains(mark.visit())))) {
         waiting.fact.until(mark.fact.start);
         waiting = null;
+        paired.add(mark);
       }
     }
+    return paired;
   }
 
   /** The next discharge in an unbroken run of the patient's rows, whatever its id. */

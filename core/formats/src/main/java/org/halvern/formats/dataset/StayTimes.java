@@ -35,6 +35,13 @@ public record StayTimes(When start, @Nullable When end, boolean open) {
     return end.date() > other.end.date() || end.equals(other.end);
   }
 
+  /** Of a time in intensive care: whether a row that starts then gives no transfer of its own. */
+  public boolean takesIn(When next) {
+    return !next.isBefore(start)
+        && (next.isTimed() || !start.isTimed() || start.date() < next.date())
+        && Stays.isStillThere(start, end, next);
+  }
+
   /** Whether a ward that ends then would leave the stay's end as it is. */
   public boolean lastsUntil(@Nullable When wardEnd) {
     return end == null || wardEnd == null || !Stays.endsLater(wardEnd, end);

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.halvern.formats.dataset.Fact.Role;
+import org.halvern.formats.source.Awaited;
 import org.halvern.formats.source.Memos;
 import org.halvern.formats.source.Ward;
 import org.halvern.formats.table.When;
@@ -113,6 +114,10 @@ final class Stays {
       } else if (happening.fact.isVisit()) {
         joinable.add(happening);
       }
+      if (happening.fact.wasAdmittedEarlier) {
+        happening.entry.wardOf(happening.fact.partOf, happening.end);
+        describeIfUnseen(happening, happening.fact.partOf);
+      }
     }
     Stay previous = null;
     for (Stay stay : joinOverlapping(joinParts(joinable))) {
@@ -199,15 +204,7 @@ final class Stays {
         entry.wardOf(admission.entry.rowKey, visit.end);
       }
     }
-    for (Happening visit : stay.visits) {
-      if (visit.fact.codes.isEmpty() && visit.start.isTimed()) {
-        visit.entry.needs.replaceAll(
-            need ->
-                Memos.isMemo(need) && !Memos.isOfLacking(need)
-                    ? Ward.starting(need, visit.start)
-                    : need);
-      }
-    }
+    stay.visits.forEach(visit -> describeIfUnseen(visit, admission.entry.rowKey));
     Entry own = admission.entry;
     if (!admission.fact.partOf.isEmpty()
         && own.table.equals("Encounter")
@@ -215,6 +212,21 @@ final class Stays {
             .noneMatch(memo -> Ward.isMemo(memo.details()) || Ward.isMemoOfApart(memo.details()))) {
       own.needs.add(Ward.memoOfApart(own.rowKey, admission.entry.version, admission.fact.partOf));
     }
+  }
+
+  /** A ward with no code gives no event, so its memo has the times that others follow. */
+  private static void describeIfUnseen(Happening visit, String wholeId) {
+    if (!visit.fact.codes.isEmpty()) {
+      return;
+    }
+    When start = visit.start;
+    When end = visit.end == null ? start : visit.open ? When.day(visit.end.date()) : visit.end;
+    When last = endsLater(end, start) ? end : start;
+    visit.entry.needs.replaceAll(
+        need ->
+            Memos.isMemo(need) && !Memos.isOfLacking(need)
+                ? Ward.lasting(start.isTimed() ? Ward.starting(need, start) : need, wholeId, last)
+                : need);
   }
 
   static boolean areOne(Happening visit, Happening later) {
@@ -296,18 +308,24 @@ final class Stays {
     Happening current = null;
     List<Entry> rows = new ArrayList<>(0);
     for (Happening next : transfers) {
-      boolean isThere =
-          current != null
-              && ((current.end != null && next.start.isBefore(current.end))
-                  || (!current.start.isTimed() && current.start.date() == next.start.date())
-                  || current.start.equals(next.start));
-      if (!isThere) {
+      if (current == null || !isStillThere(current.start, current.end, next.start)) {
         next.fact.code(Codes.ICU_TRANSFER);
         current = next;
         rows = new ArrayList<>(1);
         next.entry.givesFor(Codes.ICU_TRANSFER, next.entry, rows);
       }
       rows.add(next.entry);
+      next.entry.awaits(
+          Awaited.END_OF_INTENSIVE_CARE,
+          next.fact,
+          current.entry.equals(next.entry) ? null : next.start);
     }
+  }
+
+  /** Whether one time in intensive care holds the start of another that is no earlier. */
+  static boolean isStillThere(When start, @Nullable When end, When next) {
+    return (end != null && next.isBefore(end))
+        || (!start.isTimed() && start.date() == next.date())
+        || start.equals(next);
   }
 }

@@ -74,7 +74,7 @@ record Encounters(
       // Only a load to one site can have that site confirm that it has the whole stay.
       if (isDelta && !isDealt && from != null) {
         visit.admittedEarlier();
-        entry.needs(NeededRows.STAY, from.date()).wardOf(whole, end);
+        entry.needs(NeededRows.STAY, from.date());
         if (end != null && end.date() > from.date()) {
           entry.needs(NeededRows.STAY, end.date());
         }

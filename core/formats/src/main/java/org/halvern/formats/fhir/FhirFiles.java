@@ -1,23 +1,31 @@
 package org.halvern.formats.fhir;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.SetMultimap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.halvern.formats.files.FoundFile;
+import org.halvern.formats.source.ResourceVersion;
 import org.halvern.model.Refusal;
 
 /**
  * The files of a FHIR export, by what they hold.
  *
- * @param duplicates have the bytes of another file, and must not count twice against the manifest
+ * @param duplicates for each file with the bytes of another, that other. They must not count twice
+ *     against a manifest
  */
-public record FhirFiles(List<Path> withResources, List<Path> manifests, List<Path> duplicates) {
+public record FhirFiles(
+    List<Path> withResources, List<Path> manifests, Map<Path, Path> duplicates) {
   /** Those that give events. */
   public static final List<String> TYPES =
       Stream.concat(ClinicalResources.TYPES.stream(), Stream.of("Patient", "Encounter")).toList();
@@ -26,7 +34,7 @@ public record FhirFiles(List<Path> withResources, List<Path> manifests, List<Pat
       Pattern.compile(".*json.*\\.(part|partial|crdownload|download|aria2)");
 
   public static FhirFiles among(List<FoundFile> files) throws IOException {
-    var found = new FhirFiles(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    var found = new FhirFiles(new ArrayList<>(), new ArrayList<>(), new LinkedHashMap<>());
     ListMultimap<Long, Path> bySize = ArrayListMultimap.create();
     for (FoundFile file : files) {
       Path path = file.path();
@@ -43,8 +51,9 @@ public record FhirFiles(List<Path> withResources, List<Path> manifests, List<Pat
                   + " is a pipe or a broken link; an export is read several times, so save it as files");
         }
         List<Path> alike = bySize.get(Files.size(path));
-        if (Files.size(path) > 0 && isCopy(path, alike)) {
-          found.duplicates.add(path);
+        Optional<Path> original = Files.size(path) > 0 ? originalOf(path, alike) : Optional.empty();
+        if (original.isPresent()) {
+          found.duplicates.put(path, original.get());
         } else {
           found.withResources.add(path);
           alike.add(path);
@@ -79,12 +88,27 @@ public record FhirFiles(List<Path> withResources, List<Path> manifests, List<Pat
         .find();
   }
 
-  private static boolean isCopy(Path file, List<Path> others) throws IOException {
+  /** A file that another export has again is read again, since that may undo one in between. */
+  List<Path> toRead(Manifests times) {
+    SetMultimap<Path, Long> exports = HashMultimap.create();
+    List<Path> paths = new ArrayList<>(withResources);
+    duplicates.forEach(
+        (copy, original) -> {
+          exports.put(original, times.timeOf(original));
+          long time = times.timeOf(copy);
+          if (time != ResourceVersion.NO_TIME && exports.put(original, time)) {
+            paths.add(copy);
+          }
+        });
+    return paths;
+  }
+
+  private static Optional<Path> originalOf(Path file, List<Path> others) throws IOException {
     for (Path other : others) {
       if (Files.mismatch(file, other) < 0) {
-        return true;
+        return Optional.of(other);
       }
     }
-    return false;
+    return Optional.empty();
   }
 }

@@ -69,14 +69,14 @@ public final class FhirImport {
   }
 
   public static void read(FhirFiles files, Notation notation, Intake intake) throws IOException {
-    var export = new Export(files.withResources(), notation.encoding());
-    var manifests = new Manifests(files.manifests(), export);
+    var manifests = new Manifests(files.manifests(), notation.encoding());
+    var export = new Export(files.toRead(manifests), notation.encoding());
     try (var survey = new Survey();
         var index = new JsonIndex()) {
       survey.read(export);
       manifests.requireAllIn(export, survey);
       files.manifests().forEach(intake::consulted);
-      files.duplicates().forEach(intake::consulted);
+      files.duplicates().keySet().forEach(intake::consulted);
       var reading = new FhirImport(export, manifests, survey, index, intake);
       reading.copies.choose();
       reading.learn();

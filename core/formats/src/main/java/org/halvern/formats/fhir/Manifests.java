@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -39,12 +40,12 @@ final class Manifests {
   private final ListMultimap<String, JsonNode> listed =
       MultimapBuilder.treeKeys().arrayListValues().build();
 
-  Manifests(List<Path> paths, Export export) throws IOException {
+  Manifests(List<Path> paths, Charset encoding) throws IOException {
     this.paths = paths;
     Set<JsonNode> seen = new HashSet<>();
     for (Path path : paths) {
       try (var in = Files.newInputStream(path)) {
-        pages.add(new ObjectMapper().readTree(TextInput.open(in, export.encoding())));
+        pages.add(new ObjectMapper().readTree(TextInput.open(in, encoding)));
       } catch (JsonProcessingException e) {
         throw new Refusal(
             Refusal.Kind.BAD_INPUT, path + ": the manifest is malformed or cut short");

@@ -9,6 +9,7 @@ import java.util.Map;
  * What the sites of a dealt load must know of each other's rows. Each reports its share when the
  * load is checked, and the command gives all of it to every site.
  *
+ * @param isAwaited whether this is their first check, so that another follows for any left rows
  * @param isReported whether the sites have reported, which they do only in a dealt load
  * @param leftRows the corrected rows that the extract no longer has
  * @param movedStays binary event streams of the stored stays that get another patient
@@ -19,6 +20,7 @@ import java.util.Map;
  *     alone near those are ordered by
  */
 public record Crosscheck(
+    boolean isAwaited,
     boolean isReported,
     List<LeftRow> leftRows,
     List<byte[]> movedStays,
@@ -29,8 +31,13 @@ public record Crosscheck(
   /** They must fit into a {@link LoadOrder}. */
   public static final int MAX_OUTLINE_BYTES = 12 << 20;
 
-  public static final Crosscheck NONE =
-      new Crosscheck(false, List.of(), List.of(), Map.of(), Map.of(), Map.of(), Map.of());
+  public static final Crosscheck NONE = empty(/* isAwaited= */ false);
+  public static final Crosscheck AWAITED = empty(/* isAwaited= */ true);
+
+  private static Crosscheck empty(boolean isAwaited) {
+    return new Crosscheck(
+        isAwaited, false, List.of(), List.of(), Map.of(), Map.of(), Map.of(), Map.of());
+  }
 
   /**
    * A row that was corrected by id.
@@ -50,6 +57,7 @@ public record Crosscheck(
   public static Crosscheck of(List<Crosscheck> sites) {
     var all =
         new Crosscheck(
+            false,
             true,
             new ArrayList<>(),
             new ArrayList<>(),

@@ -1,7 +1,9 @@
 package org.halvern.formats.source;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSortedMap;
 import java.util.List;
+import org.halvern.formats.table.When;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 
@@ -131,6 +133,19 @@ public final class Memos {
   static Event memo(String id, String table, ResourceVersion version, String meaning) {
     var tags = ImmutableSortedMap.of(Declared.TABLE_TAG, table, TAG, meaning);
     return version.onto(Event.retraction(id, 1).with(Details.NONE.withTags(tags)));
+  }
+
+  /** Its date, and its time if it has one. */
+  static String textOf(When when) {
+    return when.date() + (when.isTimed() ? " " + when.time() : "");
+  }
+
+  static When whenIn(String text) {
+    List<String> words = Splitter.on(' ').splitToList(text);
+    long date = Long.parseLong(words.getFirst());
+    return words.size() == 1
+        ? When.day(date)
+        : new When(Long.parseLong(words.getLast()), date, When.Precision.TIME);
   }
 
   /** Leaves out the prefixes, since an event may have a qualifier among them. */

@@ -22,6 +22,14 @@ public enum Notice {
   VISIT_ELSEWHERE,
   /** A stay with these times is dealt to another site. */
   STAY_ELSEWHERE,
+  /** Likewise a transfer to intensive care. */
+  TRANSFER_ELSEWHERE,
+  /** Likewise a table's birth on this date. */
+  BIRTH_ELSEWHERE,
+  /** A row lacks what is {@link Awaited}. It has the details of the memo that says so. */
+  WAITS,
+  /** A table's row no longer does. The id of that memo is in place of the visit. */
+  WAIT_OVER,
   /** The load is dealt to a site that has none of the source's earlier loads. Of no patient. */
   NEW_SITE,
   /** A delta has the patient's row of the table that its tag names, which has one for each. */

@@ -1,6 +1,5 @@
 package org.halvern.site.source;
 
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -56,9 +55,10 @@ final class BatchComparison {
       TableCheck tables,
       StoredCorrections corrections,
       boolean mayHaveGaps,
-      ListMultimap<String, Row> contained,
+      ContainedRows contained,
       ChangedRows changedRows,
       DatedDeaths datedDeaths,
+      AwaitedRows.Stored waits,
       RowKeys rowKeys,
       @Nullable LegacyRows legacy) {
     static Shared of(
@@ -82,11 +82,18 @@ final class BatchComparison {
           new TableCheck(),
           corrections,
           request.followsRemoval(),
-          ContainedRows.in(stored, request, ids),
+          new ContainedRows(stored, request, ids),
           new ChangedRows(request, stored, corrections),
           new DatedDeaths(request, stored, patients),
+          AwaitedRows.Stored.in(stored, request),
           rowKeys,
           legacy);
+    }
+
+    long heapBytes() {
+      return contained.heapBytes()
+          + Held.inTables(waits.keys())
+          + Held.inEntries(request.order().successors().size());
     }
   }
 
@@ -95,6 +102,9 @@ final class BatchComparison {
 
   /** The ids of those that take the place of {@link Shared#inPlace} rows. */
   final Set<String> inPlace = new HashSet<>();
+
+  /** The events that corrections outrank. */
+  final List<Event> leftOut = new ArrayList<>();
 
   final NewestRows.Finder finder;
   private final Shared shared;
@@ -312,6 +322,7 @@ final class BatchComparison {
       findings.newBySystem.addTo(LegacyEvents.systemOf(event.code()), 1);
     }
     shared.changedRows.noteNew(event);
+    findings.waits.noteNew(event, shared);
   }
 
   Event asStored(Event sent, String id) {

@@ -221,7 +221,7 @@ final class ChangedRows {
   /**
    * Returns the rows that have left, and remembers them, so that each stops one load at most.
    *
-   * @param isCheck whether the sites of a dealt load will hear of them, and check again
+   * @param isCheck whether nothing is saved in any case
    */
   List<LeftRow> check(StoredCorrections corrections, boolean isCheck) {
     corrected.forEach(
@@ -239,7 +239,7 @@ final class ChangedRows {
     }
     // A stop before all sites have reported would name only some of the pairs.
     String reasons =
-        !isCheck || request.order().crosscheck().isReported() ? reasons(corrections) : "";
+        isCheck && request.order().crosscheck().isAwaited() ? "" : reasons(corrections);
     if (!reasons.isEmpty()) {
       throw new Refusal(Refusal.Kind.BAD_INPUT, reasons);
     }

@@ -1,8 +1,8 @@
 package org.halvern.site.source;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ImmutableListMultimap;
-import com.google.common.collect.ListMultimap;
+import com.google.common.hash.Hashing;
+import java.util.List;
+import java.util.function.Consumer;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.RowIds;
@@ -17,11 +17,10 @@ import org.halvern.storage.SourceRows;
  * stored as resources of their own, and go when the container has a later version.
  */
 final class ContainedRows {
-  private ContainedRows() {}
+  private final NewestRows.Index rows;
 
-  /** By the stored name of their container. */
-  static ListMultimap<String, Row> in(NewestRows stored, LoadRequest request, StoredIds ids) {
-    ListMultimap<String, Row> rows = ArrayListMultimap.create();
+  ContainedRows(NewestRows stored, LoadRequest request, StoredIds ids) {
+    rows = stored.new Index();
     if (request.order().kind() == LoadOrder.Kind.RESOURCES) {
       stored.scan(
           SourceRows.named(request.name())
@@ -30,11 +29,30 @@ final class ContainedRows {
           _ -> true,
           row -> {
             if (request.owns(row.event())) {
-              rows.put(containerOf(row.event().details(), ids), row);
+              rows.put(keyOf(containerOf(row.event().details(), ids)), row);
             }
           });
     }
-    return ImmutableListMultimap.copyOf(rows);
+  }
+
+  /**
+   * @param container its stored name
+   */
+  List<Row> get(String container) {
+    return rows.size() == 0 ? List.of() : rows.get(keyOf(container));
+  }
+
+  void forEach(Consumer<Row> action) {
+    rows.forEach(action);
+  }
+
+  /** Their places, and an id that {@link StoredLinks} may keep of each. */
+  long heapBytes() {
+    return Held.inEntries(rows.size());
+  }
+
+  private static long keyOf(String container) {
+    return Hashing.murmur3_128().hashUnencodedChars(container).asLong();
   }
 
   /** Empty for any other event. */

@@ -165,7 +165,11 @@ final class DataSetEvents {
     } else if (isOfResource && !resources.overtakes(event, ids, sent.id())) {
       takeOutdated(event, ids);
     } else if (Memos.isMemo(event)) {
-      MergeLink.in(event).ifPresent(findings.links::add);
+      MergeLink.in(event)
+          .map(MergeLink::survivor)
+          .filter(id -> !id.isEmpty())
+          .ifPresent(findings.survivors::add);
+      findings.wardEnds.noteGained(event, request);
       Optional<Event> stored = batch.findOwnId(event.id()).map(Row::event);
       stored
           .filter(old -> ids.isFirstOfResource() && changesMeaning(old, event))
@@ -288,6 +292,7 @@ final class DataSetEvents {
   private void leaveOut(Event event, Ids ids, Event correction) {
     noteStanding(event);
     findings.outranked++;
+    batch.leftOut.add(event);
     Optional<Row> own = batch.findOwnId(event.id()).filter(batch::isOwn);
     own.ifPresent(shared.overtaken()::add);
     if (own.filter(row -> !row.event().deleted()).isPresent()) {
@@ -491,6 +496,10 @@ final class DataSetEvents {
     } else if (notice == Notice.ROW_KEY) {
       // The site may have erased a patient whose only row was retracted.
       shared.rowKeys().noteKey(sent);
+    } else if (notice == Notice.WAIT_OVER) {
+      batch
+          .findOwnId(shared.ids().of(sent.details().visit()).stored())
+          .ifPresent(shared.overtaken()::add);
     }
     int patient = shared.patients().numberOf(name);
     if (patient == PatientTable.ABSENT) {
@@ -518,7 +527,10 @@ final class DataSetEvents {
       case VISIT_ELSEWHERE ->
           findings.dependents.noteVisitElsewhere(patient, sent.details().visit());
       case ROW_OF_PATIENT -> shared.rowKeys().noteRowOfPatient(patient, sent);
-      case ROW_KEY, NEW_SITE -> {}
+      case ROW_KEY, NEW_SITE, WAIT_OVER -> {}
+      case BIRTH_ELSEWHERE -> findings.waits.noteBirth(patient, sent, shared);
+      case WAITS -> findings.waits.noteOfLoad(patient, sent, shared);
+      case TRANSFER_ELSEWHERE -> findings.waits.noteTransfer(patient, sent, shared);
       case STAY_ELSEWHERE -> findings.omissions.noteNewStay(patient, sent);
     }
   }

@@ -85,12 +85,7 @@ final class DateMoves implements Closeable {
 
   /** Whether any of the source's rows may stand beside the load's, at whichever site. */
   static boolean areDue(LoadRequest request, NewestRows stored) {
-    return !request.order().crosscheck().outlines().isEmpty()
-        || (request.isDataSet()
-            && request.holdsRows()
-            && stored.mayHave(
-                SourceRows.named(request.name())
-                    .where(row -> !request.replaces(Differences.tableOf(row)))));
+    return !request.order().crosscheck().outlines().isEmpty() || request.leavesRowsIn(stored);
   }
 
   static boolean lieAlike(Event one, Event other) {
@@ -139,6 +134,25 @@ final class DateMoves implements Closeable {
               noteDates(mark);
               keep(mark.with(dating.withSource(request.name())));
             });
+  }
+
+  void noteLostMemo(Event memo) {
+    wards.noteLost(memo);
+  }
+
+  /** An event of the load that a correction outranks places dates as it does in a first load. */
+  void noteLeftOut(Event event) {
+    keep(
+        new Event(
+            PlacedEvents.OUTLINED,
+            1,
+            false,
+            event.patient(),
+            event.code(),
+            event.time(),
+            event.value(),
+            event.unit(),
+            event.details()));
   }
 
   private static Event mark(String id, String patient, long time) {
@@ -203,6 +217,7 @@ final class DateMoves implements Closeable {
       BiConsumer<Row, Event> move,
       @Nullable Crosscheck report)
       throws IOException {
+    wards.scanReleased(stored, this::noteLost);
     wards.scanTheirEvents(stored, gone, this::noteDates);
     takeOutlinesOfOtherSites();
     var bytes = new ByteArrayOutputStream();
@@ -253,7 +268,8 @@ final class DateMoves implements Closeable {
           // The command refuses one that is past its limit.
           if (report != null && bytes.size() <= Crosscheck.MAX_OUTLINE_BYTES) {
             write(
-                after.stream().filter(event -> isOwn(event) && isInReach(event)).toList(), outline);
+                after.stream().filter(event -> isOfThisSite(event) && isInReach(event)).toList(),
+                outline);
             for (Event mark : lost) {
               if (!mark.details().source().isEmpty()) {
                 outline.write(mark.with(mark.details().withSource("")));
@@ -288,6 +304,11 @@ final class DateMoves implements Closeable {
 
   private static boolean isOwn(Event event) {
     return !event.id().equals(PlacedEvents.OUTLINED);
+  }
+
+  /** One that was left out has a source, unlike those of other sites. */
+  private static boolean isOfThisSite(Event event) {
+    return isOwn(event) || !event.details().source().isEmpty();
   }
 
   private static boolean isNew(Event event) {

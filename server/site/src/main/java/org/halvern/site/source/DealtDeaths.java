@@ -83,6 +83,18 @@ final class DealtDeaths {
     return Held.inEntries(told.size(), storedDates.size(), lastEvents.size(), lostEvents.size());
   }
 
+  /** The known patients whose death, at whichever site, this site's events may place. */
+  RoaringBitmap wanted(BatchComparison.Shared shared) {
+    Crosscheck asked = shared.request().order().crosscheck();
+    var known = new RoaringBitmap();
+    Streams.concat(
+            Streams.stream(told).map(death -> death.key), asked.deathDates().keySet().stream())
+        .mapToInt(shared.patients()::numberOf)
+        .filter(patient -> patient != PatientTable.ABSENT)
+        .forEach(known::add);
+    return known;
+  }
+
   /**
    * @param moved stored events that have got another patient
    */
@@ -93,12 +105,7 @@ final class DealtDeaths {
       Difference difference) {
     PatientTable patients = shared.patients();
     Crosscheck asked = shared.request().order().crosscheck();
-    var known = new RoaringBitmap();
-    Streams.concat(
-            Streams.stream(told).map(death -> death.key), asked.deathDates().keySet().stream())
-        .mapToInt(patients::numberOf)
-        .filter(patient -> patient != PatientTable.ABSENT)
-        .forEach(known::add);
+    RoaringBitmap known = wanted(shared);
     moved.forEach(event -> noteIfWanted(event, asked, lastEvents));
     if (!known.isEmpty()) {
       difference.scanHistory(

@@ -1,6 +1,7 @@
 package org.halvern.site.source;
 
 import com.carrotsearch.hppc.ObjectLongHashMap;
+import com.google.common.collect.Iterables;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -34,6 +35,7 @@ import org.halvern.storage.NewestRows;
 import org.halvern.storage.NewestRows.Row;
 import org.halvern.storage.SourceRows;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * What a load would change at the site. The events lie on disk; memory holds two bits for each of
@@ -72,11 +74,13 @@ public final class Difference implements Closeable {
   private NewestRows.@Nullable Marks gone;
   private @Nullable DateMoves dateMoves;
   private List<String> legacyComparison = List.of();
+  private long storedBytes;
   private long visitBytes;
   private long lostCount;
   private long addedCount;
   private long addedPlaceholders;
   private boolean removes;
+  private boolean addsVisits;
   private boolean keepsAdded;
 
   /**
@@ -117,6 +121,8 @@ public final class Difference implements Closeable {
       var shared = BatchComparison.Shared.of(request, stored, store.patients(), rowKeys, legacy);
       gone = stored.new Marks();
       dateMoves = moves;
+      storedBytes = shared.heapBytes();
+      charge();
       compare(visits.keptApartIn(load), shared, progress);
       findings.personRows.hideDeaths(shared, this);
       rowKeys.overtakeRowsOfPatients(shared, this);
@@ -201,6 +207,7 @@ public final class Difference implements Closeable {
   public void describeIn(SourceChange.Builder change) {
     change
         .setRemoves(removes)
+        .setHasVisits(addsVisits)
         .setChangesIds(findings.changesIds)
         .addAllReliedOn(findings.reliedOn)
         .addAllCorrected(findings.corrected)
@@ -260,6 +267,9 @@ public final class Difference implements Closeable {
     findings.add(batch.findings);
     charge();
     batch.newEvents.forEach(event -> add(event, batch.inPlace.contains(event.id())));
+    if (dateMoves != null) {
+      batch.leftOut.forEach(dateMoves::noteLeftOut);
+    }
     if (before / EVENTS_BETWEEN_PROGRESS < findings.events / EVENTS_BETWEEN_PROGRESS) {
       progress.found(addedCount);
     }
@@ -271,7 +281,7 @@ public final class Difference implements Closeable {
   }
 
   private void charge() {
-    holds.accept(visitBytes + findings.heapBytes());
+    holds.accept(storedBytes + visitBytes + findings.heapBytes());
   }
 
   private void requireHalfOfEachTable() {
@@ -333,21 +343,49 @@ public final class Difference implements Closeable {
         death ->
             findings.omissions.noteStoredDeath(
                 shared.patients().numberOf(death.event().patient())));
+    if (request.order().kind() == LoadOrder.Kind.RESOURCES && request.addsToDataSet()) {
+      // The sites tell each other of the events that it follows.
+      findings
+          .dealtDeaths
+          .wanted(shared)
+          .forEach((int patient) -> findings.omissions.noteStoredDeath(patient));
+    }
     findings.omissions.check(request, shared.patients(), rest);
     findings.dependents.check(request, shared.patients(), rest);
     findings.personRows.check(shared, rest);
     findings.wards.check(request, rest);
+    findings.waits.check(shared, rest);
     findings.borrowedDates.check(request, rest);
   }
 
-  /**
-   * @param moved stored events that a merge has given to another patient
-   */
-  private void placeDeaths(BatchComparison.Shared shared, List<Event> moved) throws IOException {
-    for (Event event : moved) {
+  private void noteGained(List<Event> events, BatchComparison.Shared shared) {
+    for (Event event : events) {
       findings.noteGained(shared.patients().numberOf(event.patient()), event, shared);
       findings.dealtDeaths.noteGained(event, request.order().crosscheck());
     }
+  }
+
+  /** Those with a death that may move. */
+  private IntPredicate dead(BatchComparison.Shared shared) {
+    RoaringBitmap dead = findings.dealtDeaths.wanted(shared);
+    Consumer<Event> note = death -> dead.add(shared.patients().numberOf(death.patient()));
+    Iterables.concat(findings.deathsWithoutDate, findings.datedDeaths)
+        .forEach(death -> note.accept(death.event()));
+    restOf(shared).scanWhere(UndatedDeaths::mayBeOne, _ -> true, note);
+    return patient ->
+        dead.contains(patient) || shared.datedDeaths().storedDate(patient).isPresent();
+  }
+
+  /**
+   * @param refiled stored events that a merge has given to another patient
+   */
+  private void placeDeaths(BatchComparison.Shared shared, List<Event> refiled) throws IOException {
+    noteGained(refiled, shared);
+    List<Event> wardEnds =
+        findings.wardEnds.find(
+            shared, restOf(shared), () -> dead(shared), end -> findings.noteLost(end, shared));
+    noteGained(wardEnds, shared);
+    List<Event> moved = Stream.concat(refiled.stream(), wardEnds.stream()).toList();
     // No event of the load need name these patients.
     Set<String> affected = DateMoves.patientsWhoLose(request.order().crosscheck());
     request.order().successors().values().forEach(id -> affected.add(request.patient(id)));
@@ -435,6 +473,7 @@ public final class Difference implements Closeable {
       write(added, event);
     }
     addedCount++;
+    addsVisits |= request.isDataSet() && !event.details().visit().isEmpty();
     boolean isNoEvent =
         event.deleted()
             && (request.isDataSet()
@@ -460,7 +499,13 @@ public final class Difference implements Closeable {
       charge();
     }
     Event event = row.event();
-    if (request.isDataSet() && !event.deleted()) {
+    if (request.isDataSet() && event.deleted()) {
+      findings.wardEnds.noteLost(event, request);
+      if (dateMoves != null) {
+        dateMoves.noteLostMemo(event);
+      }
+    } else if (request.isDataSet()) {
+      findings.waits.noteLost(event, shared);
       if (shared.inPlace().contains(row)) {
         findings.noteLost(event, shared);
       } else {

@@ -41,6 +41,8 @@ final class Differences {
   final Dependents dependents = new Dependents();
   final PersonRows personRows = new PersonRows();
   final Wards wards = new Wards();
+  final WardEnds wardEnds = new WardEnds();
+  final AwaitedRows waits = new AwaitedRows();
   final BorrowedDates borrowedDates = new BorrowedDates();
   final UndatedDeaths undatedDeaths = new UndatedDeaths();
 
@@ -48,8 +50,8 @@ final class Differences {
   final MovedStays movedStays = new MovedStays();
   final PatientMerges merges = new PatientMerges();
 
-  /** Those of the load that are not outdated. */
-  final Set<MergeLink> links = new HashSet<>();
+  /** The {@link MergeLink#survivor}s of the load's links that are not outdated. */
+  final Set<String> survivors = new HashSet<>();
 
   /** The sources of the data sets' events that an event file corrects. */
   final Set<String> corrected = new HashSet<>();
@@ -76,6 +78,7 @@ final class Differences {
   void noteLost(Event event, BatchComparison.Shared shared) {
     int patient = shared.patients().numberOf(event.patient());
     undatedDeaths.noteGone(patient, event);
+    wardEnds.noteLost(event, shared.request());
     dealtDeaths.noteLost(event, shared.request().order().crosscheck());
     if (shared.datedDeaths().timeBeforeStored(patient, event).isPresent()) {
       losingBeforeDeath.add(patient);
@@ -85,6 +88,7 @@ final class Differences {
   /** An event that the patient has after the load, and did not have among the stored ones. */
   void noteGained(int patient, Event event, BatchComparison.Shared shared) {
     undatedDeaths.noteStanding(patient, event);
+    wardEnds.noteGained(event, shared.request());
     if (patient == PatientTable.ABSENT && shared.request().mayMovePatients()) {
       undatedDeaths.noteOfNew(event.patient(), event);
     }
@@ -119,11 +123,13 @@ final class Differences {
     dependents.add(more.dependents);
     personRows.add(more.personRows);
     wards.add(more.wards);
+    wardEnds.add(more.wardEnds);
+    waits.add(more.waits);
     borrowedDates.add(more.borrowedDates);
     undatedDeaths.add(more.undatedDeaths);
     reliedOn.addAll(more.reliedOn);
     merges.add(more.merges);
-    links.addAll(more.links);
+    survivors.addAll(more.survivors);
     movedStays.add(more.movedStays);
     dealtDeaths.add(more.dealtDeaths);
     corrected.addAll(more.corrected);
@@ -144,9 +150,11 @@ final class Differences {
         + Held.inTables(beforeDeath)
         + omissions.heapBytes()
         + dependents.heapBytes()
-        + Held.inEntries(links.size())
+        + Held.inEntries(survivors.size())
         + personRows.heapBytes()
         + wards.heapBytes()
+        + wardEnds.heapBytes()
+        + waits.heapBytes()
         + borrowedDates.heapBytes()
         + undatedDeaths.heapBytes()
         + dealtDeaths.heapBytes()

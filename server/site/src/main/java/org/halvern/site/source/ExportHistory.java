@@ -2,15 +2,26 @@ package org.halvern.site.source;
 
 import static org.halvern.formats.source.ResourceVersion.NO_TIME;
 
+import java.util.List;
+import java.util.TreeSet;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.site.proto.ExportTimes;
 import org.halvern.site.proto.Source;
 
 /** Orders a FHIR export among the source's earlier ones by their manifests, for each type. */
 record ExportHistory(LoadRequest request) {
+  private static final int MOST_REMEMBERED = 400;
+
   /** Whether the export is older than one that was loaded. */
   boolean isLate(String type) {
-    return isBefore(timesOf(type, request.source().getExports()).getNewest());
+    ExportTimes times = timesOf(type, request.source().getExports());
+    List<Long> loaded = times.getLoadedList();
+    List<Long> earlier = request.order().earlierExports();
+    return isBefore(times.getNewest())
+        // A folder may have the newest, and lack one in between.
+        || (!earlier.isEmpty() && loaded.stream().anyMatch(this::isBefore))
+        || (loaded.size() == MOST_REMEMBERED
+            && earlier.stream().anyMatch(time -> time < loaded.getFirst()));
   }
 
   /** Whether it is older than a whole one, which left no trace of deleted resources. */
@@ -51,9 +62,17 @@ record ExportHistory(LoadRequest request) {
           request.replaces()
               ? raised(ExportTimes.getDefaultInstance(), replacing, replacing)
               : raised(old, Math.max(floor, time), Math.max(floor, order.wholeAt()));
-      after.putOfType(type, now.build());
+      after.putOfType(type, now.clearLoaded().addAllLoaded(loadedAfter(old)).build());
     }
     return after.build();
+  }
+
+  private List<Long> loadedAfter(ExportTimes old) {
+    var times = new TreeSet<>(request.order().earlierExports());
+    times.add(request.order().exportedAt());
+    times.addAll(request.replaces() ? List.of() : old.getLoadedList());
+    times.remove(NO_TIME);
+    return times.stream().skip(Math.max(0, times.size() - MOST_REMEMBERED)).toList();
   }
 
   /** An export with no manifest is newer than all that it replaces. */
@@ -64,6 +83,7 @@ record ExportHistory(LoadRequest request) {
 
   private static ExportTimes.Builder raised(ExportTimes times, long newest, long whole) {
     return ExportTimes.newBuilder()
+        .addAllLoaded(times.getLoadedList())
         .setNewest(Math.max(newest, times.getNewest()))
         .setWhole(Math.max(whole, times.getWhole()));
   }

@@ -153,6 +153,13 @@ public record LoadRequest(
     return isDataSet() && !replaces() && holdsRows();
   }
 
+  /** Whether it is a data set beside whose rows some of earlier loads may stand. */
+  boolean leavesRowsIn(NewestRows stored) {
+    return isDataSet()
+        && holdsRows()
+        && stored.mayHave(SourceRows.named(name).where(row -> !replaces(Differences.tableOf(row))));
+  }
+
   /** Whether a merge, or its undoing, may give stored events to another patient. */
   boolean mayMovePatients() {
     return order.kind() == LoadOrder.Kind.RESOURCES && holdsRows();

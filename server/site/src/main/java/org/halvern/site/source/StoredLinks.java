@@ -20,8 +20,8 @@ final class StoredLinks {
   private final Differences findings;
   private final NewestRows.Finder finder;
 
-  /** Those whose Patients the load lacks. */
-  private final Set<MergeLink> standing = new HashSet<>();
+  /** The survivors that the links name whose Patients the load lacks. */
+  private final Set<String> survivors = new HashSet<>();
 
   // The ids of merged records.
   private final Set<String> linked = new HashSet<>();
@@ -33,23 +33,25 @@ final class StoredLinks {
     this.request = shared.request();
     this.findings = findings;
     this.finder = finder;
-    for (Row row : shared.contained().values()) {
-      MergeLink.in(row.event()).ifPresent(link -> note(link, stands(row)));
-    }
+    shared
+        .contained()
+        .forEach(row -> MergeLink.in(row.event()).ifPresent(link -> note(link, stands(row))));
   }
 
   private void note(MergeLink link, boolean stands) {
     if (stands) {
-      standing.add(link);
+      if (!link.survivor().isEmpty()) {
+        survivors.add(link.survivor());
+      }
       (link.isLink() ? linked : withResource).add(link.merged());
-    } else if (link.isLink()) {
+    } else if (link.isLink() && !request.order().successors().containsKey(link.merged())) {
       dropped.add(link.merged());
     }
   }
 
   /** The ids of the records that lose their last link. */
   Set<String> unlinked() {
-    return Sets.difference(dropped, Sets.union(linked, request.order().successors().keySet()));
+    return Sets.difference(dropped, linked);
   }
 
   /** Whether a Patient that the load lacks merges the one with this stored name. */
@@ -63,12 +65,8 @@ final class StoredLinks {
 
   /** Whether it has only one of a survivor and a merged record whose events depend on that. */
   boolean joinsOneOfTwo() {
-    return survivorsOf(findings.links).anyMatch(this::lacksResourceOf)
-        || survivorsOf(standing).anyMatch(this::hasResourceOf);
-  }
-
-  private static Stream<String> survivorsOf(Set<MergeLink> links) {
-    return links.stream().map(MergeLink::survivor).filter(id -> !id.isEmpty());
+    return findings.survivors.stream().anyMatch(this::lacksResourceOf)
+        || survivors.stream().anyMatch(this::hasResourceOf);
   }
 
   private boolean hasResourceOf(String id) {

@@ -2,7 +2,9 @@ package org.halvern.site.source;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.dataset.StayTimes;
@@ -22,6 +24,7 @@ final class StoredResources {
   private final BatchComparison.Shared shared;
   private final LoadRequest request;
   private final BatchComparison batch;
+  private final Map<String, Boolean> lateByType = new HashMap<>();
   private String lastResource = "";
   private List<Row> rowsOfLastResource = List.of();
 
@@ -41,7 +44,7 @@ final class StoredResources {
       return true;
     }
     List<Row> rows = rowsOf(ids.resource());
-    ResourceVersion stored = versionOf(rows);
+    ResourceVersion stored = storedVersion(ids.resource());
     if (version.isSubsetted() && !stored.isSubsetted() && !stored.isDeletion() && !rows.isEmpty()) {
       passOverSubset(event, ids.resource(), stored);
       return false;
@@ -112,7 +115,7 @@ final class StoredResources {
           "deletes a %s that was deleted and restored before, and no manifest says whether this is"
               + " that deletion again",
           deletion);
-    } else if (request.exports().isLate(Differences.tableOf(deletion)) && stored.number() != 1) {
+    } else if (isLate(Differences.tableOf(deletion)) && stored.number() != 1) {
       requireConfirmed(
           "is older than one that was loaded, and deletes a %s that may have been restored since",
           deletion);
@@ -123,13 +126,13 @@ final class StoredResources {
   /** A contained resource leaves no version behind when its container loses it. */
   private boolean hasOutdatedContainer(Event event) {
     String container = ContainedRows.containerOf(event.details(), shared.ids());
-    return !container.isEmpty() && isOutdated(event, container, versionOf(rowsOf(container)));
+    return !container.isEmpty() && isOutdated(event, container, storedVersion(container));
   }
 
   /** For an event that would change the site. Only the export's time may show that it is stale. */
   void requireNotStale(Event event, String resource) {
     String type = Differences.tableOf(event);
-    boolean isLate = request.exports().isLate(type);
+    boolean isLate = isLate(type);
     boolean precedesWhole = request.exports().precedesWhole(type);
     if (!(isLate || precedesWhole) || request.replaces() || shared.isFresh()) {
       return;
@@ -146,6 +149,10 @@ final class StoredResources {
             event);
       }
     }
+  }
+
+  private boolean isLate(String type) {
+    return lateByType.computeIfAbsent(type, request.exports()::isLate);
   }
 
   private void requireConfirmed(String cause, Event event) {
@@ -218,6 +225,12 @@ final class StoredResources {
                 .formatted(request.name(), Differences.tableOf(event)));
       }
     }
+  }
+
+  /** A site to which a resource was not dealt may have only the memos that go with it. */
+  private ResourceVersion storedVersion(String resource) {
+    List<Row> rows = rowsOf(resource);
+    return versionOf(rows.isEmpty() ? shared.contained().get(resource) : rows);
   }
 
   private static ResourceVersion versionOf(List<Row> rows) {

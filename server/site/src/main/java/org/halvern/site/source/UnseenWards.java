@@ -13,6 +13,7 @@ import org.halvern.formats.source.RowIds;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.formats.source.Ward;
 import org.halvern.formats.table.When;
+import org.halvern.model.Details;
 import org.halvern.model.End;
 import org.halvern.model.Event;
 import org.halvern.storage.NewestRows;
@@ -29,6 +30,9 @@ final class UnseenWards {
   /** By stored resource, those that the load adds or changes. */
   private final Map<String, When> newStarts = new HashMap<>();
 
+  /** Likewise those that go or change. */
+  private final Map<String, When> lostStarts = new HashMap<>();
+
   UnseenWards(LoadRequest request) {
     this.request = request;
     ids = new StoredIds(request.name());
@@ -37,6 +41,27 @@ final class UnseenWards {
   /** A row that the load adds. */
   void note(Event row) {
     Ward.startIn(row).ifPresent(start -> newStarts.put(StoredIds.resourceOf(row.id()), start));
+  }
+
+  void noteLost(Event row) {
+    Ward.startIn(row).ifPresent(start -> lostStarts.put(StoredIds.resourceOf(row.id()), start));
+  }
+
+  /** Passes on the stored events that followed a start which is no more, even if they go. */
+  void scanReleased(NewestRows stored, Consumer<Event> action) {
+    lostStarts.entrySet().removeAll(newStarts.entrySet());
+    if (!lostStarts.isEmpty()) {
+      stored.scan(
+          SourceRows.named(request.name()).where(Details::dateAlone),
+          stored.new Marks(),
+          _ -> true,
+          row -> {
+            When start = mayFollow(row.event()) ? lostStarts.get(wardOf(row.event())) : null;
+            if (start != null && start.time() == row.event().time()) {
+              action.accept(row.event());
+            }
+          });
+    }
   }
 
   /** Passes on the stored events that may have to follow one of the load's wards. */

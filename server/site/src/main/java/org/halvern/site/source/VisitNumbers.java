@@ -176,7 +176,8 @@ final class VisitNumbers implements Closeable {
   private static boolean namesVisit(Event sent) {
     return !sent.details().visit().isEmpty()
         && LegacyClaim.of(sent) == null
-        && Notice.of(sent) != Notice.ROW_KEY;
+        && Notice.of(sent) != Notice.ROW_KEY
+        && Notice.of(sent) != Notice.WAIT_OVER;
   }
 
   private void noteOwn(Visit visit, Event row) {

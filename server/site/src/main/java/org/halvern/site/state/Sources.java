@@ -100,6 +100,11 @@ public final class Sources {
           WriteApplier.tryAgain(
               "events that would go were written again meanwhile; send it again"));
     }
+    if (change.getHasVisits()
+        && sources.values().stream().anyMatch(other -> other.getVisitsAt() > comparedAt)) {
+      return Optional.of(
+          WriteApplier.tryAgain("another data set brought visits meanwhile; send it again"));
+    }
     return namesErasedAt > comparedAt
             || reliedOn.stream().anyMatch(other -> get(other).getRemovedAt() > comparedAt)
         ? Optional.of(
@@ -130,6 +135,9 @@ public final class Sources {
               .addAllRenewedTables(change.getRenewedTablesList())
               .clearFormerNames()
               .addAllFormerNames(change.getFormerNamesList());
+      if (change.getHasVisits()) {
+        source.setVisitsAt(stamp);
+      }
       if (change.hasExports()) {
         source.setExports(change.getExports());
       }

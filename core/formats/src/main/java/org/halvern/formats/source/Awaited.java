@@ -1,0 +1,78 @@
+package org.halvern.formats.source;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableSortedMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.halvern.formats.dataset.Tags;
+import org.halvern.formats.table.When;
+import org.halvern.model.Details;
+import org.halvern.model.Event;
+
+/**
+ * What would make a row give other events, if one load had both. The row leaves one of the {@link
+ * Memos}, since a site cannot read it again when another load brings that.
+ */
+public enum Awaited {
+  /** The visit that would date it. */
+  VISIT,
+  /** For a visit with no date, a row of it before the given date. */
+  ROW_OF_VISIT,
+  /** The birth that would turn its age into a date. */
+  BIRTH,
+  /** For a row that holds for the whole life, the birth or any event before the given date. */
+  FIRST_EVENT,
+  /** For a discharge, a stay that has not ended by its time. */
+  ADMISSION,
+  /** The going of the row by which the patient is in intensive care already at its time. */
+  END_OF_INTENSIVE_CARE;
+
+  private static final String TAG = "awaits";
+
+  /**
+   * @param key see {@link #keyOf}
+   */
+  public record Wait(Awaited kind, long key, When at) {
+    /**
+     * @param id names the row's fact
+     * @param container the id of the resource with which the memo goes, or empty
+     */
+    public Event asMemo(String id, String table, ResourceVersion version, String container) {
+      Event memo = Memos.memo(id, table, version, TAG);
+      var tags = new TreeMap<>(memo.details().tags());
+      tags.put(TAG, kind + " " + key + " " + Memos.textOf(at));
+      if (!container.isEmpty()) {
+        tags.put(Tags.CONTAINER, container);
+      }
+      return memo.with(memo.details().withTags(ImmutableSortedMap.copyOfSorted(tags)));
+    }
+
+    public static boolean isIn(Details details) {
+      return TAG.equals(details.tags().get(Memos.TAG));
+    }
+
+    /** Empty unless the details are those of such a memo. */
+    public static Optional<Wait> in(Details details) {
+      if (!isIn(details)) {
+        return Optional.empty();
+      }
+      List<String> words =
+          Splitter.on(' ').limit(3).splitToList(details.tags().getOrDefault(TAG, ""));
+      return Optional.of(
+          new Wait(
+              valueOf(words.get(0)), Long.parseLong(words.get(1)), Memos.whenIn(words.get(2))));
+    }
+  }
+
+  /**
+   * What a row shares with the events that it may wait for.
+   *
+   * @param isResource whether it is FHIR's, whose visits keep their ids through a merge of patients
+   */
+  public long keyOf(String patient, String visit, boolean isResource) {
+    boolean isOfVisit = this == VISIT || this == ROW_OF_VISIT;
+    return RowIds.hash(name(), isOfVisit && isResource ? "" : patient, isOfVisit ? visit : "")
+        .getAsLong();
+  }
+}

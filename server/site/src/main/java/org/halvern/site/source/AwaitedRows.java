@@ -1,0 +1,253 @@
+package org.halvern.site.source;
+
+import com.carrotsearch.hppc.IntLongHashMap;
+import com.carrotsearch.hppc.LongHashSet;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.halvern.formats.dataset.Codes;
+import org.halvern.formats.dataset.StayTimes;
+import org.halvern.formats.dataset.Tags;
+import org.halvern.formats.source.Awaited;
+import org.halvern.formats.source.Awaited.Wait;
+import org.halvern.formats.source.LoadOrder;
+import org.halvern.formats.source.RowContent;
+import org.halvern.formats.table.When;
+import org.halvern.model.Event;
+import org.halvern.model.Refusal;
+import org.halvern.model.Times;
+import org.halvern.storage.NewestRows;
+import org.halvern.storage.PatientTable;
+import org.halvern.storage.SourceRows;
+
+/**
+ * Refuses a load that would leave a row in one load and what is {@link Awaited} by it in another,
+ * whichever comes first. For one thread at a time.
+ */
+final class AwaitedRows {
+  /** A date this long before the birth is a placeholder, even if it is that of a whole year. */
+  private static final long BEFORE_ANY_LIFE = 2 * 366 * Times.SECONDS_PER_DAY;
+
+  /**
+   * What the rows of earlier loads await. Any thread may read it.
+   *
+   * @param matters whether any of those rows may stand beside the load's
+   */
+  record Stored(boolean matters, Set<Awaited> kinds, LongHashSet keys) {
+    static Stored in(NewestRows stored, LoadRequest request) {
+      var waits =
+          new Stored(
+              !request.order().confirmed() && request.leavesRowsIn(stored),
+              EnumSet.noneOf(Awaited.class),
+              new LongHashSet());
+      if (waits.matters) {
+        stored.scan(
+            SourceRows.named(request.name()).where(Wait::isIn),
+            stored.new Marks(),
+            _ -> true,
+            memo -> {
+              Wait wait = Wait.in(memo.event().details()).orElseThrow();
+              waits.kinds.add(wait.kind());
+              waits.keys.add(wait.key());
+            });
+      }
+      return waits;
+    }
+  }
+
+  // By the key of a stored wait, the times of the events that come and go.
+  private final ListMultimap<Long, StayTimes> gained = ArrayListMultimap.create();
+  private final ListMultimap<Long, StayTimes> lost = ArrayListMultimap.create();
+
+  // By patient, what the load has that stored events may bear on.
+  private final ListMultimap<Integer, Wait> ofLoad = ArrayListMultimap.create();
+  private final ListMultimap<Integer, StayTimes> transfers = ArrayListMultimap.create();
+  private final IntLongHashMap births = new IntLongHashMap();
+
+  void noteOfLoad(int patient, Event notice, BatchComparison.Shared shared) {
+    Wait.in(notice.details())
+        .filter(wait -> shared.waits().matters && wait.kind() != Awaited.END_OF_INTENSIVE_CARE)
+        .ifPresent(wait -> ofLoad.put(patient, wait));
+  }
+
+  void noteTransfer(int patient, Event transfer, BatchComparison.Shared shared) {
+    if (shared.waits().matters && patient != PatientTable.ABSENT) {
+      transfers.put(patient, StayTimes.of(transfer));
+    }
+  }
+
+  void noteBirth(int patient, Event birth, BatchComparison.Shared shared) {
+    if (shared.waits().matters && patient != PatientTable.ABSENT) {
+      births.put(patient, birth.localDate());
+    }
+  }
+
+  /** An event that the source gains. */
+  void noteNew(Event event, BatchComparison.Shared shared) {
+    if (!shared.waits().matters || event.deleted()) {
+      return;
+    }
+    if (event.code().equals(Codes.ICU_TRANSFER)) {
+      noteTransfer(shared.patients().numberOf(event.patient()), event, shared);
+    } else if (event.code().equals(Codes.BIRTH)) {
+      noteBirth(shared.patients().numberOf(event.patient()), event, shared);
+    }
+    for (Awaited kind : shared.waits().kinds) {
+      storedKeyOf(kind, event, shared).ifPresent(key -> gain(kind, key, timesOf(kind, event)));
+    }
+  }
+
+  private void gain(Awaited kind, long key, StayTimes times) {
+    List<StayTimes> known = gained.get(key);
+    if (known.isEmpty() || kind == Awaited.ADMISSION || kind == Awaited.END_OF_INTENSIVE_CARE) {
+      known.add(times);
+    } else if (times.start().date() < known.getFirst().start().date()) {
+      known.set(0, times);
+    }
+  }
+
+  /** Only once all batches are added. */
+  void noteLost(Event event, BatchComparison.Shared shared) {
+    if (event.code().equals(Codes.BIRTH)) {
+      int patient = shared.patients().numberOf(event.patient());
+      if (births.containsKey(patient) && births.get(patient) == event.localDate()) {
+        births.remove(patient); // Earlier loads were read by it.
+      }
+    }
+    storedKeyOf(Awaited.END_OF_INTENSIVE_CARE, event, shared)
+        .ifPresent(key -> lost.put(key, StayTimes.of(event)));
+  }
+
+  void add(AwaitedRows more) {
+    gained.putAll(more.gained);
+    ofLoad.putAll(more.ofLoad);
+    transfers.putAll(more.transfers);
+    births.putAll(more.births);
+  }
+
+  long heapBytes() {
+    return Held.inEntries(gained.size(), lost.size(), ofLoad.size(), transfers.size())
+        + Held.inTables(births);
+  }
+
+  void check(BatchComparison.Shared shared, Omissions.Rest rest) {
+    if (!gained.isEmpty() || !lost.isEmpty()) {
+      rest.scanWhere(Wait::isIn, _ -> true, memo -> checkMemo(memo, shared.request()));
+    }
+    if (!ofLoad.isEmpty() || !transfers.isEmpty() || !births.isEmpty()) {
+      rest.scanWhere(
+          _ -> true,
+          patient ->
+              ofLoad.containsKey(patient)
+                  || transfers.containsKey(patient)
+                  || births.containsKey(patient),
+          row -> {
+            if (!row.deleted()) {
+              checkEvent(row, shared.patients().numberOf(row.patient()), shared.request());
+            }
+          });
+    }
+  }
+
+  private void checkMemo(Event memo, LoadRequest request) {
+    Wait wait = Wait.in(memo.details()).orElseThrow();
+    boolean isGained = gained.get(wait.key()).stream().anyMatch(times -> meets(wait, times));
+    if (wait.kind() == Awaited.END_OF_INTENSIVE_CARE
+        ? !isGained && lost.get(wait.key()).stream().anyMatch(times -> meets(wait, times))
+        : isGained) {
+      throw refusal(request, wait.kind(), memo);
+    }
+  }
+
+  private void checkEvent(Event row, int patient, LoadRequest request) {
+    for (Wait wait : ofLoad.get(patient)) {
+      if (concerns(wait.kind(), row)
+          && keyOf(wait.kind(), row, request) == wait.key()
+          && meets(wait, timesOf(wait.kind(), row))) {
+        throw refusal(request, wait.kind(), row);
+      }
+    }
+    if (row.code().equals(Codes.ICU_TRANSFER)) {
+      StayTimes stored = StayTimes.of(row);
+      if (transfers.get(patient).stream()
+          .anyMatch(own -> own.takesIn(stored.start()) || stored.takesIn(own.start()))) {
+        throw refusal(request, Awaited.END_OF_INTENSIVE_CARE, row);
+      }
+    }
+    if (births.containsKey(patient) && isPlaceholder(row, births.get(patient))) {
+      throw refusal(request, Awaited.BIRTH, row);
+    }
+  }
+
+  private static boolean isPlaceholder(Event row, long birth) {
+    long yearBefore = When.of(When.day(birth).localDate().minusYears(1), When.Precision.DAY).date();
+    boolean isPartial = row.details().tags().containsKey(Tags.PRECISION);
+    return !row.code().startsWith("PERSON:")
+        && row.localDate() < (isPartial ? birth - BEFORE_ANY_LIFE : yearBefore);
+  }
+
+  private static Optional<Long> storedKeyOf(
+      Awaited kind, Event event, BatchComparison.Shared shared) {
+    return concerns(kind, event)
+        ? Optional.of(keyOf(kind, event, shared.request())).filter(shared.waits().keys::contains)
+        : Optional.empty();
+  }
+
+  private static long keyOf(Awaited kind, Event event, LoadRequest request) {
+    return kind.keyOf(
+        request.idOf(event.patient()),
+        RowContent.asWritten(event.details().visit()),
+        request.order().kind() == LoadOrder.Kind.RESOURCES);
+  }
+
+  private static boolean concerns(Awaited kind, Event event) {
+    boolean hasOwnDate =
+        !event.details().tags().containsKey(Tags.WRITTEN_DATE)
+            && !event.details().tags().containsKey(Tags.PRECISION);
+    return switch (kind) {
+      case VISIT -> Omissions.VISITS.contains(Differences.tableOf(event));
+      case ROW_OF_VISIT -> hasOwnDate;
+      case BIRTH -> event.code().equals(Codes.BIRTH);
+      case FIRST_EVENT -> true;
+      case ADMISSION -> event.code().equals(Codes.STAY);
+      case END_OF_INTENSIVE_CARE -> event.code().equals(Codes.ICU_TRANSFER);
+    };
+  }
+
+  /** A birth dates a row of the whole life even if it is not the first event. */
+  private static StayTimes timesOf(Awaited kind, Event event) {
+    return kind == Awaited.FIRST_EVENT && event.code().equals(Codes.BIRTH)
+        ? new StayTimes(When.day(Times.EARLIEST), null, false)
+        : StayTimes.of(event);
+  }
+
+  private static boolean meets(Wait wait, StayTimes times) {
+    When at = wait.at();
+    return switch (wait.kind()) {
+      case VISIT, BIRTH -> true;
+      case ROW_OF_VISIT, FIRST_EVENT -> times.start().date() < at.date();
+      case ADMISSION ->
+          !at.isBefore(times.start()) && (times.end() == null || at.isBefore(times.end()));
+      case END_OF_INTENSIVE_CARE -> times.takesIn(at);
+    };
+  }
+
+  private static Refusal refusal(LoadRequest request, Awaited kind, Event stored) {
+    String both =
+        switch (kind) {
+          case VISIT -> "a row with no full date, and the visit that dates it";
+          case ROW_OF_VISIT -> "a visit with no full date, and the row that dates it";
+          case BIRTH -> "a birth, and a row with an age or a date before it";
+          case FIRST_EVENT -> "a row with no time, and the birth or first event that dates it";
+          case ADMISSION -> "an admission, and its discharge";
+          case END_OF_INTENSIVE_CARE -> "two rows of one time in intensive care";
+        };
+    return Omissions.refusal(
+        request,
+        "has or changes only one of %s; an earlier load had the other".formatted(both),
+        Differences.tableOf(stored));
+  }
+}

@@ -9,3 +9,4 @@
 - **What the model found.** A death that the server had taken back still stopped deltas (`aDealtDeathThatWasTakenBackStopsNoDelta`).
 - **What a lead showed.** A death with a date alone did not move back if the load had nothing of its patient but a deletion. The sites' outlines now name those patients (`soDoesADealtOneWhoseLoadHasOnlyTheDeletion`).
 - **What seed 8045 of the model showed.** An older delta's outdated stay moved a death with no date a day on, since the command cannot know that it is outdated. That load now stops (`anOutdatedResourceMovesNoDealtDeath`).
+- **What a tester found later.** A dealt `--replace` put a death with no date just after the start of the last span, since the sites reported starts alone. They now report timed ends (`aDealtReplaceLeavesADeathWithNoDateAfterTheLastEnd`). And the advised delta stopped at a site that had later events but not the death, though the sites' reports place it (`andMovesWithThatWard`).

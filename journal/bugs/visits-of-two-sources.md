@@ -9,3 +9,4 @@
 - **What was rejected.** Mixing the source into every key would part a visit from its corrections, and from a feed that names it.
 - **What review found.** A delta of one late result was judged alone, and parted from its visit. Up to 1,000 stored patients now count too, and `--replace` joins such visits again.
 - **What a tester saw.** A third data set's row joined the visit with the plain id, though it lay on the days of the one that was parted from that. It now joins the one on its days (`CorrectedRowsTest.aThirdDataSetJoinsThePartedVisitOfItsDays`).
+- **What a lead showed.** Two data sets that loaded at once did not see each other's visits. The log now refuses a load with new visits if another has brought some since it was compared, and the command sends it again (`RacingLoadsTest.twoDataSetsThatLoadAtOnceKeepTheirVisitsApart`). So of several such loads at one site, each may be compared once for every one that ends before it.

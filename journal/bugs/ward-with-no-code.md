@@ -1,9 +1,9 @@
 # A FHIR ward with no code did not place other loads' dates
 
 - **Found by** reading the code, and for the death by a model mending the upgrade.
-- **How it showed.** A result with a date alone lay at 00:00, before its admission, if its visit was a ward with no type that came in another load.
-- **Cause.** Such a ward gives no event, and the site orders dates by stored events.
-- **Fix.** The ward's memo keeps its timed start, which the dates alone of that visit follow, whichever comes first (`UnseenWards`).
-- **Cost.** Two look-ups for each date alone with a visit near a FHIR delta's dates.
-- **Test.** `FhirRefreshTest.aDateAloneFollowsTheStartOfAWardWithNoCode`.
-- **Still open.** A death with no date lies before the end of such a ward of another load, if the stay is open (`aDeathWithNoDateFollowsTheEndOfAWardWithNoCode`, marked). A memo has no patient, so the fix would take a notice for each such ward and a second scan of the history. It was not tried.
+- **How it showed.** A result with a date alone lay at 00:00, before its admission, if its visit was a ward with no type that came in another load. It did not move back when that ward started earlier or went. A death with no date lay before such a ward's end, if the stay was open.
+- **Cause.** Such a ward gives no event, and the site orders dates by stored events. One that came in a delta without its stay was dropped before any date was placed.
+- **Fix.** The ward's memo keeps its timed start, which the dates alone of that visit follow, on and back (`UnseenWards`). It also keeps its last time and its stay. A memo has no patient, so the site finds that by the stay, which also holds through a merge, and shows the death an event at that time (`WardEnds`).
+- **Rejected.** Giving the ward an event, which would change cohorts and the ordinals of stored ids.
+- **Cost.** Two look-ups for each date alone with a visit near a FHIR delta's dates. If the source has such wards, a delta also reads the stays of its dead patients. Not measured.
+- **Test.** `FhirRefreshTest.aDateAloneFollowsTheStartOfAWardWithNoCode`, and `aDeathWithNoDateFollowsTheEndOfAWardWithNoCode` with the two after it.

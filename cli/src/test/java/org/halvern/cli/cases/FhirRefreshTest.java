@@ -474,6 +474,42 @@ final class FhirRefreshTest {
     assertThat(sites.with(POTASSIUM)).containsExactly("p1 9.0", "p3 3.0");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"--site=a", "--deal"})
+  void anOutdatedResourceMovesNoDeath(String where) throws IOException {
+    for (int i = 0; i < 4; i++) {
+      String id = "p" + i;
+      String dead =
+          patient(id, 1, i == 0 ? ",'deceasedBoolean':true" : ",'deceasedDateTime':'2024-03-31'");
+      String code = Fhir.loinc("2823-3");
+      Path newer = export(dead, Fhir.observation("k" + i, 2, id, "2024-03-01", code));
+      Path older = export(dead, Fhir.observation("k" + i, 1, id, "2024-03-31T10:00:00Z", code));
+      sites.run("load", where, newer).succeeded();
+      assertThat(sites.run("load", where, older).expect(2).err()).contains("outdated resource");
+    }
+  }
+
+  @Test
+  void aDeathThatGainsItsDateNoLongerFollowsThatDaysDatesAlone() throws IOException {
+    String last = Fhir.observation("k", 1, "p1", "2024-03-31", Fhir.loinc("2823-3"));
+    load(patient("p1", 1, ",'deceasedBoolean':true"), last).succeeded();
+    load(patient("p1", 2, ",'deceasedDateTime':'2024-03-31'")).succeeded();
+    assertThat(deathTimes()).containsExactly(time("2024-03-31"));
+  }
+
+  @Test
+  void aDealtReplaceLeavesADeathWithNoDateAfterTheLastEnd() throws IOException {
+    String dead = patient("p1", 1, ",'deceasedBoolean':true");
+    String visit =
+        Fhir.stay("v", 1, "p1", "2024-03-05T09:00:00Z", "2024-03-05T17:00:00Z")
+            .replace("IMP", "AMB");
+    for (int version = 1; version <= 2; version++) {
+      Path whole = export(dead, visit, potassium("k", version, "p1", version));
+      sites.run("load", "--deal", "--replace", whole).succeeded();
+      assertThat(deathTimes()).containsExactly(time("2024-03-05T17:00:01Z"));
+    }
+  }
+
   /** After a first load, only one site has the survivor's Patient. */
   @Test
   void anOutdatedSurvivorUndoesNoDealtMerge() throws IOException {

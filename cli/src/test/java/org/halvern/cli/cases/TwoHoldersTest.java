@@ -136,6 +136,47 @@ final class TwoHoldersTest {
   }
 
   @Test
+  void alsoIfItIsWrittenWhileThatExtractLoads() throws IOException {
+    var order =
+        new LoadOrder(
+            LoadOrder.Kind.EVENTS,
+            LoadOrder.Mode.REPLACE,
+            "",
+            false,
+            LoadOrder.PatientIds.UNSAID,
+            List.of(),
+            Map.of(),
+            0);
+    List<Event> extract =
+        IntStream.of(1, 2)
+            .mapToObj(n -> EventFields.of("e" + n, 2, "p" + n, "Y", 60, Double.NaN, ""))
+            .toList();
+    new SiteSource(sites.client(), "a", "monthly")
+        .load(
+            order,
+            body -> body.write(EventStream.encode(extract)),
+            () -> sites.write("a", event(1)));
+    unload("monthly");
+    assertThat(ids()).containsExactly("e1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOlderExtractHoldsWhatAnotherSourceHasRevised(boolean isRenamed) throws IOException {
+    Path revised = sites.file("id,revision,patient,code,time", "e1,2,p1,Y,2024-01-01");
+    sites.load(revised, "--source", "ehr", "--replace").succeeded();
+    sites.load(revised, "--source", "lab", "--replace").succeeded();
+    (isRenamed
+            ? sites.load(file(1), "--source", "next", "--replace", "--instead-of", "ehr")
+            : sites.load(file(1), "--source", "ehr", "--replace"))
+        .succeeded();
+    unload("lab");
+    assertThat(ids()).containsExactly("e1");
+    unload(isRenamed ? "next" : "ehr");
+    assertThat(ids()).isEmpty();
+  }
+
+  @Test
   void aPartOfACorrectionHoldsItToo() throws IOException {
     sites.load(file(1), "--source", "monthly").succeeded();
     var correction = new Correction("c-1", Hospitals.SITES);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.halvern.model.Event;
@@ -143,6 +144,16 @@ public final class PreparedBulk implements AutoCloseable {
       head.lastRemoval = stamp;
     }
     return Optional.of(new BatchOutcome.Applied(stored, removed));
+  }
+
+  /**
+   * Once it is adopted, passes on each event that took a stored one's place. Which others it passes
+   * on too, and in what order, depends on the replica's files.
+   */
+  public synchronized void forEachRevising(PatientTable patients, Consumer<Event> action) {
+    for (PreparedChunk chunk : chunks) {
+      chunk.revising().stream().forEach(row -> action.accept(chunk.segment.event(row, patients)));
+    }
   }
 
   private static long eventsAmong(Map<RowSource, RoaringBitmap> rows, StoreState state) {

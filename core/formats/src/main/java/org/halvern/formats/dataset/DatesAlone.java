@@ -74,6 +74,12 @@ public final class DatesAlone {
     return written < SoundDates.YEAR_3000 ? max(start, written) : start;
   }
 
+  /** The last instant that a death with no date must follow. */
+  public static long lastTimeOf(Event event) {
+    End end = event.details().end();
+    return end == null || end.isOpen() || end.dateAlone() ? event.time() : end.time();
+  }
+
   /** The date before which a death with no date is not put, or the least long. */
   public static long recordedDateOf(Event death) {
     return dateIn(death, Tags.RECORDED);

@@ -1,5 +1,7 @@
 package org.halvern.formats.dataset;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableSortedMap;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -117,7 +119,8 @@ record History(EventMaker maker, SiteChooser siteChooser, Terms terms) {
         continue;
       }
       date = Math.max(date, (known.end == null ? known.start : known.end).date());
-      time = Math.max(time, known.start.time());
+      boolean hasEnded = known.end != null && known.end.isTimed() && !known.open;
+      time = Math.max(time, (hasEnded ? requireNonNull(known.end) : known.start).time());
     }
     if (siteChooser.hasChoice() && date != Long.MIN_VALUE) {
       Event notice = Notice.LAST_EVENT.asEvent(patient, 0, Details.NONE);

@@ -13,6 +13,7 @@ import java.util.Map;
  * @param isReported whether the sites have reported, which they do only in a dealt load
  * @param leftRows the corrected rows that the extract no longer has
  * @param movedStays binary event streams of the stored stays that get another patient
+ * @param withOutdated hashes of the patients of whom the load has an outdated resource
  * @param deathDates by patient, the date of a stored death that the load's events may move
  * @param lastEvents by patient, the last of the events that a death must follow
  * @param lostEvents likewise the last of those that go
@@ -24,6 +25,7 @@ public record Crosscheck(
     boolean isReported,
     List<LeftRow> leftRows,
     List<byte[]> movedStays,
+    List<Long> withOutdated,
     Map<String, Long> deathDates,
     Map<String, Last> lastEvents,
     Map<String, Last> lostEvents,
@@ -36,7 +38,7 @@ public record Crosscheck(
 
   private static Crosscheck empty(boolean isAwaited) {
     return new Crosscheck(
-        isAwaited, false, List.of(), List.of(), Map.of(), Map.of(), Map.of(), Map.of());
+        isAwaited, false, List.of(), List.of(), List.of(), Map.of(), Map.of(), Map.of(), Map.of());
   }
 
   /**
@@ -61,6 +63,7 @@ public record Crosscheck(
             true,
             new ArrayList<>(),
             new ArrayList<>(),
+            new ArrayList<>(),
             new HashMap<>(),
             new HashMap<>(),
             new HashMap<>(),
@@ -68,6 +71,7 @@ public record Crosscheck(
     for (Crosscheck site : sites) {
       all.leftRows.addAll(site.leftRows);
       all.movedStays.addAll(site.movedStays);
+      all.withOutdated.addAll(site.withOutdated);
       all.outlines.putAll(site.outlines);
       all.deathDates.putAll(site.deathDates);
       site.lastEvents.forEach((patient, last) -> all.lastEvents.merge(patient, last, Last::or));
@@ -80,6 +84,7 @@ public record Crosscheck(
   public boolean needsAnotherCheck(Crosscheck before) {
     return leftRows.size() > before.leftRows.size()
         || movedStays.size() > before.movedStays.size()
+        || withOutdated.size() > before.withOutdated.size()
         || deathDates.size() > before.deathDates.size()
         || outlines.size() > before.outlines.size();
   }

@@ -146,6 +146,14 @@ public final class PreparedChunk {
     return RoaringBitmap.or(stale, files.shadowed());
   }
 
+  /** Those that take a stored row's place, and perhaps more. */
+  public RoaringBitmap revising() {
+    RoaringBitmap rows = suspects.clone();
+    superseded.values().forEach(some -> rows.or(some.successors));
+    rows.andNot(neverLive());
+    return rows;
+  }
+
   public RoaringBitmap rowsRemovedIn(RowSource stored) {
     Superseded rows = superseded.get(stored);
     return rows == null ? new RoaringBitmap() : rows.removedRows;

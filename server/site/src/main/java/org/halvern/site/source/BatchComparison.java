@@ -163,6 +163,13 @@ final class BatchComparison {
         .filter(row -> event.revision() >= row.event().revision())
         .ifPresent(shared.retold::add);
     Optional<Row> found = stored.filter(row -> !goesWithItsSource(row));
+    if (!request.isDataSet() && found.map(row -> request.replaces() && isOwn(row)).orElse(true)) {
+      // The higher revision goes, but another holder may take it over, above this one.
+      stored
+          .map(Row::event)
+          .filter(old -> event.revision() < old.revision() && !event.deleted())
+          .ifPresent(old -> hold(HolderRows.of(event), old));
+    }
     if (found.isEmpty()) {
       add(request.holdsRows() ? asCorrection(event) : event);
     } else if (!isOwn(found.get())) {

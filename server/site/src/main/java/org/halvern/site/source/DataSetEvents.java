@@ -342,6 +342,7 @@ final class DataSetEvents {
 
   private void takeOutdated(Event event, Ids ids) {
     findings.outdated += event.deleted() ? 0 : 1;
+    findings.outdatedDates.noteOutdated(event);
     if (!event.deleted()
         && !request.order().confirmed()
         && batch

@@ -145,6 +145,9 @@ public final class Difference implements Closeable {
       if (request.isDataSet()) {
         placeDeaths(shared, moved);
       }
+      if (!request.order().confirmed()) {
+        findings.outdatedDates.check(request, crosscheck);
+      }
       dateMoves = null;
       if (moves != null) {
         // What placed a moved date alone may have gone under its former patient.
@@ -462,6 +465,9 @@ public final class Difference implements Closeable {
   }
 
   private void add(Event event, boolean isInPlace) {
+    if (!isInPlace) {
+      findings.outdatedDates.noteNew(event, request);
+    }
     if (dateMoves == null || !dateMoves.take(event, isInPlace)) {
       store(event);
     }

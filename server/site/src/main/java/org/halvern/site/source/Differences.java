@@ -43,6 +43,7 @@ final class Differences {
   final Wards wards = new Wards();
   final WardEnds wardEnds = new WardEnds();
   final AwaitedRows waits = new AwaitedRows();
+  final OutdatedDates outdatedDates = new OutdatedDates();
   final BorrowedDates borrowedDates = new BorrowedDates();
   final UndatedDeaths undatedDeaths = new UndatedDeaths();
 
@@ -125,6 +126,7 @@ final class Differences {
     wards.add(more.wards);
     wardEnds.add(more.wardEnds);
     waits.add(more.waits);
+    outdatedDates.add(more.outdatedDates);
     borrowedDates.add(more.borrowedDates);
     undatedDeaths.add(more.undatedDeaths);
     reliedOn.addAll(more.reliedOn);
@@ -155,6 +157,7 @@ final class Differences {
         + wards.heapBytes()
         + wardEnds.heapBytes()
         + waits.heapBytes()
+        + outdatedDates.heapBytes()
         + borrowedDates.heapBytes()
         + undatedDeaths.heapBytes()
         + dealtDeaths.heapBytes()

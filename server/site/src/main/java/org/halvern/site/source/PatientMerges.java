@@ -221,7 +221,7 @@ final class PatientMerges {
     return Omissions.refusal(request, cause, "current Patient");
   }
 
-  private static Refusal refusal(LoadRequest request, String cause) {
+  static Refusal refusal(LoadRequest request, String cause) {
     return new Refusal(
         Refusal.Kind.BAD_INPUT,
         ("at site %s, this load %s. Send a whole, new export with --replace; or give --yes to load it"

@@ -61,7 +61,7 @@ final class StoredDates {
   static Event laterOf(Event death, Event stored) {
     boolean isSame =
         death.patient().equals(stored.patient())
-            && stored.details().dateAlone()
+            && DatedDeaths.isOne(stored)
             && stored.localDate() == death.localDate();
     return isSame && stored.time() > death.time() ? datedAs(death, stored) : death;
   }

@@ -38,7 +38,7 @@ final class UndatedDeaths {
 
     void note(int patient, Event event) {
       if (patient != PatientTable.ABSENT && !event.deleted() && !event.code().equals(Codes.DEATH)) {
-        note(patient, DatesAlone.lastDateOf(event), event.time());
+        note(patient, DatesAlone.lastDateOf(event), DatesAlone.lastTimeOf(event));
       }
     }
 
@@ -109,7 +109,7 @@ final class UndatedDeaths {
   }
 
   static Last lastOf(Event event) {
-    return new Last(DatesAlone.lastDateOf(event), event.time());
+    return new Last(DatesAlone.lastDateOf(event), DatesAlone.lastTimeOf(event));
   }
 
   Optional<Last> lastStanding(int patient, String name) {

@@ -1,15 +1,20 @@
 package org.halvern.site.state;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.halvern.formats.source.HolderRows;
+import org.halvern.formats.source.SourceNames;
+import org.halvern.formats.source.StoredIds;
 import org.halvern.model.Event;
+import org.halvern.site.proto.SourceChange;
 import org.halvern.storage.EventStore;
 import org.halvern.storage.NewestRows;
 import org.halvern.storage.NewestRows.Row;
+import org.halvern.storage.PreparedBulk;
 
 /**
  * The events of a write that a source has stored already.
@@ -34,11 +39,7 @@ record RepeatedEvents(List<Event> holds, Set<String> sources) {
             first == null || isNew
                 ? Optional.of(sent).filter(_ -> waits && !sent.deleted()).map(HolderRows::of)
                 : HolderRows.of(sent, first, /* isOfDataSet= */ false);
-        if (hold.isPresent()
-            && finder
-                .find(hold.get().id())
-                .filter(row -> row.event().revision() >= sent.revision())
-                .isEmpty()) {
+        if (hold.isPresent() && isLacking(hold.get(), finder)) {
           found.holds.add(hold.get());
           if (first != null && !isNew) {
             found.sources.add(first.details().source());
@@ -47,5 +48,48 @@ record RepeatedEvents(List<Event> holds, Set<String> sources) {
       }
     }
     return found;
+  }
+
+  /**
+   * Likewise for the events that came after an extract was compared, and that it has now revised.
+   * Sending it again instead might never end beside a steady feed.
+   *
+   * @param before finds the rows as they were before its adoption
+   */
+  static RepeatedEvents revisedBy(
+      PreparedBulk extract, SourceChange change, NewestRows.Finder before, EventStore store) {
+    var found = new RepeatedEvents(new ArrayList<>(), new TreeSet<>());
+    try (NewestRows stored = store.newestRows();
+        NewestRows.Finder now = stored.new Finder()) {
+      extract.forEachRevising(
+          store.patients(),
+          sent ->
+              before
+                  .find(sent.id())
+                  .map(Row::event)
+                  .filter(first -> first.revision() < sent.revision() && !goes(first, change))
+                  .flatMap(first -> HolderRows.ofRevised(first, sent))
+                  .filter(hold -> isLacking(hold, now))
+                  .ifPresent(
+                      hold -> {
+                        found.holds.add(hold);
+                        found.sources.add(sent.details().source());
+                      }));
+    }
+    found.holds.sort(Comparator.comparing(Event::id));
+    return found;
+  }
+
+  private static boolean goes(Event row, SourceChange change) {
+    return change
+        .getEmptiedList()
+        .contains(StoredIds.isLegacy(row) ? SourceNames.LEGACY : row.details().source());
+  }
+
+  private static boolean isLacking(Event hold, NewestRows.Finder finder) {
+    return finder
+        .find(hold.id())
+        .filter(row -> row.event().revision() >= hold.revision())
+        .isEmpty();
   }
 }

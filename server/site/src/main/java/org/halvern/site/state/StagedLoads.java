@@ -139,14 +139,24 @@ public final class StagedLoads {
     }
     try (NewestRows stored = store.newestRows();
         NewestRows.Finder finder = stored.new Finder()) {
-      return store.adopt(
-          stamp,
-          bulk,
-          sent ->
-              finder
-                  .find(sent.id())
-                  .flatMap(first -> HolderRows.of(sent, first.event(), Original.isDue(sent)))
-                  .isPresent());
+      Optional<BatchOutcome> outcome =
+          store.adopt(
+              stamp,
+              bulk,
+              sent ->
+                  finder
+                      .find(sent.id())
+                      .flatMap(first -> HolderRows.of(sent, first.event(), Original.isDue(sent)))
+                      .isPresent());
+      SourceChange change = load.load().getChange();
+      if (change.getHoldsRevised() && outcome.orElse(null) instanceof BatchOutcome.Applied) {
+        RepeatedEvents revised = RepeatedEvents.revisedBy(bulk, change, finder, store);
+        if (!revised.holds().isEmpty()) {
+          var _ = store.apply(stamp, revised.holds());
+          sources.noteHeld(stamp, revised.sources());
+        }
+      }
+      return outcome;
     }
   }
 

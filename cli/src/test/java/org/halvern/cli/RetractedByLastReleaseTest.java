@@ -7,7 +7,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.halvern.model.Event;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -112,6 +116,38 @@ class RetractedByLastReleaseTest {
     assertThat(load("b", renumbered("confirmed"), "confirmed", "--replace").expect(2).err())
         .contains("may be the same one");
     assertThat(members(RESULT)).doesNotContain("confirmed-wrong");
+  }
+
+  /** A site that has never had the row is as one whose compaction has dropped it. */
+  @Test
+  @KnownBug("the stop names the row among many new ones")
+  void alsoOnceItHasOnlyTheId() throws IOException {
+    Path extract = Files.createDirectory(input("dropped"));
+    Files.copy(input("confirmed").resolve("concept.csv"), extract.resolve("concept.csv"));
+    Path results = extract.resolve("measurement.csv");
+    String header = "measurement_id,person_id,measurement_concept_id,measurement_date\n";
+    Files.writeString(results, header + "3,dropped,3,2024-01-10\n");
+    load("c", extract, "plain").succeeded();
+    String id =
+        CLUSTER
+            .run("export", "--site", "c")
+            .out()
+            .lines()
+            .filter(line -> line.contains(",dropped,"))
+            .findAny()
+            .orElseThrow()
+            .split(",", -1)[0];
+    CLUSTER.client().write("b", List.of(Event.retraction(id, 2)));
+    Files.writeString(
+        results,
+        IntStream.range(10, 20)
+            .mapToObj(key -> key + (key == 15 ? ",dropped" : ",other") + ",3,2024-01-10\n")
+            .collect(Collectors.joining("", header, "")));
+
+    assertThat(load("b", extract, "plain", "--add").expect(2).err())
+        .contains(id)
+        .as("the stop names the row among many new ones")
+        .contains(id + " at site b: ");
   }
 
   /** The input with another key for the retracted result. */

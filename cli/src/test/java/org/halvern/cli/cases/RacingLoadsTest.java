@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.halvern.cli.Run;
+import org.halvern.client.HalvernClient;
+import org.halvern.model.Event;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -142,9 +144,40 @@ class RacingLoadsTest {
     assertThat(run("export", "--site", "a").succeeded().out()).contains("v@2024-01-01");
   }
 
+  /** The correction comes once the site has compared the load, and before it counts. */
+  @Test
+  void aCorrectionDuringARefreshOutranksIt() throws Exception {
+    Path result = fhir("result", Fhir.observation("k", 1, "old", "2024-01-01", Fhir.loinc("1-1")));
+    run("load", "--site", "b", "--source", "merging", result).succeeded();
+    String id =
+        run("export", "--site", "b")
+            .out()
+            .lines()
+            .filter(line -> line.contains("LOINC:1-1"))
+            .findAny()
+            .orElseThrow()
+            .split(",", -1)[0];
+    Path merge = fhir("merge", Fhir.patient("old", 1, Fhir.mergedInto("new")));
+    try (HalvernClient client = cluster.client();
+        var between = new Middleman()) {
+      between.once(
+          "POST /v1/sources/.*/loads/.*",
+          request -> {
+            client.write("b", List.of(new Event(id, 2, false, "old", "LOINC:1-1", 0, 7, "")));
+            return request.send();
+          });
+      run("load", "--site", "b", "--source", "merging", merge).succeeded();
+    }
+    assertThat(members("LOINC:1-1")).containsExactly("new");
+  }
+
+  private static Path fhir(String name, String resource) throws IOException {
+    return Files.writeString(folder.resolve(name + ".ndjson"), Fhir.lines(List.of(resource)));
+  }
+
   private static void loadVisit(String year) throws IOException {
     String stay = Fhir.stay("v", 1, "visitor", year + "-01-01", year + "-01-03");
-    Path file = Files.writeString(folder.resolve(year + ".ndjson"), Fhir.lines(List.of(stay)));
+    Path file = fhir(year, stay);
     run("load", "--site", "a", "--source", "visits" + year, file).succeeded();
   }
 

@@ -177,6 +177,17 @@ final class TwoHoldersTest {
   }
 
   @Test
+  void aWriteThatWasRetractedHoldsNoLaterExtractsEvent() throws IOException {
+    sites.load(file(1), "--source", "ehr", "--replace").succeeded();
+    sites.write("a", event(1));
+    sites.write("a", Event.retraction("e1", 2));
+    Path revised = sites.file("id,revision,patient,code,time", "e1,3,p1,Y,2024-01-01");
+    sites.load(revised, "--source", "ehr", "--replace").succeeded();
+    unload("ehr");
+    assertThat(ids()).isEmpty();
+  }
+
+  @Test
   void aPartOfACorrectionHoldsItToo() throws IOException {
     sites.load(file(1), "--source", "monthly").succeeded();
     var correction = new Correction("c-1", Hospitals.SITES);

@@ -94,6 +94,11 @@ public final class PreparedBulk implements AutoCloseable {
     }
   }
 
+  /** Whether the id is among those that the load lists for removal. */
+  public synchronized boolean listsForRemoval(String id) {
+    return removal.lists(id);
+  }
+
   /** Makes the load part of the store. The caller holds the head's monitor. */
   synchronized Optional<BatchOutcome> adoptInto(
       StoreHead head, long stamp, PatientTable patients, Predicate<Event> mustBeNew) {

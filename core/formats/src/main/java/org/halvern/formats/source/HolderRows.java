@@ -16,6 +16,7 @@ public final class HolderRows {
   private static final String TAG = "holds";
 
   private static final String BY_ID = "yes";
+  private static final String ENDED = "no";
   private static final String SEPARATOR = "!";
   private static final int DIGEST_CHARS = 16;
 
@@ -73,9 +74,16 @@ public final class HolderRows {
         .with(Details.NONE.withTags(ImmutableSortedMap.copyOfSorted(tags)).withSource(holder));
   }
 
+  /** What takes the place of a hold whose event has been retracted by id since. */
+  public static Event ended(Event hold, Event retraction) {
+    return Event.retraction(hold.id(), retraction.revision())
+        .with(hold.details().withTags(ImmutableSortedMap.of(TAG, ENDED)));
+  }
+
   /** Another revision in a source's extract is still that event, and a correction is not. */
   public static boolean holds(Event hold, Event stored) {
-    return stored.revision() == hold.revision() || isOfExtract(stored);
+    return !ENDED.equals(hold.details().tags().get(TAG))
+        && (stored.revision() == hold.revision() || isOfExtract(stored));
   }
 
   public static boolean mayBeOne(Details details) {

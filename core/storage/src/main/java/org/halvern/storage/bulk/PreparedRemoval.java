@@ -48,6 +48,13 @@ public final class PreparedRemoval implements AutoCloseable {
     lists.add(ids);
   }
 
+  public boolean lists(String id) {
+    var key = new EventId(id);
+    var rows = new RoaringBitmap();
+    lists.forEach(list -> list.find(key, rows::add));
+    return !rows.isEmpty();
+  }
+
   boolean isEmpty() {
     return lists.isEmpty() && removal.whole().isEmpty();
   }

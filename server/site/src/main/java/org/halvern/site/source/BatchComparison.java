@@ -232,6 +232,7 @@ final class BatchComparison {
                   relyOn(stored);
                   hold(hold, stored);
                 });
+        endHoldIfRetracted(stored);
       }
       return;
     }
@@ -249,6 +250,17 @@ final class BatchComparison {
     relyOn(stored);
     HolderRows.of(asCorrection(event), stored, request.isDataSet())
         .ifPresent(hold -> hold(hold, stored));
+  }
+
+  /** An extract's next revision would give new life to what was written, and retracted, by id. */
+  private void endHoldIfRetracted(Event stored) {
+    if (stored.deleted() && stored.details().source().isEmpty()) {
+      finder
+          .find(HolderRows.of(stored).id())
+          .map(Row::event)
+          .filter(hold -> hold.revision() < stored.revision())
+          .ifPresent(hold -> newEvents.add(HolderRows.ended(hold, stored)));
+    }
   }
 
   private void hold(Event hold, Event stored) {

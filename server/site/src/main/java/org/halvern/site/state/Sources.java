@@ -76,6 +76,11 @@ public final class Sources {
     return source.getEraseAtList().stream().filter(at -> at <= position).reduce(0L, Math::max);
   }
 
+  /** Whether it removes rows of a data set that has had a correction since it was compared. */
+  boolean wasCorrectedDuring(SourceChange change) {
+    return change.getRemoves() && get(change.getSource()).getCorrectedAt() > change.getComparedAt();
+  }
+
   /** The verdict on a load that took for granted what no longer holds. */
   Optional<Verdict> objectionTo(SourceChange change) {
     List<String> reliedOn = change.getReliedOnList();

@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.halvern.formats.source.HolderRows;
 import org.halvern.formats.source.Original;
+import org.halvern.formats.source.SourceNames;
 import org.halvern.node.work.NodeThreads;
 import org.halvern.site.proto.SourceChange;
 import org.halvern.site.proto.StagedLoad;
@@ -25,6 +26,7 @@ import org.halvern.storage.BatchOutcome;
 import org.halvern.storage.EventStore;
 import org.halvern.storage.NewestRows;
 import org.halvern.storage.PreparedBulk;
+import org.halvern.storage.SourceRows;
 
 /**
  * Bulk loads whose files are in the log but do not count yet.
@@ -112,6 +114,10 @@ public final class StagedLoads {
       if (objection.isPresent()) {
         return objection.get();
       }
+      if (sources.wasCorrectedDuring(change) && removesCorrected(load)) {
+        return WriteApplier.tryAgain(
+            "an event that it changes was corrected while the load ran; send it again");
+      }
       BatchOutcome outcome = adoptUnlessUnheld(stamp, load).orElse(null);
       if (outcome == null) {
         return WriteApplier.tryAgain(
@@ -128,6 +134,28 @@ public final class StagedLoads {
       throw e;
     } finally {
       drop(loadId);
+    }
+  }
+
+  /** Such a row had no correction when it was compared. Those of other rows hold no load up. */
+  private boolean removesCorrected(Staged load) {
+    PreparedBulk bulk = load.prepared().join();
+    String corrections = SourceNames.correctionsOf(load.load().getChange().getSource());
+    List<String> listed = new ArrayList<>();
+    try (NewestRows stored = store.newestRows();
+        NewestRows.Finder finder = stored.new Finder()) {
+      stored.scan(
+          SourceRows.named(corrections),
+          stored.new Marks(),
+          _ -> true,
+          row ->
+              Original.in(row.event())
+                  .map(Original::id)
+                  .filter(bulk::listsForRemoval)
+                  .ifPresent(listed::add));
+      return listed.stream()
+          .flatMap(id -> finder.find(id).stream())
+          .anyMatch(row -> row.event().revision() > 1);
     }
   }
 

@@ -243,11 +243,12 @@ final class AwaitedRows {
           case BIRTH -> "a birth, and a row with an age or a date before it";
           case FIRST_EVENT -> "a row with no time, and the birth or first event that dates it";
           case ADMISSION -> "an admission, and its discharge";
-          case END_OF_INTENSIVE_CARE -> "two rows of one time in intensive care";
+          case END_OF_INTENSIVE_CARE -> "both are of one time in intensive care";
         };
     return Omissions.refusal(
         request,
-        "has or changes only one of %s; an earlier load had the other".formatted(both),
+        "has or changes only one of two rows that belong together, and an earlier load had the other: %s"
+            .formatted(both),
         Differences.tableOf(stored));
   }
 }

@@ -23,17 +23,6 @@ record Suspects(String site, Map<String, Event> newcomers, List<Event> newRows, 
   /** One {@code --yes} answers for all of them, so a stop names many. */
   static final int MOST_NAMED = 200;
 
-  private static final String PAIRS =
-      "these events were corrected or retracted by id, and their rows have left the extract. For"
-          + " each, a new row of the same patient and code has come, which may be the same one,"
-          + " changed:%n%s%nGive --yes to save those beside the corrections, and retract by its"
-          + " new id any that is the same.";
-  private static final String UNPAIRED =
-      "these events were retracted under release 0.2.0, and this extract lacks their rows:%n%s%n"
-          + "If one has changed or was renumbered, it may be any of these new events:%n%s%nLoad"
-          + " the last extract first with --replace. Or give --yes, and retract by its new id any"
-          + " that is the same.";
-
   /** Why the load must stop for those rows, or empty. */
   String of(Collection<LeftRow> left) {
     List<String> pairs = new ArrayList<>();
@@ -50,13 +39,22 @@ record Suspects(String site, Map<String, Event> newcomers, List<Event> newRows, 
             });
     List<String> reasons = new ArrayList<>();
     if (!pairs.isEmpty()) {
-      reasons.add(PAIRS.formatted(listed(pairs, pairs.size())));
+      reasons.add(
+          ("these events were corrected or retracted by id, and their rows have left the extract. For"
+                  + " each, a new row of the same patient and code has come, which may be the same one,"
+                  + " changed:%n%s%nGive --yes to save those beside the corrections, and retract by its"
+                  + " new id any that is the same.")
+              .formatted(listed(pairs, pairs.size())));
     }
     if (!unpaired.isEmpty() && newRowCount > 0) {
       reasons.add(
-          UNPAIRED.formatted(
-              listed(unpaired, unpaired.size()),
-              listed(newRows.stream().map(this::named).toList(), newRowCount)));
+          ("these events were retracted under release 0.2.0, and this extract lacks their rows:%n%s%n"
+                  + "If one has changed or was renumbered, it may be any of these new events:%n%s%nLoad"
+                  + " the last extract first with --replace. Or give --yes, and retract by its new id any"
+                  + " that is the same.")
+              .formatted(
+                  listed(unpaired, unpaired.size()),
+                  listed(newRows.stream().map(this::named).toList(), newRowCount)));
     }
     return String.join(System.lineSeparator(), reasons);
   }

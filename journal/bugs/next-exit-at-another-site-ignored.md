@@ -12,7 +12,7 @@ Our [fix for eras](era-never-certain.md) caused it; release 0.2.0 answers rightl
 
 ## The audit that followed
 
-It found no third hole. These are the places that pass over a patient or a site, and why each may.
+It found no third hole in `Polarity`. Longer runs of the random tests found [one in attrition](attrition-reads-half-a-patient.md). These are the places that pass over a patient or a site, and why each may.
 
 | Place | Why it holds |
 | --- | --- |

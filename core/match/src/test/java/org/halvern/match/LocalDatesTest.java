@@ -240,6 +240,26 @@ class LocalDatesTest {
   }
 
   @Test
+  void whoFailsOneStageOfAttritionIsNotTriedOnTheNextWithHalfTheirEvents() {
+    for (String line :
+        List.of(
+            "early B 2020-01-01",
+            "early C 2020-02-01 2020-02-02",
+            "early S 2020-02-01 2020-02-05",
+            "member C 2020-02-01 2020-02-02",
+            "member S 2020-02-01 2020-02-05")) {
+      given(line, "filler other 2020-01-01");
+    }
+    String text =
+        "FIRST (('C' AND ITS END EVER AFTER IT) OR 'B') AND DURING 'S'"
+            + " AND ITS END NO LATER THAN 9 DAYS AFTER IT";
+    var plan =
+        MemoryNetwork.plan(ParsedQuery.parse(text.replace('\'', '"')), true, Planner.Output.NONE);
+    assertThat(new MemoryNetwork(events).run(plan, Set.of()).stageCounts())
+        .containsExactly(2L, 1L, 1L);
+  }
+
+  @Test
   void whoIsDuringAnEraIsCertainWhileASiteIsMissing() {
     given(
         "p drug 2020-01-01 2020-01-10",

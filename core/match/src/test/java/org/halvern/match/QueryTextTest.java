@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ImmutableSortedMap;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.halvern.language.ParsedQuery;
 import org.halvern.match.plan.Planner;
 import org.halvern.model.Details;
@@ -35,6 +36,16 @@ class QueryTextTest {
             new MemoryNetwork(List.of(events))
                 .run(MemoryNetwork.plan(query, false, Planner.Output.NONE), Set.of()))
         .keySet();
+  }
+
+  @Test
+  void aTagIsANumberOnlyAsDecimalsWriteIt() {
+    SiteEvent[] events =
+        Stream.of("30", "3e1", "+30.0", "30d", "30F", "0x1Ep0", "30w")
+            .map(text -> event(text, text))
+            .toArray(SiteEvent[]::new);
+    assertThat(members("'*' WHERE 'result' = 30", Snapshot.CURRENT_RULES, events))
+        .containsExactlyInAnyOrder("30", "3e1", "+30.0");
   }
 
   /** Earlier releases stored some text as it came. */

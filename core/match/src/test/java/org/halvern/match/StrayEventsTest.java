@@ -17,6 +17,8 @@ import org.halvern.match.merge.Member;
 import org.halvern.match.plan.Planner;
 import org.halvern.model.Event;
 import org.halvern.model.Snapshot;
+import org.halvern.model.query.Cohort;
+import org.halvern.model.query.Query;
 import org.halvern.reference.Reference;
 import org.halvern.testkit.ListTimelines;
 import org.halvern.testkit.SiteEvent;
@@ -43,7 +45,12 @@ class StrayEventsTest {
     }
 
     SortedMap<String, Long> expected() {
-      return new Reference(query.query()).members(SiteEvent.pooled(events));
+      return expected(query.query().cohort());
+    }
+
+    SortedMap<String, Long> expected(Cohort cohort) {
+      return new Reference(new Query(cohort, query.query().scale()))
+          .members(SiteEvent.pooled(events));
     }
 
     Findings run(boolean attrition, Planner.Output output, Set<String> missing) {
@@ -73,9 +80,22 @@ class StrayEventsTest {
     cases(1)
         .forEach(
             each ->
-                assertThat(each.members(each.seed % 3 == 0, Planner.Output.NONE, Set.of()))
+                assertThat(each.members(false, Planner.Output.NONE, Set.of()))
                     .as("%s", each)
                     .isEqualTo(each.expected().keySet()));
+  }
+
+  @Test
+  void everyRowOfAttritionIsExact() {
+    cases(2)
+        .forEach(
+            each ->
+                assertThat(each.run(true, Planner.Output.NONE, Set.of()).stageCounts())
+                    .as("%s", each)
+                    .isEqualTo(
+                        each.query.stages().stream()
+                            .map(stage -> (long) each.expected(stage.cohort()).size())
+                            .toList()));
   }
 
   @Test

@@ -101,9 +101,23 @@ public final class StrayEventsGenerator {
         () -> guarded(1),
         () -> guarded(2),
         () -> periods(1),
+        this::stages,
+        this::stages,
         () -> "%s %s (%s)".formatted(code(), pick("OR", "AND", "AND NOT"), guarded(1)),
         () -> pick("FIRST (%s)", "LAST (%s)").formatted(guarded(0)),
         () -> sequence(1));
+  }
+
+  /** Its later rows of attrition read more of the first step's events than the earlier ones do. */
+  private String stages() {
+    return "%s (%s OR (%s)) AND %s AND %s%s"
+        .formatted(
+            pick("FIRST", "LAST"),
+            code(),
+            guarded(0),
+            guard(0),
+            guard(0),
+            pick("", " LASTING UNTIL 1 DAY BEFORE ITS END"));
   }
 
   private String sequence(int depth) {

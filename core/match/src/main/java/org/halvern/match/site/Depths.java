@@ -10,7 +10,10 @@ import org.halvern.model.Keys;
 final class Depths {
   private Depths() {}
 
-  /** Sets the depths of a batch, unsigned, and returns where the last goal's matches end. */
+  /**
+   * Sets the depths of a batch, unsigned, and returns where the last goal's matches end. Those are
+   * true only of the patients who meet every goal.
+   */
   static Rows find(Unit unit, Evaluator evaluator, byte[] depths, int from, int to) {
     Arrays.fill(depths, from, to, (byte) 0);
     Rows matches = Rows.NONE;
@@ -22,7 +25,11 @@ final class Depths {
       }
       byte met = (byte) (goal - first + 1);
       for (int row = 0; row < matches.size; row++) {
-        depths[from + Keys.lane(matches.starts[row])] = met;
+        int at = from + Keys.lane(matches.starts[row]);
+        // Whoever failed an earlier goal was read no further, and may only seem to meet this one.
+        if (depths[at] == (byte) (met - 1)) {
+          depths[at] = met;
+        }
       }
     }
     return matches;

@@ -46,13 +46,16 @@ final class HomeMatches {
       reader.skimmed = selector -> !unit.undoing().contains(selector);
       match(places, eventsPerPatient, reader);
       reader.skimmed = _ -> false;
-      byte all = (byte) (unit.goals().size() - unit.presenceGoals());
       places =
           IntStream.of(places)
-              .filter(at -> depths[at] != all || (witness != null && !hasWitness(at)))
+              .filter(at -> depths[at] != allGoals() || (witness != null && !hasWitness(at)))
               .toArray();
     }
     match(places, eventsPerPatient, reader);
+  }
+
+  private byte allGoals() {
+    return (byte) (unit.goals().size() - unit.presenceGoals());
   }
 
   private void match(int[] places, double eventsPerPatient, BatchReader reader) {
@@ -70,10 +73,10 @@ final class HomeMatches {
             Column earliest = reader.evaluator.times(witness.from(), ends);
             Column latest = reader.evaluator.times(witness.to(), ends);
             for (int row = 0; row < ends.size; row++) {
-              keepNarrower(
-                  places[from + Keys.lane(ends.starts[row])],
-                  Keys.time(earliest.get(row)),
-                  Keys.time(latest.get(row)));
+              int at = from + Keys.lane(ends.starts[row]);
+              if (found[at] == allGoals()) {
+                keepNarrower(places[at], Keys.time(earliest.get(row)), Keys.time(latest.get(row)));
+              }
             }
           }
         });

@@ -91,9 +91,12 @@ public sealed interface Measure {
     }
   }
 
-  /** NaN unless the tag is a finite number. */
+  /** NaN unless the tag is a finite decimal number. */
   static double numberIn(Map<String, String> tags, String key) {
-    Double number = Doubles.tryParse(tags.getOrDefault(key, ""));
+    String text = tags.getOrDefault(key, "");
+    // Java also reads "5d", "5f" and "0x1p3".
+    boolean isDecimal = text.chars().allMatch(each -> each <= '9' || each == 'e' || each == 'E');
+    Double number = isDecimal ? Doubles.tryParse(text) : null;
     return number == null || number.isInfinite() ? Double.NaN : number;
   }
 }

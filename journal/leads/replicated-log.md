@@ -1,15 +1,24 @@
 # Leads in the replicated log
 
-## Open, by reading only
+## Open
 
-- **Ratis discards a vote from an empty log** once the candidate has committed anything (`LeaderElection.nonEmptyLog`). A founder that never got a first entry thus cannot help elect a leader, until a third replica is back. It was left, since the check also guards against a founder's disk that was rolled back to empty.
-- **A truncation of a closed segment that fails before its rename** leaves a file shorter than its name says. The repair takes that for damage, so the replica rejoins, though it has lost nothing acknowledged.
-- **A failed sync of a folder is tried again, and then trusted.** That is sound only where the file system stops or retries after such a failure.
-- **A leader whose `cluster.yaml` is still the old one unseats nodes that were just added.** They must then rejoin. It takes a majority of both lists, so nothing is lost, and `status` names the seats that its file lacks.
-- **A cut from five nodes to three stops the group while one of the three is down**, since the removed nodes can no longer be called.
-- Ratis's file calls were gone through in its source, but only some are failed in a test of the project's own: those of a start, a truncation and the vote.
+- **A replica that fails three starts in a row is rebuilt from its leader, and its unread log is not set aside.** That log holds more than the leader's only if most disks and the witness were rolled back. `EveryFileCallTest` shows it with `-Dcalls=3 -Dplaces=ASIDE`. Setting every unread log aside would keep erased events, and may need room that the disk lacks.
+- **A restore that fails, and then fails to undo itself, leaves part of the backup.** The next is refused until the folder is emptied. If the node is started instead, its witness knows that writes are missing. `-Dcalls=3 -Dplaces=BACKUP` shows it.
+- **Two of three replicas once elected nobody for 30 s**, after one had skipped ahead, while all of that one's requests for votes were being lost. The machine had some three runnable threads a core. It did not come again in 275 runs.
 
-None of these loses an acknowledged entry or changes an answer: each costs a rejoin or a wait, or needs a file system that forgets a failed sync of a folder.
+## Limits that stay
+
+- **Ratis discards a vote from an empty log** once the candidate has committed anything (`LeaderElection.nonEmptyLog`). A founder that never got a first entry thus cannot help elect a leader, until a third replica is back. That founder cannot be told from one whose disk was rolled back to empty, and which may have acknowledged what the candidate lacks.
+- **A failed sync of a folder is tried again, and then trusted.** A folder cannot be written anew as a file can. It is sound where the file system stops or retries after such a failure.
+- **A leader whose `cluster.yaml` is still the old one unseats nodes that were just added.** It cannot tell them from nodes that were just removed. They rejoin once it has the new file. It takes a majority of both lists, so nothing is lost, and `status` names the seats that its file lacks.
+- **A cut from five nodes to three stops the group while one of the three is down.** Two are no majority of the old seats, and the other three could go on without them.
+
+## What fails each file call
+
+`EveryFileCallTest` lists some 530 places where a replica or Ratis calls the file system, in ten stories, and fails each. After a simulated power cut, which loses what a failed sync did not write, the replica must have every acknowledged write and its seat.
+It does not reach RocksDB's or the event store's calls, a write that fails half-way, `close`, or the steps that only a second fault leads to, such as the copy that replaces a failed link.
+
+It showed that `Replica.propose` trusts a file that is proposed again after its sync failed. No caller does that, since a refused load is built anew, and the method's comment now forbids it.
 
 ## Ruled out
 
@@ -31,6 +40,8 @@ Each has its file in `journal/bugs`.
 | An unreadable list of members is taken for none | `failed-stat-cuts-log.md` |
 | An unreadable label is taken for none, and a failed scratch folder gives 500 | `two-misread-io-errors.md` |
 | A follower that is far behind in applying wins | `winner-behind-in-applying.md` |
+| A truncation of a closed segment fails before its rename | `half-a-truncation-is-damage.md` |
+| Only some of Ratis's file calls were failed in a test | `ratis-deletes-the-open-segment.md`, `first-steps-not-repeatable.md`, `silent-newcomer-blocks-all-seats.md` |
 | A renamed folder does not wait for removed nodes | `removed-majority-returns.md` |
 
 ## Runs of the checker

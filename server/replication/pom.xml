@@ -9,6 +9,10 @@
   </parent>
   <artifactId>halvern-replication</artifactId>
 
+  <properties>
+    <bytebuddy.version>1.18.17</bytebuddy.version>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.halvern</groupId>
@@ -29,6 +33,18 @@
     <dependency>
       <groupId>org.halvern</groupId>
       <artifactId>halvern-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>net.bytebuddy</groupId>
+      <artifactId>byte-buddy</artifactId>
+      <version>${bytebuddy.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>net.bytebuddy</groupId>
+      <artifactId>byte-buddy-agent</artifactId>
+      <version>${bytebuddy.version}</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -29,6 +29,7 @@ import org.halvern.node.config.Names;
 import org.halvern.node.http.Json;
 import org.halvern.node.http.StreamedReply;
 import org.halvern.replication.files.Disk;
+import org.halvern.replication.state.ReplicaContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,16 +134,25 @@ public final class BackupFile {
     try (DataFolder folder = DataFolder.open(dataDir, new Group(cluster, groupOf(site)))) {
       Path unpacked = dataDir.toAbsolutePath().normalize().resolve("restoring");
       Disk.delete(unpacked);
+      Label label;
       try {
-        Label label =
+        label =
             read(
                 backup,
                 found -> requireOf(cluster, site, found, backup),
                 name -> createInside(unpacked, name));
         Replicas.restoreBackup(unpacked, folder);
-        return label;
-      } finally {
+      } catch (IOException | RuntimeException e) {
         Disk.delete(unpacked);
+        throw e;
+      }
+      try {
+        Disk.delete(unpacked);
+        return label;
+      } catch (IOException e) {
+        // No erasure would reach those files, so the restore must be made again.
+        Disk.delete(ReplicaContext.folderIn(dataDir));
+        throw e;
       }
     }
   }

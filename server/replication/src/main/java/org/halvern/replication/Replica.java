@@ -39,7 +39,8 @@ public interface Replica extends AutoCloseable {
    * Commits a command with files of any size. No replica stores the entry before it has synced the
    * files. Other proposals go on while they are copied.
    *
-   * @param attachments files that never change again; the caller may delete them afterwards
+   * @param attachments files that never change again; the caller may delete them afterwards. After
+   *     a refusal it must write them anew, since a file whose sync has failed passes the next one.
    */
   Applied propose(byte[] command, List<Path> attachments, Duration timeout);
 

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -108,6 +109,31 @@ class ResizedGroupTest {
           .as("the new nodes got no seat")
           .doesNotThrowAnyException();
       group.start(lacking);
+      group.awaitAgreement();
+    }
+  }
+
+  /** Ratis takes one change of members at a time, and the first newcomer never comes back. */
+  @Test
+  void aNodeThatLosesItsDiskWhileItAsksForASeatGetsOneLater() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      String node = group.followers().getFirst();
+      group.kill(node);
+      Disk.delete(group.dataDir(node));
+      AtomicBoolean asked = new AtomicBoolean();
+      group.network.lost =
+          packet -> {
+            asked.compareAndSet(false, packet.request().hasAdmit());
+            return packet.to().equals(node) && packet.request().hasAppend();
+          };
+      group.start(node);
+      await("it has asked", asked::get);
+      group.kill(node);
+      Disk.delete(group.dataDir(node));
+      group.network.heal();
+
+      group.start(node);
+
       group.awaitAgreement();
     }
   }

@@ -55,10 +55,15 @@ public final class Disk {
   }
 
   public static void replace(Path file, byte[] contents) throws IOException {
-    try (var draft = new Draft(file.resolveSibling(file.getFileName() + ".draft"))) {
+    try (var draft = new Draft(draftOf(file))) {
       Files.write(draft.path(), contents);
       draft.saveAs(file);
     }
+  }
+
+  /** What a {@link #replace} that was cut short may leave. */
+  public static Path draftOf(Path file) {
+    return file.resolveSibling(file.getFileName() + ".draft");
   }
 
   /** Deletes a file or a whole folder, if it exists. */

@@ -74,6 +74,11 @@ final class MemberStarter {
   /** Checks the folder and starts on what is usable in it. Without anything, no member starts. */
   void start() throws IOException {
     foundEmpty = false;
+    if (context.identity().exists()) {
+      context.identity().endFounding();
+    } else if (context.identity().mayFound() && !hasFiles()) {
+      raftFolder.delete(); // What a failed founding left is no damage.
+    }
     Optional<EntryId> last;
     try {
       last = check();

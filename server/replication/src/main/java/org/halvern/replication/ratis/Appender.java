@@ -131,11 +131,22 @@ final class Appender extends LogAppenderBase {
         nextHeartbeat = Deadline.after(Timing.HEARTBEAT);
         lastExchangeFailed = !tryExchange(verified);
         if (lastExchangeFailed) {
+          checkOnNewcomer();
           Thread.sleep(RETRY_PAUSE);
         }
       } else {
         var _ = wakeUps.tryAcquire(nextHeartbeat.left().toNanos(), TimeUnit.NANOSECONDS);
       }
+    }
+  }
+
+  /**
+   * Ratis gives up on a silent newcomer only when it looks, which it does at that one's success or
+   * when no follower answers. Until then nobody else can get a seat. The call counts no entry.
+   */
+  private void checkOnNewcomer() {
+    if (getLeaderState().isFollowerBootstrapping(getFollower()) && !isAnswering()) {
+      getLeaderState().onFollowerSuccessAppendEntries(getFollower());
     }
   }
 

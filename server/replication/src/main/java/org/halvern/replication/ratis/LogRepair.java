@@ -1,5 +1,6 @@
 package org.halvern.replication.ratis;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -28,9 +29,16 @@ record LogRepair(
     Attachments attachments,
     RaftFolder.DamageListener damage) {
 
-  /** Returns the log's last entry; empty if nothing in it continues the checkpoint. */
-  Optional<EntryId> run() throws IOException {
+  /**
+   * Returns the log's last entry; empty if nothing in it continues the checkpoint.
+   *
+   * @param truncating the index from which Ratis was about to cut the log
+   */
+  Optional<EntryId> run(Optional<Long> truncating) throws IOException {
     deleteEmptySegments();
+    if (truncating.isPresent()) {
+      finishTruncation(truncating.get());
+    }
     List<LogSegmentFile> segments = LogSegmentFile.list(folder);
     int covered = (int) segments.stream().takeWhile(each -> each.endsBefore(base.index())).count();
     deleteUnusable(segments, covered);
@@ -53,6 +61,16 @@ record LogRepair(
           Disk.delete(segment.path());
         }
       }
+    }
+  }
+
+  /** Gives a last segment that was cut as planned a name that allows for its new length. */
+  private void finishTruncation(long fromIndex) throws IOException {
+    LogSegmentFile last = Iterables.getLast(LogSegmentFile.list(folder), null);
+    if (last != null
+        && last.lastIndex() >= fromIndex
+        && last.firstIndex() + last.read().entries().size() == fromIndex) {
+      Fsync.rename(last.path(), last.pathWhenOpen());
     }
   }
 

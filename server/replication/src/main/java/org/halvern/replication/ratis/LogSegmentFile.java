@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.halvern.model.Envelope;
 import org.halvern.replication.files.Disk;
 import org.halvern.replication.state.Tuning;
@@ -89,6 +90,11 @@ public record LogSegmentFile(Path path, long firstIndex, long lastIndex) {
 
   Path pathWhenOpen() {
     return openIn(path.resolveSibling(""), firstIndex).path();
+  }
+
+  /** Of the intact entries. */
+  List<TermIndex> entryIds() throws IOException {
+    return read().entries().stream().map(stored -> TermIndex.valueOf(stored.entry())).toList();
   }
 
   public Contents read() throws IOException {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -144,8 +145,15 @@ final class RaftCalls {
     try {
       requireRecordedTerm();
       boolean mayTruncate = request.getEntries(0).getIndex() <= member.entries().last().getIndex();
+      Optional<Long> conflict = firstConflict(request);
+      if (conflict.isPresent()) {
+        member.folder().beginTruncation(conflict.get());
+      }
       AppendEntriesReplyProto reply =
           await(member.server().appendEntriesAsync(request), mayTruncate);
+      if (conflict.isPresent()) {
+        member.folder().endTruncation();
+      }
       requireRecordedTerm();
       if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
         requireMembersOf(request.getEntriesList());
@@ -159,6 +167,17 @@ final class RaftCalls {
     } finally {
       turn.unlock();
     }
+  }
+
+  /** The index of the first entry in whose place the log has another. */
+  private Optional<Long> firstConflict(AppendEntriesRequestProto request) {
+    for (LogEntryProto entry : request.getEntriesList()) {
+      TermIndex own = member.log().getTermIndex(entry.getIndex());
+      if (own != null && own.getTerm() != entry.getTerm()) {
+        return Optional.of(entry.getIndex());
+      }
+    }
+    return Optional.empty();
   }
 
   private void takeTurn(Duration mostWait) {

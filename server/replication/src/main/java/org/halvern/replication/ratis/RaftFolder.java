@@ -7,7 +7,9 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
@@ -37,6 +39,7 @@ public final class RaftFolder {
   private static final String DAMAGED = "damaged";
   private static final String FORGOTTEN = "forgotten";
   private static final String RESTORED = "restored";
+  private static final String TRUNCATING = "truncating";
 
   /** Told before any damage is cut away, so that a crash cannot hide that there was some. */
   @FunctionalInterface
@@ -53,7 +56,7 @@ public final class RaftFolder {
   private RaftFolder(Path root) {
     this.root = root;
     this.current = root.resolve(GROUP_ID.getUuid().toString()).resolve("current");
-    this.voteFile = new VoteFile(current);
+    this.voteFile = new VoteFile(current, root.resolve("spare-vote"));
   }
 
   /**
@@ -136,10 +139,12 @@ public final class RaftFolder {
   public Optional<EntryId> repair(
       Optional<CheckpointFolder> checkpoint, Attachments attachments, DamageListener damage)
       throws IOException {
-    undoFormatting();
+    restoreSpares();
     EntryId base = checkpoint.map(CheckpointFolder::lastEntry).orElse(EntryId.NONE);
     Optional<EntryId> logged =
-        new LogRepair(current, root.resolve(DAMAGED), base, attachments, damage).run();
+        new LogRepair(current, root.resolve(DAMAGED), base, attachments, damage)
+            .run(readNumber(TRUNCATING));
+    endTruncation();
     EntryId last = logged.orElse(base);
     voteFile.repair(last.term(), logged.map(EntryId::term).orElse(0L), damage);
     return Optional.of(last).filter(entry -> entry.index() >= 0);
@@ -162,16 +167,23 @@ public final class RaftFolder {
   }
 
   /**
-   * Gives the log from an index on second names until {@link #dropSpares}. A starting Ratis empties
-   * its folder if two calls to look at it fail.
+   * Gives the vote, and the log from an index on, second names until {@link #dropSpares}. A
+   * starting Ratis empties its folder if two calls to look at it fail, and deletes the open segment
+   * if one does.
+   *
+   * @return the last entry, which Ratis must be seen to have before the names go
    */
-  void keepSpares(long fromIndex) throws IOException {
+  Optional<TermIndex> keepSpares(long fromIndex) throws IOException {
     dropSpares();
-    for (LogSegmentFile segment : LogSegmentFile.list(current)) {
+    voteFile.keepSpare();
+    Optional<TermIndex> last = Optional.empty();
+    for (LogSegmentFile segment : LogSegmentFile.list(current).reversed()) {
       if (!segment.endsBefore(fromIndex)) {
         Disk.link(segment.path(), root.resolve(segment.path().getFileName()));
+        last = last.isPresent() ? last : segment.entryIds().reversed().stream().findFirst();
       }
     }
+    return last;
   }
 
   /** Before the log changes, or a spare could bring back what was cut. */
@@ -179,19 +191,42 @@ public final class RaftFolder {
     for (LogSegmentFile spare : LogSegmentFile.list(root)) {
       Files.delete(spare.path());
     }
+    voteFile.dropSpare();
     Fsync.of(root);
   }
 
-  private void undoFormatting() throws IOException {
+  /**
+   * Puts back what Ratis deleted as it started. A sole member may have elected itself meanwhile,
+   * and begun a segment in the place of a lost one, or closed one that is whole.
+   */
+  private void restoreSpares() throws IOException {
+    voteFile.restoreSpare();
     for (LogSegmentFile spare : LogSegmentFile.list(root)) {
-      Path segment = Disk.createFolder(current).resolve(spare.path().getFileName());
-      if (!Disk.exists(segment)) {
-        Fsync.rename(spare.path(), segment);
+      List<LogSegmentFile> fromThere =
+          LogSegmentFile.list(Disk.createFolder(current)).stream()
+              .filter(segment -> segment.firstIndex() >= spare.firstIndex())
+              .toList();
+      Set<TermIndex> left =
+          fromThere.isEmpty() ? Set.of() : Set.copyOf(fromThere.getFirst().entryIds());
+      if (!left.containsAll(spare.entryIds())) {
+        for (LogSegmentFile segment : fromThere.reversed()) {
+          Disk.delete(segment.path());
+        }
+        Fsync.rename(spare.path(), current.resolve(spare.path().getFileName()));
       }
     }
     if (exists()) {
       dropSpares();
     }
+  }
+
+  /** Ratis shortens a segment before it renames it. In between, only this tells it from damage. */
+  void beginTruncation(long fromIndex) throws IOException {
+    writeNumber(TRUNCATING, fromIndex);
+  }
+
+  void endTruncation() throws IOException {
+    Disk.delete(root.resolve(TRUNCATING));
   }
 
   /** Deletes what purges have left. Ratis forgets a file that it fails to delete. */

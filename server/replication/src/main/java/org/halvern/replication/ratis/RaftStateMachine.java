@@ -64,8 +64,6 @@ final class RaftStateMachine extends BaseStateMachine {
   public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage)
       throws IOException {
     if (storage.getMetadataFile().getMetadata().getTerm() < recordedTerm) {
-      // If it could not see the folder either, it has formatted it.
-      context.signals().distrust("its vote could not be read");
       throw new IOException("the term and the vote could not be read");
     }
     if (server.getDivision(group).getRaftConf().getLogEntryIndex() != configurationIndex) {

@@ -79,7 +79,7 @@ public final class RatisMember implements FloorGate.Candidate, AutoCloseable {
     this.trusted = trusted;
     folder.forgetSyncs();
     this.logIsSynced = trusted && tryRenewingLog(context, folder);
-    folder.keepSpares(context.checkpoints().newestIndex());
+    Optional<TermIndex> lastOnDisk = folder.keepSpares(context.checkpoints().newestIndex());
     this.commitHint = folder.openCommitHint();
     Optional<TermIndex> appliedBefore = commitHint.read();
     this.machine = new RaftStateMachine(context, folder, run, commitHint);
@@ -103,6 +103,9 @@ public final class RatisMember implements FloorGate.Candidate, AutoCloseable {
     try {
       this.division = server.getDivision(RaftFolder.GROUP_ID);
       server.start();
+      if (!lastOnDisk.stream().allMatch(log()::contains)) {
+        throw new IOException("the end of the log could not be read");
+      }
       folder.dropSpares();
       appliedBefore
           .filter(log()::contains)

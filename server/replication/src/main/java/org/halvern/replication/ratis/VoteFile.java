@@ -10,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Properties;
+import org.halvern.model.Fsync;
 import org.halvern.replication.files.Disk;
 
 /**
@@ -20,15 +21,20 @@ import org.halvern.replication.files.Disk;
 final class VoteFile {
   private final Path file;
   private final Path kept;
+  private final Path spare;
 
-  VoteFile(Path folder) {
+  /**
+   * @param spare outside the folder, which Ratis may format
+   */
+  VoteFile(Path folder, Path spare) {
+    this.spare = spare;
     this.file = folder.resolve("raft-meta");
     this.kept = folder.resolve("kept-vote");
   }
 
   /** Keeps the record as it is now, unless it is empty. The caller syncs the folder. */
   synchronized boolean keep() throws IOException {
-    Path draft = kept.resolveSibling(kept.getFileName() + ".draft");
+    Path draft = Disk.draftOf(kept);
     Files.deleteIfExists(draft);
     Disk.link(file, draft);
     boolean whole = Files.size(draft) > 0;
@@ -37,6 +43,23 @@ final class VoteFile {
     }
     Files.deleteIfExists(draft); // Renaming a file to another of its names leaves both.
     return whole;
+  }
+
+  /** While Ratis starts, and so casts no vote for a peer. */
+  void keepSpare() throws IOException {
+    Disk.link(file, spare);
+  }
+
+  void dropSpare() throws IOException {
+    Files.deleteIfExists(spare);
+  }
+
+  /** Puts the record back if Ratis has formatted it away. */
+  void restoreSpare() throws IOException {
+    if (termIn(spare) > termIn(file)) {
+      Disk.createFolder(file.resolveSibling(""));
+      Fsync.rename(spare, file);
+    }
   }
 
   /**

@@ -48,8 +48,6 @@ public final class IdentityFile {
   }
 
   public void grant(String memberId) throws IOException {
-    // Deleted first, so that no crash leaves the right to found beside a vote already cast.
-    Disk.delete(founder);
     Disk.replace(anchor, new byte[0]);
     Fsync.of(anchor);
     Disk.writeSealed(
@@ -59,6 +57,11 @@ public final class IdentityFile {
             .setMemberId(memberId)
             .setAnchorStamp(anchorStamp())
             .build());
+  }
+
+  /** Between a grant and the first vote. A founding that fails any earlier is tried again. */
+  public void endFounding() throws IOException {
+    Disk.delete(founder);
   }
 
   /** Works on a full disk too. */
@@ -86,7 +89,7 @@ public final class IdentityFile {
 
   /** Does nothing to a folder that was ever used. */
   public void allowFounding(boolean mustHearAll) throws IOException {
-    if (Disk.list(Disk.createFolder(folder)).isEmpty()) {
+    if (Disk.list(Disk.createFolder(folder)).stream().allMatch(Disk.draftOf(founder)::equals)) {
       Disk.replace(founder, new byte[mustHearAll ? 1 : 0]);
     }
   }

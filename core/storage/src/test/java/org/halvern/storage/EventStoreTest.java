@@ -14,11 +14,15 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.halvern.model.Cancellation;
 import org.halvern.model.Details;
 import org.halvern.model.End;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
+import org.halvern.model.Timelines;
 import org.halvern.model.query.Comparison;
 import org.halvern.model.query.Selector;
 import org.halvern.storage.compaction.Compactor;
@@ -173,6 +177,30 @@ final class EventStoreTest {
     assertThat(Overlap.groups(store.head().state().segments()))
         .allMatch(group -> group.size() == 1);
     assertThat(live(store, 12)).isEqualTo(before);
+  }
+
+  @Test
+  void readingOnePatientsEventsStopsSoonAfterItIsCancelled() {
+    List<Event> events =
+        IntStream.range(0, 900).mapToObj(n -> event("e" + n, 1, 0, "X:1", n)).toList();
+    apply(store, 1, events);
+    assertThat(rowsReadIfCancelledAfterTen()).as("in the tail").isLessThan(100);
+    store.compact();
+    assertThat(rowsReadIfCancelledAfterTen()).as("in a segment").isLessThan(100);
+  }
+
+  private int rowsReadIfCancelledAfterTen() {
+    var read = new AtomicInteger();
+    var patient = new Timelines.Batch(new int[] {0}, new int[] {0});
+    try (StoreView view = store.view(1, List.of())) {
+      Runnable reading =
+          () ->
+              view.select(new Selector.Code("X:1"))
+                  .readEvents(patient, (_, _) -> read.incrementAndGet());
+      assertThatThrownBy(() -> Cancellation.run(() -> read.get() >= 10, reading))
+          .isInstanceOf(CancellationException.class);
+    }
+    return read.get();
   }
 
   @Test

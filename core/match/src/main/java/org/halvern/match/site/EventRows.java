@@ -17,6 +17,7 @@ import org.halvern.match.eval.Scratch;
 import org.halvern.match.eval.Sweeps;
 import org.halvern.match.plan.Leaf;
 import org.halvern.model.AsWritten;
+import org.halvern.model.Cancellation;
 import org.halvern.model.End;
 import org.halvern.model.Event;
 import org.halvern.model.Keys;
@@ -76,6 +77,7 @@ final class EventRows implements Timelines.EventSink {
   Rows build() {
     twins.forEach(
         (row, events) -> {
+          Cancellation.check();
           String code =
               events.stream()
                   .map(Timelines.Row::event)

@@ -1,6 +1,7 @@
 package org.halvern.storage.read;
 
 import java.util.List;
+import org.halvern.model.Cancellation;
 import org.halvern.model.End;
 import org.halvern.model.Event;
 import org.halvern.model.Timelines;
@@ -63,6 +64,7 @@ final class EventScan implements Timelines.Row {
     for (int i = first; i < rows.size() && rows.get(i).patient() <= set.last(); i++) {
       Content hit = rows.get(i);
       if (set.bitOf(hit.patient()) != 0) {
+        Cancellation.check();
         sink.accept(
             asked.lanes[set.rank(hit.patient())],
             Timelines.Row.of(hit.toEvent("", 1, ""), VisitColumns.keyOf(hit.details().visit())));
@@ -80,6 +82,8 @@ final class EventScan implements Timelines.Row {
     }
     RankedSet set = asked.asSet();
     for (int i = 0, next = 0; i < rows.size; i++) {
+      // One patient's whole events can take seconds.
+      Cancellation.check();
       of.patients.read(rows.blocks[i], rows.lanes[i], numbers);
       int at = 0;
       for (long lanes = rows.lanes[i]; lanes != 0; lanes &= lanes - 1) {

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import org.halvern.client.Correction;
 import org.halvern.client.HalvernClient;
 import org.halvern.formats.EventStreamWriter;
 import org.halvern.model.Details;
@@ -43,6 +44,29 @@ class SmallHeapTest {
             ContiguousSet.closedOpen(0, 100_000).asList(), n -> tagged("WRITTEN", n, 8));
 
     CLUSTER.client().write("a", events);
+
+    assertFoundByItsTag(events.getLast());
+  }
+
+  /** Its ids might be a data set's, and its pseudonyms are not normal. */
+  @Test
+  void soIsSuchAPartOfACorrection() {
+    List<Event> events =
+        Lists.transform(
+            ContiguousSet.closedOpen(0, 100_000).asList(),
+            n ->
+                new Event(
+                        "%014d".formatted(n),
+                        2,
+                        false,
+                        "p" + n / 50 + "\u00a0",
+                        "C",
+                        0,
+                        Double.NaN,
+                        "")
+                    .with(tagged("C", n, 8).details()));
+
+    CLUSTER.client().writePart("a", events, new Correction("heavy", List.of("a")));
 
     assertFoundByItsTag(events.getLast());
   }

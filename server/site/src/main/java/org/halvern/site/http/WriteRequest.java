@@ -15,6 +15,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import org.halvern.formats.BadField;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.Field;
@@ -29,12 +31,12 @@ import org.halvern.site.write.EncodedEvents;
  * The body of {@code POST /v1/events}. An unknown key is an error, since a misspelt "revision" or
  * "correction" would otherwise change the meaning of the request without a word.
  *
- * @param respelled by their places, what was sent for the events whose text was not normal, as
- *     release 0.2 read it; empty for an event that the admission added
+ * @param respelled by their places, the hash of what was sent for the events whose text was not
+ *     normal, as release 0.2 read it; empty for an event that the admission added
  */
 record WriteRequest(
     EncodedEvents events,
-    Map<Integer, Optional<Event>> respelled,
+    Map<Integer, OptionalLong> respelled,
     Optional<CorrectionScope> correction) {
   /**
    * Gives what is kept of each event, and then any events that it entails. It may refuse the
@@ -67,7 +69,7 @@ record WriteRequest(
     try (JsonParser json = PARSERS.createParser(body)) {
       require(json.nextToken() == JsonToken.START_OBJECT, "the body must be a JSON object");
       EncodedEvents events = null;
-      Map<Integer, Optional<Event>> respelled = new HashMap<>();
+      Map<Integer, OptionalLong> respelled = new HashMap<>();
       Optional<CorrectionScope> correction = Optional.empty();
       for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
         switch (key) {
@@ -96,20 +98,23 @@ record WriteRequest(
   }
 
   /**
-   * The events as release 0.2 read them. That depends on nothing stored, so a part that is sent
-   * again equals the first, also across the upgrade.
+   * The hashes of the events as release 0.2 read them. That depends on nothing stored, so a part
+   * that is sent again equals the first, also across the upgrade.
    */
-  Iterable<Event> asSent() {
-    return () ->
-        Streams.mapWithIndex(
-                Streams.stream(events),
-                (event, index) -> respelled.getOrDefault((int) index, Optional.ofNullable(event)))
-            .flatMap(Optional::stream)
-            .iterator();
+  LongStream asSent() {
+    return Streams.mapWithIndex(
+            Streams.stream(events),
+            (event, index) ->
+                respelled.getOrDefault((int) index, hashOf(Optional.ofNullable(event))))
+        .flatMapToLong(OptionalLong::stream);
+  }
+
+  private static OptionalLong hashOf(Optional<Event> event) {
+    return event.stream().mapToLong(CorrectionScope::hash).findAny();
   }
 
   private static EncodedEvents readEvents(
-      JsonParser json, Admission admission, Map<Integer, Optional<Event>> respelled)
+      JsonParser json, Admission admission, Map<Integer, OptionalLong> respelled)
       throws IOException {
     require(json.nextToken() == JsonToken.START_ARRAY, "\"events\" must be an array");
     var events = new EncodedEvents.Builder();
@@ -129,7 +134,7 @@ record WriteRequest(
         for (Event admitted : admission.admit(event, former)) {
           events.add(admitted);
           if (asSent.filter(admitted::equals).isEmpty()) {
-            respelled.put(place, asSent);
+            respelled.put(place, hashOf(asSent));
           }
           asSent = Optional.empty();
           place++;

@@ -116,7 +116,6 @@ public final class WriteRoutes {
           (event, former) -> {
             localIds.check(event);
             account.chargeUpToLargest(event.heapBytes());
-            former.stream().limit(1).forEach(kept -> account.chargeUpToLargest(kept.heapBytes()));
             return spellings.choose(event, FormerReadings.otherIds(event, former));
           });
     } catch (Refusal | JsonProcessingException | CharConversionException refused) {

@@ -30,15 +30,16 @@ record Originals(List<Event> rows, Set<String> sources, List<BatchOutcome.Confli
   static final Originals NONE = new Originals(List.of(), Set.of(), List.of());
 
   static Originals of(List<Event> write, EventStore store) {
-    Map<String, Event> highest = new LinkedHashMap<>();
-    write.stream()
-        .filter(event -> event.revision() > 1 && CorrectedIds.mayBeOfDataSet(event.id()))
-        .forEach(
-            event ->
-                highest.merge(
-                    event.id(),
-                    event,
-                    BinaryOperator.maxBy(Comparator.comparingLong(Event::revision))));
+    // By their places, since a heavy batch fits in the heap only while its events are packed.
+    Map<String, Integer> highest = new LinkedHashMap<>();
+    BinaryOperator<Integer> higher =
+        BinaryOperator.maxBy(Comparator.comparingLong(place -> write.get(place).revision()));
+    for (int place = 0; place < write.size(); place++) {
+      Event event = write.get(place);
+      if (event.revision() > 1 && CorrectedIds.mayBeOfDataSet(event.id())) {
+        highest.merge(event.id(), place, higher);
+      }
+    }
     if (highest.isEmpty()) {
       return NONE;
     }
@@ -46,7 +47,8 @@ record Originals(List<Event> rows, Set<String> sources, List<BatchOutcome.Confli
     try (NewestRows stored = store.newestRows();
         NewestRows.Finder finder = stored.new Finder()) {
       highest.forEach(
-          (id, sent) -> finder.find(id).ifPresent(row -> found.note(sent, row.event(), finder)));
+          (id, place) ->
+              finder.find(id).ifPresent(row -> found.note(write.get(place), row.event(), finder)));
     }
     return found;
   }

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.halvern.formats.EventStreamReader;
 import org.halvern.model.Event;
 import org.halvern.site.proto.CorrectionPart;
@@ -96,7 +95,9 @@ final class WriteApplier {
   private List<Event> withHolds(long stamp, List<Event> part) {
     RepeatedEvents repeated = RepeatedEvents.in(part, store, /* waits= */ true);
     sources.noteHeld(stamp, repeated.sources());
-    return Stream.concat(part.stream(), repeated.holds().stream()).toList();
+    // A copy of the batch would unpack all of its tags.
+    part.addAll(repeated.holds());
+    return part;
   }
 
   private Verdict storePart(long stamp, List<Event> events, Runnable remember) {

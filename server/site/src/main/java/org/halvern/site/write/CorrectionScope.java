@@ -1,19 +1,19 @@
 package org.halvern.site.write;
 
 import com.google.common.collect.ImmutableSortedSet;
-import com.google.common.collect.Streams;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.halvern.model.Event;
 import org.halvern.site.proto.CorrectionPart;
 
 /** A correction that spans sites, as each of its parts names it. */
 public record CorrectionScope(String id, ImmutableSortedSet<String> sites) {
   /** Repeats of a part are equal, whatever the order of their events. */
-  CorrectionPart partWith(Iterable<Event> events) {
-    long contentHash = Streams.stream(events).mapToLong(CorrectionScope::hash).distinct().sum();
+  CorrectionPart partWith(LongStream eventHashes) {
+    long contentHash = eventHashes.distinct().sum();
     return CorrectionPart.newBuilder()
         .setCorrectionId(id)
         .addAllSites(sites)
@@ -22,7 +22,7 @@ public record CorrectionScope(String id, ImmutableSortedSet<String> sites) {
   }
 
   /** Sites and the ledger keep these hashes for good, so this must never change. */
-  private static long hash(Event event) {
+  public static long hash(Event event) {
     Hasher hasher = Hashing.sha256().newHasher();
     for (String text : List.of(event.id(), event.patient(), event.code(), event.unit())) {
       hasher.putInt(text.length()).putString(text, StandardCharsets.UTF_8);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.halvern.ledger.wire.Outcome;
 import org.halvern.ledger.wire.Standing;
 import org.halvern.model.Event;
@@ -157,10 +158,11 @@ public final class EventWriter {
    * Saves this site's part of a correction. It is acknowledged once all parts are durable. A final
    * outcome is logged here before it is told, so that no loss of the ledger can undo it.
    *
-   * @param asSent the events by which a repeat of the part is known
+   * @param asSent the {@link CorrectionScope#hash hashes} of the events by which a repeat of the
+   *     part is known
    */
   public Receipt writePart(
-      CorrectionScope correction, EncodedEvents events, Iterable<Event> asSent, Deadline usual) {
+      CorrectionScope correction, EncodedEvents events, LongStream asSent, Deadline usual) {
     Deadline toLog = admit(events, usual);
     Write.Builder write = writeOf(events);
     PartWrite.Builder part =

@@ -13,9 +13,9 @@
 - A complete answer needs totals of every site that has patients, from which at most a tenth of its rows have since changed. If the plan lacked some, the gateway waits half of the time that is left, plans again and asks again. Otherwise it refuses as `unavailable`, at no charge.
 - It checks only after the sites have answered, so that one which is down does not hold the bounds up.
 - Totals that the disk does not take are kept in memory, or a gateway with a full disk would refuse for ever.
-- Whether one plain code is common is left to the sites, which know it for the very snapshot. A query of over 1,000 codes still goes by the totals.
+- Whether a listed code is common is left to the sites, which know it for the very snapshot. A query's codes and `UNDER`s share 4,000 such looks, and beyond that go by the totals. At first this left out every code that the vocabulary knows, since that is a list with its id; a model testing the fix found it.
 
-**What stays.** Units, notes and prefixes go by the latest totals and not the snapshot's. They can lag a change of under a tenth of a large site's rows by up to 15 minutes, and do not know what was unloaded since an old snapshot. The manual says so.
+**What stays.** Units, notes, prefixes and those long lists go by the latest totals and not the snapshot's. They can lag a change of under a tenth of a large site's rows by up to 15 minutes, and do not know what was unloaded since an old snapshot. The manual says so.
 
 **Cost.** Such a query runs twice or is refused, where it used to answer wrongly. Three syncs for each renewal of a site's totals. Not measured.
 

@@ -7,7 +7,7 @@
 - **`AS WRITTEN` builds whole events** wherever it needs ends. One patient of 200,000 amended rows can pass the deadline. It is linear, and cancellable.
 - **A count of many distinct keys** under `ENDING`, `ITS END` or a visit costs that many for each step. `AT LEAST 50000 CODES OF` on a patient with so many is slow. From the code alone.
 - **An inner `ALL WITHIN` that holds an OR of sequences or a third limit** still [doubles the plan with each OR](../bugs/nested-all-within.md), and about a dozen are refused as `too_costly`.
-- **Never tried on a cluster:** one patient at 40 sites under every strategy, the same patients in all four formats, and ATLAS with several deaths or with a sex or birth that differs between sites.
+- **Never tried on a cluster:** one patient at 40 sites under every strategy.
 
 ## Ruled out
 
@@ -21,3 +21,8 @@
 - **The reading of `UNDER`** ends with a note on the codes that map into the set.
 - **Bounds just after `--replace` or `unload`, and with two sites missing.** On a cluster of four sites, 72 incomplete answers held the exact count of their snapshot, and their certain members were members.
 - **`AS WRITTEN`** gave Circe's rows and attrition for 1,200 random definitions on untidy data with backward rows and vague births, wherever Circe's own SQL ran.
+- **A tester's brute force differed on 24 of 530 queries.** Its seeds were not kept, so its generator was run again, and 39 of 430 differed. It was then taught the contract's rules one at a time. Each of the 39 goes with the rule on vague births (17), on ends that are dates alone (21) or both (1), and then has the engine's index and attrition. The other 391 agreed as it stood.
+- **The same 40 patients in OMOP, FHIR, Synthea and MEDS** gave the same codes, times, values, units and ends on a cluster, but for each format's own code of a visit. Six queries had the same members.
+- **ATLAS with several deaths, and births that differ between sites.** Of 300 random definitions, Circe's SQL ran for 286, and 2 differed. Both nest a count in `Death`, whose rows Circe gives one id for each person, so that it adds up their counts. OMOP allows one death, so there is no right answer to copy. The manual now says so, and that either of two sites' sexes passes.
+- **`CODES OF` counts a concept twice** if one site stores its code and another its id. They are two codes; `AS WRITTEN` counts concepts.
+- **A comparison of a tag, and `TIMES`, read only its first value.** No loader repeats a number, and the manual now says so.

@@ -42,7 +42,7 @@ class LackingTotalsTest {
     List<SiteEvent> events = new ArrayList<>();
     for (String site : FakeCluster.SITES) {
       for (int i = 0; i < PATIENTS; i++) {
-        for (String code : List.of("LAB", "OF:" + site)) {
+        for (String code : List.of("LAB", "OF:" + site, site.equals("b") ? "D1" : "X")) {
           Event event = new Event(code + i, 1, false, site + i, code, 0, 1, UNITS.get(site));
           events.add(new SiteEvent(site, event));
         }
@@ -146,7 +146,7 @@ class LackingTotalsTest {
   @Test
   void aCodeThatTheTotalsLackIsJudgedByTheSnapshot() throws IOException {
     cluster.publishNoCodes("b", new SiteVersion(2, 2, 0, List.of(), PATIENTS));
-    assertThat(ask("\"OF:b\" OR \"typo\"", 30_000).body().path("unmatchedCodes"))
+    assertThat(ask("\"OF:b\" OR UNDER \"GROUP\" OR \"typo\"", 30_000).body().path("unmatchedCodes"))
         .hasToString("[\"typo\"]");
   }
 }

@@ -29,6 +29,9 @@ public final class CommonCodes {
   /** The probes of one query share this many codes, however many they are. */
   private static final int MOST_PROBED_IN_ALL = 100_000;
 
+  /** Each that a site lacks or few patients have costs it a look at all of them. */
+  private static final int MOST_JUDGED_BY_SITES = 4000;
+
   final Map<String, StoredCode> byCode = new HashMap<>();
   final Threshold threshold;
   private final CodeCounts sorted;
@@ -56,24 +59,33 @@ public final class CommonCodes {
         probes.units().size()
             + probes.events().stream().filter(probe -> filterOf(probe).isPresent()).count();
     int most = Math.clamp(MOST_PROBED_IN_ALL / Math.max(1, lists), 1, MOST_PROBED);
-    // A site can tell by itself whether one code is common, and does so for the very snapshot.
-    boolean asksSites = probes.events().size() <= MOST_PROBED;
+    int mostListed = MOST_JUDGED_BY_SITES / Math.max(1, probes.events().size());
     return new Probes(
         probes.events().stream()
             .map(
                 probe ->
                     filterOf(probe)
                         .<Selector>map(filter -> filter.on(commonest(filter.of(), most, deadline)))
-                        .orElseGet(
-                            () ->
-                                asksSites && probe instanceof Selector.Code
-                                    ? new Selector.AnyOf(List.of(probe))
-                                    : commonest(probe, 1, deadline)))
+                        .orElseGet(() -> anyCommon(probe, mostListed, deadline)))
             .toList(),
         probes.units().stream()
             .map(probe -> inEachUnit(commonest(probe, most, deadline), most))
             .toList(),
         threshold);
+  }
+
+  /**
+   * Sites can tell by themselves whether a listed code is common, and do so for the very snapshot.
+   * The totals' commonest goes first, as it mostly spares them the rest.
+   */
+  private Selector anyCommon(Selector probe, int mostListed, Deadline deadline) {
+    List<Selector> codes = probe instanceof Selector.AnyOf any ? any.branches() : List.of(probe);
+    return new Selector.AnyOf(
+        Stream.concat(
+                commonest(probe, 1, deadline).branches().stream(),
+                codes.stream().filter(Selector.Code.class::isInstance).limit(mostListed))
+            .distinct()
+            .toList());
   }
 
   /** The part of a probe that asks how events were recorded. */

@@ -12,4 +12,4 @@
 
 **Tests.** `RestartedLedgerTest.aSiteThatLeftTheConfigurationStillCountsUntilTheLedgerKnowsThatItRetired` and `aRetiredSiteThatIsStillConfiguredCountsAgainstARevocation`.
 
-**Two sites, one down.** `token revoke` gets 503 there, though the token is refused from then on. If a alone could witness it, a restarted ledger that hears only b could not tell a rollback from a plain restart, and would have to refuse every issued token while a is down. One of the two must wait, and the revocation is the rarer and loses nothing by it.
+**Two sites, one down.** `token revoke` gets 503 there, though the token is refused from then on. If a alone could witness it, a restarted ledger that hears only b could not tell a rollback from a plain restart, and would have to refuse every issued token while a is down. One of the two must wait, and the revocation is the rarer and loses nothing by it. So the script that first showed the rollback cannot be set up with two sites. With a third, the revocation succeeds, and after the rollback the site that missed it refuses the token.

@@ -3,6 +3,8 @@
 - **Found by** a model testing the core.
 - **How it showed.** An OMOP row was retracted while `--replace` had it changed, and came back with exit code 0. An event that was corrected while a delta merged its patient stayed with the merged record.
 - **Cause.** The log looked for corrections since the comparison only if the load changed ids.
-- **Fix.** It also refuses a load if any row that it removes or moves has been corrected since, and the command sends it again (`StagedLoads.removesCorrected`). Corrections of other rows hold no load up.
+- **Fix.** It also refuses a load if a row that it changes or moves has been corrected since, and the command sends it again (`LateCorrections`). So it does if a correction that a merge moves has been revised again.
+- **What failed.** At first any corrected row that the load stored again counted, so a refresh of all versions never ended beside 20 corrections a second. One that comes again with its patient and code is simply outranked.
+- **With `--deal`** another site may have saved the changed row by then. The site with the correction stops the load and names the event.
 - **Cost.** If its data set had any correction meanwhile, adopting a load reads what the site keeps of that data set's corrected rows. Not measured.
-- **Test.** `RacingLoadsTest.aCorrectionDuringARefreshOutranksIt`.
+- **Test.** `RacingLoadsTest.aCorrectionDuringARefreshOutranksIt` and the one after it.

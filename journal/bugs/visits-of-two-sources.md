@@ -9,4 +9,5 @@
 - **What was rejected.** Mixing the source into every key would part a visit from its corrections, and from a feed that names it.
 - **What review found.** A delta of one late result was judged alone, and parted from its visit. Up to 1,000 stored patients now count too, and `--replace` joins such visits again.
 - **What a tester saw.** A third data set's row joined the visit with the plain id, though it lay on the days of the one that was parted from that. It now joins the one on its days (`CorrectedRowsTest.aThirdDataSetJoinsThePartedVisitOfItsDays`).
-- **What a lead showed.** Two data sets that loaded at once did not see each other's visits. The log now refuses a load with new visits if another has brought some since it was compared, and the command sends it again (`RacingLoadsTest.twoDataSetsThatLoadAtOnceKeepTheirVisitsApart`). So of several such loads at one site, each may be compared once for every one that ends before it.
+- **What a lead showed.** Two data sets that loaded at once did not see each other's visits. The log now refuses a load with new visits if another's first load has brought some since it was compared, and the command sends it again (`RacingLoadsTest.twoDataSetsThatLoadAtOnceKeepTheirVisitsApart`). So of several such loads at one site, each may be compared once for every one that ends before it.
+- **What failed, and is still open.** At first every delta with a visit counted too. A tester showed that a load of 900,000 visits then never ended beside a feed of one-patient deltas. So a delta that is saved during another source's load is still not seen (`aDeltaThatEndsDuringAnotherLoadKeepsItsVisitApartToo`, marked). Retrying only for a shared patient and id would take the long load's visits in the log.

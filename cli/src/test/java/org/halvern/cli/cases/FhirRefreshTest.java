@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.halvern.cli.Run;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.RowIds;
@@ -516,7 +517,9 @@ final class FhirRefreshTest {
     String[] results =
         IntStream.range(0, 8).mapToObj(i -> potassium("k" + i, 1, "old", i)).toArray(String[]::new);
     String survivor = patient("new", 2, Fhir.replacing("old"));
-    sites.run("load", "--deal", export(results), export(survivor)).succeeded();
+    Path whole =
+        export(Stream.concat(Stream.of(results), Stream.of(survivor)).toArray(String[]::new));
+    sites.run("load", "--deal", whole).succeeded();
     sites.run("load", "--deal", export(patient("new", 1, ""))).succeeded();
     assertThat(sites.with(POTASSIUM)).hasSize(8).allMatch(result -> result.startsWith("new "));
   }

@@ -7,11 +7,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.halvern.cli.Run;
 import org.halvern.client.HalvernClient;
 import org.halvern.model.Event;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -21,6 +24,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands whose requests are lost, repeated or overtaken. Each test has codes of its own. */
 class RacingLoadsTest {
+  private static final String ADOPTION = "POST /v1/sources/.*/loads/.*";
+
   @TempDir private static Path folder;
   private static InProcessCluster cluster;
 
@@ -133,52 +138,110 @@ class RacingLoadsTest {
   @Test
   void twoDataSetsThatLoadAtOnceKeepTheirVisitsApart() throws Exception {
     try (var between = new Middleman()) {
-      between.once(
-          "POST /v1/sources/.*/loads/.*",
-          request -> {
-            loadVisit("2015");
-            return request.send();
-          });
-      loadVisit("2024");
+      between.once(ADOPTION, after(() -> loadVisit("2015", "v", "early")));
+      loadVisit("2024", "v", "late");
     }
     assertThat(run("export", "--site", "a").succeeded().out()).contains("v@2024-01-01");
   }
 
-  /** The correction comes once the site has compared the load, and before it counts. */
-  @Test
-  void aCorrectionDuringARefreshOutranksIt() throws Exception {
-    Path result = fhir("result", Fhir.observation("k", 1, "old", "2024-01-01", Fhir.loinc("1-1")));
-    run("load", "--site", "b", "--source", "merging", result).succeeded();
-    String id =
-        run("export", "--site", "b")
-            .out()
-            .lines()
-            .filter(line -> line.contains("LOINC:1-1"))
-            .findAny()
-            .orElseThrow()
-            .split(",", -1)[0];
-    Path merge = fhir("merge", Fhir.patient("old", 1, Fhir.mergedInto("new")));
-    try (HalvernClient client = cluster.client();
-        var between = new Middleman()) {
-      between.once(
-          "POST /v1/sources/.*/loads/.*",
-          request -> {
-            client.write("b", List.of(new Event(id, 2, false, "old", "LOINC:1-1", 0, 7, "")));
-            return request.send();
-          });
-      run("load", "--site", "b", "--source", "merging", merge).succeeded();
+  /**
+   * The last correction comes once the site has compared the load, and before it counts.
+   *
+   * @param revision 2 if that is the event's first
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 10})
+  void aCorrectionDuringARefreshOutranksIt(int revision) throws Exception {
+    String old = "old" + revision;
+    String code = "LOINC:1-" + revision;
+    String result = Fhir.observation(old, 1, old, "2024-01-01", Fhir.loinc("1-" + revision));
+    run("load", "--site", "b", "--source", old, fhir(old, result)).succeeded();
+    String id = idAt("b", code);
+    Path merge = fhir("merge" + revision, Fhir.patient(old, 1, Fhir.mergedInto("new")));
+    if (revision > 2) {
+      write("b", new Event(id, 2, false, old, code, 0, 6, ""));
     }
-    assertThat(members("LOINC:1-1")).containsExactly("new");
+    try (var between = new Middleman()) {
+      between.once(
+          ADOPTION, after(() -> write("b", new Event(id, revision, false, old, code, 0, 7, ""))));
+      run("load", "--site", "b", "--source", old, merge).succeeded();
+    }
+    assertThat(members(code)).containsExactly("new");
+  }
+
+  /** Otherwise a steady feed of either would keep a long load from ever counting. */
+  @Test
+  void neitherACorrectionInPlaceNorAnothersDeltaMakesALoadStartAgain() throws Exception {
+    IntFunction<String> visit =
+        version ->
+            Fhir.stay("s", version, "steady", "2024-01-01", "2024-01-03").replace("IMP", "EMER");
+    run("load", "--site", "b", "--source", "steady", fhir("steady", visit.apply(1))).succeeded();
+    String id = idAt("b", "ADT:emergency");
+    IntFunction<String> other =
+        version -> Fhir.stay("o", version, "fed", "2024-01-01", "2024-01-03");
+    run("load", "--site", "b", "--source", "feed", fhir("feed", other.apply(1))).succeeded();
+    var status = new AtomicInteger();
+    try (var between = new Middleman()) {
+      between.once(
+          ADOPTION,
+          request -> {
+            write("b", Event.retraction(id, 2));
+            run("load", "--site", "b", "--source", "feed", fhir("feed", other.apply(2)))
+                .succeeded();
+            var reply = request.send();
+            status.set(reply.statusCode());
+            return reply;
+          });
+      run("load", "--site", "b", "--source", "steady", fhir("steady", visit.apply(2))).succeeded();
+    }
+    assertThat(status).hasValue(200);
+    assertThat(members("ADT:emergency")).isEmpty();
+  }
+
+  @Test
+  @KnownBug("the visit that came second")
+  void aDeltaThatEndsDuringAnotherLoadKeepsItsVisitApartToo() throws Exception {
+    loadVisit("2010", "w", "first");
+    try (var between = new Middleman()) {
+      between.once(ADOPTION, after(() -> loadVisit("2011", "x", "first")));
+      loadVisit("2020", "x", "second");
+    }
+    assertThat(run("export", "--site", "a").succeeded().out())
+        .as("the visit that came second")
+        .contains("x@2020-01-01");
+  }
+
+  private static Middleman.Meddling after(Act act) {
+    return request -> {
+      act.run();
+      return request.send();
+    };
+  }
+
+  private static void write(String site, Event event) throws IOException {
+    try (HalvernClient client = cluster.client()) {
+      client.write(site, List.of(event));
+    }
+  }
+
+  private static String idAt(String site, String code) {
+    return run("export", "--site", site)
+        .out()
+        .lines()
+        .filter(line -> line.contains("," + code + ","))
+        .findAny()
+        .orElseThrow()
+        .split(",", -1)[0];
   }
 
   private static Path fhir(String name, String resource) throws IOException {
     return Files.writeString(folder.resolve(name + ".ndjson"), Fhir.lines(List.of(resource)));
   }
 
-  private static void loadVisit(String year) throws IOException {
-    String stay = Fhir.stay("v", 1, "visitor", year + "-01-01", year + "-01-03");
+  private static void loadVisit(String year, String id, String source) throws IOException {
+    String stay = Fhir.stay(id, 1, "visitor", year + "-01-01", year + "-01-03");
     Path file = fhir(year, stay);
-    run("load", "--site", "a", "--source", "visits" + year, file).succeeded();
+    run("load", "--site", "a", "--source", source, file).succeeded();
   }
 
   private interface Act {

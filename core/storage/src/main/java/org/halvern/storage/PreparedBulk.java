@@ -16,6 +16,7 @@ import org.halvern.storage.bulk.PreparedChunk;
 import org.halvern.storage.bulk.PreparedRemoval;
 import org.halvern.storage.compaction.Maintenance;
 import org.halvern.storage.files.StoreFiles;
+import org.halvern.storage.ids.EventId;
 import org.halvern.storage.ids.IdGroups;
 import org.halvern.storage.segment.Segment;
 import org.halvern.storage.state.Kills;
@@ -99,6 +100,21 @@ public final class PreparedBulk implements AutoCloseable {
     return removal.lists(id);
   }
 
+  /** Registers its patients, so that {@link #liveEvent} can name them. */
+  public synchronized void registerPatients(PatientTable patients) {
+    chunks.forEach(chunk -> patients.load(folder, chunk.files.patients()));
+  }
+
+  /** One that the load has with this id. */
+  public synchronized Optional<Event> liveEvent(String id, PatientTable patients) {
+    List<Event> events = new ArrayList<>();
+    var key = new EventId(id);
+    for (PreparedChunk chunk : chunks) {
+      chunk.segment.find(key, row -> events.add(chunk.segment.event(row, id, patients)));
+    }
+    return events.stream().filter(event -> !event.deleted()).findFirst();
+  }
+
   /** Makes the load part of the store. The caller holds the head's monitor. */
   synchronized Optional<BatchOutcome> adoptInto(
       StoreHead head, long stamp, PatientTable patients, Predicate<Event> mustBeNew) {
@@ -113,7 +129,7 @@ public final class PreparedBulk implements AutoCloseable {
     }
     long removed = eventsAmong(removedRows, before);
     StoreState state = kill(before, removedRows, stamp);
-    chunks.forEach(chunk -> patients.load(folder, chunk.files.patients()));
+    registerPatients(patients);
     spent = true;
     List<Segment> changed =
         state.segments().stream()

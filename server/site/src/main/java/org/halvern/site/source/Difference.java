@@ -81,6 +81,7 @@ public final class Difference implements Closeable {
   private long addedPlaceholders;
   private boolean removes;
   private boolean addsVisits;
+  private boolean revisesCorrections;
   private boolean keepsAdded;
 
   /**
@@ -160,6 +161,7 @@ public final class Difference implements Closeable {
         handOver.make(stored, row -> goes(row, shared), this::add);
       }
       shared.corrections().forEachNewRow(stored, this::add);
+      revisesCorrections = shared.corrections().hasMoved();
     }
     added.finish();
     removed.finish();
@@ -211,6 +213,7 @@ public final class Difference implements Closeable {
     change
         .setRemoves(removes)
         .setHasVisits(addsVisits)
+        .setRevisesCorrections(revisesCorrections)
         .setChangesIds(findings.changesIds)
         .addAllReliedOn(findings.reliedOn)
         .addAllCorrected(findings.corrected)

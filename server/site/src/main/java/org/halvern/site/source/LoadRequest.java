@@ -66,6 +66,7 @@ public record LoadRequest(
             .setIds(ids())
             .setKeepsIds(true)
             .setHoldsRepeats(true)
+            .setConfirmed(order.confirmed())
             .setHoldsRevised(replaces() && !isDataSet())
             .setBesideLegacy(
                 order.mode() == Mode.ADD || replacesLegacy() || source().getBesideLegacy())

@@ -166,6 +166,10 @@ public final class StoredCorrections {
     note(now);
   }
 
+  boolean hasMoved() {
+    return !moved.isEmpty();
+  }
+
   void note(Original original) {
     originals.put(original.id(), original);
   }

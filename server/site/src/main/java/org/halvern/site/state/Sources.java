@@ -140,7 +140,8 @@ public final class Sources {
               .addAllRenewedTables(change.getRenewedTablesList())
               .clearFormerNames()
               .addAllFormerNames(change.getFormerNamesList());
-      if (change.getHasVisits()) {
+      // If every delta counted, a steady feed of them would keep a long load from ever ending.
+      if (change.getHasVisits() && !holdsRows(get(name))) {
         source.setVisitsAt(stamp);
       }
       if (change.hasExports()) {

@@ -17,7 +17,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.halvern.formats.source.HolderRows;
 import org.halvern.formats.source.Original;
-import org.halvern.formats.source.SourceNames;
 import org.halvern.node.work.NodeThreads;
 import org.halvern.site.proto.SourceChange;
 import org.halvern.site.proto.StagedLoad;
@@ -26,7 +25,6 @@ import org.halvern.storage.BatchOutcome;
 import org.halvern.storage.EventStore;
 import org.halvern.storage.NewestRows;
 import org.halvern.storage.PreparedBulk;
-import org.halvern.storage.SourceRows;
 
 /**
  * Bulk loads whose files are in the log but do not count yet.
@@ -114,14 +112,15 @@ public final class StagedLoads {
       if (objection.isPresent()) {
         return objection.get();
       }
-      if (sources.wasCorrectedDuring(change) && removesCorrected(load)) {
+      if (sources.wasCorrectedDuring(change)
+          && new LateCorrections(change, load.prepared().join(), store).bearOnTheLoad()) {
         return WriteApplier.tryAgain(
             "an event that it changes was corrected while the load ran; send it again");
       }
       BatchOutcome outcome = adoptUnlessUnheld(stamp, load).orElse(null);
-      if (outcome == null) {
-        return WriteApplier.tryAgain(
-            "another source got some of its events meanwhile; send it again");
+      if (outcome == null
+          || (change.getRevisesCorrections() && outcome instanceof BatchOutcome.Conflict)) {
+        return WriteApplier.tryAgain("some of its events were written meanwhile; send it again");
       }
       if (outcome instanceof BatchOutcome.Applied applied) {
         sources.noteAdopted(stamp, change, applied.removed() > 0);
@@ -137,29 +136,10 @@ public final class StagedLoads {
     }
   }
 
-  /** Such a row had no correction when it was compared. Those of other rows hold no load up. */
-  private boolean removesCorrected(Staged load) {
-    PreparedBulk bulk = load.prepared().join();
-    String corrections = SourceNames.correctionsOf(load.load().getChange().getSource());
-    List<String> listed = new ArrayList<>();
-    try (NewestRows stored = store.newestRows();
-        NewestRows.Finder finder = stored.new Finder()) {
-      stored.scan(
-          SourceRows.named(corrections),
-          stored.new Marks(),
-          _ -> true,
-          row ->
-              Original.in(row.event())
-                  .map(Original::id)
-                  .filter(bulk::listsForRemoval)
-                  .ifPresent(listed::add));
-      return listed.stream()
-          .flatMap(id -> finder.find(id).stream())
-          .anyMatch(row -> row.event().revision() > 1);
-    }
-  }
-
-  /** Empty if it repeats an event that came after its comparison, and so lacks a holder's row. */
+  /**
+   * Empty if it repeats an event that came after its comparison, and so lacks a holder's row, or if
+   * a correction that it revises has been revised since.
+   */
   private Optional<BatchOutcome> adoptUnlessUnheld(long stamp, Staged load) {
     PreparedBulk bulk = load.prepared().join();
     if (!load.load().getChange().getHoldsRepeats()) {
@@ -167,16 +147,18 @@ public final class StagedLoads {
     }
     try (NewestRows stored = store.newestRows();
         NewestRows.Finder finder = stored.new Finder()) {
+      SourceChange change = load.load().getChange();
       Optional<BatchOutcome> outcome =
           store.adopt(
               stamp,
               bulk,
               sent ->
-                  finder
-                      .find(sent.id())
-                      .flatMap(first -> HolderRows.of(sent, first.event(), Original.isDue(sent)))
-                      .isPresent());
-      SourceChange change = load.load().getChange();
+                  (change.getRevisesCorrections() && sent.revision() > 1 && !sent.deleted())
+                      || finder
+                          .find(sent.id())
+                          .flatMap(
+                              first -> HolderRows.of(sent, first.event(), Original.isDue(sent)))
+                          .isPresent());
       if (change.getHoldsRevised() && outcome.orElse(null) instanceof BatchOutcome.Applied) {
         RepeatedEvents revised = RepeatedEvents.revisedBy(bulk, change, finder, store);
         if (!revised.holds().isEmpty()) {

@@ -34,3 +34,10 @@ Two other models, which wrote none of these, compared them by reading.
 | `ReadCacheTest` | The old one was marked, and demanded one design. The new one tests that filters share their ranges; nothing bounds the room that absent codes take. |
 | `FullMemoryTest` | Fuller, at 98% of the share and not 67%. For a while its names had 64 characters and not 5, which hid [a failure](bugs/erased-patients-keep-room.md). It now has both. |
 | The checker's `incomplete-tight`, and its excuse for a restarted node | Stricter. A query with exits is still owed no certain member, which hid [one loss of them](bugs/periods-lose-certain-members.md). |
+
+A model testing the connectors, which wrote neither change, checked these.
+
+| Test | Verdict |
+| --- | --- |
+| `RefreshModelTest` | Stricter: diagnoses need their exact time, and it has a real added site and another kind of delta. |
+| `aDealtAdmissionPrecedes…` | Its assertion is stricter, and its second load gained `--replace`. The old input passes the new assertion on a real cluster. |

@@ -6,7 +6,6 @@ All are from reading, unless they say otherwise.
 
 - **A ledger that is founded anew gives gateways snapshots with every version 0, until its rebuild.** A tester saw one. They are incomplete, have no bounds, and are void afterwards. Refusing a gateway that knows another ledger would not cover a new gateway, and would lock out one that had met a ledger founded by mistake.
 - **After a loss that 0.2.0 accepted and the ledger forgot, snapshots of 0.1.0 are not renumbered.** If 0.1.0 once refused a load at that site, they answer incomplete for good. No answer is wrong.
-- **While a site is down, each release of one of its parts sorts all of its released parts again**, in the applying thread. Tens of thousands may delay other sites' writes.
 
 ## Ruled out
 
@@ -19,6 +18,7 @@ All are from reading, unless they say otherwise.
 - **A ledger cut from four or five nodes to two.** The two elect nobody and name the others (`ResizedGroupTest.twoThatStayOfFourOrFiveElectNobody`).
 - **A backup that is restored beside removed replicas that still run.** The site then has two leaders, but a write counts only once the ledger has moved from a base in the writer's own log. So one history gets every acknowledgment, and the other is set aside. Only the old replicas were seen to win.
 - **A decision that is matched by its stamp alone, after `accept-loss`.** The ledger forgets a site's parts at the loss. A model ran 12 old decisions, 14 new parts and a rebuild under traffic, and none was decided wrongly.
+- **While a site is down, each release of one of its parts sorts all of its released parts again**, in the applying thread. On a busy cluster of three sites, 30,000 such parts were released in 2 minutes. A third site's writes took 38 to 47 ms at the median and at most 190, against 36 to 56 and 330 before, and no query took over 330 ms. It is slowness that grows with the parts, and no hang. More were not tried.
 - **A load that is adopted twice.** A deposed leader refuses late proposals, and a load that is sent again has new segment names.
 
 ## Settled

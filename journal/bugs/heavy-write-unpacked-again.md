@@ -6,3 +6,5 @@
 - **Fix.** The receiver keeps only each event's hash, which is all that a part needs. The holders' rows are added to the packed batch, and corrections are noted by their places in it. Entries, verdicts and a part's hash are unchanged.
 - **Cost.** One SHA-256 for each event whose text is not normal. Not measured.
 - **Test.** `SmallHeapTest.soIsSuchAPartOfACorrection`, which has all three.
+
+The first form added a part's holders' rows to its batch before the part was counted, so `maxCount` grew by twice its rows. `MissingSiteTest` failed on that in CI.

@@ -84,20 +84,24 @@ final class WriteApplier {
         stamp,
         format,
         write.getWrite(),
-        events ->
-            storePart(
-                stamp,
-                format > Commands.SECOND_FORMAT ? withHolds(stamp, events) : events,
-                () -> facts.notes.addArrival(stamp, part, events.size(), write.getTimeMillis())));
+        events -> {
+          int rows = events.size();
+          if (format > Commands.SECOND_FORMAT) {
+            addHolds(stamp, events);
+          }
+          return storePart(
+              stamp,
+              events,
+              () -> facts.notes.addArrival(stamp, part, rows, write.getTimeMillis()));
+        });
   }
 
   /** A part's holders' rows wait with it. */
-  private List<Event> withHolds(long stamp, List<Event> part) {
+  private void addHolds(long stamp, List<Event> part) {
     RepeatedEvents repeated = RepeatedEvents.in(part, store, /* waits= */ true);
     sources.noteHeld(stamp, repeated.sources());
     // A copy of the batch would unpack all of its tags.
     part.addAll(repeated.holds());
-    return part;
   }
 
   private Verdict storePart(long stamp, List<Event> events, Runnable remember) {

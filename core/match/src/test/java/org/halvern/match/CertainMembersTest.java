@@ -1,5 +1,7 @@
 package org.halvern.match;
 
+import org.halvern.testkit.KnownBug;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -55,5 +57,17 @@ class CertainMembersTest {
         assertThat(findings.count()).isEqualTo(2);
       }
     }
+  }
+
+  @Test
+  @KnownBug("the certain members of a clipped period")
+  void aClippedPeriodThatNothingCanUndoIsCertain() {
+    add("a", "sure", "S");
+    add("b", "sure", "other");
+    var query = ParsedQuery.parse("BY DAY; \"S\" LASTING UNTIL IT CLIPPED TO \"2020-12-31\"");
+    var plan = MemoryNetwork.plan(query, false, Planner.Output.NONE);
+    assertThat(new MemoryNetwork(events).run(plan, Set.of("b")).certain())
+        .as("the certain members of a clipped period")
+        .isOne();
   }
 }

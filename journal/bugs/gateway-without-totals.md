@@ -15,8 +15,14 @@
 - Totals that the disk does not take are kept in memory, or a gateway with a full disk would refuse for ever.
 - Whether a listed code is common is left to the sites, which know it for the very snapshot. A query's codes and `UNDER`s share 4,000 such looks, and beyond that go by the totals. At first this left out every code that the vocabulary knows, since that is a list with its id; a model testing the fix found it.
 
-**What stays.** Units, notes, prefixes and those long lists go by the latest totals and not the snapshot's. They can lag a change of under a tenth of a large site's rows by up to 15 minutes, and do not know what was unloaded since an old snapshot. The manual says so.
+**That fix had three faults.**
 
-**Cost.** Such a query runs twice or is refused, where it used to answer wrongly. Three syncs for each renewal of a site's totals. Not measured.
+- The checker's seed 1207 had a complete answer at its deadline, which was then planned again and refused. Now a query waits only if it has a comparison, or a prefix or long list that the sites have not settled. It is asked again only if the totals add a code or unit to it.
+- A model testing it filled a gateway's room for totals with two sites' rare codes. The other sites' common ones were then taken for rare. Now those of all sites are summed first, and a site whose common codes have no room counts as lacking.
+- The same model damaged a file of totals. The sum claimed that site's version without its codes, and so was not renewed. It now records what it read.
 
-**Tests.** `LackingTotalsTest`. `TotalsFolderTest` sees the syncs and their order through the JVM's flight recorder.
+**What stays.** Units, prefixes and those long lists go by the latest totals and not the snapshot's. They can lag a change of under a tenth of a large site's rows by up to 15 minutes, and do not know what was unloaded since an old snapshot. The manual says so.
+
+**Cost.** Such a query runs twice or is refused, where it used to answer wrongly. Each sum reads the totals twice. Three syncs for each renewal of a site's totals. Not measured.
+
+**Tests.** `LackingTotalsTest`, `CommonCodesTest` and `CodeTotalsTest`. `TotalsFolderTest` sees the syncs and their order through the JVM's flight recorder.

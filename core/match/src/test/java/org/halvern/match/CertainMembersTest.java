@@ -1,7 +1,5 @@
 package org.halvern.match;
 
-import org.halvern.testkit.KnownBug;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -12,7 +10,9 @@ import org.halvern.match.merge.Findings;
 import org.halvern.match.plan.Planner;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
+import org.halvern.testkit.KnownBug;
 import org.halvern.testkit.SiteEvent;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

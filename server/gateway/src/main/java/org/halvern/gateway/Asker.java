@@ -24,6 +24,7 @@ import org.halvern.match.plan.Planner;
 import org.halvern.model.Cancellation;
 import org.halvern.model.Refusal;
 import org.halvern.model.Snapshot;
+import org.halvern.model.query.Probes;
 import org.halvern.node.Deadline;
 import org.halvern.node.auth.Permission;
 import org.halvern.node.auth.Principal;
@@ -144,13 +145,28 @@ final class Asker {
     return blurring;
   }
 
-  /** Whether its first plan took some site's codes for rare, for want of that site's totals. */
-  boolean lackedTotals() {
-    return lackedTotals;
+  /**
+   * Whether a complete answer took codes or units for rare only for want of some site's totals, and
+   * so must be planned and asked again. It may wait for those, and may refuse.
+   */
+  boolean mustAskAgain(QueryResult answer, Deadline deadline) throws InterruptedException {
+    if (!lackedTotals || !answer.isComplete()) {
+      return false;
+    }
+    Probes wanted = answer.query().dataChecks().probes();
+    if (!CommonCodes.mayLearnFromTotals(wanted, answer.census())) {
+      return false;
+    }
+    awaitTotals(answer.snapshot(), deadline);
+    Deadline soon = Deadline.after(Comparators.max(deadline.left(), TOTALS_POLL));
+    return CommonCodes.askMore(
+        requireNonNull(blurring).common.limit(wanted, soon),
+        answer.question().plan().plan.probes(),
+        answer.census());
   }
 
   /** Waits half of the time that is left for every site's totals, which later plans then go by. */
-  void awaitTotals(Snapshot snapshot, Deadline deadline) throws InterruptedException {
+  private void awaitTotals(Snapshot snapshot, Deadline deadline) throws InterruptedException {
     Deadline end = Deadline.after(deadline.left().dividedBy(2));
     NetworkCodes codes = totals.renewedFor(snapshot, end.leftAtMost(TOTALS_POLL));
     while (!codes.lacking(snapshot).isEmpty()) {

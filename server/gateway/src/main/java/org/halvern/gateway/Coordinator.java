@@ -154,8 +154,7 @@ record Coordinator(
     Asker asker = attempt.asker;
     QueryResult answer = ask(attempt, question, memory, abandoned);
     // Only now, since a site that is down gives no totals, and must not hold the bounds up.
-    if (answer.isComplete() && asker.lackedTotals()) {
-      asker.awaitTotals(answer.snapshot(), attempt.deadline);
+    if (asker.mustAskAgain(answer, attempt.deadline)) {
       Question again =
           asker.plan(question.query(), attempt.request, answer.snapshot(), attempt.deadline);
       answer = ask(attempt, again, memory, abandoned);

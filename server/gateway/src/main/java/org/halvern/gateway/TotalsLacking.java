@@ -11,7 +11,7 @@ final class TotalsLacking extends Refusal {
   TotalsLacking(Set<String> sites) {
     super(
         ErrorCode.UNAVAILABLE,
-        "this gateway is still fetching the totals by code of %s; try again shortly"
+        "this gateway lacks the totals by code of %s; try again shortly, and if this lasts, give the nodes a larger heap"
             .formatted(String.join(", ", sites)));
   }
 }

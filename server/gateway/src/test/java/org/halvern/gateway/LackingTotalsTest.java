@@ -105,6 +105,12 @@ class LackingTotalsTest {
   }
 
   @Test
+  void codesThatTheSitesCanJudgeNeedNoTotals() throws IOException {
+    assertThat(ask("\"OF:b\" THEN \"typo\"", 30_000).body().path("unmatchedCodes"))
+        .hasToString("[\"typo\"]");
+  }
+
+  @Test
   void totalsFromBeforeALoadWillNotDo() throws IOException {
     cluster.publishNoCodes("b", new SiteVersion(0, 0, 0, List.of(), 0));
     assertRefusedForTotals();

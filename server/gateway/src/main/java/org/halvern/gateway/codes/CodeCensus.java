@@ -143,12 +143,9 @@ public final class CodeCensus implements KnownTotals, AutoCloseable {
   }
 
   private void sumHeld() {
-    Map<String, SiteVersion> versions = heldVersions();
     CodeTotals totals = new CodeTotals(HEAP_BYTES);
-    versions
-        .keySet()
-        .forEach(site -> published.read(site).ifPresent(each -> totals.add(site, each)));
-    sum = new Sum(totals.sum(), versions, Deadline.after(reuse()));
+    totals.addAll(published.held().keySet(), published::read);
+    sum = new Sum(totals.sum(), totals.versions(), Deadline.after(reuse()));
   }
 
   @Override

@@ -1,20 +1,25 @@
 package org.halvern.gateway.codes;
 
 import com.google.common.collect.Comparators;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.halvern.model.AsWritten;
 import org.halvern.model.ErrorCode;
 import org.halvern.model.Refusal;
+import org.halvern.model.query.Census;
 import org.halvern.model.query.CodeCounts;
 import org.halvern.model.query.Comparison;
 import org.halvern.model.query.Measure;
 import org.halvern.model.query.Probes;
 import org.halvern.model.query.Selector;
+import org.halvern.model.query.Selectors;
 import org.halvern.model.query.Threshold;
 import org.halvern.node.Deadline;
 
@@ -59,14 +64,16 @@ public final class CommonCodes {
         probes.units().size()
             + probes.events().stream().filter(probe -> filterOf(probe).isPresent()).count();
     int most = Math.clamp(MOST_PROBED_IN_ALL / Math.max(1, lists), 1, MOST_PROBED);
-    int mostListed = MOST_JUDGED_BY_SITES / Math.max(1, probes.events().size());
+    int mostListed = mostListed(probes);
     return new Probes(
         probes.events().stream()
             .map(
                 probe ->
                     filterOf(probe)
-                        .<Selector>map(filter -> filter.on(commonest(filter.of(), most, deadline)))
-                        .orElseGet(() -> anyCommon(probe, mostListed, deadline)))
+                        .<Selector>map(
+                            filter ->
+                                filter.on(candidates(filter.of(), most, mostListed, deadline)))
+                        .orElseGet(() -> candidates(probe, 1, mostListed, deadline)))
             .toList(),
         probes.units().stream()
             .map(probe -> inEachUnit(commonest(probe, most, deadline), most))
@@ -74,18 +81,60 @@ public final class CommonCodes {
         threshold);
   }
 
+  /** Whether any totals could make {@link #limit} ask what its last probes have not settled. */
+  public static boolean mayLearnFromTotals(Probes probes, Census found) {
+    return !probes.units().isEmpty()
+        || unfound(probes, found)
+            .mapToObj(probes.events()::get)
+            .anyMatch(probe -> !list(codesOf(probe), mostListed(probes), new ArrayList<>()));
+  }
+
+  /** Whether these probes ask what the earlier ones have not settled. Both are limited. */
+  public static boolean askMore(Probes probes, Probes earlier, Census found) {
+    return unfound(probes, found)
+            .anyMatch(at -> asksMore(probes.events().get(at), earlier.events().get(at)))
+        || IntStream.range(0, probes.units().size())
+            .anyMatch(at -> asksMore(probes.units().get(at), earlier.units().get(at)));
+  }
+
+  private static boolean asksMore(Selector probe, Selector earlier) {
+    return !Set.copyOf(Selectors.childrenOf(codesOf(earlier)))
+        .containsAll(Selectors.childrenOf(codesOf(probe)));
+  }
+
+  private static IntStream unfound(Probes probes, Census found) {
+    return IntStream.range(0, probes.events().size()).filter(at -> !found.hasEvents(at));
+  }
+
+  private static int mostListed(Probes probes) {
+    return MOST_JUDGED_BY_SITES / Math.max(1, probes.events().size());
+  }
+
   /**
    * Sites can tell by themselves whether a listed code is common, and do so for the very snapshot.
-   * The totals' commonest goes first, as it mostly spares them the rest.
+   * The totals' commonest go first, as they mostly spare them the rest.
    */
-  private Selector anyCommon(Selector probe, int mostListed, Deadline deadline) {
-    List<Selector> codes = probe instanceof Selector.AnyOf any ? any.branches() : List.of(probe);
+  private Selector candidates(Selector selector, int most, int mostListed, Deadline deadline) {
+    List<Selector> listed = new ArrayList<>();
+    var _ = list(selector, mostListed, listed);
     return new Selector.AnyOf(
-        Stream.concat(
-                commonest(probe, 1, deadline).branches().stream(),
-                codes.stream().filter(Selector.Code.class::isInstance).limit(mostListed))
+        Stream.concat(commonest(selector, most, deadline).branches().stream(), listed.stream())
             .distinct()
             .toList());
+  }
+
+  /** Adds the codes that a selector names one by one. False if it has others, or too many. */
+  private static boolean list(Selector selector, int most, List<Selector> codes) {
+    return switch (selector) {
+      case Selector.Code code -> codes.size() < most && codes.add(code);
+      case Selector.Prefix _ -> false;
+      case Selector.Except except -> list(except.accepted(), most, codes);
+      default -> Selectors.childrenOf(selector).stream().allMatch(each -> list(each, most, codes));
+    };
+  }
+
+  private static Selector codesOf(Selector probe) {
+    return filterOf(probe).map(Selector.Filtered::of).orElse(probe);
   }
 
   /** The part of a probe that asks how events were recorded. */

@@ -15,7 +15,7 @@ public final class Disclosure {
   public static final Disclosure EXACT = new Disclosure(null);
 
   /** No lower count is shown to a blurred token, nor text that fewer patients have. */
-  private static final long MANY = 11;
+  public static final long MANY = 11;
 
   public static final String FEW = "fewer than " + MANY;
 

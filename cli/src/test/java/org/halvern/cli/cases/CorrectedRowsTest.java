@@ -14,11 +14,12 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.halvern.client.Correction;
 import org.halvern.client.SiteSource;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.EventStream;
 import org.halvern.formats.source.LoadOrder;
-import org.halvern.formats.source.RowIds;
+import org.halvern.formats.source.SupersededIds;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.junit.jupiter.api.AfterEach;
@@ -227,9 +228,26 @@ final class CorrectedRowsTest {
     // The check runs once the site has compared the load with its events.
     source.load(
         order,
-        body -> body.write(EventStream.encode(List.of(RowIds.superseding(old), mended))),
+        body -> body.write(EventStream.encode(List.of(SupersededIds.notice(old), mended))),
         () -> sites.write("a", retraction));
     assertThat(sites.events()).isEmpty();
+  }
+
+  /** The site stores the correction as release 0.2 did, since it has yet to see the row. */
+  @Test
+  void staleTagsStayWhileAPartHasTheNextRevision() {
+    Path cases = Path.of("src/test/cases");
+    Path extract = cases.resolve("atlas-corrected-code/a");
+    sites.load(cases.resolve("atlas-correction-stored-stale/redate.csv")).succeeded();
+    Event part = retraction(sites.only("redated", "SNOMED:111"));
+    sites.client().writePart("a", List.of(part), new Correction("move", List.of("a", "b")));
+
+    sites.load(extract).succeeded();
+    sites.client().withdraw("a", "move");
+    sites.load(extract).succeeded();
+
+    assertThat(sites.only("redated", "SNOMED:111").details().tags())
+        .doesNotContainKey("written_date");
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.dataset.History.Outcome;
 import org.halvern.formats.source.RowIds;
+import org.halvern.formats.source.SupersededIds;
 import org.halvern.model.Event;
 
 /**
@@ -59,7 +60,7 @@ final class PreviousIds {
     Set<String> ids = row.events().stream().map(event -> RowIds.own(event.id())).collect(toSet());
     Set<String> codes = row.events().stream().map(Event::code).collect(toSet());
     List<Event> gone = where(previous, old -> !ids.contains(RowIds.own(old.id())));
-    gone.forEach(old -> row.entry().needs.add(RowIds.superseding(old)));
+    gone.forEach(old -> row.entry().needs.add(SupersededIds.notice(old)));
     List<Event> recoded = where(gone, old -> !codes.contains(EventFields.composed(old.code())));
     List<Event> events = new ArrayList<>();
     for (Event event : row.events()) {

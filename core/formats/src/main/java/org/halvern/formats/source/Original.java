@@ -24,7 +24,8 @@ import org.halvern.model.Event;
  * @param record see {@link Records}
  * @param hasLeft whether its row has left the extract
  * @param row its {@link RowContent} as text, or empty
- * @param mark see {@link DerivedTags#markOfOldExport}
+ * @param mark see {@link DerivedTags#markOfOldExport}; empty if the row was since read under
+ *     another id
  */
 public record Original(
     String id,
@@ -63,7 +64,7 @@ public record Original(
         RowContent.of(event, new StoredIds(event.details().source()))
             .map(RowContent::toText)
             .orElse(""),
-        DerivedTags.markOfOldExport(event));
+        id.equals(event.id()) ? DerivedTags.markOfOldExport(event) : "");
   }
 
   /** Whether a higher revision of this stored row corrects a data set's event. */

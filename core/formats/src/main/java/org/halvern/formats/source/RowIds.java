@@ -7,7 +7,6 @@ import com.dynatrace.hash4j.hashing.HashValue128;
 import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.base.Splitter;
-import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
@@ -145,13 +144,6 @@ public final class RowIds {
   public static String own(String id) {
     int space = id.indexOf(BEFORE_FORMER);
     return space < 0 ? id : id.substring(0, space);
-  }
-
-  /** Tells a site that a table's row no longer gives this event, which release 0.2 made of it. */
-  public static Event superseding(Event previous) {
-    String table = previous.details().tags().getOrDefault(Declared.TABLE_TAG, "");
-    return Event.retraction(own(previous.id()), 1)
-        .with(Details.NONE.withTags(ImmutableSortedMap.of(Declared.TABLE_TAG, table)));
   }
 
   /** What all ids of one resource's events share. */

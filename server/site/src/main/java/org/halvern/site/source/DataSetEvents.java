@@ -20,8 +20,11 @@ import org.halvern.formats.source.Original;
 import org.halvern.formats.source.PersonMemos;
 import org.halvern.formats.source.ResourceVersion;
 import org.halvern.formats.source.RowIds;
+import org.halvern.formats.source.SkippedRevisions;
+import org.halvern.formats.source.SourceNames;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.formats.source.StoredIds.Ids;
+import org.halvern.formats.source.SupersededIds;
 import org.halvern.formats.source.Withdrawals;
 import org.halvern.model.End;
 import org.halvern.model.Event;
@@ -176,10 +179,7 @@ final class DataSetEvents {
           .ifPresent(findings.dependents::noteChanged);
       compare(stored.map(old -> Memos.after(old, event)).orElse(event), ids);
     } else if (event.deleted() && !isOfResource) {
-      // Release 0.2 made this event of a row that the load gives under other ids.
-      Optional<Row> superseded = batch.findOwnId(event.id()).filter(batch::isOwn);
-      superseded.ifPresent(shared.overtaken()::add);
-      findings.changesIds |= superseded.isPresent();
+      takeSuperseded(event);
     } else if (event.deleted()) {
       noteIfUnmerged(event, ids);
       takeWithdrawal(event, ids);
@@ -301,15 +301,12 @@ final class DataSetEvents {
     }
     batch.relyOn(correction);
     Original original = corrections.noteMet(batch.finder, correction, event);
+    // Under a superseded id, its notice has the mark.
+    String mark = correction.id().equals(event.id()) ? original.mark() : "";
     if (request.isOwn(original)) {
-      // Release 0.2 stored a correction with the tags of the fields that it had changed.
-      boolean isOfEvent =
-          correction.id().equals(event.id()) || correction.code().equals(event.code());
-      Event fresh =
-          isOfEvent ? DerivedTags.asCorrectionOf(original.mark(), correction) : correction;
-      PatientMerges.move(fresh, original, event.patient(), corrections)
-          .or(() -> fresh.equals(correction) ? Optional.empty() : renew(fresh, original))
-          .ifPresent(batch.newEvents::add);
+      PatientMerges.move(
+              DerivedTags.asCorrectionOf(mark, correction), original, event.patient(), corrections)
+          .ifPresentOrElse(batch.newEvents::add, () -> dropStaleTags(correction, mark));
     }
     if (!ids.resource().isEmpty()) {
       // A resource's rows are found by counting up, and keep its version.
@@ -317,10 +314,33 @@ final class DataSetEvents {
     }
   }
 
-  private Optional<Event> renew(Event correction, Original original) {
-    corrections.noteMoved(correction, original);
-    return Optional.of(
-        PatientMerges.ofPatient(correction, correction.revision() + 1, correction.patient()));
+  /** Release 0.2 made this event of a row that the load gives under other ids. */
+  private void takeSuperseded(Event notice) {
+    Optional<Row> superseded = batch.findOwnId(notice.id()).filter(batch::isOwn);
+    superseded.ifPresent(shared.overtaken()::add);
+    findings.changesIds |= superseded.isPresent();
+    Event row = SupersededIds.rowFor(notice);
+    Optional<Event> correction = corrections.find(batch.finder, notice.id());
+    if (superseded.isPresent() || correction.isPresent() || batch.findOwnId(row.id()).isPresent()) {
+      batch.compare(row);
+    }
+    correction.ifPresent(found -> dropStaleTags(found, SupersededIds.markIn(notice)));
+  }
+
+  /**
+   * Release 0.2 stored a correction with the tags of the fields that it had changed. A part that
+   * waits may have the next revision, so that correction is left to a later load.
+   */
+  private void dropStaleTags(Event correction, String mark) {
+    Event fresh = DerivedTags.asCorrectionOf(mark, correction);
+    if (!fresh.equals(correction) && !corrections.hasPartFor(correction.id())) {
+      batch.newEvents.add(PatientMerges.ofPatient(fresh, fresh.revision() + 1, fresh.patient()));
+      batch.newEvents.add(
+          SkippedRevisions.rowFor(
+              correction,
+              SourceNames.correctionsOf(request.name()),
+              id -> batch.finder.find(id).map(Row::event)));
+    }
   }
 
   /** Release 0.1 had no spans, so only the event at this one's end could be corrected. */

@@ -112,9 +112,13 @@ public final class StoredCorrections {
 
   /** A part that waits would correct only the id that it names, and not the one that is stored. */
   void requireNoPartFor(String otherId) {
-    if (waiting.contains(otherId)) {
+    if (hasPartFor(otherId)) {
       throw partWaits();
     }
+  }
+
+  boolean hasPartFor(String id) {
+    return waiting.contains(id);
   }
 
   /** The first id at or after a resource's usual one that no correction has taken. */

@@ -12,6 +12,7 @@ import org.halvern.formats.EventSource;
 import org.halvern.formats.FormerReadings;
 import org.halvern.formats.NormalText;
 import org.halvern.formats.source.SourceNames;
+import org.halvern.formats.source.SupersededIds;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
@@ -34,7 +35,23 @@ public final class FormerSpellings {
 
   /** The event to log, under the id that it was sent with. */
   public Event asStored(Event sent) {
+    requireNotSuperseded(sent);
     return StaleTags.dropFrom(NormalText.of(sent), rows);
+  }
+
+  /** A correction under such an id would leave the event as it is, under its new one. */
+  private void requireNotSuperseded(Event sent) {
+    if (sent.revision() > 1 && SupersededIds.mayBeOne(sent.id())) {
+      ListMultimap<String, Event> known =
+          rows.of(List.of(sent.id(), SupersededIds.rowIdOf(sent.id())));
+      if (!known.isEmpty() && !known.containsKey(sent.id())) {
+        throw new Refusal(
+            Refusal.Kind.CONFLICT,
+            ("the event %s of release 0.2.0 got another id when its data set was loaded again;"
+                    + " make the correction from a new export")
+                .formatted(sent.id()));
+      }
+    }
   }
 
   /** The event to log, and then the retractions of the copies that it outdates under other ids. */

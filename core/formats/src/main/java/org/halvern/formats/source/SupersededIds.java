@@ -1,0 +1,50 @@
+package org.halvern.formats.source;
+
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Maps;
+import org.halvern.formats.DerivedTags;
+import org.halvern.model.Details;
+import org.halvern.model.Event;
+
+/** The ids that release 0.2 gave events of a table's row, which now gives them under others. */
+public final class SupersededIds {
+  private static final String MARK_TAG = "mark";
+  private static final String ID_END = "!>";
+
+  private SupersededIds() {}
+
+  /** Tells a site of such an event. It is never stored. */
+  public static Event notice(Event previous) {
+    String table = previous.details().tags().getOrDefault(Declared.TABLE_TAG, "");
+    String mark = DerivedTags.markOfOldExport(previous);
+    var tags =
+        mark.isEmpty()
+            ? ImmutableSortedMap.of(Declared.TABLE_TAG, table)
+            : ImmutableSortedMap.of(Declared.TABLE_TAG, table, MARK_TAG, mark);
+    return Event.retraction(RowIds.own(previous.id()), 1).with(Details.NONE.withTags(tags));
+  }
+
+  /** The {@link DerivedTags#markOfOldExport} of the event as that release read it. */
+  public static String markIn(Event notice) {
+    return notice.details().tags().getOrDefault(MARK_TAG, "");
+  }
+
+  /**
+   * What a site stores once it has dropped the event. It does not name the new ids, since each
+   * distinct set of tags takes memory, and every row of an extract may have changed.
+   */
+  public static Event rowFor(Event notice) {
+    var tags = Maps.filterKeys(notice.details().tags(), Declared.TABLE_TAG::equals);
+    return notice
+        .withId(rowIdOf(notice.id()))
+        .with(notice.details().withTags(ImmutableSortedMap.copyOfSorted(tags)));
+  }
+
+  public static String rowIdOf(String id) {
+    return id + ID_END;
+  }
+
+  public static boolean mayBeOne(String id) {
+    return id.length() == RowIds.CONTENT_CHARS && CorrectedIds.mayBeOfDataSet(id);
+  }
+}

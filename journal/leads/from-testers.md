@@ -8,4 +8,3 @@ Each was seen once or comes from reading. None has a script.
 - On an idle machine with TLS, a restart of a site's three replicas once took 25 s to serve, and one killed replica 18 s. Four runs of each, on a crowded machine, took 12 to 15 s and 7 to 8 s, two thirds of it before the ports opened. A node may also [warm up](../bugs/cold-node-serves.md) for 10 s, while it already votes and takes writes.
 - `HedgingTest.aReplicaThatAnswersPingsButLagsItsRoundIsHedged` once took 1,029 ms of its 1,000, at four runnable threads a core.
 - While eight large loads ran at a replica of 512 MB, writes of 50,000 events got 503, once for two minutes on end. Small writes and queries went on.
-- In one fuzzed upgrade with random retractions, a plain reload left 29 more events differing from a first load than `--replace` did. Their codes were the same.

@@ -1,13 +1,15 @@
 # Leads on loading again
 
-From reading the code, and not run.
+From reading the code and not run, unless a line says otherwise.
 
 ## Open
 
-- A date alone that followed a ward with no code does not move back when that ward starts earlier or goes. It stays on its date until `--replace`.
-- A folder of several exports that has the stored newest one is not seen as late, though it may lack one in between. That matters only for resources with no version or time. Two of its files with the same bytes count as the first.
-- If one site fails to save its share of a dealt delta, the repeat does not move its stored dates alone for what the others have saved, since that is no longer new. They stay on their dates until `--replace`.
-- Two data sets that are first loaded at the same moment do not see each other's visit ids until one is replaced.
+- With `--deal`, a FHIR Patient's new birth is not compared with the stored events of other sites, so one that lies over a year before it stays. A table's birth is.
+- A Patient whose new version drops its birth keeps its sex, and its events with an age, at their old dates. A tester's fuzzer saw it once.
+- A month or year does not take the date of a visit that a later load moves into it.
+- A transfer to intensive care that was retracted with every other event of its row is not seen by a load that has only another row of that time.
+- A visit with no date keeps the one that it took from a row if a delta removes that row.
+- A discharge with a date alone does not follow the timed start, on its own date, of a ward with no code that comes in a later load.
 
 ## Ruled out
 
@@ -21,10 +23,11 @@ From reading the code, and not run.
 - `labs-q4-of-2024.csv` is refused as a shard, with the advice to rename it. Passing it would also pass one shard of 2,024.
 - A correction by an id that its event no longer has at that site, after `--instead-of` or during a `--deal` that moves the row, counts from the next load. It is a write that came after the load, to an id that was gone.
 - `unload --source legacy` goes by the shape of an id, since 0.1.0 stored nothing else. `--instead-of legacy` lists those events first, and the manual says how to keep one.
-- A renumbered row that 0.2.0 retracted comes back under `--yes`. That release kept neither its patient nor its code, so only the user can tell.
 
 ## Settled
 
+- Shown, and mended: [a ward's dates moving back](../bugs/ward-with-no-code.md), [a folder of exports](../bugs/folder-of-exports-undoes-one.md), [two first loads at once](../bugs/visits-of-two-sources.md), [a plain reload's 29 events](../bugs/reload-moves-date-past-retraction.md) and [merge links in the heap](../bugs/merge-links-fill-heap.md).
+- Shown, and among the known issues: [the repeat of a dealt delta](../bugs/repeat-of-dealt-delta.md), and [a retracted row of which only the id is left](../bugs/old-retraction-of-changed-row.md).
 - [Older exports](../bugs/fhir-older-export-wins.md), [a second name](../bugs/instead-of-undoes-correction.md), [a new site](../bugs/new-site-takes-old-version.md), [a retracted death](../bugs/retracted-death-hides-later-one.md), [a death in `person`](../bugs/person-apart-from-its-tables.md), [wards](../bugs/delta-misses-stored-visit.md), [a third data set's visit](../bugs/visits-of-two-sources.md), [a ward with no code](../bugs/ward-with-no-code.md), [dates that did not move back](../bugs/delta-leaves-dates-alone.md) and [a forgotten file](../bugs/late-copy-of-a-file.md).
 - [The heap that visits, deaths and corrected resources take](../bugs/findings-stall-replica.md).
 - [Loads at once](../bugs/holder-lost-in-a-race.md), [dealt deaths](../bugs/dealt-death-before-other-sites.md), [a merge's stays](../bugs/merge-keeps-two-stays.md), [dates alone](../bugs/delta-leaves-dates-alone.md) and [unknown identifiers](../bugs/fhir-unknown-identifier.md).

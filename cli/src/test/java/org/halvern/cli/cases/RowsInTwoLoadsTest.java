@@ -9,10 +9,13 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.halvern.cli.Run;
 import org.halvern.model.Event;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -132,6 +135,32 @@ final class RowsInTwoLoadsTest {
   }
 
   @Test
+  void norBringsBackOneThatWasRetracted() throws IOException {
+    String id = "p" + ++patient;
+    String bed = "visit_detail,1,32037,2024-01-03,2024-01-05";
+    Path whole = omop("visit_occurrence,1,32037,2024-01-02,2024-01-09", bed);
+    load("--site=a", whole).succeeded();
+    sites.write("a", Hospitals.retraction(sites.only(id, "ADT:icu_transfer")));
+    assertThat(load("--site=a", omop(bed), "--replace").expect(2).err()).contains(STOP);
+    load("--site=a", whole).succeeded();
+  }
+
+  @Test
+  void aVisitThatDatedAMonthMovesOnlyWithThatRow() throws IOException {
+    String id = "p" + ++patient;
+    String more = ",'encounter':{'reference':'Encounter/v'},'onsetDateTime':'2024-01',";
+    String month = Fhir.resource("Condition", "c", 1, Fhir.subject(id) + more + Fhir.loinc("7-7"));
+    load("--site=a", fhir(Fhir.stay("v", 1, id, "2024-01-02", "2024-01-09"), month)).succeeded();
+    load("--site=a", fhir(Fhir.stay("v", 2, id, "2024-01-02", "2024-01-10"))).succeeded();
+    String moved = Fhir.stay("v", 3, id, "2024-01-05", "2024-01-10");
+    for (String change : List.of(moved, Fhir.deletion("Encounter/v"))) {
+      assertThat(load("--site=a", fhir(change)).expect(2).err()).contains("all Condition");
+    }
+    load("--site=a", fhir(moved, month)).succeeded();
+    assertThat(sites.with("LOINC:7-7")).containsExactly(id + " 2024-01-05");
+  }
+
+  @Test
   void aFhirResourceWaitsOnlyWhileItsVersionDoes() throws IOException {
     String id = "p" + ++patient;
     String visit = Fhir.stay("v", 1, id, "2024-01-02", "2024-01-09");
@@ -162,6 +191,38 @@ final class RowsInTwoLoadsTest {
     assertThat(sites.only(id, "LOINC:3-3").time())
         .isEqualTo(placed.time())
         .isGreaterThan(placed.localDate());
+  }
+
+  /** Site a has its share already, as when only site b failed to save. */
+  @Test
+  @KnownBug("the dates alone after the repeat")
+  void theRepeatOfADealtDeltaMovesDatesForWhatOthersHaveSaved() throws IOException {
+    String prefix = "r" + ++patient + "-";
+    IntFunction<String> evening =
+        i ->
+            Fhir.observation(
+                "e" + i, 1, prefix + i, "2024-01-01T22:00:00-05:00", Fhir.loinc("5-5"));
+    IntFunction<String> nextDay =
+        i -> Fhir.observation("n" + i, 1, prefix + i, "2024-01-02", Fhir.loinc("6-6"));
+    Path delta = fhir(IntStream.range(0, 16).mapToObj(evening).toArray(String[]::new));
+    sites.run("load", "--deal", "--source", "trial", delta).succeeded();
+    String[] share =
+        sites.events("a").stream()
+            .filter(event -> event.code().equals("LOINC:5-5"))
+            .map(
+                event ->
+                    evening.apply(Integer.parseInt(event.patient().substring(prefix.length()))))
+            .toArray(String[]::new);
+    load("--deal", fhir(IntStream.range(0, 16).mapToObj(nextDay).toArray(String[]::new)))
+        .succeeded();
+    load("--site=a", fhir(share)).succeeded();
+    load("--deal", delta).succeeded();
+
+    assertThat(sites.events())
+        .filteredOn(event -> event.code().equals("LOINC:6-6"))
+        .hasSize(16)
+        .as("the dates alone after the repeat")
+        .allMatch(event -> event.time() > event.localDate());
   }
 
   private static Run load(String where, Path data, String... options) {

@@ -18,6 +18,8 @@ import java.util.stream.Stream;
 import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.source.Declared;
 import org.halvern.formats.source.LoadOrder;
+import org.halvern.formats.source.MergeLink;
+import org.halvern.formats.source.ResourceVersion;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.storage.MemoryLimit;
@@ -123,6 +125,37 @@ class FullMemoryTest {
           .contains("larger heap");
       loadRows(a, "two", visits, "VISIT", 10_000).expect(200);
     }
+  }
+
+  @Test
+  void soIsOneWhoseStoredMergesWouldNot(@TempDir Path root) throws Exception {
+    var small = new MemoryLimit(1L << 40, 6 << 20, () -> Long.MAX_VALUE);
+    try (var cluster = new TestCluster(root, List.of("a"), 1, smallWith(small))) {
+      NodeClient a = cluster.at("a-1");
+      loadLinks(a, 10_000).expect(200);
+      loadLinks(a, 50_000).expect(200);
+      assertThat(loadLinks(a, 1).expect(413).error()).contains("larger heap");
+    }
+  }
+
+  private static NodeClient.Reply loadLinks(NodeClient site, int count) throws IOException {
+    var order =
+        new LoadOrder(
+            LoadOrder.Kind.RESOURCES,
+            LoadOrder.Mode.UNSAID,
+            "",
+            /* confirmed= */ true,
+            LoadOrder.PatientIds.NETWORK,
+            List.of("Patient"),
+            Map.of(),
+            0);
+    return site.loadInto(
+        "fhir",
+        order,
+        IntStream.range(0, count)
+            .mapToObj(n -> new MergeLink("new" + n, "old" + n, true, ""))
+            .map(link -> link.asMemo(ResourceVersion.UNKNOWN))
+            .toList());
   }
 
   /** Of 1,000 patients, each row with a date alone and a visit of its own. */

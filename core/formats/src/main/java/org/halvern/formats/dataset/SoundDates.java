@@ -167,8 +167,12 @@ final class SoundDates {
     }
     if (fact.isVisit()) {
       entry.awaits(Awaited.ROW_OF_VISIT, fact, ofVisit == null ? ANY_DATE : ofVisit);
+    } else if (ofVisit == null) {
+      entry.awaits(Awaited.VISIT, fact, ANY_DATE);
     } else {
-      entry.awaits(Awaited.VISIT, fact, ofVisit == null ? ANY_DATE : null);
+      // No tag shows that a partial date became the visit's, and adding one would change ids.
+      boolean takesIt = fact.start != null && fact.start.isPartial() && holds(fact.start, ofVisit);
+      entry.awaits(Awaited.VISIT, fact, takesIt ? When.day(ofVisit.date()) : null);
     }
   }
 

@@ -15,7 +15,7 @@ import org.halvern.model.Event;
  * Memos}, since a site cannot read it again when another load brings that.
  */
 public enum Awaited {
-  /** The visit that would date it. */
+  /** The visit that would date it, on another date than the given one, or that visit's going. */
   VISIT,
   /** For a visit with no date, a row of it before the given date. */
   ROW_OF_VISIT,

@@ -8,6 +8,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.dataset.StayTimes;
 import org.halvern.formats.dataset.Tags;
@@ -102,7 +103,7 @@ final class AwaitedRows {
 
   private void gain(Awaited kind, long key, StayTimes times) {
     List<StayTimes> known = gained.get(key);
-    if (known.isEmpty() || kind == Awaited.ADMISSION || kind == Awaited.END_OF_INTENSIVE_CARE) {
+    if (known.isEmpty() || !(kind == Awaited.ROW_OF_VISIT || kind == Awaited.FIRST_EVENT)) {
       known.add(times);
     } else if (times.start().date() < known.getFirst().start().date()) {
       known.set(0, times);
@@ -117,8 +118,11 @@ final class AwaitedRows {
         births.remove(patient); // Earlier loads were read by it.
       }
     }
-    storedKeyOf(Awaited.END_OF_INTENSIVE_CARE, event, shared)
-        .ifPresent(key -> lost.put(key, StayTimes.of(event)));
+    for (Awaited kind : List.of(Awaited.VISIT, Awaited.END_OF_INTENSIVE_CARE)) {
+      if (shared.waits().kinds.contains(kind)) {
+        storedKeyOf(kind, event, shared).ifPresent(key -> lost.put(key, StayTimes.of(event)));
+      }
+    }
   }
 
   void add(AwaitedRows more) {
@@ -154,10 +158,17 @@ final class AwaitedRows {
 
   private void checkMemo(Event memo, LoadRequest request) {
     Wait wait = Wait.in(memo.details()).orElseThrow();
-    boolean isGained = gained.get(wait.key()).stream().anyMatch(times -> meets(wait, times));
-    if (wait.kind() == Awaited.END_OF_INTENSIVE_CARE
-        ? !isGained && lost.get(wait.key()).stream().anyMatch(times -> meets(wait, times))
-        : isGained) {
+    List<StayTimes> coming = gained.get(wait.key());
+    List<StayTimes> going = lost.get(wait.key());
+    Predicate<StayTimes> meets = times -> meets(wait, times);
+    boolean changesTheRow =
+        switch (wait.kind()) {
+          case VISIT -> !(coming.isEmpty() && going.isEmpty()) && coming.stream().allMatch(meets);
+          case END_OF_INTENSIVE_CARE ->
+              going.stream().anyMatch(meets) && coming.stream().noneMatch(meets);
+          default -> coming.stream().anyMatch(meets);
+        };
+    if (changesTheRow) {
       throw refusal(request, wait.kind(), memo);
     }
   }
@@ -170,7 +181,7 @@ final class AwaitedRows {
         throw refusal(request, wait.kind(), row);
       }
     }
-    if (row.code().equals(Codes.ICU_TRANSFER)) {
+    if (isOfTransfer(row)) {
       StayTimes stored = StayTimes.of(row);
       if (transfers.get(patient).stream()
           .anyMatch(own -> own.takesIn(stored.start()) || stored.takesIn(own.start()))) {
@@ -180,6 +191,14 @@ final class AwaitedRows {
     if (births.containsKey(patient) && isPlaceholder(row, births.get(patient))) {
       throw refusal(request, Awaited.BIRTH, row);
     }
+  }
+
+  /** Its row's other events still show a transfer that was corrected by id. */
+  private static boolean isOfTransfer(Event event) {
+    return event.code().equals(Codes.ICU_TRANSFER)
+        || (event.details().rowCodes().contains(Codes.ICU_TRANSFER)
+            && !event.code().equals(Codes.ADMISSION)
+            && !event.code().equals(Codes.STAY));
   }
 
   private static boolean isPlaceholder(Event row, long birth) {
@@ -208,12 +227,14 @@ final class AwaitedRows {
         !event.details().tags().containsKey(Tags.WRITTEN_DATE)
             && !event.details().tags().containsKey(Tags.PRECISION);
     return switch (kind) {
-      case VISIT -> Omissions.VISITS.contains(Differences.tableOf(event));
+      case VISIT ->
+          Omissions.VISITS.contains(Differences.tableOf(event))
+              && !event.code().equals(Codes.DISCHARGE);
       case ROW_OF_VISIT -> hasOwnDate;
       case BIRTH -> event.code().equals(Codes.BIRTH);
       case FIRST_EVENT -> true;
       case ADMISSION -> event.code().equals(Codes.STAY);
-      case END_OF_INTENSIVE_CARE -> event.code().equals(Codes.ICU_TRANSFER);
+      case END_OF_INTENSIVE_CARE -> isOfTransfer(event);
     };
   }
 
@@ -227,7 +248,8 @@ final class AwaitedRows {
   private static boolean meets(Wait wait, StayTimes times) {
     When at = wait.at();
     return switch (wait.kind()) {
-      case VISIT, BIRTH -> true;
+      case VISIT -> times.start().date() != at.date();
+      case BIRTH -> true;
       case ROW_OF_VISIT, FIRST_EVENT -> times.start().date() < at.date();
       case ADMISSION ->
           !at.isBefore(times.start()) && (times.end() == null || at.isBefore(times.end()));

@@ -4,7 +4,7 @@
 - **How it showed.** An OMOP row was retracted while `--replace` had it changed, and came back with exit code 0. An event that was corrected while a delta merged its patient stayed with the merged record.
 - **Cause.** The log looked for corrections since the comparison only if the load changed ids.
 - **Fix.** It also refuses a load if a row that it changes or moves has been corrected since, and the command sends it again (`LateCorrections`). So it does if a correction that a merge moves has been revised again.
-- **What failed.** At first any corrected row that the load stored again counted, so a refresh of all versions never ended beside 20 corrections a second. One that comes again with its patient and code is simply outranked.
-- **With `--deal`** another site may have saved the changed row by then. The site with the correction stops the load and names the event.
+- **What failed.** At first any corrected row that the load stored again counted, so a refresh of all versions never ended beside 20 corrections a second. One that comes again with its patient and codings is simply outranked. Then an extract that dropped its oldest rows starved likewise, so a table's row now counts only if the load has a new one of its patient and code.
+- **With `--deal`** another site may have saved the changed row by then. The site with the correction stops the load and names the event. It cannot see the others' new rows, so beside a steady feed a dealt `--replace` that drops rows may need `--yes`.
 - **Cost.** If its data set had any correction meanwhile, adopting a load reads what the site keeps of that data set's corrected rows. Not measured.
-- **Test.** `RacingLoadsTest.aCorrectionDuringARefreshOutranksIt` and the one after it.
+- **Test.** `RacingLoadsTest.aCorrectionDuringARefreshOutranksIt` and those after it.

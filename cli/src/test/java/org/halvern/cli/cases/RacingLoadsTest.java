@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands whose requests are lost, repeated or overtaken. Each test has codes of its own. */
@@ -196,6 +197,58 @@ class RacingLoadsTest {
     }
     assertThat(status).hasValue(200);
     assertThat(members("ADT:emergency")).isEmpty();
+  }
+
+  /** The second extract lacks the row that is retracted meanwhile, and has one other. */
+  @ParameterizedTest
+  @CsvSource({"stranger,200,0", "own,409,2"})
+  void aRowThatLeavesMakesItStartAgainOnlyBesideANewOneLikeIt(String who, int status, int exit)
+      throws Exception {
+    String source = "rolling-" + who;
+    run("load", "--site", "b", "--source", source, results(who + "-1", who, "1,own")).succeeded();
+    String id = idAt("b", "LOINC:" + who);
+    Path next = results(who + "-2", who, "2," + who);
+    var first = new AtomicInteger();
+    try (var between = new Middleman()) {
+      between.once(
+          ADOPTION,
+          request -> {
+            write("b", Event.retraction(id, 2));
+            var reply = request.send();
+            first.set(reply.statusCode());
+            return reply;
+          });
+      run("load", "--site", "b", "--source", source, "--replace", next).expect(exit);
+    }
+    assertThat(first).hasValue(status);
+  }
+
+  private static Path results(String name, String code, String keyAndPerson) throws IOException {
+    Path extract = Files.createDirectory(folder.resolve(name));
+    Files.writeString(
+        extract.resolve("concept.csv"),
+        "concept_id,vocabulary_id,concept_code\n3,LOINC," + code + "\n");
+    Files.writeString(
+        extract.resolve("measurement.csv"),
+        "measurement_id,person_id,measurement_concept_id,measurement_date\n"
+            + keyAndPerson
+            + ",3,2024-01-01\n");
+    return extract;
+  }
+
+  @Test
+  void aResultThatIsRetractedMeanwhileStaysOutUnderAFurtherCoding() throws Exception {
+    IntFunction<String> result =
+        version -> Fhir.observation("r", version, "recoded", "2024-01-01", Fhir.result("8-1", 5));
+    run("load", "--site", "b", "--source", "recoded", fhir("coded", result.apply(1))).succeeded();
+    String id = idAt("b", "LOINC:8-1");
+    String twice =
+        result.apply(2).replace("'8-1'}", "'8-1'},{'system':'http://loinc.org','code':'8-2'}");
+    try (var between = new Middleman()) {
+      between.once(ADOPTION, after(() -> write("b", Event.retraction(id, 2))));
+      run("load", "--site", "b", "--source", "recoded", fhir("recoded", twice)).succeeded();
+    }
+    assertThat(members("LOINC:8-2")).isEmpty();
   }
 
   @Test

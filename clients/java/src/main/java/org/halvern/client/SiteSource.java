@@ -161,6 +161,7 @@ public record SiteSource(HalvernClient client, String site, String name) {
    */
   private JsonNode once(Function<String, JsonNode> change) {
     long id = newChangeId();
+    String reason = "";
     for (int attempt = 1; attempt <= MAX_ATTEMPTS; attempt++) {
       try {
         return change.apply(following(id));
@@ -168,9 +169,12 @@ public record SiteSource(HalvernClient client, String site, String name) {
         if (refusal.code() != ErrorCode.SOURCE_CHANGED) {
           throw refusal;
         }
+        reason = String.valueOf(refusal.getMessage());
       }
     }
-    throw new Refusal(Refusal.Kind.UNAVAILABLE, "other loads keep changing the source " + name);
+    throw new Refusal(
+        Refusal.Kind.UNAVAILABLE,
+        "other loads or writes keep changing the source %s: %s".formatted(name, reason));
   }
 
   private String following(long changeId) {

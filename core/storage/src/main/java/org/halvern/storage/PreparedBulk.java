@@ -115,6 +115,26 @@ public final class PreparedBulk implements AutoCloseable {
     return events.stream().filter(event -> !event.deleted()).findFirst();
   }
 
+  /** Whether any of its live events of the wanted patients passes the test. */
+  public synchronized boolean anyLiveEvent(
+      PatientTable patients, Predicate<String> wanted, Predicate<Event> test) {
+    var seen = new RoaringBitmap();
+    var chosen = new RoaringBitmap();
+    for (PreparedChunk chunk : chunks) {
+      Segment segment = chunk.segment;
+      for (int row : RoaringBitmap.flip(segment.retractions(segment.rows), 0L, segment.rows)) {
+        int patient = segment.patient(row);
+        if (seen.checkedAdd(patient) && wanted.test(patients.nameOf(patient))) {
+          chosen.add(patient);
+        }
+        if (chosen.contains(patient) && test.test(segment.event(row, patients))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   /** Makes the load part of the store. The caller holds the head's monitor. */
   synchronized Optional<BatchOutcome> adoptInto(
       StoreHead head, long stamp, PatientTable patients, Predicate<Event> mustBeNew) {

@@ -267,7 +267,8 @@ final class ChangedRows {
           Refusal.Kind.BAD_INPUT,
           ("at site %s, these events were corrected or retracted while the load ran, and the extract"
                   + " lacks their rows: %s. If it has them in another form, another site may have"
-                  + " saved that: correct it there too")
+                  + " saved that: correct it there too. Then run the load again, with --yes if such"
+                  + " corrections keep coming")
               .formatted(request.site(), String.join(", ", late)));
     }
   }

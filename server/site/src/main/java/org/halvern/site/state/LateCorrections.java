@@ -1,8 +1,13 @@
 package org.halvern.site.state;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.SourceNames;
 import org.halvern.formats.source.StoredIds;
@@ -32,26 +37,50 @@ record LateCorrections(SourceChange change, PreparedBulk bulk, EventStore store)
                   .filter(original -> isCorrected(original.id(), finder))
                   .ifPresent(listed::add));
     }
-    if (!listed.isEmpty()) {
-      bulk.registerPatients(store.patients());
+    if (listed.isEmpty()) {
+      return false;
     }
-    return listed.stream().anyMatch(this::mayComeAsAnother);
+    bulk.registerPatients(store.patients());
+    return change.hasExports()
+        ? listed.stream().anyMatch(this::mayMoveInItsResource)
+        : !change.getConfirmed() && mayComeAsOtherRows(listed);
   }
 
   private static boolean isCorrected(String id, NewestRows.Finder finder) {
     return finder.find(id).filter(row -> row.event().revision() > 1).isPresent();
   }
 
-  /** An event that comes again in its place is simply outranked. */
-  private boolean mayComeAsAnother(Original row) {
-    Optional<Event> again = bulk.liveEvent(row.id(), store.patients());
-    if (again.isPresent()) {
-      return !row.isOf(again.get().patient()) || !row.code().equals(Original.codeOf(again.get()));
-    }
-    // A resource may have the event in another place, and a table in another row.
+  /** An event that comes again in its place, with its patient and codings, is simply outranked. */
+  private boolean mayMoveInItsResource(Original row) {
     String first = StoredIds.ofResource(StoredIds.resourceOf(row.id()), 0);
-    return change.hasExports()
-        ? bulk.liveEvent(first, store.patients()).isPresent()
-        : !change.getConfirmed();
+    return bulk.liveEvent(row.id(), store.patients())
+        .map(again -> !row.isOf(again.patient()) || !codesOf(row).equals(codesOf(again)))
+        .orElseGet(() -> bulk.liveEvent(first, store.patients()).isPresent());
+  }
+
+  /** If so, the next comparison stops the load and names both. */
+  private boolean mayComeAsOtherRows(List<Original> listed) {
+    SetMultimap<String, String> gone = HashMultimap.create();
+    listed.stream()
+        .filter(row -> bulk.liveEvent(row.id(), store.patients()).isEmpty())
+        .forEach(row -> gone.putAll(row.patient(), codesOf(row)));
+    return !gone.isEmpty()
+        && bulk.anyLiveEvent(
+            store.patients(),
+            name -> gone.containsKey(Original.digestOf(name)),
+            event -> !Collections.disjoint(gone.get(Original.patientOf(event)), codesOf(event)));
+  }
+
+  private static Set<String> codesOf(Event event) {
+    return codesOf(Original.codeOf(event), Original.aliasesOf(event));
+  }
+
+  private static Set<String> codesOf(Original row) {
+    return codesOf(row.code(), row.aliases());
+  }
+
+  /** The first alias has the date too. */
+  private static Set<String> codesOf(String code, List<String> aliases) {
+    return Stream.concat(Stream.of(code), aliases.stream().skip(1)).collect(Collectors.toSet());
   }
 }

@@ -45,7 +45,7 @@ public interface Replica extends AutoCloseable {
   Applied propose(byte[] command, List<Path> attachments, Duration timeout);
 
   /** For a command that may take long, yet is refused once no replica has led for a while. */
-  Applied proposeWhileLed(byte[] command, Duration timeout, Duration mostWithoutLeader);
+  Applied proposeWhileLed(CommandBytes command, Duration timeout, Duration mostWithoutLeader);
 
   /** Takes a request to the leader as {@link #propose} does, through elections. */
   <R> R callLeader(LeaderCall<R> call, Duration timeout);

@@ -29,6 +29,7 @@ import org.halvern.model.SiteVersion;
 import org.halvern.node.Deadline;
 import org.halvern.node.config.NodeConfig;
 import org.halvern.node.config.Role;
+import org.halvern.replication.CommandBytes;
 import org.halvern.replication.Mark;
 import org.halvern.replication.Replica;
 import org.halvern.site.NodeClient.Reply;
@@ -145,7 +146,9 @@ class FailureTest {
       assertThatThrownBy(
               () ->
                   leader.proposeWhileLed(
-                      new byte[bytes], Duration.ofSeconds(40), Duration.ofSeconds(1)))
+                      CommandBytes.of(new byte[bytes]),
+                      Duration.ofSeconds(40),
+                      Duration.ofSeconds(1)))
           .isInstanceOf(Refusal.class);
       assertThat(soon.passed()).isFalse();
     }

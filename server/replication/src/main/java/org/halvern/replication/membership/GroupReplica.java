@@ -10,6 +10,7 @@ import java.util.OptionalLong;
 import org.halvern.node.Deadline;
 import org.halvern.replication.Applied;
 import org.halvern.replication.Backup;
+import org.halvern.replication.CommandBytes;
 import org.halvern.replication.CorruptFileException;
 import org.halvern.replication.LeaderCall;
 import org.halvern.replication.Mark;
@@ -62,11 +63,12 @@ public final class GroupReplica implements Replica {
 
   @Override
   public Applied propose(byte[] command, List<Path> attachments, Duration timeout) {
-    return proposer.propose(command, attachments, timeout, timeout);
+    return proposer.propose(CommandBytes.of(command), attachments, timeout, timeout);
   }
 
   @Override
-  public Applied proposeWhileLed(byte[] command, Duration timeout, Duration mostWithoutLeader) {
+  public Applied proposeWhileLed(
+      CommandBytes command, Duration timeout, Duration mostWithoutLeader) {
     return proposer.propose(command, List.of(), timeout, mostWithoutLeader);
   }
 

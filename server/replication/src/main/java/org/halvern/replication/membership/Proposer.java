@@ -2,8 +2,8 @@ package org.halvern.replication.membership;
 
 import com.google.common.base.Stopwatch;
 import com.google.protobuf.ByteString;
+import java.io.FileOutputStream;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -15,6 +15,7 @@ import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
 import org.halvern.node.rpc.Failures;
 import org.halvern.replication.Applied;
+import org.halvern.replication.CommandBytes;
 import org.halvern.replication.LeaderCall;
 import org.halvern.replication.Mark;
 import org.halvern.replication.Replica;
@@ -47,8 +48,9 @@ final class Proposer {
     this.supervisor = supervisor;
   }
 
-  Applied propose(byte[] bytes, List<Path> files, Duration timeout, Duration mostWithoutLeader) {
-    if (bytes.length > Replica.MAX_COMMAND_BYTES || files.size() > MAX_ATTACHMENTS) {
+  Applied propose(
+      CommandBytes bytes, List<Path> files, Duration timeout, Duration mostWithoutLeader) {
+    if (bytes.size() > Replica.MAX_COMMAND_BYTES || files.size() > MAX_ATTACHMENTS) {
       throw new Refusal(
           Refusal.Kind.TOO_LARGE,
           "a log entry takes at most %d bytes and %d files"
@@ -61,12 +63,14 @@ final class Proposer {
       for (Path file : files) {
         command.addAttachments(context.attachments().add(name -> Disk.link(file, name)));
       }
-      if (bytes.length > MAX_INLINE_BYTES) {
-        context.space().requireRoomFor(bytes.length);
-        command.addAttachments(context.attachments().add(name -> Files.write(name, bytes)));
+      if (bytes.size() > MAX_INLINE_BYTES) {
+        context.space().requireRoomFor(bytes.size());
+        command.addAttachments(context.attachments().add(name -> write(name, bytes)));
         command.setInLastAttachment(true);
       } else {
-        command.setInline(ByteString.copyFrom(bytes));
+        ByteString.Output inline = ByteString.newOutput(bytes.size());
+        bytes.writer().writeTo(inline);
+        command.setInline(inline.toByteString());
       }
       if (command.getAttachmentsCount() > 0) {
         new AttachmentPush(context.peers(), command.getAttachmentsList(), deadline)
@@ -78,6 +82,13 @@ final class Proposer {
           context.peers().self() + " cannot store the files: " + e.getMessage());
     } finally {
       context.attachments().unpin(command.getAttachmentsList(), EntryId.NO_INDEX);
+    }
+  }
+
+  /** A channel would keep a native buffer as large as the largest piece. */
+  private static void write(Path file, CommandBytes bytes) throws IOException {
+    try (var out = new FileOutputStream(file.toFile())) {
+      bytes.writer().writeTo(out);
     }
   }
 

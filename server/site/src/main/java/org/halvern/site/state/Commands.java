@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import org.halvern.model.UnknownFormatException;
 import org.halvern.replication.Applied;
+import org.halvern.replication.CommandBytes;
 import org.halvern.site.proto.Command;
 import org.halvern.site.proto.Verdict;
 import org.halvern.site.proto.Verdicts;
@@ -27,6 +28,11 @@ public final class Commands {
 
   public static byte[] encode(Command.Builder command) {
     return command.setFormat(FORMAT).build().toByteArray();
+  }
+
+  /** The same bytes, which are not put together on the heap. */
+  public static CommandBytes encodeLarge(Command.Builder command) {
+    return CommandBytes.of(command.setFormat(FORMAT).build());
   }
 
   /** One verdict for each write, part or load of the entry. */

@@ -33,7 +33,8 @@ public record SiteLog(Replica replica, Siblings siblings, SiteLedger ledger) {
   /** Likewise, for one with a far deadline, which only a site that has its majority may use up. */
   Logged commitLarge(Command.Builder command, Deadline deadline) {
     return logged(
-        replica.proposeWhileLed(Commands.encode(command), deadline.left(), MOST_WITHOUT_LEADER));
+        replica.proposeWhileLed(
+            Commands.encodeLarge(command), deadline.left(), MOST_WITHOUT_LEADER));
   }
 
   private static Logged logged(Applied applied) {

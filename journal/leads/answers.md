@@ -6,7 +6,6 @@
 - **`AS WRITTEN` builds whole events** wherever it needs ends. On a busy cluster, one patient of 50,000, 100,000 and 200,000 amended rows took 2 to 3, 3 to 5 and 5 to 7 s. So it is linear, but slow. It [showed no sign of work](../bugs/dense-read-shows-no-work.md) meanwhile, which is mended.
 - **A count of many distinct keys** under `ENDING`, `ITS END` or a visit costs that many for each step. On a busy cluster, with one patient of 200,000 events and 60,000 codes, `AT LEAST 500 CODES OF` took under 2 s, and `5000` under 6 s. `50000` mostly ran out of its 9 s, and the site stopped at the deadline.
 - **An inner `ALL WITHIN` that holds an OR of sequences or a third limit** still [doubles the plan with each OR](../bugs/nested-all-within.md), and about a dozen are refused as `too_costly`.
-- **Never tried on a cluster:** one patient at 40 sites under every strategy.
 
 ## Ruled out
 
@@ -26,3 +25,4 @@
 - **`CODES OF` counts a concept twice** if one site stores its code and another its id. They are two codes; `AS WRITTEN` counts concepts.
 - **A comparison of a tag, and `TIMES`, read only its first value.** No loader repeats a number, and the manual now says so.
 - **`IN THE SAME SPAN OF` without `BY DAY` is never taken for monotone**, and rightly: `StrayEventsTest` finds wrong cohorts once it is. The lead on clipped periods is [an open bug](../bugs/clipped-period-never-certain.md).
+- **A cluster of 40 sites**, with one of its 150 patients at all of them, gave that brute force's index and attrition for 250 queries under random strategies. Witnesses, leads, blurred times and pieces were each chosen over 20 times.

@@ -237,9 +237,6 @@ final class ChangedRows {
     if (request.order().confirmed()) {
       return List.of();
     }
-    if (!isCheck && request.replaces() && request.order().crosscheck().isReported()) {
-      requireAllReported(corrections);
-    }
     // A stop before all sites have reported would name only some of the pairs.
     String reasons =
         isCheck && request.order().crosscheck().isAwaited() ? "" : reasons(corrections);
@@ -247,30 +244,6 @@ final class ChangedRows {
       throw new Refusal(Refusal.Kind.BAD_INPUT, reasons);
     }
     return left(corrections);
-  }
-
-  /** The other sites of a dealt load have looked only for the rows that its check reported. */
-  private void requireAllReported(StoredCorrections corrections) {
-    Set<String> reported =
-        request.order().crosscheck().leftRows().stream()
-            .map(LeftRow::id)
-            .collect(Collectors.toSet());
-    List<String> late =
-        left(corrections).stream()
-            .map(LeftRow::id)
-            .filter(id -> !reported.contains(id))
-            .distinct()
-            .limit(Suspects.MOST_NAMED)
-            .toList();
-    if (!late.isEmpty()) {
-      throw new Refusal(
-          Refusal.Kind.BAD_INPUT,
-          ("at site %s, these events were corrected or retracted while the load ran, and the extract"
-                  + " lacks their rows: %s. If it has them in another form, another site may have"
-                  + " saved that: correct it there too. Then run the load again, with --yes if such"
-                  + " corrections keep coming")
-              .formatted(request.site(), String.join(", ", late)));
-    }
   }
 
   /** The {@code --yes} that answers another stop would also save these rows unseen. */

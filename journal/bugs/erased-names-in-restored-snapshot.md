@@ -8,6 +8,8 @@
 
 **Fix.** A report says before which position the site has given up its versions. Once a rebuilt ledger has heard that, its older snapshots from before that position get 410. At first that took an erasure in the same report, and a model testing the core got a false certain member from one that came later.
 
+That second fix kept the highest position of all rebuilds, so after a loss a later rebuild expired good snapshots, pinned ones too, as a model testing it showed. Each rebuild now has its own (`RecoveryTest.whatALostHistoryHadGivenUpDoesNotExpireTheNextOnesSnapshots`).
+
 **Cost.** One more field in a report.
 
 **Test.** `RecoveryTest.aSnapshotThatABackupBringsBackFromBeforeAnErasureStaysExpired`.

@@ -16,6 +16,7 @@
 ## What fails each file call
 
 `EveryFileCallTest` lists some 530 places where a replica or Ratis calls the file system, in ten stories, and fails each. After a simulated power cut, which loses what a failed sync did not write, the replica must have every acknowledged write and its seat.
+With the renewal of the log at a start taken out, 7 of its 10 failed syncs of a segment fail the test. Seed 7 passed with 1,020 faults in seven of the stories.
 It does not reach RocksDB's or the event store's calls, a write that fails half-way, `close`, or the steps that only a second fault leads to, such as the copy that replaces a failed link.
 
 It showed that `Replica.propose` trusts a file that is proposed again after its sync failed. No caller does that, since a refused load is built anew, and the method's comment now forbids it.

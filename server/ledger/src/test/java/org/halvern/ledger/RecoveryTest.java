@@ -187,6 +187,24 @@ class RecoveryTest extends ThreeSites {
   }
 
   @Test
+  void whatALostHistoryHadGivenUpDoesNotExpireTheNextOnesSnapshots() {
+    a.write();
+    SiteLog restored = a.fork(ledger.callsOf("a"));
+    Stream.of(a, a, a, a, a).forEach(SiteLog::write);
+    a.expire();
+    ledger.rebuild(0, "a", "b", "c");
+    Stream.of(a, b, c).forEach(SiteLog::write);
+    acceptLoss(restored);
+    restored.write();
+    Snapshot kept = ledger.newest();
+
+    ledger.rebuild(0, "a", "b", "c");
+    Stream.of(restored, b, c).forEach(SiteLog::write);
+
+    assertThat(gone(kept)).isEmpty();
+  }
+
+  @Test
   void aLostVersionMayKnowAnyoneOnceAnErasureHasReachedItsPatients() {
     a.write();
     Snapshot kept = ledger.newest();

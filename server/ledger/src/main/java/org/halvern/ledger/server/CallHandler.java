@@ -47,7 +47,7 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
   @Override
   public Reply handle(Request request, RpcCall call)
       throws InterruptedException, ExecutionException {
-    Command command = request.getCommand();
+    Command command = naming(call.caller(), request.getCommand());
     Access.check(call.caller(), command);
     boolean leads = replica.isLeader();
     if (!leads && !request.getRelay()) {
@@ -72,6 +72,13 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
       }
     }
     return reply.setLeader(leads ? self : replica.status().leaderNode().orElse("")).build();
+  }
+
+  /** A replica that was added since its site's last report shows itself only by asking. */
+  private static Command naming(NodeConfig caller, Command command) {
+    return command.hasFloor()
+        ? command.toBuilder().setReplica(caller.role() == Role.SITE ? caller.name() : "").build()
+        : command;
   }
 
   /**

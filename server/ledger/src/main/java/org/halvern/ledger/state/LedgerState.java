@@ -268,10 +268,12 @@ public final class LedgerState implements AutoCloseable {
       case REGISTER ->
           Objects.requireNonNull(oldEntries).register(sites.active(site), command.getRegister());
       case REPORT -> result.setStanding(report(sites.active(site), command.getReport()));
-      case FLOOR ->
-          result.setStanding(
-              standings().of(sites.named(site), List.of()).toBuilder()
-                  .addAllUnloggedAt(corrections.unloggedAt(sites.named(site))));
+      case FLOOR -> {
+        sites.named(site).noteReplica(command.getReplica());
+        result.setStanding(
+            standings().of(sites.named(site), List.of()).toBuilder()
+                .addAllUnloggedAt(corrections.unloggedAt(sites.named(site))));
+      }
       case FIND_PART -> {
         Site asking = recovery.undoubted(sites.active(site));
         result.setStanding(
@@ -392,9 +394,7 @@ public final class LedgerState implements AutoCloseable {
         site.noteForgottenLosses(knownLosses, logged.getKeptThroughList());
       }
       if (wasUnheard && format == FORMAT) {
-        site.blankedThrough = chain.newestSequence();
-        site.blankedBeforePosition =
-            Math.max(site.blankedBeforePosition, report.getExpiredBefore());
+        site.noteExpiry(chain.newestSequence(), report.getExpiredBefore());
       }
       if (report.getHasNormalText()) {
         site.oldPartsBefore = report.getOldPartsBefore();

@@ -12,6 +12,7 @@ import org.halvern.ledger.wire.Outcome;
 import org.halvern.ledger.wire.Point;
 import org.halvern.ledger.wire.Report;
 import org.halvern.ledger.wire.Standing;
+import org.halvern.ledger.wire.StoredExpiry;
 import org.halvern.ledger.wire.StoredLoss;
 import org.halvern.ledger.wire.StoredSite;
 import org.halvern.ledger.wire.Version;
@@ -84,13 +85,10 @@ final class Site {
   boolean lossPending;
 
   /**
-   * The last snapshot from before it reported to a rebuilt ledger. Those that a backup brought back
-   * may have events of patients whom the site is free to erase.
+   * What it had given up at each rebuild. A backup may have brought those snapshots back, with
+   * events of patients whom the site is free to erase.
    */
-  long blankedThrough;
-
-  /** Of those, the ones with a version before this position. */
-  long blankedBeforePosition;
+  private final List<StoredExpiry> expiries = new ArrayList<>();
 
   /** The last snapshot from before an erasure blanked names in an earlier history. */
   long lostNamesBlankedThrough;
@@ -129,13 +127,12 @@ final class Site {
     joining = standing.getJoining();
     retired = standing.getRetired();
     abandoning = stored.getAbandoning();
-    blankedThrough = stored.getBlankedThrough();
+    expiries.addAll(stored.getExpiriesList());
     losses = standing.getLosses();
     keptThrough = standing.getKeptThroughList();
     lossPending = stored.getLossPending();
     lossPosition = stored.getLossPosition();
     lossSequence = stored.getLossSequence();
-    blankedBeforePosition = stored.getBlankedBeforePosition();
     lostNamesBlankedThrough = stored.getLostNamesBlankedThrough();
     lossList.addAll(stored.getLossListList());
     if (losses > 0 && lossList.isEmpty()) {
@@ -209,6 +206,30 @@ final class Site {
         .setPatientCount(Math.min(old.getPatientCount(), version.getPatientCount()))
         .setRowsChanged(SiteVersion.UNCOUNTED)
         .build();
+  }
+
+  /** Each keeps its own position, since a loss may have taken the site back between two. */
+  void noteExpiry(long throughSequence, long beforePosition) {
+    expiries.removeIf(earlier -> earlier.getBeforePosition() <= beforePosition);
+    expiries.add(
+        StoredExpiry.newBuilder()
+            .setThroughSequence(throughSequence)
+            .setBeforePosition(beforePosition)
+            .build());
+  }
+
+  boolean hasGivenUp(Version old, long sequence) {
+    return expiries.stream()
+        .anyMatch(
+            expiry ->
+                sequence <= expiry.getThroughSequence()
+                    && old.getPoint().getPosition() < expiry.getBeforePosition());
+  }
+
+  void noteReplica(String replica) {
+    if (!replica.isEmpty() && !replicas.contains(replica)) {
+      replicas = Stream.concat(replicas.stream(), Stream.of(replica)).toList();
+    }
   }
 
   /** Notes a loss that took what lay past the position, up to {@link #lossSequence}. */
@@ -318,8 +339,7 @@ final class Site {
         .setKeptPatients(keptPatients)
         .setForgottenHistories(forgottenHistories)
         .setAbandoning(abandoning)
-        .setBlankedThrough(blankedThrough)
-        .setBlankedBeforePosition(blankedBeforePosition)
+        .addAllExpiries(expiries)
         .setLostNamesBlankedThrough(lostNamesBlankedThrough)
         .addAllLossList(lossList)
         .setUnheard(unheard)

@@ -152,12 +152,9 @@ final class SnapshotChain {
 
   /** A backup of the ledger can bring back a snapshot that a site has given up, and may erase. */
   private boolean lacksNames(Cut cut, Version version) {
-    if (version.getUnknown() || !sites.isKnown(version.getSite())) {
-      return false;
-    }
-    Site site = sites.named(version.getSite());
-    return cut.getSequence() <= site.blankedThrough
-        && version.getPoint().getPosition() < site.blankedBeforePosition;
+    return !version.getUnknown()
+        && sites.isKnown(version.getSite())
+        && sites.named(version.getSite()).hasGivenUp(version, cut.getSequence());
   }
 
   void pin(Pin pin) {

@@ -404,6 +404,21 @@ class RestartedLedgerTest {
     }
   }
 
+  /** It may have copied the last write since, so no loss is accepted without it. */
+  @Test
+  void aReplicaThatHasOnlyAskedForTheFloorIsRememberedAcrossARestart() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a"))) {
+      cluster.client("a-1").learnFloor();
+      LEDGERS.forEach(cluster::stop);
+      for (String node : LEDGERS) {
+        cluster.restart(node);
+      }
+
+      assertThat(cluster.client(GATEWAY).admin().standing("a").getReplicasList())
+          .containsExactly("a-1");
+    }
+  }
+
   private static Seating seats(String... nodes) {
     return new Seating(Set.of(Set.of(nodes)), 1, 1, Mark.START);
   }

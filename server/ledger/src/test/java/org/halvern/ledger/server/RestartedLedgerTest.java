@@ -124,6 +124,8 @@ class RestartedLedgerTest {
           .isEqualTo(200);
 
       cluster.restart("a-1");
+      // For a moment the ledger still takes its last failed dial for the truth.
+      await(() -> missingSites(cluster).toString().equals("{}"));
       assertThat(revoke(cluster)).isEqualTo(200);
     }
   }

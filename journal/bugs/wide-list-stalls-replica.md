@@ -6,7 +6,9 @@
 - **Fix.** Filters share the ranges of their list, and each adds 4 to 16 bytes a code (`FilteredRanges`). The cache's keys are soft too. The same three queries left 340,000 ranges, and the third took 4.6 s, down from 10, on a busy machine.
 - **That was not enough.** `CrowdedHeapTest` still named the site missing in one run of three. The collector's log showed 108 full collections that took 42 s, with 290 to 450 MB live: a heavy write's tail and a merge's series lay beside the plan. The serial collector's old generation was only 341 MB. And while such a tail left no room, a plan was charged half of nothing, and let in.
 - **Second fix.** A large plan waits for such a tail to be flushed. Heaps under 768 MB have four fifths in the old generation, and drop unused caches sooner. Eight runs of eight then passed, with 12 to 25 s of full collections.
-- **Still marked as open.** Up to 445 MB of 494 were live in those runs. A merge's series, and entries being applied, are still not charged. Eight runs do not show that so rare a failure is gone.
+- **Third fix.** Up to 445 MB of 494 were still live in those runs, and the old generation has 410. A merge now takes only what large work leaves, and ends a segment early otherwise. A full collection no longer leaves 20 MB of garbage in place. Ten runs of ten over six seeds passed, with at most 390 to 436 MB live.
+- **Fourth fix.** Most runs had their peak at the last heavy write, whose receiver held its entry three times. The entry now goes straight to its file (`CommandBytes`), which took that peak from about 400 MB to at most 365 in five runs. That has no test of its own.
+- **Still marked as open.** None of those runs named the site missing. But in the crowd itself 407 MB were still live, so there is no margin. A load is charged at most half of the large work's heap even where it takes more, and entries being applied are not charged.
 - **A wrong guess.** The first account blamed ranges for codes that the store lacks. Leaving those out needs a filter for each state of the store, and would not help a store that has them.
-- **Cost.** One more hash of a list of 128 codes or more, when a filter is built. Small heaps collect their young objects more often. Neither was measured.
-- **Tests.** `ReadCacheTest.filtersOfOneListShareItsRanges`, which replaces the test of that guess, `MemoryBudgetTest.aLargePlanWaitsOutWhatIsPassingEvenIfItIsAlone` and `CrowdedHeapTest`.
+- **Cost.** One more hash of a list of 128 codes or more, when a filter is built. Small heaps collect their young objects more often. Neither was measured. Beside large work on a small heap, a merge of many codes, tags or visits makes more segments.
+- **Tests.** `ReadCacheTest.filtersOfOneListShareItsRanges`, which replaces the test of that guess, `MemoryBudgetTest.aLargePlanWaitsOutWhatIsPassingEvenIfItIsAlone`, `HeavyBatchTest.aMergeOfManyCodesTakesOnlyTheHeapThatIsSpare` and `CrowdedHeapTest`.

@@ -4,10 +4,6 @@
 
 - [Long codes under `UNDER`, and the lists of many names](../bugs/lists-and-long-codes-uncharged.md).
 
-## Changed without a test
-
-- **A replica's read caches.** `CodeList.places` and `SharedReads` grow after they are entered in their caches. Both are now held softly, so they give way before the heap runs out. Weighing each list at its most, 1 MB, was rejected: a query with many lists would evict its own filters.
-
 ## Ruled out
 
 All by reading.

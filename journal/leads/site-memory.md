@@ -2,12 +2,21 @@
 
 ## Open
 
-- **Loads can keep large writes out.** A model testing the loads' shares saw writes of 50,000 events get 503 for about two minutes while eight loads ran in 512 MB. Loads may together hold all that large work may have. Keeping a part back for writes was not tried.
-- **A merge's series are not charged.** With 262,000 codes in a segment they take some 50 MB, beside whatever the budgets admit. See [the wide list](../bugs/wide-list-stalls-replica.md).
+- **Three replicas on starved cores took no small write for 20 s after the heaviest write**, nor after a restart. They shared 6 cores with several other clusters, at a load average over 100, and none ended. With those cores to itself the same case passed. A write that follows waits for the heavy one's flush, which is the likely cause.
+- **A heavy write on a small heap waits for the largest load**, [however long that takes](../bugs/loads-keep-writes-out.md).
 
 ## Settled
 
-- [A stalled write](../bugs/stalled-write-keeps-memory.md), and [a task that fails at every turn](../bugs/failing-task-not-shown.md).
+| Lead | File in `journal/bugs` |
+| --- | --- |
+| A flag is set before its thread starts; a background loop ends for good | `failed-thread-start.md`, `failing-task-not-shown.md` |
+| A replica's read caches grow after they are weighed | `many-lists-end-replica.md` |
+| A load of many patients | `many-patients-end-site.md` |
+| Idle sites are named missing under stacked comparisons | `stacked-comparisons-on-a-long-list.md` |
+| A small file of wide rows has no budget | `tagged-write-kills-replicas.md` |
+| A stalled write keeps its memory | `stalled-write-keeps-memory.md` |
+| Loads keep large writes out | `loads-keep-writes-out.md` |
+| A merge's series are not charged | `wide-list-stalls-replica.md`, `long-codes-stall-replica.md` |
 
 ## Ruled out
 

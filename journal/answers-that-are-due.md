@@ -33,8 +33,22 @@ The next runs had 8 cores from which other work was kept, though not its use of 
 | 1204 | 572639cd | 19 | Passed |
 | 1200 | ce40a089 | 26 | **13 [wrong cohorts](bugs/exit-at-another-site-ignored.md)** and 2 wrong `reachableCount`s, all of one query |
 | 1201 | adcd7a8b | 26 | Passed |
+| 1152 | eeee7e60 | 41 | **1 refusal** for [lack of cores](bugs/turns-ignore-deadlines.md), **false `unmatchedCodes`** again, and **a load [refused for its name](bugs/random-name-taken-for-shard.md)** |
+| 1200 | eeee7e60 | 26 | Passed |
+| 1202 | 540d2978 | 38 | Passed |
+| 1205 | 3a518a67 | 23 | Passed |
+| 1206 | 8efe8fcd | 25 | **1 reply 1.2 s late**: [its parse had no deadline](bugs/parse-outlasts-deadline.md) |
+| 1207 | 109330a4 | 38 | **1 late reply**, likewise, and **1 refusal** of a `counts` query that was [run again for its totals](bugs/gateway-without-totals.md) |
+| 1152 | 6d0fb7ec | 41 | Passed. Its refusal had no fix, and did not come again |
+| 1208 | 6b26010c | 32 | Passed |
+| 1209 | 41d26950 | 18 | Passed |
+| 1210 | 37e63337 | 23 | Passed |
+| 1211 | 6ec78ee0 | 22 | **2 refusals** of `counts` queries, by their logs in such a second run |
+| 1212 | 5384804c | 40 | Passed |
+| 1213 | f38ed83e | 29 | Passed |
+| 1214 | 6525b36f | 22 | Passed |
 
-Sixteen of the 20 new seeds are still to be run.
+From eeee7e60 to 6525b36f the machine's other 24 cores were mostly overloaded.
 
 Under the checker a warm-up took 1.5 to 11.3 s, with a median of 5.3 s in the first three seeds and 7.8 s in the second run of 1152. The judge excuses a node until 5 s after it serves, so its excuses are that much longer.
 

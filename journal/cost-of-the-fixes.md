@@ -2,22 +2,22 @@
 
 ## Time
 
-Release 0.2.0 (c98a0e6e) and 7e325a99 ran alternately, three times each, on an otherwise idle machine of 32 AMD EPYC cores.
+Release 0.2.0 (c98a0e6e) and 630f60b1 ran alternately, three times each, on an otherwise idle machine of 32 AMD EPYC cores.
 Four sites of three replicas held 40,000 synthetic patients. `bench` ran for 20 s after 10 s of warm-up, at 60,000 queries an hour and 5,000 written events a second.
 Each run timed 334 queries and checked 15 answers by brute force; none was refused or wrong. The file had 6,000 synthetic patients, and went to a new cluster of one site.
 
-| | 0.2.0 | 7e325a99 |
+| | 0.2.0 | 630f60b1 |
 | --- | --- | --- |
-| Query, median, ms | 41.8, 42.1, 42.6 | 44.8, 45.2, 40.8 |
-| Query, p99, ms | 187, 187, 180 | **226, 260, 244** |
-| Query, slowest, ms | 488, 528, 456 | 358, 378, 303 |
-| Write, p99, ms | 89, 83, 83 | 86, 85, 83 |
-| `generate`, s | 9.6, 8.1, 8.0 | 10.3, 9.8, 9.3 |
-| Loading the event file, s | 6.4, 6.7, 6.9 | **7.7, 8.5, 6.9** |
-| `up`, s | 5.8, 5.9, 5.5 | **12.6, 13.7, 12.9** |
+| Query, median, ms | 43.6, 38.4, 38.9 | 42.1, 40.4, 38.8 |
+| Query, p99, ms | 204, 222, 178 | **218, 233, 224** |
+| Query, slowest, ms | 525, 384, 462 | 501, 501, 436 |
+| Write, p99, ms | 86, 77, 80 | 86, 78, 81 |
+| `generate`, s | 9.6, 8.1, 8.1 | 9.5, 9.3, 9.9 |
+| Loading the event file, s | 5.7, 5.9, 5.7 | **7.0, 7.7, 7.2** |
+| `up`, s | 5.3, 5.2, 5.3 | **13.2, 12.5, 12.3** |
 
 `up` now waits for the nodes to warm up. The slower p99 and load were not profiled, and a p99 of 334 queries rests on three or four of them.
-Two earlier comparisons, on other machines, had a slower p99 too: a median of 159 against 115 ms at 8a64f722, and of 213 against 147 at 73ca4ccb.
+Three earlier comparisons had a slower p99 too: a median of 159 against 115 ms at 8a64f722, 213 against 147 at 73ca4ccb, and 244 against 187 at 7e325a99.
 Loads of data sets and the full size were not timed.
 
 ## Failovers
@@ -42,5 +42,7 @@ A model that wrote none of the code recorded clients under faults, with TLS, and
 | 54ad2c31 | 7101 to 7103 | 104 | 1.9 million events | Nothing lost or wrong. Writes once stopped for 8 s just after the ledger grew |
 | dac704d4 | 9311 | 26 | 2,372; 668 | Nothing lost or wrong. At 2 to 7 runnable threads a core, 366 of 9,122 replies took over 10 s and 15 due answers were refused |
 | 73ca4ccb | 9427 | 31 | 2,926; 498 | Every check held. It had no power cut of all nodes, no resizing and no long one-way cut |
+| eeee7e60 | Two runs | 38 | 868,000 events | Nothing lost or wrong; 29 snapshots could not be judged. At over 3 runnable threads a core, 28 of 9,574 replies took over 10 s. One run had rebuilds, and named sites missing 120 times; the six that were read lay within one |
+| 9180abff | One run | 14 | 265,096 events | Nothing lost or wrong; 18 of 121 snapshots were not judged. At nearly 6 threads a core, 6 of 2,225 replies took over 10 s |
 
-These runs left out restoring, rebuilding the ledger, data sets, upgrades, scale and most of the language.
+Most of these runs left out restoring, rebuilding the ledger, data sets, upgrades, scale and most of the language.

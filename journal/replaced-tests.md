@@ -41,3 +41,13 @@ A model testing the connectors, which wrote neither change, checked these.
 | --- | --- |
 | `RefreshModelTest` | Stricter: diagnoses need their exact time, and it has a real added site and another kind of delta. |
 | `aDealtAdmissionPrecedes…` | Its assertion is stricter, and its second load gained `--replace`. The old input passes the new assertion on a real cluster. |
+
+Two more, which wrote none of these, compared them by reading.
+
+| Test | Verdict |
+| --- | --- |
+| `LackingTotalsTest`, for a marked test in `GatewayTest` | At least as strict: the old one would have passed on a refusal too. |
+| `HeldAnswersTest` | Its sites publish totals first. The assertion is unchanged. |
+| `ResizedGroupTest` on renamed folders, and `HeardReplicasTest` | As strict, but `awaitRefusalOf` takes the refusal from any node. |
+
+Nobody else has checked these: `RestartedLedgerTest.mostSitesMustKnow…` waits until the ledger has heard a restarted site; `DerivedTagsTest`'s marked test compares with the stored row; `RetractedByLastReleaseTest` and `CorrectedByLastReleaseTest` expect the stop that names the pair; and one `end_time` in `AtlasRulesTest` changed with person-time.

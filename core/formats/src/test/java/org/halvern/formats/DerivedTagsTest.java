@@ -1,12 +1,15 @@
 package org.halvern.formats;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.halvern.model.Event;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -108,6 +111,19 @@ class DerivedTagsTest {
               field -> field == Field.TIME ? "2024-01-02T09:00:00Z" : field.textOf(shown));
       assertThat(retimed.details().dateAlone()).isFalse();
     }
+  }
+
+  @Test
+  @KnownBug("a date alone with the most tags")
+  void aMovedDateAloneWithTheMostTagsStaysOne() {
+    String tags = IntStream.range(0, 32).mapToObj(i -> "t" + i + "=x").collect(joining(";"));
+    Event event = parse(Map.of(Field.TAGS, tags));
+    Event moved = event.at(event.time() + 1, event.details().withDating(0, true));
+    Event shown = DerivedTags.marked(moved);
+
+    assertThat(EventFields.parse(field -> field.textOf(shown)).details().dateAlone())
+        .as("a date alone with the most tags")
+        .isTrue();
   }
 
   @Test

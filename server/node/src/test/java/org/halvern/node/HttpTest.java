@@ -20,6 +20,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -187,6 +188,21 @@ class HttpTest {
         .isEqualTo(
             "401 {\"error\":\"this token is not valid\",\"code\":\"unauthenticated\",\"retry\":\"never\"}");
     assertThat(get("/metrics", "x")).startsWith("401");
+  }
+
+  @Test
+  void aTokenIsNotTakenForAnEarlierOneOfItsConnection() throws IOException {
+    String request = "GET /v1/status HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\n%s\r\n";
+    String lower = token.toLowerCase(Locale.ROOT);
+    String wrong = lower.equals(token) ? token.toUpperCase(Locale.ROOT) : lower;
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), node.self().httpPort())) {
+      String all =
+          request.formatted(token, "").repeat(3)
+              + request.formatted(wrong, "Connection: close\r\n");
+      socket.getOutputStream().write(all.getBytes(UTF_8));
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .containsSubsequence("HTTP/1.1 200", "HTTP/1.1 200", "HTTP/1.1 200", "HTTP/1.1 401");
+    }
   }
 
   @Test

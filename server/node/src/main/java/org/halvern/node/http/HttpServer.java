@@ -269,6 +269,8 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private Connector connector(Server jetty, HttpConfiguration settings) {
+    // Or Jetty takes a token for an earlier one of the connection that differs in case.
+    settings.setHeaderCacheCaseSensitive(true);
     settings.setSendServerVersion(false);
     List<ConnectionFactory> protocols = new ArrayList<>();
     if (tls.isPresent()) {

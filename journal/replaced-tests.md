@@ -50,4 +50,11 @@ Two more, which wrote none of these, compared them by reading.
 | `HeldAnswersTest` | Its sites publish totals first. The assertion is unchanged. |
 | `ResizedGroupTest` on renamed folders, and `HeardReplicasTest` | As strict, but `awaitRefusalOf` takes the refusal from any node. |
 
-Nobody else has checked these: `RestartedLedgerTest.mostSitesMustKnow…` waits until the ledger has heard a restarted site; `DerivedTagsTest`'s marked test compares with the stored row; `RetractedByLastReleaseTest` and `CorrectedByLastReleaseTest` expect the stop that names the pair; and one `end_time` in `AtlasRulesTest` changed with person-time.
+A model testing as a new user, which wrote none of these, compared them by reading.
+
+| Test | Verdict |
+| --- | --- |
+| `RestartedLedgerTest.mostSitesMustKnow…` | As strict on safety: the 503 with one site of two and the 200 with both are unchanged. It no longer demands the 200 at the instant that the site is back, which could fail on sound code. |
+| `DerivedTagsTest`, on a correction from 0.2.0's export | Stricter where the site has the row: it compares all tags, for four fields. **Narrower** by itself, as the old marked test had no row and the new one is handed it. `atlas-correction-of-old-export` has the path through a site, and the marked `atlas-correction-without-its-row` keeps the open case. |
+| `RetractedByLastReleaseTest`, `CorrectedByLastReleaseTest` | As strict: the same inputs must exit 2, and the members are as before. The new phrase is only in the stop that names a pair, but no assertion reads the pair's ids. The other stop, which lists all new events, is left to the marked `alsoOnceItHasOnlyTheId`. |
+| `AtlasRulesTest.periodsHaveLocalDatesAndMayBeOpen` | As strict: it still compares whole rows. 12:59:59Z is the last second of 6 January at +11:00; the old time lay on the 7th there, against its own `end_date`. |

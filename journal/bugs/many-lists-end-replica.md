@@ -6,4 +6,4 @@
 - **Fix.** Both are held softly, as the caches' filters are, so they give way before the heap runs out. The same eight queries were answered in 22 s on a busy machine.
 - **Rejected.** Weighing each list at its most would have made a query with many lists evict its own filters.
 - **Cost.** A table that gave way is made again. Not measured.
-- **Test.** None yet. No case is known in which `SharedReads` alone fills the heap.
+- **Test.** `ManyListsTest`, which runs out of heap if the tables are held firmly. No case is known in which `SharedReads` alone fills the heap.

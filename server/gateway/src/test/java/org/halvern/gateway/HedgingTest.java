@@ -21,7 +21,9 @@ import org.halvern.testkit.MemorySites;
 import org.halvern.testkit.TimelineGenerator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,13 +34,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HedgingTest {
   private static final String QUERY = "\"A\" THEN \"B\"";
 
+  /**
+   * Marks a test that times an answer. It gets few patients, since a hedge waits twice as long as
+   * the other sites took: with many, the time was that of evaluating them in a cold JVM.
+   */
+  private static final String TIMED = "timed";
+
   private FakeCluster cluster;
   private Map<String, Relay> links;
   private int count;
 
   @BeforeEach
-  void start(@TempDir Path folder) throws IOException {
-    var data = new MemorySites(new TimelineGenerator(7).patients(2000, FakeCluster.SITES));
+  void start(@TempDir Path folder, TestInfo test) throws IOException {
+    int patients = test.getTags().contains(TIMED) ? 50 : 2000;
+    var data = new MemorySites(new TimelineGenerator(7).patients(patients, FakeCluster.SITES));
     cluster = new FakeCluster(folder, data, FlowSettings.defaults(64 << 20));
     links = Map.of("a-1", cluster.relay("a-1"), "a-2", cluster.relay("a-2"));
     // The first run loads classes, and finds the moved replicas again.
@@ -46,6 +55,7 @@ class HedgingTest {
       Thread.onSpinWait();
     }
     count = ask().body().required("count").asInt();
+    assertThat(count).isPositive();
   }
 
   @AfterEach
@@ -83,6 +93,7 @@ class HedgingTest {
   }
 
   @Test
+  @Tag(TIMED)
   void aPausedReplicaIsHedgedAndItsCallIsCancelled() throws Exception {
     String paused = favourite();
     cluster.stalledReplicas.add(paused);
@@ -92,6 +103,7 @@ class HedgingTest {
   }
 
   @Test
+  @Tag(TIMED)
   void aReplicaThatAnswersPingsButLagsItsRoundIsHedged() throws IOException {
     cluster.stalledReplicas.add(favourite());
     assertThat(assertExact().millis()).isLessThan(1000);

@@ -57,6 +57,15 @@ class FailingNodesTest extends SmallNetwork {
     assertThat(ask().took()).isLessThan(120 * MS);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aReplicaThatAnswersPingsButLagsItsRoundIsHedgedLongBeforeItIsStuck(int replica) {
+    hang(replicas(A).get(replica));
+    SimulatedNetwork.Result result = ask();
+    assertThat(result.missing()).isEmpty();
+    assertThat(result.took()).isLessThan(200 * MS);
+  }
+
   @Test
   void workThatIsLongAtEverySiteIsNotRepeated() {
     List.of(A, B, C).forEach(site -> each(site, node -> node.slowness = 5000));

@@ -6,9 +6,7 @@ Each was seen once or comes from reading. None has a script.
 - A new network of four hosts with TLS once did not serve within 60 s. One of three hosts took 24 s on a crowded machine.
 - `TagSieve` scans every series' tags for each criterion, so the library's definition 1318 can pass its minute on a crowded machine. Alone it took 7.6 s.
 - On an idle machine with TLS, a restart of a site's three replicas once took 25 s to serve, and one killed replica 18 s. Four runs of each, on a crowded machine, took 12 to 15 s and 7 to 8 s, two thirds of it before the ports opened. A node may also [warm up](../bugs/cold-node-serves.md) for 10 s, while it already votes and takes writes.
-- `HedgingTest.aReplicaThatAnswersPingsButLagsItsRoundIsHedged` once took 1,029 ms of its 1,000, at four runnable threads a core.
 - While eight large loads ran at a replica of 512 MB, writes of 50,000 events got 503, once for two minutes on end. Small writes and queries went on.
-- Merges that split for want of heap might repeat for ever past 64 million rows (`mergeHalves` with `fullTier`).
 - A `counts` query that is run twice keeps its first answer's members charged, so a breakdown could be refused for memory and still cost a daily query.
 - A replica that is starting or distrusted names no seats (`StatusReader.seating`), so one that is left of three may witness a revocation or an election alone.
 - `forgetEarlierHistories` may blank names under a query that waits on a lost snapshot just as it expires.

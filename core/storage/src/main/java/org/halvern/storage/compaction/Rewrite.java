@@ -32,6 +32,12 @@ import org.halvern.storage.state.Tail;
 public final class Rewrite implements AutoCloseable {
   private static final int ROWS_BETWEEN_HEAP_CHECKS = 256;
 
+  /**
+   * The {@link Segment#siblings} of all rewrites that ran out of heap or room. Merged with each
+   * other, their outputs would be split again, for ever. No serial has this value.
+   */
+  private static final long SPLIT_EARLY = -1;
+
   private final List<Layer> inputs;
   private final Retention retention;
   private final Path folder;
@@ -42,6 +48,7 @@ public final class Rewrite implements AutoCloseable {
   private final LongArrayList rowKills = new LongArrayList();
   private final LongConsumer addRowKill = rowKills::add;
   private long newestStamp;
+  private boolean splitEarly;
   private LongSupplier mostHeapBytes = () -> Long.MAX_VALUE;
 
   /** The inputs are all segments, pinned by the caller, or all tails that have rows. */
@@ -141,7 +148,9 @@ public final class Rewrite implements AutoCloseable {
       rowKills.removeAll((LongPredicate) retention.withdrawn()::contains);
     }
     rows.add(id, revision, retention.simplify(born), rowKills, patient, content);
-    if (rows.size() >= largestOutput() || rows.isOutOfRoom() || takesTooMuchHeap()) {
+    boolean early = rows.isOutOfRoom() || takesTooMuchHeap();
+    splitEarly |= early;
+    if (early || rows.size() >= largestOutput()) {
       writeSegment();
     }
   }
@@ -159,7 +168,6 @@ public final class Rewrite implements AutoCloseable {
     if (rows.size() > 0) {
       FileRef file = SegmentWriter.write(rows, newestStamp, retention.withdrawn(), folder);
       outputs.add(Segment.openFresh(folder, file, true));
-      outputs.getLast().siblings = outputs.getFirst().serial;
       rows.clear();
     }
   }
@@ -172,6 +180,9 @@ public final class Rewrite implements AutoCloseable {
   /** Makes the {@link Swap}, unless that gives up, and returns the segments that it added. */
   public List<Segment> install(StoreHead head) {
     List<Segment> installed = List.copyOf(outputs);
+    for (Segment segment : installed) {
+      segment.siblings = splitEarly ? SPLIT_EARLY : installed.getFirst().serial;
+    }
     var swap = new Swap(inputs, installed, retention);
     List<Layer> replaced;
     synchronized (head) {

@@ -95,7 +95,7 @@ public final class Segment extends RowSource {
   /** Added to every birth. A bulk load's rows are all born at 0 until it is adopted. */
   private long adoptedAt;
 
-  /** Shared by the outputs of one merge, which merging again would not improve. */
+  /** Shared by segments that merging again would not improve, such as the outputs of one merge. */
   public long siblings = serial;
 
   /** Set once a group knows all of this segment's ids. */

@@ -5,5 +5,5 @@
 - **Cause.** Text had a form for a moved end, and none for a moved start.
 - **Fix.** In a file and in the Java client's JSON, such an event has a word in its `as_exported`, with a digest of its time (`DerivedTags.inText`). Every way in makes it a date alone again, unless the time was changed.
 - **Not taken.** `2024-01-12 moved to …` in `time`, as for ends. Many dates move, and programs parse that column as ISO 8601.
-- **Cost.** Such a row is 30 characters longer. One with 32 tags has no room for the mark, and stays a time.
-- **Test.** `DerivedTagsTest.aMovedDateAloneStaysOneThroughText`, and the marked `aMovedDateAloneWithTheMostTagsStaysOne`.
+- **Cost.** Such a row is 30 characters longer. The mark at first had [no room beside 32 tags](export-mark-has-no-room.md).
+- **Test.** `DerivedTagsTest.aMovedDateAloneStaysOneThroughText`.

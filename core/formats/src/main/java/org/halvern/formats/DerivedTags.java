@@ -36,7 +36,9 @@ public final class DerivedTags {
   private static final String MARK = "as_exported";
 
   private static final int DIGEST_CHARS = 8;
-  private static final Pattern MARK_FORM = Pattern.compile("( ?[0-9a-f]{8}-[0-9a-f]{8})+");
+
+  /** Bounded, since a mark in text is read before any limit is checked. */
+  private static final Pattern MARK_FORM = Pattern.compile("( ?[0-9a-f]{8}-[0-9a-f]{8}){1,64}");
 
   /** Begins the word that says that the time with its digest is a date alone. */
   private static final String MOVED_DATE = digest("date alone") + "-";
@@ -137,33 +139,43 @@ public final class DerivedTags {
     return GROUPS.stream().anyMatch(group -> group.isIn(tags));
   }
 
-  /** The event as an export shows it. */
+  /** The event as an export shows it. A mark that an event has no room for is left to text. */
   public static Event marked(Event event) {
-    Map<String, String> tags = event.details().tags();
-    if (!(tags.containsKey(NewerTags.HAS_IDS) || isRowOfLastRelease(tags))
-        || tags.size() >= EventFields.MAX_TAGS
-        || !areAmong(tags)) {
-      return event;
-    }
-    var withMark = new TreeMap<>(tags);
-    withMark.putIfAbsent(MARK, markOf(event));
-    return with(event, withMark);
+    Map<String, String> tags = markedTags(event);
+    return tags.size() > event.details().tags().size() && fit(tags) ? with(event, tags) : event;
   }
 
   /**
-   * The event's tags for a file or JSON. A date alone that a load has moved is written as a time
-   * there, which any program can parse, so the mark says what it is.
+   * The event's tags for a file or JSON, where the mark counts against no limit. A date alone that
+   * a load has moved is written as a time there, which any program can parse, so the mark says what
+   * it is.
    */
   public static Map<String, String> inText(Event event) {
-    Map<String, String> tags = event.details().tags();
+    Map<String, String> marked = markedTags(event);
+    Map<String, String> tags = fit(marked) ? event.details().tags() : marked;
     if (!event.details().dateAlone() || event.time() == event.localDate()) {
       return tags;
     }
     var withMark = new TreeMap<>(tags);
     String mark = withMark.merge(MARK, movedDateWord(event), (old, word) -> old + " " + word);
-    boolean fits =
-        withMark.size() <= EventFields.MAX_TAGS && mark.length() <= EventFields.MAX_TEXT_CHARS;
-    return fits && MARK_FORM.matcher(mark).matches() ? withMark : tags;
+    return MARK_FORM.matcher(mark).matches() ? withMark : tags;
+  }
+
+  private static Map<String, String> markedTags(Event event) {
+    Map<String, String> tags = event.details().tags();
+    if (tags.containsKey(MARK)
+        || !(tags.containsKey(NewerTags.HAS_IDS) || isRowOfLastRelease(tags))
+        || !areAmong(tags)) {
+      return tags;
+    }
+    var withMark = new TreeMap<>(tags);
+    withMark.put(MARK, markOf(event));
+    return withMark;
+  }
+
+  private static boolean fit(Map<String, String> tags) {
+    return tags.size() <= EventFields.MAX_TAGS
+        && tags.getOrDefault(MARK, "").length() <= EventFields.MAX_TEXT_CHARS;
   }
 
   /**

@@ -80,34 +80,25 @@ public final class EventFields {
             trim(texts.apply(Field.VISIT_KEY)),
             DetailTexts.parseList(trim(texts.apply(Field.ROW_CODES))),
             "");
+    String code = trim(texts.apply(Field.CODE));
+    String unit = trim(texts.apply(Field.UNIT));
+    // An export's mark is no content, so it enters neither a derived id nor a limit.
+    if (!details.tags().isEmpty()) {
+      var sent =
+          new Event(id, revision, false, patient, code, time.time(), value.value(), unit, details);
+      details = DerivedTags.unmarked(sent).details();
+    }
     Event event =
         of(
             id,
             revision,
             patient,
-            texts.apply(Field.CODE),
+            code,
             time.time(),
             value.value(),
-            texts.apply(Field.UNIT),
+            unit,
             details.isNone() ? Details.NONE : details);
-    event = unmarked(event, id);
     return retracts ? Event.retraction(event.id(), revision) : event;
-  }
-
-  /** An export's mark is no content, so it must not enter a derived id. */
-  private static Event unmarked(Event sent, String id) {
-    Details details = DerivedTags.unmarked(sent).details();
-    return details.tags().equals(sent.details().tags())
-        ? sent
-        : of(
-            id,
-            sent.revision(),
-            sent.patient(),
-            sent.code(),
-            sent.time(),
-            sent.value(),
-            sent.unit(),
-            details);
   }
 
   /** Makes a live event with no details. */

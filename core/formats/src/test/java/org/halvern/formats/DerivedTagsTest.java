@@ -2,14 +2,15 @@ package org.halvern.formats;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.halvern.model.AsWritten;
 import org.halvern.model.Event;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -114,16 +115,40 @@ class DerivedTagsTest {
   }
 
   @Test
-  @KnownBug("a date alone with the most tags")
   void aMovedDateAloneWithTheMostTagsStaysOne() {
     String tags = IntStream.range(0, 32).mapToObj(i -> "t" + i + "=x").collect(joining(";"));
     Event event = parse(Map.of(Field.TAGS, tags));
     Event moved = event.at(event.time() + 1, event.details().withDating(0, true));
     Event shown = DerivedTags.marked(moved);
 
-    assertThat(EventFields.parse(field -> field.textOf(shown)).details().dateAlone())
-        .as("a date alone with the most tags")
-        .isTrue();
+    assertThat(EventFields.parse(field -> field.textOf(shown))).isEqualTo(moved);
+    assertThatThrownBy(() -> parse(Map.of(Field.TAGS, tags + ";as_exported=own")))
+        .hasMessageContaining("more than 32");
+  }
+
+  @Test
+  void aCorrectionOfARowWithTheMostTagsLosesThemToo() {
+    String more = IntStream.range(0, 24).mapToObj(i -> ";t" + i + "=x").collect(joining());
+    Event full = parse(Map.of(Field.TAGS, TAGS + more));
+    String exported = Field.TAGS.textOf(DerivedTags.marked(full));
+
+    assertThat(parse(Map.of(Field.TAGS, exported))).isEqualTo(full);
+    assertThat(parse(Map.of(Field.TAGS, exported, Field.VALUE, "7")).details().tags())
+        .doesNotContainKey("written_value");
+  }
+
+  @Test
+  void aRowWithEveryConceptLoadsBackFromTextAndFromAStream() {
+    String concepts =
+        AsWritten.CONCEPT_TAGS.stream()
+            .map(tag -> ";%s=A:1;%s=OMOP:1".formatted(tag, AsWritten.idOf(tag)))
+            .collect(joining());
+    Event event = parse(Map.of(Field.TAGS, TAGS + ";source=S" + concepts));
+    Event moved = event.at(event.time() + 1, event.details().withDating(0, true));
+    Event shown = EventFields.check(DerivedTags.marked(moved));
+
+    assertThat(EventFields.parse(field -> field.textOf(shown))).isEqualTo(moved);
+    assertThat(DerivedTags.unmarked(shown)).isEqualTo(moved);
   }
 
   @Test

@@ -1146,7 +1146,7 @@ components:
         value: {type: [number, string, "null"], description: 'A number, a bound such as "<5" or ">=60", or a range such as "20..50".'}
         unit: {type: [string, "null"], maxLength: 256}
         end: {type: [string, "null"], description: 'A date or time that is not before `time`, or "open".'}
-        tags: {type: [object, "null"], maxProperties: 32, additionalProperties: {type: string, maxLength: 256}}
+        tags: {type: [object, "null"], maxProperties: 33, properties: {as_exported: {type: string}}, additionalProperties: {type: string, maxLength: 256}, description: "At most 32, besides the `as_exported` of an export."}
         visit_key: {type: [string, "null"], maxLength: 256, description: The same for a patient's events of one visit.}
         row_codes: {type: [string, "null"], description: 'If several events name one happening, all their codes, with ";" between them.'}
     Standing:

@@ -23,7 +23,8 @@ final class SentEvent {
   }
 
   void putTag(String key, String value) {
-    if (tags.size() == EventFields.MAX_TAGS) {
+    // One more may be the mark of an export.
+    if (tags.size() > EventFields.MAX_TAGS) {
       throw new BadField(Field.TAGS, "are more than " + EventFields.MAX_TAGS);
     }
     tags.add(Map.entry(noted(key), noted(value)));

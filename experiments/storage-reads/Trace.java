@@ -13,6 +13,7 @@ import org.halvern.match.wire.RecordCodec;
 import org.halvern.match.wire.Slice;
 import org.halvern.model.Timelines;
 import org.halvern.model.query.Selector;
+import org.halvern.model.query.Threshold;
 
 /** Records the calls that one query makes to the stores of some sites, for {@link Replay}. For one thread. */
 public final class Trace {
@@ -86,6 +87,14 @@ public final class Trace {
       public Map<String, String> units(Selector selector) {
         write(Call.UNITS, numberOf(selector));
         return view.units(selector);
+      }
+
+      public boolean hasCommonEvents(Selector selector, Threshold threshold) {
+        return view.hasCommonEvents(selector, threshold);
+      }
+
+      public Map<String, String> commonUnits(Selector selector, Threshold threshold) {
+        return view.commonUnits(selector, threshold);
       }
 
       public long latestTime() {

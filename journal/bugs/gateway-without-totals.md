@@ -21,8 +21,8 @@
 - A model testing it filled a gateway's room for totals with two sites' rare codes. The other sites' common ones were then taken for rare. Now those of all sites are summed first, and a site whose common codes have no room counts as lacking.
 - The same model damaged a file of totals. The sum claimed that site's version without its codes, and so was not renewed. It now records what it read.
 
-**What stays.** Units, prefixes and those long lists go by the latest totals and not the snapshot's. They can lag a change of under a tenth of a large site's rows by up to 15 minutes, and do not know what was unloaded since an old snapshot. The manual says so.
+**Replaced.** Totals that lagged a little still gave [wrong answers](lagging-totals-mix-units.md), so answers no longer use them, and neither wait nor run twice.
 
 **Cost.** Such a query runs twice or is refused, where it used to answer wrongly. Each sum reads the totals twice. Three syncs for each renewal of a site's totals. Not measured.
 
-**Tests.** `LackingTotalsTest`, `CommonCodesTest` and `CodeTotalsTest`. `TotalsFolderTest` sees the syncs and their order through the JVM's flight recorder.
+**Tests.** `LaggingTotalsTest` and `CodeTotalsTest`. `TotalsFolderTest` sees the syncs and their order through the JVM's flight recorder.

@@ -6,8 +6,8 @@
 
 **Cause.** The limits counted codes with names expanded, but not their length. For a blurred token each comparison became a list of up to 1,000 common codes.
 
-**Fix.** A query may have 32 MiB of code text with its names expanded. A limit on one code's length was the first idea, but a million uses of 256 characters are still 512 MB at a replica. The probes of a blurred query share 100,000 codes.
+**Fix.** A query may have 32 MiB of code text with its names expanded. A limit on one code's length was the first idea, but a million uses of 256 characters are still 512 MB at a replica. The probes of a blurred query shared 100,000 codes, and [now list none](lagging-totals-mix-units.md).
 
-**Cost.** A new limit, of 33 bytes a code at the million codes that were already the most. With over 100 comparisons, a blurred query's units are judged by fewer than 1,000 codes each.
+**Cost.** A new limit, of 33 bytes a code at the million codes that were already the most.
 
-**Test.** `LimitsTest.longCodesCountWhereverTheirNameIsUsed`, `CommonCodesTest`.
+**Test.** `LimitsTest.longCodesCountWhereverTheirNameIsUsed`, `BlurredProbesTest`.

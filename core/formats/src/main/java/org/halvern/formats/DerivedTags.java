@@ -170,7 +170,7 @@ public final class DerivedTags {
     }
     var withMark = new TreeMap<>(tags);
     withMark.put(MARK, markOf(event));
-    return withMark;
+    return ImmutableSortedMap.copyOfSorted(withMark);
   }
 
   private static boolean fit(Map<String, String> tags) {

@@ -15,6 +15,7 @@ import org.halvern.model.Keys;
 import org.halvern.model.Refusal;
 import org.halvern.model.Timelines;
 import org.halvern.model.query.Selector;
+import org.halvern.model.query.Threshold;
 import org.halvern.testkit.SiteEvent;
 
 /**
@@ -70,6 +71,16 @@ record DensePatient(int events, long first) implements Timelines, Timelines.Sele
 
   @Override
   public Map<String, String> units(Selector selector) {
+    return Map.of();
+  }
+
+  @Override
+  public boolean hasCommonEvents(Selector selector, Threshold threshold) {
+    return false;
+  }
+
+  @Override
+  public Map<String, String> commonUnits(Selector selector, Threshold threshold) {
     return Map.of();
   }
 

@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.LongArrayList;
 import java.util.List;
 import java.util.Map;
 import org.halvern.model.query.Selector;
+import org.halvern.model.query.Threshold;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,18 @@ public interface Timelines {
    * each with the code of one such event. It stops at {@link #MOST_UNITS}.
    */
   Map<String, String> units(Selector selector);
+
+  /**
+   * Whether the threshold's number of patients have such an event under some one code. Over several
+   * codes, the difference between two lists could be one patient.
+   */
+  boolean hasCommonEvents(Selector selector, Threshold threshold);
+
+  /**
+   * The {@link #units} that so many patients have under one code. Each has the first such code, in
+   * the order of their text, so as not to tell the commonest.
+   */
+  Map<String, String> commonUnits(Selector selector, Threshold threshold);
 
   /** The latest time of a live event that is not in the future, or minus {@link Times#FOREVER}. */
   long latestTime();

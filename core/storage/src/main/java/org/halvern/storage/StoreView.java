@@ -10,11 +10,13 @@ import java.util.function.Supplier;
 import org.halvern.model.Event;
 import org.halvern.model.Timelines;
 import org.halvern.model.query.Selector;
+import org.halvern.model.query.Threshold;
 import org.halvern.storage.codec.PackedColumn;
 import org.halvern.storage.read.CodeCatalog;
 import org.halvern.storage.read.CodeFilter;
 import org.halvern.storage.read.CodeListing;
 import org.halvern.storage.read.CodeRange;
+import org.halvern.storage.read.CommonSeries;
 import org.halvern.storage.read.EventFilter;
 import org.halvern.storage.read.EventHash;
 import org.halvern.storage.read.ReadCache;
@@ -95,6 +97,16 @@ public final class StoreView implements Timelines, AutoCloseable {
   @Override
   public Map<String, String> units(Selector selector) {
     return catalog.get().units(filterOf(selector));
+  }
+
+  @Override
+  public boolean hasCommonEvents(Selector selector, Threshold threshold) {
+    return hasEvents(selector) && new CommonSeries(layers, filterOf(selector), threshold).hasCode();
+  }
+
+  @Override
+  public Map<String, String> commonUnits(Selector selector, Threshold threshold) {
+    return new CommonSeries(layers, filterOf(selector), threshold).units();
   }
 
   /** Passes on each code that has a live event, once. Returns false if rare ones were skipped. */

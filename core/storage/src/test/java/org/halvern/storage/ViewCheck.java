@@ -28,8 +28,10 @@ import org.halvern.model.Timelines;
 import org.halvern.model.Timelines.Extent;
 import org.halvern.model.Times;
 import org.halvern.model.query.Selector;
+import org.halvern.model.query.Threshold;
 import org.halvern.storage.read.EventHash;
 import org.halvern.storage.segment.VisitColumns;
+import org.halvern.testkit.ListTimelines;
 
 /** Compares every way of reading a view with the events that should be live in it. */
 final class ViewCheck {
@@ -75,8 +77,18 @@ final class ViewCheck {
       checkCode(view, live, data.named());
       Selector selector = data.selector(data.random.nextInt(4));
       checkCode(view, live, selector);
+      checkCommon(view, live, selector, new Threshold(2 + i, 2 * i, live.size()));
       checkSelector(view, live, selector, data);
     }
+  }
+
+  private static void checkCommon(
+      StoreView view, List<Event> live, Selector selector, Threshold threshold) {
+    var expected = ListTimelines.of(live.stream().collect(groupingBy(Event::patient)).values());
+    assertThat(view.hasCommonEvents(selector, threshold))
+        .isEqualTo(expected.hasCommonEvents(selector, threshold));
+    assertThat(view.commonUnits(selector, threshold))
+        .isEqualTo(expected.commonUnits(selector, threshold));
   }
 
   private static void checkCode(StoreView view, List<Event> live, Selector code) {

@@ -2,7 +2,6 @@ package org.halvern.gateway;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Comparators;
 import com.google.common.hash.Hashing;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -12,9 +11,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import org.halvern.gateway.codes.CommonCodes;
 import org.halvern.gateway.codes.KnownTotals;
-import org.halvern.gateway.codes.NetworkCodes;
+import org.halvern.gateway.privacy.BlurredProbes;
 import org.halvern.gateway.privacy.Disclosure;
 import org.halvern.gateway.run.Question;
 import org.halvern.language.ParsedQuery;
@@ -24,7 +22,7 @@ import org.halvern.match.plan.Planner;
 import org.halvern.model.Cancellation;
 import org.halvern.model.Refusal;
 import org.halvern.model.Snapshot;
-import org.halvern.model.query.Probes;
+import org.halvern.model.query.Threshold;
 import org.halvern.node.Deadline;
 import org.halvern.node.auth.Permission;
 import org.halvern.node.auth.Principal;
@@ -32,11 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Whoever sent a request: how their query is planned, and what their token lets them see. */
 final class Asker {
-  /** How long a site that has changed may hold a blurred query up with its totals. */
-  private static final Duration MOST_WAIT_FOR_TOTALS = Duration.ofSeconds(1);
-
-  private static final Duration TOTALS_POLL = Duration.ofMillis(100);
-
   /**
    * Virtual threads are not preempted. On those, a surge's planning would keep its later requests
    * from even being read, and then go on past their deadlines.
@@ -65,14 +58,13 @@ final class Asker {
   private final KnownTotals totals;
   private final BlurKeys keys;
   private @Nullable Blurring blurring;
-  private boolean lackedTotals;
 
   /** As the ledger knows the question, once {@link #noted} is done. */
   private boolean isUnfinished;
 
   private CompletableFuture<?> noted = CompletableFuture.completedFuture(true);
 
-  private record Blurring(Disclosure disclosure, CommonCodes common, long question, int paid) {}
+  private record Blurring(Disclosure disclosure, long question, int paid) {}
 
   Asker(Principal principal, Planner.Output output, KnownTotals totals, BlurKeys keys) {
     this.output = output;
@@ -115,8 +107,8 @@ final class Asker {
     if (!Disclosure.blursFor(principal)) {
       return plan -> plan;
     }
-    CommonCodes common = startBlurring(request, weight, snapshot, deadline).common;
-    return plan -> plan.forBlurring(common.limit(plan.probes(), deadline));
+    Threshold threshold = startBlurring(request, weight, snapshot, deadline).disclosure.threshold();
+    return plan -> plan.forBlurring(BlurredProbes.of(plan.probes(), threshold));
   }
 
   /** A request that waits for a site is one query, however often it is tried. */
@@ -127,62 +119,13 @@ final class Asker {
           Hashing.sha256()
               .hashUnencodedChars(snapshot.id() + request.options() + request.text())
               .asLong();
-      Future<BlurKeys.Grant> asked = keys.spendQuery(principal.name(), question, weight);
-      NetworkCodes codes =
-          totals.renewedFor(
-              snapshot, Comparators.min(MOST_WAIT_FOR_TOTALS, deadline.left().dividedBy(8)));
-      BlurKeys.Grant grant = BlurKeys.await(asked, deadline);
+      BlurKeys.Grant grant =
+          BlurKeys.await(keys.spendQuery(principal.name(), question, weight), deadline);
       isUnfinished = grant.wasUnfinished();
-      lackedTotals = !codes.lacking(snapshot).isEmpty();
       Disclosure disclosure = Disclosure.blurred(grant.key().toByteArray());
-      blurring =
-          new Blurring(
-              disclosure,
-              codes.common(disclosure.threshold()),
-              question,
-              isUnfinished ? 0 : weight);
+      blurring = new Blurring(disclosure, question, isUnfinished ? 0 : weight);
     }
     return blurring;
-  }
-
-  /**
-   * Whether a complete answer took codes or units for rare only for want of some site's totals, and
-   * so must be planned and asked again. It may wait for those, and may refuse.
-   */
-  boolean mustAskAgain(QueryResult answer, Deadline deadline) throws InterruptedException {
-    if (!lackedTotals || !answer.isComplete()) {
-      return false;
-    }
-    Probes wanted = answer.query().dataChecks().probes();
-    if (!CommonCodes.mayLearnFromTotals(wanted, answer.census())) {
-      return false;
-    }
-    awaitTotals(answer.snapshot(), deadline);
-    Deadline soon = Deadline.after(Comparators.max(deadline.left(), TOTALS_POLL));
-    return CommonCodes.askMore(
-        requireNonNull(blurring).common.limit(wanted, soon),
-        answer.question().plan().plan.probes(),
-        answer.census());
-  }
-
-  /** Waits half of the time that is left for every site's totals, which later plans then go by. */
-  private void awaitTotals(Snapshot snapshot, Deadline deadline) throws InterruptedException {
-    Deadline end = Deadline.after(deadline.left().dividedBy(2));
-    NetworkCodes codes = totals.renewedFor(snapshot, end.leftAtMost(TOTALS_POLL));
-    while (!codes.lacking(snapshot).isEmpty()) {
-      if (end.passed()) {
-        throw new TotalsLacking(codes.lacking(snapshot));
-      }
-      Thread.sleep(end.leftAtMost(TOTALS_POLL));
-      codes = totals.renewedFor(snapshot, end.leftAtMost(TOTALS_POLL));
-    }
-    Blurring first = requireNonNull(blurring);
-    blurring =
-        new Blurring(
-            first.disclosure,
-            codes.common(first.disclosure.threshold()),
-            first.question,
-            first.paid);
   }
 
   /** Makes asking the same again free while it is unfinished, and no longer. */

@@ -151,15 +151,7 @@ record Coordinator(
   private QueryResult finish(
       Attempt attempt, Question question, MemoryBudget.Account memory, BooleanSupplier abandoned)
       throws InterruptedException {
-    Asker asker = attempt.asker;
-    QueryResult answer = ask(attempt, question, memory, abandoned);
-    // Only now, since a site that is down gives no totals, and must not hold the bounds up.
-    if (asker.mustAskAgain(answer, attempt.deadline)) {
-      Question again =
-          asker.plan(question.query(), attempt.request, answer.snapshot(), attempt.deadline);
-      answer = ask(attempt, again, memory, abandoned);
-    }
-    return asker.checked(answer);
+    return attempt.asker.checked(ask(attempt, question, memory, abandoned));
   }
 
   private QueryResult ask(

@@ -90,7 +90,7 @@ record QueryRoute(
         // These two turn on the cohort's size, so they are paid for like an answer.
         if (refusal.code() == ErrorCode.TOO_COSTLY || refusal.code() == ErrorCode.SHORT_OF_MEMORY) {
           asker.noteOutcome(/* unfinished= */ false);
-        } else if (refusal.code() == ErrorCode.OVERLOADED || refusal instanceof TotalsLacking) {
+        } else if (refusal.code() == ErrorCode.OVERLOADED) {
           asker.refund();
         }
         throw refusal;

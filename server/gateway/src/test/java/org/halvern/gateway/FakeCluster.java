@@ -130,7 +130,7 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
 
   private final SystemClock clock = new SystemClock();
   private final List<Relay> relays = new ArrayList<>();
-  private final List<CodeCensus> censuses = new ArrayList<>();
+  final List<CodeCensus> censuses = new ArrayList<>();
   private final MemorySites data;
   private final ClusterDirectory directory;
   private final ClusterConfig config;

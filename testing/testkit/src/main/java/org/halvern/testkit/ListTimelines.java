@@ -1,12 +1,19 @@
 package org.halvern.testkit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.carrotsearch.hppc.LongArrayList;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.hash.Hashing;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.halvern.model.Event;
@@ -16,6 +23,7 @@ import org.halvern.model.Timelines;
 import org.halvern.model.Times;
 import org.halvern.model.query.Comparison;
 import org.halvern.model.query.Selector;
+import org.halvern.model.query.Threshold;
 
 /** A site's events in plain lists, by local patient number. */
 public final class ListTimelines implements Timelines {
@@ -100,6 +108,31 @@ public final class ListTimelines implements Timelines {
         .filter(event -> event.hasValue() && accepts(selector, event))
         .forEach(event -> units.put(event.unit(), event.code()));
     return units;
+  }
+
+  @Override
+  public boolean hasCommonEvents(Selector selector, Threshold threshold) {
+    return commonCodes(event -> accepts(selector, event), threshold).findAny().isPresent();
+  }
+
+  @Override
+  public Map<String, String> commonUnits(Selector selector, Threshold threshold) {
+    Map<String, String> units = new TreeMap<>();
+    for (String unit : units(selector).keySet()) {
+      commonCodes(
+              event -> event.hasValue() && event.unit().equals(unit) && accepts(selector, event),
+              threshold)
+          .min(Comparator.comparing(code -> code.getBytes(UTF_8), Arrays::compareUnsigned))
+          .ifPresent(code -> units.put(unit, code));
+    }
+    return units;
+  }
+
+  private Stream<String> commonCodes(Predicate<Event> counts, Threshold threshold) {
+    Multiset<String> holders = HashMultiset.create();
+    patients.forEach(
+        events -> events.stream().filter(counts).map(Event::code).distinct().forEach(holders::add));
+    return holders.elementSet().stream().filter(code -> holders.count(code) >= threshold.of(code));
   }
 
   @Override

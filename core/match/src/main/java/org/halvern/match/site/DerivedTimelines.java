@@ -3,6 +3,7 @@ package org.halvern.match.site;
 import java.util.Map;
 import org.halvern.model.Timelines;
 import org.halvern.model.query.Selector;
+import org.halvern.model.query.Threshold;
 
 /** A store that also takes END OF and AS WRITTEN, by deriving their events from what it holds. */
 record DerivedTimelines(Timelines store) implements Timelines {
@@ -33,6 +34,17 @@ record DerivedTimelines(Timelines store) implements Timelines {
   @Override
   public Map<String, String> units(Selector selector) {
     return store.units(stored(selector));
+  }
+
+  /** The probes of a blurred query have no END OF and no AS WRITTEN. */
+  @Override
+  public boolean hasCommonEvents(Selector selector, Threshold threshold) {
+    return store.hasCommonEvents(selector, threshold);
+  }
+
+  @Override
+  public Map<String, String> commonUnits(Selector selector, Threshold threshold) {
+    return store.commonUnits(selector, threshold);
   }
 
   @Override

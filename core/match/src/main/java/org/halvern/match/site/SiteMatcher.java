@@ -73,8 +73,7 @@ public final class SiteMatcher {
             .computeIfAbsent(new Version(prepared.digest, version), _ -> new SharedReads());
     Selections selections =
         new Selections(prepared.program(), timelines, reads, scope.sitePatients, request.salt());
-    Reply.Probed probed =
-        Probing.answer(prepared.plan.probes(), request, timelines, scope.sitePatients, workers);
+    Reply.Probed probed = Probing.answer(prepared.plan.probes(), request, timelines, workers);
     if (request.opening()) {
       return new Opening(prepared, selections, scope).run(workers, probed);
     }

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 
 /** A number for each code, to be summed over the codes that selectors name. Immutable. */
 public final class CodeCounts {
@@ -37,11 +36,6 @@ public final class CodeCounts {
       from = places.nextSetBit(to);
     }
     return sum;
-  }
-
-  /** The codes of which the selector may accept an event, in order. */
-  public Stream<String> codesOf(Selector selector) {
-    return placesOf(List.of(selector)).stream().mapToObj(place -> codes[place]);
   }
 
   private BitSet placesOf(List<Selector> selectors) {

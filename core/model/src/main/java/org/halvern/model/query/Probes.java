@@ -7,9 +7,7 @@ import java.util.List;
  *
  * @param events for each of these, whether it accepts any event
  * @param units for each of these, the units of its values
- * @param threshold if it hides few, each event probe is a list of codes, or a filter on one, and
- *     each unit probe is a list of comparisons of one code in one unit. One of the list must then
- *     have that many patients by itself.
+ * @param threshold if it hides few, only what that many patients have under one code counts
  */
 public record Probes(List<Selector> events, List<Selector> units, Threshold threshold) {
   public static final Probes NONE = new Probes(List.of(), List.of(), Threshold.ANYONE);

@@ -12,7 +12,7 @@ import org.halvern.storage.state.Content;
 
 /** Which codes and units a view has live events of. */
 public final class CodeCatalog {
-  private static final EventFilter ANY_VALUE =
+  static final EventFilter ANY_VALUE =
       EventFilter.comparing(Comparison.GREATER_OR_EQUAL, -Double.MAX_VALUE);
 
   private final List<SegmentView> segments;

@@ -15,7 +15,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.halvern.storage.CodeUsage;
-import org.halvern.storage.codec.PackedColumn;
 import org.halvern.storage.segment.SeriesTable;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +35,7 @@ public final class CodeListing {
     void addTo(Set<Integer> patients);
   }
 
-  private record Key(String code, String unit) implements Comparable<Key> {
+  record Key(String code, String unit) implements Comparable<Key> {
     /** The order of a segment's series. */
     @Override
     public int compareTo(Key other) {
@@ -147,18 +146,7 @@ public final class CodeListing {
     int from = table.firstRow(series);
     int to = table.firstRow(series + 1);
     LivePatients live =
-        found -> {
-          for (int block = SegmentView.firstBlock(from);
-              block < SegmentView.endBlock(from, to) && wantsMore(found);
-              block++) {
-            long lanes = view.accepted(EventFilter.Constant.ALL, block, from, to);
-            for (; lanes != 0; lanes &= lanes - 1) {
-              found.add(
-                  view.segment.patient(
-                      block * PackedColumn.BLOCK + Long.numberOfTrailingZeros(lanes)));
-            }
-          }
-        };
+        found -> view.addPatients(series, EventFilter.Constant.ALL, found, CodeUsage.EXACT_BELOW);
     return new Part(
         new Key(table.codes.get(series), table.unit(series)),
         to - from,

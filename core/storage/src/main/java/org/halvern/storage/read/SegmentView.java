@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.halvern.storage.codec.Bitsets;
 import org.halvern.storage.codec.PackedColumn;
@@ -175,6 +176,20 @@ public final class SegmentView {
       }
     }
     return false;
+  }
+
+  /** Adds the patients of a series' accepted rows, until the set has enough. */
+  void addPatients(int series, EventFilter filter, Set<Integer> patients, int enough) {
+    int from = segment.series.firstRow(series);
+    int to = segment.series.firstRow(series + 1);
+    for (int block = firstBlock(from);
+        block < endBlock(from, to) && patients.size() < enough;
+        block++) {
+      for (long lanes = accepted(filter, block, from, to); lanes != 0; lanes &= lanes - 1) {
+        patients.add(
+            segment.patient(block * PackedColumn.BLOCK + Long.numberOfTrailingZeros(lanes)));
+      }
+    }
   }
 
   static int firstBlock(int fromRow) {

@@ -3,6 +3,7 @@ package org.halvern.storage.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -115,6 +116,11 @@ public final class Tail extends RowSource {
 
   public Row row(int number) {
     return rows[number];
+  }
+
+  /** In order. They must not be changed. */
+  public Iterator<byte[]> codesIn(CodeRange range) {
+    return newestOfCode.subMap(range.from, range.to).keySet().iterator();
   }
 
   /** Passes on the rows whose codes lie in the range. */

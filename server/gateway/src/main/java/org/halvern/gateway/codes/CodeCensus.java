@@ -87,11 +87,6 @@ public final class CodeCensus implements KnownTotals, AutoCloseable {
     return sum.codes;
   }
 
-  @Override
-  public NetworkCodes renewedFor(Snapshot snapshot, Duration mostWait) {
-    return at(snapshot, mostWait).codes;
-  }
-
   /** Waits this long for the sites and as long again for the sum, then returns what it has. */
   Count at(Snapshot snapshot, Duration mostWait) {
     Set<String> missing = new TreeSet<>(published.renew(snapshot, mostWait));

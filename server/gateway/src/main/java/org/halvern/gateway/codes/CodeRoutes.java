@@ -174,7 +174,7 @@ public final class CodeRoutes {
       Catalogue catalogue =
           new Catalogue(
               disclosure.blurs()
-                  ? count.codes().common(disclosure.threshold()).byCode
+                  ? count.codes().common(disclosure.threshold())
                   : count.codes().byCode,
               names,
               disclosure);

@@ -1,9 +1,7 @@
 package org.halvern.gateway.codes;
 
-import java.time.Duration;
 import java.util.Optional;
 import org.halvern.match.merge.SiteTotals;
-import org.halvern.model.Snapshot;
 
 /** What a gateway knows of the sites' codes without asking about any patient. */
 public interface KnownTotals {
@@ -18,10 +16,5 @@ public interface KnownTotals {
   /** It does not block. */
   default NetworkCodes latest() {
     return NetworkCodes.NONE;
-  }
-
-  /** First waits a little for the sites that have changed by the snapshot. */
-  default NetworkCodes renewedFor(Snapshot snapshot, Duration mostWait) {
-    return latest();
   }
 }

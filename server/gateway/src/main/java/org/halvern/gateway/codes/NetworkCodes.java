@@ -1,6 +1,7 @@
 package org.halvern.gateway.codes;
 
 import com.google.common.collect.Maps;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,7 +28,9 @@ public final class NetworkCodes {
   private final long patients;
 
   private final CodeCounts events;
-  private @Nullable CommonCodes common;
+  private @Nullable Common common;
+
+  private record Common(Threshold threshold, Map<String, StoredCode> byCode) {}
 
   NetworkCodes(
       Map<String, StoredCode> byCode, Set<String> partialSites, Map<String, TotalsReuse> summed) {
@@ -39,7 +42,7 @@ public final class NetworkCodes {
   }
 
   /** The sites of a snapshot whose codes these say nothing of, or too little to go by. */
-  public Set<String> lacking(Snapshot snapshot) {
+  Set<String> lacking(Snapshot snapshot) {
     return Maps.filterEntries(
             snapshot.sites(),
             site -> {
@@ -50,12 +53,21 @@ public final class NetworkCodes {
         .keySet();
   }
 
-  /** The threshold changes only if the ledger is rebuilt. */
-  public synchronized CommonCodes common(Threshold threshold) {
+  /** The common codes, with their common units. The threshold changes only at a rebuild. */
+  synchronized Map<String, StoredCode> common(Threshold threshold) {
     if (common == null || !common.threshold.equals(threshold)) {
-      common = new CommonCodes(byCode, threshold);
+      Map<String, StoredCode> kept = new HashMap<>();
+      byCode.forEach(
+          (code, usage) -> {
+            int least = threshold.of(code);
+            // Not by the sum, which at 12 sites may be one patient.
+            if (usage.mostPatientsAtOneSite() >= least) {
+              kept.put(code, usage.withUnitsOf(least));
+            }
+          });
+      common = new Common(threshold, kept);
     }
-    return common;
+    return common.byCode;
   }
 
   /**

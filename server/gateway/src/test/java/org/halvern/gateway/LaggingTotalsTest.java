@@ -1,7 +1,9 @@
 package org.halvern.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.halvern.gateway.FakeCluster.Reply;
 import org.halvern.gateway.flow.FlowSettings;
 import org.halvern.model.Event;
 import org.halvern.model.SiteVersion;
@@ -25,10 +26,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** A counts token at a gateway that has yet to learn which codes and units are common. */
+/** A counts token at a gateway whose totals are not those of the snapshot. */
 @Timeout(90)
-class LackingTotalsTest {
+class LaggingTotalsTest {
   private static final int PATIENTS = 50;
   private static final Map<String, String> UNITS = Map.of("a", "mg", "b", "g", "c", "mg");
   private static final String MIXED = "\"LAB\" > 0";
@@ -81,78 +84,56 @@ class LackingTotalsTest {
             .build());
   }
 
-  private Reply ask(String query, int timeoutMs) throws IOException {
-    return cluster.query(Map.of("query", query, "timeoutMs", timeoutMs));
+  private JsonNode ask(String query) throws IOException {
+    return cluster.query(Map.of("query", query, "timeoutMs", 30_000)).body();
   }
 
-  private void assertRefusedForTotals() throws IOException {
-    Reply reply = ask("\"OF:b*\"", 4000);
-    assertThat(reply.body().path("code").asText()).as("%s", reply).isEqualTo("unavailable");
-    assertThat(reply.body().path("error").asText()).contains("totals by code of b;");
-    assertThat(cluster.chargedQueries).as("the daily queries spent").hasValue(0);
-  }
-
-  private void assertOnlyTheTypoIsUnmatched() throws IOException {
-    assertThat(ask("\"OF:b*\" OR \"typo\"", 30_000).body().path("unmatchedCodes"))
+  private void assertJudgedByTheSnapshot() throws IOException {
+    assertThat(ask("\"OF:b\" OR \"OF:b*\" OR UNDER \"GROUP\" OR \"typo\"").path("unmatchedCodes"))
         .hasToString("[\"typo\"]");
+    assertThat(ask(MIXED).path("error").asText()).contains("several units: \"g\", \"mg\"");
+    assertThat(ask("\"LA*\" > 0").path("error").asText()).contains("several units");
+    assertThat(ask(MIXED + " \"g\"").path("count").asInt()).isCloseTo(PATIENTS, within(12));
+    assertThat(cluster.chargedQueries).hasValue(4);
   }
 
   @Test
-  void itIsRefusedAtNoChargeUntilTheTotalsCome() throws IOException {
-    assertRefusedForTotals();
-    publish("b");
-    assertOnlyTheTypoIsUnmatched();
+  void itNeedsNoTotals() throws IOException {
+    assertJudgedByTheSnapshot();
   }
 
-  @Test
-  void codesThatTheSitesCanJudgeNeedNoTotals() throws IOException {
-    assertThat(ask("\"OF:b\" THEN \"typo\"", 30_000).body().path("unmatchedCodes"))
-        .hasToString("[\"typo\"]");
-  }
-
-  @Test
-  void totalsFromBeforeALoadWillNotDo() throws IOException {
-    cluster.publishNoCodes("b", new SiteVersion(0, 0, 0, List.of(), 0));
-    assertRefusedForTotals();
-    publish("b");
-    assertOnlyTheTypoIsUnmatched();
-  }
-
-  @Test
-  void totalsThatComeWhileItRunsAreWaitedFor() throws Exception {
-    var reply = cluster.submit(Map.of("query", MIXED, "timeoutMs", 30_000));
-    GatewayTest.await(() -> !cluster.calls.isEmpty());
-    publish("b");
-    assertThat(reply.join().body().path("code").asText()).isEqualTo("bad_input");
-    assertThat(cluster.chargedQueries).hasValue(1);
+  /** From before a load, from before a small change, and from after an unload. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 1000000", "2, 0"})
+  void totalsOfAnotherVersionChangeNothing(int version, int events) throws IOException {
+    cluster.totals.put(
+        "b",
+        Totals.newBuilder()
+            .setVersion(SiteCalls.encode(new SiteVersion(version, version, 0, List.of(), PATIENTS)))
+            .setEvents(events)
+            .build());
+    assertJudgedByTheSnapshot();
   }
 
   @Test
   void aSiteThatIsDownGivesBoundsAndItsUnitsCountOnceItIsBack() throws Exception {
     cluster.stopSite("b");
-    assertThat(ask(MIXED, 30_000).body().path("missingSites")).hasToString("[\"b\"]");
+    assertThat(ask(MIXED).path("missingSites")).hasToString("[\"b\"]");
 
     cluster.calls.clear();
     var reply = cluster.submit(Map.of("query", MIXED, "timeoutMs", 30_000, "waitMs", 30_000));
     GatewayTest.await(() -> !cluster.calls.isEmpty());
-    publish("b");
     cluster.startSite("b");
     assertThat(reply.join().body().path("code").asText()).isEqualTo("bad_input");
   }
 
   @Test
-  void totalsThatTheDiskDoesNotTakeAreUsedAllTheSame() throws IOException {
+  void totalsThatTheDiskDoesNotTakeAreUsedAllTheSame() throws Exception {
     Path draft = cluster.gateway("gateway-1").dataDir().resolve("totals/b.draft");
     Files.createDirectories(draft.resolve("in the way"));
     publish("b");
-    assertOnlyTheTypoIsUnmatched();
-  }
-
-  /** As when an old snapshot is asked about a code that has since been unloaded. */
-  @Test
-  void aCodeThatTheTotalsLackIsJudgedByTheSnapshot() throws IOException {
-    cluster.publishNoCodes("b", new SiteVersion(2, 2, 0, List.of(), PATIENTS));
-    assertThat(ask("\"OF:b\" OR UNDER \"GROUP\" OR \"typo\"", 30_000).body().path("unmatchedCodes"))
-        .hasToString("[\"typo\"]");
+    while (cluster.censuses.getFirst().of("b").isEmpty()) {
+      Thread.sleep(100);
+    }
   }
 }

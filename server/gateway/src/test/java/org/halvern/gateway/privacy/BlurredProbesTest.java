@@ -1,0 +1,42 @@
+package org.halvern.gateway.privacy;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.halvern.language.ParsedQuery;
+import org.halvern.match.wire.RecordCodec;
+import org.halvern.model.query.Probes;
+import org.halvern.model.query.Threshold;
+import org.junit.jupiter.api.Test;
+
+class BlurredProbesTest {
+  private static Probes exact(String query) {
+    return ParsedQuery.parse(query.replace('\'', '"')).dataChecks().probes();
+  }
+
+  private static Probes blurred(String query) {
+    return BlurredProbes.of(exact(query), new Threshold(11, 0, 0));
+  }
+
+  @Test
+  void theyKeepNoFilterOrNumberOfTheQuery() {
+    String query = "(('A' WITH 'k=%s') OR ('L*' SINCE '%s')) > %d THEN END OF 'B'";
+    assertThat(blurred(query.formatted("x", "2020-01-01", 1)))
+        .isEqualTo(blurred(query.formatted("y", "2021-01-01", 2)));
+  }
+
+  @Test
+  void manyComparisonsOfALongListTakeNoMoreRoomThanExactProbes() {
+    String query =
+        IntStream.range(0, 1000)
+                .mapToObj("'L%d'"::formatted)
+                .collect(joining(" OR ", "DEFINE labs = (", ");"))
+            + IntStream.range(0, 50)
+                .mapToObj("(labs OR 'M%d*') > 1"::formatted)
+                .collect(joining(" OR "));
+
+    assertThat(RecordCodec.encode(blurred(query)).size())
+        .isLessThanOrEqualTo(RecordCodec.encode(exact(query)).size());
+  }
+}

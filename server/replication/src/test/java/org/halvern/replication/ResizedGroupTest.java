@@ -150,7 +150,7 @@ class ResizedGroupTest {
       group.kill(THREE);
       group.network.group = List.of("a");
       group.start("a");
-      awaitRefusalOf(group, "[b, c]");
+      awaitRefusalOf(group, "a", "[b, c]");
 
       group.network.group = List.of("a", "b");
       group.start("b");
@@ -267,7 +267,7 @@ class ResizedGroupTest {
       group.floor.set(witnessed);
       group.network.group = List.of("a");
       group.start("a");
-      awaitRefusalOf(group, "[b, c]");
+      awaitRefusalOf(group, "a", "[b, c]");
 
       group.network.group = THREE;
       group.start("b", "c");
@@ -306,7 +306,9 @@ class ResizedGroupTest {
       group.network.group = List.of("d", "e");
       group.start("d", "e");
 
-      awaitRefusalOf(group, "[a, b, c]");
+      // Only the one with the most advanced log says whom they wait for.
+      String furthest = lastIndex(group, "d") > lastIndex(group, "e") ? "d" : "e";
+      awaitRefusalOf(group, furthest, "[a, b, c]");
       TestGroup.never("the copies go on beside their originals", group::hasLeader);
     }
   }
@@ -321,7 +323,7 @@ class ResizedGroupTest {
       group.network.group = List.of("d");
       group.start("d");
 
-      awaitRefusalOf(group, "[a, b, c]");
+      awaitRefusalOf(group, "d", "[a, b, c]");
     }
   }
 
@@ -332,7 +334,7 @@ class ResizedGroupTest {
       Files.move(group.dataDir("a"), group.dataDir("d"));
       group.network.group = List.of("d");
       group.start("d");
-      awaitRefusalOf(group, "[a]");
+      awaitRefusalOf(group, "d", "[a]");
 
       group.network.group = List.of("a", "d");
       group.start("a");
@@ -391,11 +393,18 @@ class ResizedGroupTest {
     }
   }
 
-  private static void awaitRefusalOf(TestGroup group, String removed) {
+  private static void awaitRefusalOf(TestGroup group, String node, String removed) {
     await(
-        "they have decided",
-        () -> group.hasLeader() || group.describe().contains(removed + " have left"));
-    assertThat(group.hasLeader()).as("they go on without most of their group").isFalse();
+        node + " has decided",
+        () ->
+            group.hasLeader()
+                || group.replica(node).status().detail().contains(removed + " have left"));
+    assertThat(group.hasLeader()).as(node + " goes on without most of its group").isFalse();
+  }
+
+  private static long lastIndex(TestGroup group, String node) {
+    await(node + " has started", () -> !group.knownMembers(node).isEmpty());
+    return group.network.standingOf(node).getLastIndex();
   }
 
   private static boolean hasSeats(TestGroup group, String node, int seats) {

@@ -29,7 +29,6 @@ import org.halvern.node.config.Names;
 import org.halvern.node.http.Json;
 import org.halvern.node.http.StreamedReply;
 import org.halvern.replication.files.Disk;
-import org.halvern.replication.state.ReplicaContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,33 +126,23 @@ public final class BackupFile {
 
   /**
    * Puts a backup into the data folder of a stopped replica that holds nothing. If it fails, the
-   * replica still holds nothing.
+   * replica still holds nothing, or else, after a disk failed at the very end, all of the backup.
    */
   public static Label restore(Path backup, String cluster, @Nullable String site, Path dataDir)
       throws IOException {
     try (DataFolder folder = DataFolder.open(dataDir, new Group(cluster, groupOf(site)))) {
-      Path unpacked = dataDir.toAbsolutePath().normalize().resolve("restoring");
-      Disk.delete(unpacked);
-      Label label;
-      try {
-        label =
-            read(
-                backup,
-                found -> requireOf(cluster, site, found, backup),
-                name -> createInside(unpacked, name));
-        Replicas.restoreBackup(unpacked, folder);
-      } catch (IOException | RuntimeException e) {
-        Disk.delete(unpacked);
-        throw e;
-      }
-      try {
-        Disk.delete(unpacked);
-        return label;
-      } catch (IOException e) {
-        // No erasure would reach those files, so the restore must be made again.
-        Disk.delete(ReplicaContext.folderIn(dataDir));
-        throw e;
-      }
+      Label[] label = new Label[1];
+      Replicas.restoreBackup(
+          unpacked -> {
+            label[0] =
+                read(
+                    backup,
+                    found -> requireOf(cluster, site, found, backup),
+                    name -> createInside(unpacked, name));
+            return unpacked;
+          },
+          folder);
+      return label[0];
     }
   }
 

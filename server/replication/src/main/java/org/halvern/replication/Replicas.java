@@ -2,7 +2,9 @@ package org.halvern.replication;
 
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -21,6 +23,15 @@ import org.halvern.replication.state.Tuning;
 
 /** Makes replicas, and prepares their folders. */
 public final class Replicas {
+  /** Where a restore builds the replica's folder. */
+  private static final String DRAFT = "restoring";
+
+  /** Gives the folder of a backup's files. It may unpack them into {@code scratch}. */
+  @FunctionalInterface
+  interface BackupSource {
+    Path open(Path scratch) throws IOException;
+  }
+
   private Replicas() {}
 
   /**
@@ -31,6 +42,7 @@ public final class Replicas {
       NodeContext node, ReplicatedState state, Witness witness, DiskSpace space)
       throws IOException {
     Path dataDir = node.dataDir();
+    Disk.delete(dataDir.resolve(DRAFT)); // No erasure would reach what a failed restore left.
     Replica replica =
         new GroupReplica(
             ReplicaContext.of(
@@ -78,12 +90,44 @@ public final class Replicas {
    * @return how far the backup goes
    */
   public static Mark restoreBackup(Path backup, DataFolder target) throws IOException {
-    Path dataDir = target.path();
-    Path folder = ReplicaContext.folderIn(dataDir);
-    Checkpoints checkpoints = ReplicaContext.checkpointsIn(folder);
-    if (hasHistory(dataDir)) {
-      throw new IOException(folder + " holds data; a backup is restored only into an empty node");
+    return restoreBackup(_ -> backup, target);
+  }
+
+  /** One rename puts all of it in place, so no failure or crash leaves a part. */
+  static Mark restoreBackup(BackupSource source, DataFolder target) throws IOException {
+    Path folder = ReplicaContext.folderIn(target.path());
+    Path draft = target.path().resolve(DRAFT);
+    Disk.delete(draft);
+    try {
+      Path scratch = Disk.createFolder(draft).resolve("backup");
+      Path backup = source.open(scratch);
+      if (hasHistory(target.path())) {
+        throw new IOException(folder + " holds data; a backup is restored only into an empty node");
+      }
+      Mark mark = build(backup, draft);
+      Disk.delete(scratch);
+      target.label();
+      Disk.delete(folder);
+      publish(draft, folder);
+      return mark;
+    } catch (IOException | RuntimeException e) {
+      Disk.delete(draft);
+      throw e;
     }
+  }
+
+  private static void publish(Path draft, Path folder) throws IOException {
+    try {
+      Fsync.rename(draft, folder);
+    } catch (IOException e) {
+      if (Disk.exists(folder)) {
+        Files.move(folder, draft, StandardCopyOption.ATOMIC_MOVE); // So that it can be repeated.
+      }
+      throw e;
+    }
+  }
+
+  private static Mark build(Path backup, Path folder) throws IOException {
     Path log = backup.resolve(Backup.LOG);
     boolean hasLog = Disk.exists(log);
     // A young group has a log and no checkpoint yet.
@@ -93,25 +137,17 @@ public final class Replicas {
             : Optional.of(CheckpointFolder.open(backup));
     if (source.isPresent()) {
       source.get().verify();
+      Checkpoints checkpoints = ReplicaContext.checkpointsIn(folder);
+      Path draft = checkpoints.newDraft();
+      CheckpointFolder.seal(source.get().linkTo(draft).folder(), source.get().manifest());
+      checkpoints.publish(draft, source.get().manifest());
     }
-    target.label();
-    Disk.delete(folder);
-    try {
-      if (source.isPresent()) {
-        Path draft = checkpoints.newDraft();
-        CheckpointFolder.seal(source.get().linkTo(draft).folder(), source.get().manifest());
-        checkpoints.publish(draft, source.get().manifest());
-      }
-      if (hasLog) {
-        restoreAttachments(backup, ReplicaContext.attachmentsIn(folder));
-        return RaftFolder.in(folder).restore(log, source).mark();
-      }
-      RaftFolder.in(folder).restore(source.orElseThrow().lastEntry());
-      return source.orElseThrow().history().mark();
-    } catch (IOException e) {
-      Disk.delete(folder);
-      throw e;
+    if (hasLog) {
+      restoreAttachments(backup, ReplicaContext.attachmentsIn(folder));
+      return RaftFolder.in(folder).restore(log, source).mark();
     }
+    RaftFolder.in(folder).restore(source.orElseThrow().lastEntry());
+    return source.orElseThrow().history().mark();
   }
 
   private static void restoreAttachments(Path backup, Path folder) throws IOException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Multiset;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumMap;
@@ -20,9 +21,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.halvern.replication.faults.FailingDisk;
 import org.halvern.replication.faults.FailingDisk.Fault;
 import org.halvern.replication.files.Disk;
+import org.halvern.replication.state.ReplicaContext;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -86,14 +90,60 @@ class EveryFileCallTest {
     }
   }
 
-  @TempDir Path root;
+  @TempDir static Path root;
   private final Queue<String> broken = new ConcurrentLinkedQueue<>();
   private final Queue<String> missed = new ConcurrentLinkedQueue<>();
+
+  @BeforeAll
+  static void interceptFileCalls() throws IOException {
+    FailingDisk.install(root);
+  }
+
+  /** From each call on, all fail. That also stands for a restore that is killed there. */
+  @Test
+  void aRestoreWhoseDiskFailsForGoodLeavesAllOfTheBackupOrNone() throws IOException {
+    Path backup;
+    try (Story story = new Story(Files.createTempDirectory(root, "backup"), 1, Fault.NONE)) {
+      backup = story.backsUpAFullDisk();
+    }
+    Path whole = Files.createTempDirectory(root, "whole");
+    for (Multiset.Entry<String> place : restore(backup, whole, Fault.NONE).entrySet()) {
+      for (int spared = 0; spared < place.getCount(); spared++) {
+        Path dataDir = Files.createTempDirectory(root, "restored");
+        Fault fault = new Fault(place.getElement(), spared, Integer.MAX_VALUE);
+        var _ = restore(backup, dataDir, fault);
+        if (!Replicas.hasHistory(dataDir)) {
+          BackupFile.restore(backup, "test", "x", dataDir);
+        }
+        assertThat(sizesIn(dataDir)).as(fault.toString()).isEqualTo(sizesIn(whole));
+      }
+    }
+  }
+
+  /** Returns the places of its calls. */
+  private static Multiset<String> restore(Path backup, Path dataDir, Fault fault)
+      throws IOException {
+    try (var disk = new FailingDisk(dataDir, fault, Files.createTempDirectory(root, "inodes"))) {
+      disk.arm(true);
+      try {
+        BackupFile.restore(backup, "test", "x", dataDir);
+      } catch (IOException | UncheckedIOException e) {
+        assertThat(disk.hasFailed()).as(e.toString()).isTrue();
+      }
+      return disk.places();
+    }
+  }
+
+  private static Map<Path, Long> sizesIn(Path dataDir) throws IOException {
+    assertThat(dataDir.resolve("restoring")).doesNotExist();
+    Path folder = ReplicaContext.folderIn(dataDir);
+    return Disk.filesUnder(folder).stream()
+        .collect(Collectors.toMap(folder::relativize, file -> file.toFile().length()));
+  }
 
   @Test
   @Timeout(value = 20, unit = TimeUnit.MINUTES)
   void noFailedCallCostsAWriteOrASeat() throws Exception {
-    FailingDisk.install(root);
     Set<String> known = new HashSet<>();
     int faults = 0;
     try (ExecutorService threads = Executors.newFixedThreadPool(AT_ONCE)) {

@@ -180,8 +180,19 @@ final class Story implements AutoCloseable {
     assertThat(Mishaps.files(group.dataDir("a"), "set-aside/.*/log_.*")).isNotEmpty();
   }
 
-  /** The backup is from a full disk, and so has a log and attachments after its checkpoint. */
   void formsItsGroupFromABackup() throws IOException {
+    Path backup = backsUpAFullDisk();
+    group.kill("a");
+    group.freeBytes.clear();
+    Disk.delete(group.dataDir("a"));
+    persist(() -> BackupFile.restore(backup, "test", "x", group.dataDir("a")));
+    start("a");
+    write("a", 1);
+    end(id());
+  }
+
+  /** Such a backup has a log and attachments after its checkpoint. */
+  Path backsUpAFullDisk() {
     found("a");
     work("a");
     group.freeBytes.put("a", 0L);
@@ -194,13 +205,7 @@ final class Story implements AutoCloseable {
             BackupFile.write("test", "x", named, Files::copy, out);
           }
         });
-    group.kill("a");
-    group.freeBytes.clear();
-    Disk.delete(group.dataDir("a"));
-    persist(() -> BackupFile.restore(backup, "test", "x", group.dataDir("a")));
-    start("a");
-    write("a", 1);
-    end(id());
+    return backup;
   }
 
   private String workAndStop() {

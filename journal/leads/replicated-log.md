@@ -2,8 +2,6 @@
 
 ## Open
 
-- **A replica that fails three starts in a row is rebuilt from its leader, and its unread log is not set aside.** That log holds more than the leader's only if most disks and the witness were rolled back. `EveryFileCallTest` shows it with `-Dcalls=3 -Dplaces=ASIDE`. Setting every unread log aside would keep erased events, and may need room that the disk lacks.
-- **A restore that fails, and then fails to undo itself, leaves part of the backup.** The next is refused until the folder is emptied. If the node is started instead, its witness knows that writes are missing. `-Dcalls=3 -Dplaces=BACKUP` shows it.
 - **Two of three replicas once elected nobody for 30 s**, after one had skipped ahead, while all of that one's requests for votes were being lost. The machine had some three runnable threads a core. It did not come again in 275 runs.
 
 ## Limits that stay
@@ -43,6 +41,8 @@ Each has its file in `journal/bugs`.
 | A follower that is far behind in applying wins | `winner-behind-in-applying.md` |
 | A truncation of a closed segment fails before its rename | `half-a-truncation-is-damage.md` |
 | Only some of Ratis's file calls were failed in a test | `ratis-deletes-the-open-segment.md`, `first-steps-not-repeatable.md`, `silent-newcomer-blocks-all-seats.md` |
+| A replica that fails three starts loses its unread log | `unread-log-is-deleted.md` |
+| A restore fails to undo itself | `failed-restore-leaves-a-part.md` |
 | A renamed folder does not wait for removed nodes | `removed-majority-returns.md` |
 
 ## Runs of the checker

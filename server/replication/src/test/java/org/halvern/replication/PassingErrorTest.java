@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.halvern.replication.files.Disk;
@@ -22,6 +23,7 @@ import org.halvern.replication.wire.Standing;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** I/O errors that pass, and change no byte on any disk. */
@@ -209,6 +211,51 @@ class PassingErrorTest {
       await("it has a new id", () -> !List.of("", id).contains(group.memberId(failing)));
       group.notebook(failing).failuresToCome.set(0);
       group.awaitAgreement();
+    }
+  }
+
+  /** If the others' disks were rolled back, the witness's too, only A's log has the write. */
+  @ParameterizedTest
+  @CsvSource({
+    "checkpoints/*/state/notes, true",
+    "checkpoints/*/state/notes, false",
+    "checkpoints/*/manifest, true",
+    LOG + "/log_inprogress_*, true"
+  })
+  void aReplicaThatCannotStartKeepsALogThatItsLeaderMayLack(String unreachable, boolean rolledBack)
+      throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      group.awaitCheckpoint("a");
+      Mark floor = group.floor.get();
+      Set<String> acknowledged = Set.copyOf(group.acknowledged);
+      Map<String, String> ids = Map.of("b", group.memberId("b"), "c", group.memberId("c"));
+      group.kill("b", "c");
+      for (String node : ids.keySet()) {
+        Mishaps.copy(group.dataDir(node), root.resolve("old-" + node));
+      }
+      group.start("b", "c");
+      group.propose(group.replica(group.leader()), "only-here", List.of(), PATIENCE);
+      group.awaitAgreement();
+      group.kill(group.nodes);
+      if (rolledBack) {
+        group.floor.set(floor);
+        group.acknowledged.retainAll(acknowledged);
+        for (String node : ids.keySet()) {
+          Mishaps.rollBack(root.resolve("old-" + node), group.dataDir(node), ids.get(node));
+        }
+      }
+      group.start("b", "c");
+      group.write(1);
+      Path file = find(group, unreachable);
+      var _ = Mishaps.makeUnreachable(file, file.resolveSibling("out-of-reach"));
+
+      group.start("a");
+
+      group.awaitAgreement();
+      assertThat(Mishaps.files(group.dataDir("a"), "set-aside/.*/log/.*"))
+          .as("the log that was set aside")
+          .filteredOn(kept -> Mishaps.contains(kept, "only-here"))
+          .hasSize(rolledBack ? 1 : 0);
     }
   }
 

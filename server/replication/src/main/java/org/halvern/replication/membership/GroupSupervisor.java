@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import org.halvern.node.Deadline;
 import org.halvern.node.Problem;
 import org.halvern.node.ProblemRefusal;
+import org.halvern.replication.Mark;
 import org.halvern.replication.ReplicaStatus;
 import org.halvern.replication.Seating;
 import org.halvern.replication.peers.Waits;
@@ -201,7 +202,7 @@ final class GroupSupervisor {
     Optional<String> rival = GroupSurvey.take(context.peers(), own, () -> false).rivalOf(own);
     nextSurvey = Deadline.after(SURVEY_PERIOD);
     if (rival.isPresent()) {
-      var _ = context.peers().call(rival.get(), starter.confirmation(), LEADER_TIMEOUT);
+      var _ = confirm(rival.get(), starter.atStake());
       context.signals().distrust(rival.get() + " has formed the group too");
     }
   }
@@ -268,13 +269,20 @@ final class GroupSupervisor {
       var _ = context.peers().call(leader.get(), admit, LEADER_TIMEOUT);
       return;
     }
-    PeerReply confirmed =
-        context.peers().call(leader.get(), starter.confirmation(), LEADER_TIMEOUT);
+    Optional<Mark> atStake = starter.atStake();
+    PeerReply confirmed = confirm(leader.get(), atStake);
     if (!trusted) {
-      rebuild(leader.get(), confirmed.getHeld() && !context.provenance().isInDoubt());
+      rebuild(
+          leader.get(),
+          atStake.isPresent() && confirmed.getHeld() && !context.provenance().isInDoubt());
     } else if (!confirmed.getStanding().getMembersList().contains(member.orElseThrow().id())) {
       context.signals().distrust("the group has gone on without it");
     }
+  }
+
+  private PeerReply confirm(String leader, Optional<Mark> atStake) throws IOException {
+    PeerRequest.Builder request = starter.confirmation(atStake.orElse(Mark.START));
+    return context.peers().call(leader, request, LEADER_TIMEOUT);
   }
 
   /** For any thread. The seats in a log that lags another may be long gone. */

@@ -133,9 +133,26 @@ final class MemberStarter {
     return context.checkpoints().anyOnDisk() || raftFolder.hasSegments();
   }
 
-  /** Asks a leader to prove itself, and whether it holds all that is committed here. */
-  PeerRequest.Builder confirmation() throws IOException {
-    Mark own = committed().orElse(MarkHistory.EMPTY).mark();
+  /**
+   * What a leader must hold before the files here may go; empty if an I/O error hides that. A
+   * replica that could not start has yet to read its log.
+   */
+  Optional<Mark> atStake() throws IOException {
+    if (member == null && hasFiles()) {
+      try {
+        return Optional.of(raftFolder.committed(context.checkpoints().load()).mark());
+      } catch (CorruptFileException damaged) {
+        return Optional.of(Mark.START); // No history can be told without its manifest.
+      } catch (IOException e) {
+        LOG.warn("{} cannot tell what its log holds", node, e);
+        return Optional.empty();
+      }
+    }
+    return Optional.of(committed().orElse(MarkHistory.EMPTY).mark());
+  }
+
+  /** Asks a leader to prove itself, and whether it holds the mark. */
+  PeerRequest.Builder confirmation(Mark own) throws IOException {
     return PeerRequest.newBuilder()
         .setHoldsNothing(foundEmpty && !hasFiles())
         .setConfirm(Place.newBuilder().setPosition(own.position()).setHash(own.hash()));

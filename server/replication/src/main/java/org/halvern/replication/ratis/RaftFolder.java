@@ -121,6 +121,27 @@ public final class RaftFolder {
     writeNumber(RESTORED, last.index());
   }
 
+  /** What the log shows to be committed, up to any damage, for a replica that cannot start. */
+  public MarkHistory committed(Optional<CheckpointFolder> checkpoint) throws IOException {
+    long index = checkpoint.map(CheckpointFolder::index).orElse(EntryId.NO_INDEX);
+    MarkHistory history = checkpoint.map(CheckpointFolder::history).orElse(MarkHistory.EMPTY);
+    long applied;
+    try (CommitHint hint = openCommitHint()) {
+      applied = hint.read().map(TermIndex::getIndex).orElse(index);
+    }
+    for (LogSegmentFile segment : LogSegmentFile.list(current)) {
+      if (index < applied && !segment.endsBefore(index + 1)) {
+        for (LogSegmentFile.Stored stored : segment.read().entries()) {
+          if (index < applied && stored.entry().getIndex() == index + 1) {
+            history = LogHistory.after(history, stored.entry());
+            index++;
+          }
+        }
+      }
+    }
+    return history;
+  }
+
   /** Whether the entry at this index came with a backup. */
   boolean isRestored(long index) throws IOException {
     return readNumber(RESTORED).filter(last -> index <= last).isPresent();

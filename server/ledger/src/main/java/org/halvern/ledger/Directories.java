@@ -9,7 +9,7 @@ import org.halvern.model.Snapshot;
 public interface Directories {
   /**
    * The directory of a snapshot, at once if the copy has it already. A copy that is far behind, as
-   * after a start, refuses at once.
+   * after a start, refuses at once. So does one that has since lost names which the snapshot needs.
    */
   CompletableFuture<Directory> covering(Snapshot snapshot, Duration timeout);
 

@@ -35,7 +35,7 @@ final class DirectoryCopy {
 
   private long erasures;
 
-  /** Every value that {@link #erasures} has had. A later erasure takes nothing from a snapshot. */
+  /** Every value that {@link #erasures} has had. */
   private final LongHashSet erasuresPassed = new LongHashSet();
 
   /** How many patients there were after the last blanking, which gives each a new number. */

@@ -14,6 +14,7 @@ import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.DirectoryPages;
 import org.halvern.ledger.wire.DirectoryPlace;
 import org.halvern.ledger.wire.ReadDirectory;
+import org.halvern.ledger.wire.Result;
 import org.halvern.model.Directory;
 import org.halvern.model.Refusal;
 import org.halvern.model.Snapshot;
@@ -43,6 +44,11 @@ final class DirectoryFollower implements Directories, AutoCloseable {
   private static final double HEAP_SHARE = 0.6;
 
   private record Waiter(Snapshot snapshot, CompletableFuture<Directory> caller) {}
+
+  /**
+   * @param mayLackNames whether names have been blanked since the snapshot was handed out
+   */
+  private record Copied(Directory directory, boolean mayLackNames) {}
 
   private final Ledger ledger;
   private final long mostBytes;
@@ -75,9 +81,11 @@ final class DirectoryFollower implements Directories, AutoCloseable {
 
   @Override
   public CompletableFuture<Directory> covering(Snapshot snapshot, Duration timeout) {
-    Optional<Directory> ready = directoryOf(snapshot);
+    Optional<Copied> ready = directoryOf(snapshot);
     if (ready.isPresent()) {
-      return CompletableFuture.completedFuture(ready.get());
+      return ready.get().mayLackNames()
+          ? Ledger.inBackground(() -> checked(ready.get(), snapshot, timeout))
+          : CompletableFuture.completedFuture(ready.get().directory());
     }
     if (copy.heapBytes() > mostBytes) {
       return CompletableFuture.failedFuture(
@@ -231,15 +239,45 @@ final class DirectoryFollower implements Directories, AutoCloseable {
     successor = null;
   }
 
-  private Optional<Directory> directoryOf(Snapshot snapshot) {
-    return copy.of(snapshot).or(() -> previous.of(snapshot));
+  private Optional<Copied> directoryOf(Snapshot snapshot) {
+    return directoryIn(copy, snapshot).or(() -> directoryIn(previous, snapshot));
+  }
+
+  private static Optional<Copied> directoryIn(DirectoryCopy copy, Snapshot snapshot) {
+    return copy.of(snapshot)
+        .map(
+            directory ->
+                new Copied(
+                    directory, copy.place().getErasures() != snapshot.directory().erasures()));
+  }
+
+  /**
+   * Bounds go by whom a missing site knew. A blanking leaves that true only for the snapshots that
+   * the ledger still keeps, and still takes for known.
+   */
+  private Directory checked(Copied copied, Snapshot snapshot, Duration timeout) {
+    if (copied.mayLackNames()) {
+      Result now =
+          ledger.send(Command.newBuilder().setFindSnapshot(snapshot.id()).build(), timeout);
+      if (now.hasRefused()
+          || (Messages.snapshot(now.getCut()).hasUnknownSites() && !snapshot.hasUnknownSites())) {
+        throw new Refusal(
+            Refusal.Kind.UNAVAILABLE, "patients of that snapshot have just been erased; ask again");
+      }
+    }
+    return copied.directory();
   }
 
   private void serveWaiting() {
     for (Waiter waiter : List.copyOf(waiting)) {
-      Optional<Directory> ready = directoryOf(waiter.snapshot());
+      Optional<Copied> ready = directoryOf(waiter.snapshot());
       if (ready.isPresent() && waiting.remove(waiter)) {
-        Thread.startVirtualThread(() -> waiter.caller().complete(ready.get()));
+        var _ =
+            waiter
+                .caller()
+                .completeAsync(
+                    () -> checked(ready.get(), waiter.snapshot(), Ledger.TIMEOUT),
+                    Thread::startVirtualThread);
       }
     }
   }

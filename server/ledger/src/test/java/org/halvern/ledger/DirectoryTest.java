@@ -36,6 +36,8 @@ import org.halvern.model.Snapshot;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DirectoryTest extends ThreeSites {
   private DirectoryFollower follower;
@@ -318,6 +320,45 @@ class DirectoryTest extends ThreeSites {
     Command.Builder read = Command.newBuilder();
     read.getReadDirectoryBuilder();
     assertThat(ledger.call(read).getDirectoryPages().toString()).doesNotContain("lost");
+  }
+
+  /** Its bounds would otherwise take a patient whom the lost site knew for one it did not. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSnapshotThatWasJustHandedOutGetsNoDirectoryThatHasSinceLostItsNames(boolean expires) {
+    name(a, "kept");
+    SiteLog restored = a.fork(ledger.callsOf("a"));
+    name(a, "lost");
+    Snapshot handedOut = ledger.newest();
+    ledger.admin.acceptLoss(
+        "admin",
+        "a",
+        newest(a).version(),
+        Holdings.newBuilder().setPoint(restored.now().point()).build());
+    name(restored, "new");
+    directoryOf(ledger.newest());
+
+    if (expires) {
+      ledger.admin.expire("admin", Duration.ZERO);
+    } else {
+      restored.erase(0);
+      restored.report();
+    }
+    directoryOf(ledger.newest());
+
+    assertRefused(UNAVAILABLE, () -> directoryOf(handedOut));
+  }
+
+  @Test
+  void anErasureTakesNothingFromASnapshotThatIsStillKept() {
+    name(a, "kept", "erased");
+    Snapshot handedOut = ledger.newest();
+    directoryOf(handedOut);
+    a.erase(1);
+    a.report();
+    directoryOf(ledger.newest());
+
+    assertThat(namesIn(handedOut, "a")).hasSize(2).startsWith("kept");
   }
 
   @Test

@@ -16,7 +16,9 @@ import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.halvern.ledger.wire.AcceptLoss;
 import org.halvern.ledger.wire.AuditEntry;
+import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Holdings;
 import org.halvern.ledger.wire.Outcome;
 import org.halvern.ledger.wire.ReadAudit;
@@ -24,6 +26,7 @@ import org.halvern.ledger.wire.Review;
 import org.halvern.ledger.wire.StoredToken;
 import org.halvern.model.SiteVersion;
 import org.halvern.model.Snapshot;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -292,6 +295,30 @@ class RecoveryTest extends ThreeSites {
     assertThat(gone(kept)).isEmpty();
     assertThat(again(kept).sites().get("a").history()).as("its numbering").isEqualTo(1);
     assertThat(again(lost).sites().get("a").unknown()).isTrue();
+  }
+
+  /** Release 0.2.0 told the site nothing of how far back a loss went. */
+  @Test
+  @KnownBug("its numbering")
+  void aForgottenLossOfTheLastReleaseLeavesAnEarlierSnapshotWhole() {
+    a.write();
+    Snapshot kept = ledger.newest();
+    SiteLog restored = a.fork(ledger.callsOf("a"));
+    a.write();
+    Path backup = ledger.copy();
+    AcceptLoss.Builder loss =
+        AcceptLoss.newBuilder()
+            .setLostVersion(newest(a).version())
+            .setRestored(restored.now().point());
+    ledger.call(Command.newBuilder().setSite("a").setAcceptLoss(loss));
+    IntStream.range(0, 5).forEach(_ -> restored.write());
+    assertThat(again(kept).sites().get("a").history()).isEqualTo(1);
+
+    ledger.rollBackTo(backup);
+    ledger.rebuild(0, "a", "b", "c");
+    Stream.of(restored, b, c).forEach(SiteLog::write);
+
+    assertThat(again(kept).sites().get("a").history()).as("its numbering").isEqualTo(1);
   }
 
   @Test

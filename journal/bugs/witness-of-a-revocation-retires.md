@@ -5,5 +5,5 @@
 - **Cause.** The two quorums meet only while the ledger or `cluster.yaml` still has each witness.
 - **Fix.** While some revoked token has yet to expire, `retire-site` tells all nodes, and succeeds only once most of the remaining sites know. Until then the site is retired but stays in `cluster.yaml`.
 - **Cost.** With such a token and half of the other sites down, the command must be repeated once they are up or retired.
-- **What is left.** The new quorum leaves out retired sites that are still configured, or two dead sites of three could never leave. One of those could vouch, if it missed the revocation and is started again after a rollback.
+- **What it left.** The new quorum leaves out retired sites that are still configured, and [one of those could vouch](retired-site-vouches.md).
 - **Test.** `RestartedLedgerTest.aWitnessOfARevocationRetiresOnlyOnceMostOtherSitesKnowOfIt` shows the refusal. The rollback itself was not run.

@@ -2,13 +2,9 @@
 
 All are from reading, unless they say otherwise.
 
-## Open
-
-- **A ledger that is founded anew gives gateways snapshots with every version 0, until its rebuild.** A tester saw one. They are incomplete, have no bounds, and are void afterwards. Refusing a gateway that knows another ledger would not cover a new gateway, and would lock out one that had met a ledger founded by mistake.
-- **After a loss that 0.2.0 accepted and the ledger forgot, snapshots of 0.1.0 are not renumbered.** If 0.1.0 once refused a load at that site, they answer incomplete for good. No answer is wrong.
-
 ## Ruled out
 
+- **A ledger that is founded anew gives gateways snapshots with every version 0, until its rebuild.** A tester saw one. Such a ledger answers only after a review has put every configured site in doubt, and a site that has reported to another ledger stays so. The answers name those sites missing, have no upper bound, and are void afterwards, which breaks no promise. Refusing a gateway that knows another ledger would not cover a new gateway, and would lock out one that had met a ledger founded by mistake.
 - **A site is confirmed by any majority of its replicas after the ledger restarts.** A write is missed only if most ledger nodes were rolled back, and so was one of the two replicas that held it, while the other is silent. That is two majorities lost. No running node can tell it from a power cut that one replica did not survive, after which the site must serve.
 - **`accept-loss` after a rebuild may say that nothing was lost.** If the site and the ledger both lost their disks, nobody knows of the later writes, and the site serves by itself. A loss that only the ledger forgot is [no longer accepted twice](../bugs/forgotten-loss-breaks-kept-pin.md).
 - **A forgotten retirement and cohorts.** The site is back in new snapshots, which name it, and is missing from their answers if it is gone. For tokens, see [the witnesses](../bugs/retirement-shifts-the-witnesses.md).
@@ -38,4 +34,8 @@ Each has its file in `journal/bugs`.
 | Pseudonyms that only a lost history had | `pseudonyms-of-a-lost-history.md` |
 | Witnesses were counted without their seats | `witnesses-counted-without-seats.md`, `revoked-token-reads-status.md` |
 | `accept-loss` and removed replicas | `accept-loss-forgets-removed-replicas.md`, `seats-that-are-long-gone.md` |
+| A forgotten loss of 0.2.0 | `forgotten-loss-of-0.2.0.md`, which stays open |
+| A replica that names no seats | `starting-replica-names-no-seats.md` |
+| Names are blanked under a query | `names-blanked-under-a-query.md` |
+| A retired site that is still configured | `retired-site-vouches.md` |
 | `status` after a retirement | `status-misses-a-retired-site.md` |

@@ -3,6 +3,7 @@ package org.halvern.cli.admin;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.halvern.cli.cluster.NodeProcesses;
 import org.halvern.cli.cluster.SiteLayout;
@@ -63,7 +64,13 @@ public final class RetireSiteCommand extends LedgerCommand {
                   + " with the sites %s took effect. Start those, and run this again")
               .formatted(site, unlogged));
     }
-    List<NodeConfig> replicas = config.replicas(site);
+    List<String> leaving = new ArrayList<>(List.of(site));
+    for (JsonNode other : retired.path("leavesWith")) {
+      out().println("Site " + other.asText() + " was retired earlier, and leaves with it.");
+      leaving.add(other.asText());
+    }
+    List<NodeConfig> replicas =
+        leaving.stream().flatMap(each -> config.replicas(each).stream()).toList();
     if (replicas.isEmpty()) {
       return ExitCode.DONE;
     }
@@ -84,7 +91,7 @@ public final class RetireSiteCommand extends LedgerCommand {
       replicas.forEach(
           node -> out().println("Its data stays in " + cluster.directory().dataDir(node)));
     }
-    SiteLayout.remove(cluster.directory(), site);
+    SiteLayout.remove(cluster.directory(), replicas);
     return ExitCode.DONE;
   }
 

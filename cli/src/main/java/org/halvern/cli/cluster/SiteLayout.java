@@ -60,13 +60,14 @@ public final class SiteLayout {
     rewrite(directory, with(config, layout.group(Role.SITE, site, replicas)));
   }
 
-  /** A host that had only this site's replicas goes too, and with it its status token. */
-  public static void remove(ClusterDirectory directory, String site) throws IOException {
+  /** A host that had only these replicas goes too, and with it its status token. */
+  public static void remove(ClusterDirectory directory, List<NodeConfig> replicas)
+      throws IOException {
     ClusterConfig config = directory.readConfig();
     List<NodeConfig> rest = new ArrayList<>(config.nodes());
-    rest.removeAll(config.replicas(site));
+    rest.removeAll(replicas);
     List<HostConfig> hosts = new ArrayList<>(config.hosts());
-    for (NodeConfig replica : config.replicas(site)) {
+    for (NodeConfig replica : replicas) {
       if (rest.stream().noneMatch(node -> node.host().equals(replica.host()))) {
         hosts.remove(replica.host());
       }

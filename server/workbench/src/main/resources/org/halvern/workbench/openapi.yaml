@@ -1163,7 +1163,8 @@ components:
         retired: {type: boolean}
         waitingParts: {type: integer}
         waitingCorrections: {$ref: "#/components/schemas/Texts", description: The ids of the oldest 100.}
-        unloggedAt: {$ref: "#/components/schemas/Texts", description: "After retiring: the sites that have yet to log a correction with this one. Keep it in cluster.yaml, and ask again, until there is none."}
+        unloggedAt: {$ref: "#/components/schemas/Texts", description: "After retiring: the sites that have yet to log a correction with this one, or one of leavesWith. Keep it in cluster.yaml, and ask again, until there is none."}
+        leavesWith: {$ref: "#/components/schemas/Texts", description: "After retiring: other retired sites that may have missed a revocation. Take them out of cluster.yaml with this one."}
         reported: {type: boolean, description: "With lostVersion: whether the site has its new version yet."}
         lostVersion: {type: integer, description: Only in the answer to an accept-loss that is not a repeat.}
     AuditArchive:

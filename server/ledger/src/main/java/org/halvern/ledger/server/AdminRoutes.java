@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.halvern.ledger.LedgerAdmin;
 import org.halvern.ledger.RequestKey;
@@ -102,11 +104,12 @@ final class AdminRoutes {
   private void retireSite(Context request, Principal who) throws InterruptedException {
     String site = request.pathParam("site");
     admin.under(RequestKey.of(request)).retireSite(who.name(), site);
-    if (mayRelyOnARevocation()) {
-      witnesses.replace(site);
-    }
+    List<String> others = mayRelyOnARevocation() ? witnesses.replace(site) : List.of();
     Standing now = standingOnce(site, standing -> standing.getUnloggedAtCount() == 0);
-    Json.send(request, 200, describe(now).putPOJO("unloggedAt", now.getUnloggedAtList()));
+    Set<String> unlogged = new TreeSet<>(now.getUnloggedAtList());
+    others.forEach(other -> unlogged.addAll(admin.standing(other).getUnloggedAtList()));
+    Json.send(
+        request, 200, describe(now).putPOJO("unloggedAt", unlogged).putPOJO("leavesWith", others));
   }
 
   private boolean mayRelyOnARevocation() {

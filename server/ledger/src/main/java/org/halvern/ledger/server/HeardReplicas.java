@@ -3,27 +3,32 @@ package org.halvern.ledger.server;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Maps;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.halvern.ledger.wire.Seatings;
 import org.halvern.ledger.wire.Testimony;
 import org.halvern.node.config.ClusterConfig;
 import org.halvern.node.config.NodeConfig;
+import org.halvern.replication.Mark;
 import org.halvern.replication.Seating;
 
 /**
  * Whether the nodes that answered speak for their sites. They must be most of the configured
  * replicas, and enough of the seats, which removed replicas keep until a change is complete.
+ *
+ * @param recorded by site, the replicas that the ledger has on record, configured or not
  */
-record HeardReplicas(ClusterConfig cluster, Map<NodeConfig, Testimony> heard) {
+record HeardReplicas(
+    ClusterConfig cluster,
+    Map<NodeConfig, Testimony> heard,
+    Function<String, List<String>> recorded) {
   /** The sites at which whatever these nodes were told is known to a quorum. */
   Set<String> sitesWithQuorum() {
     return cluster.sites().stream()
-        .filter(
-            site ->
-                areMost(site, names(site))
-                    && seats(site).orElse(Seating.NONE).isQuorum(names(site)))
+        .filter(site -> areMost(site, names(site)) && seatsOrAll(site).isQuorum(names(site)))
         .collect(toSet());
   }
 
@@ -44,7 +49,7 @@ record HeardReplicas(ClusterConfig cluster, Map<NodeConfig, Testimony> heard) {
   }
 
   private boolean meetEveryQuorum(String site, Set<String> nodes) {
-    return areMost(site, nodes) && seats(site).orElse(Seating.NONE).meetsEveryQuorum(nodes);
+    return areMost(site, nodes) && seatsOrAll(site).meetsEveryQuorum(nodes);
   }
 
   private boolean areMost(String site, Set<String> nodes) {
@@ -55,6 +60,18 @@ record HeardReplicas(ClusterConfig cluster, Map<NodeConfig, Testimony> heard) {
 
   private Optional<Seating> seats(String site) {
     return Seatings.newest(of(site).values());
+  }
+
+  /**
+   * Replicas that are starting, distrusted or empty name no seats. If all are such, any replica on
+   * record may be a quorum by itself.
+   */
+  private Seating seatsOrAll(String site) {
+    return seats(site)
+        .orElseGet(
+            () ->
+                new Seating(
+                    recorded.apply(site).stream().map(Set::of).collect(toSet()), 0, 0, Mark.START));
   }
 
   private Set<String> names(String site) {

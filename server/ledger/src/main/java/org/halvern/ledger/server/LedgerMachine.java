@@ -169,6 +169,11 @@ final class LedgerMachine implements ReplicatedState, AutoCloseable {
     return locked(() -> state != null && state.isRetired(site));
   }
 
+  /** Likewise, those that may hold the site's last write. */
+  List<String> replicasOf(String site) {
+    return locked(() -> state == null ? List.of() : state.replicasOf(site));
+  }
+
   boolean isKnown(String site) {
     return locked(() -> open().isKnown(site));
   }

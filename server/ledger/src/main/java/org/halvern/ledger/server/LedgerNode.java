@@ -60,7 +60,8 @@ public final class LedgerNode {
     WitnessQuorum witnesses = new WitnessQuorum(node, machine);
     new AdminRoutes(node, client.admin(), witnesses, timing.retention()).addTo(node.http());
     new TokenRoutes(node, client.admin(), witnesses).addTo(node.http());
-    new RebuildRoutes(node, replica, witness, reviewer, client.audit(), scratch).addTo(node.http());
+    new RebuildRoutes(node, replica, witness, witnesses, reviewer, client.audit(), scratch)
+        .addTo(node.http());
     AuditRoutes.serve(node, client.audit());
     Probe probe =
         new Probe(limit -> Probe.fromLedger(client.snapshots().newest(limit.left()), limit));

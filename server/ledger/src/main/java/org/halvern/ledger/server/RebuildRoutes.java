@@ -35,6 +35,7 @@ record RebuildRoutes(
     NodeContext node,
     Replica replica,
     SiteWitness witness,
+    WitnessQuorum witnesses,
     Reviewer reviewer,
     AuditTrail trail,
     Path scratch) {
@@ -106,7 +107,7 @@ record RebuildRoutes(
     if (result.hasRefused()) {
       throw new Refusal(Refusal.Kind.CONFLICT, result.getRefused().getMessage());
     }
-    var _ = SiteWitness.tellAllNodes(node, Duration.ofSeconds(1));
+    var _ = witnesses.tell(Duration.ofSeconds(1));
     Json.send(request, 200, Map.of("epoch", result.getNumber()));
   }
 }

@@ -221,7 +221,7 @@ final class Reviewer implements AutoCloseable {
             vouching.add(witness.name());
           }
         });
-    HeardReplicas replicas = new HeardReplicas(cluster, heard);
+    HeardReplicas replicas = new HeardReplicas(cluster, heard, machine::replicasOf);
     List<String> confirmed =
         cluster.sites().stream().filter(site -> replicas.confirm(site, vouching)).sorted().toList();
     Set<String> witnessing = new HashSet<>(confirmed);

@@ -130,7 +130,7 @@ final class SiteWitness implements Witness {
   }
 
   private List<String> awaitedSites(ClusterConfig cluster, Map<NodeConfig, Testimony> answers) {
-    HeardReplicas heard = new HeardReplicas(cluster, answers);
+    HeardReplicas heard = new HeardReplicas(cluster, answers, machine::replicasOf);
     return cluster.sites().stream()
         .filter(site -> !heard.meetEveryQuorum(site) && !machine.isRetired(site))
         .toList();
@@ -179,18 +179,7 @@ final class SiteWitness implements Witness {
     return ask(node, witnesses, LedgerMethods.TESTIFY, Nothing.getDefaultInstance(), timeout);
   }
 
-  /** Makes every node in reach a witness of all that the ledger has committed. */
-  static HeardReplicas tellAllNodes(NodeContext node, Duration timeout) {
-    return tellAllNodes(node, LedgerMethods.CALL_BACK, Nothing.getDefaultInstance(), timeout);
-  }
-
-  static <Q> HeardReplicas tellAllNodes(
-      NodeContext node, RpcMethod<Q, Testimony> method, Q request, Duration timeout) {
-    ClusterConfig cluster = node.cluster();
-    return new HeardReplicas(cluster, ask(node, cluster.nodes(), method, request, timeout));
-  }
-
-  private static <Q, R> Map<NodeConfig, R> ask(
+  static <Q, R> Map<NodeConfig, R> ask(
       NodeContext node,
       List<NodeConfig> witnesses,
       RpcMethod<Q, R> method,

@@ -2,13 +2,18 @@ package org.halvern.ledger.server;
 
 import com.google.common.collect.Sets;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.halvern.ledger.wire.LedgerMethods;
+import org.halvern.ledger.wire.Nothing;
+import org.halvern.ledger.wire.Testimony;
 import org.halvern.ledger.wire.TokenName;
 import org.halvern.model.Refusal;
 import org.halvern.node.NodeContext;
+import org.halvern.node.config.ClusterConfig;
+import org.halvern.node.rpc.RpcMethod;
 
 /**
  * Who keeps the ledger from forgetting a revocation. Most sites know of the act before it is
@@ -22,14 +27,19 @@ record WitnessQuorum(NodeContext node, LedgerMachine machine) {
    * @return the sites of which most replicas took part
    */
   Set<String> tell(Duration timeout) {
-    return SiteWitness.tellAllNodes(node, timeout).sitesWithQuorum();
+    return tell(LedgerMethods.CALL_BACK, Nothing.getDefaultInstance(), timeout);
   }
 
   /** The same, for the revocation of a token. */
   Set<String> tellRevoked(String name, Duration timeout) {
     TokenName token = TokenName.newBuilder().setName(name).setEpoch(machine.epoch()).build();
-    return SiteWitness.tellAllNodes(node, LedgerMethods.TELL_REVOKED, token, timeout)
-        .sitesWithQuorum();
+    return tell(LedgerMethods.TELL_REVOKED, token, timeout);
+  }
+
+  private <Q> Set<String> tell(RpcMethod<Q, Testimony> method, Q request, Duration timeout) {
+    ClusterConfig cluster = node.cluster();
+    var heard = SiteWitness.ask(node, cluster.nodes(), method, request, timeout);
+    return new HeardReplicas(cluster, heard, machine::replicasOf).sitesWithQuorum();
   }
 
   /** Refuses to acknowledge an act that is done, and that too few sites know of. */
@@ -48,17 +58,24 @@ record WitnessQuorum(NodeContext node, LedgerMachine machine) {
   /**
    * Has most of the other sites take over from one that has retired. A ledger that forgets that it
    * was ever added would not wait for it, once it has left the configuration.
+   *
+   * @return the other retired sites that must leave the configuration with it, since they were not
+   *     told, and would vouch for a ledger that forgot their retirement too
    */
-  void replace(String retired) {
+  List<String> replace(String retired) {
+    Set<String> told = tell(SiteWitness.LONG_TIMEOUT);
     Set<String> staying =
         Sets.filter(unretired(), site -> machine.isKnown(site) && !site.equals(retired));
-    if (!staying.isEmpty() && !areMost(tell(SiteWitness.LONG_TIMEOUT), staying)) {
+    if (!staying.isEmpty() && !areMost(told, staying)) {
       throw new Refusal(
           Refusal.Kind.UNAVAILABLE,
           ("site %s is retired, but must stay in cluster.yaml until most other sites know which"
                   + " tokens are revoked; repeat this once they are up, or retired too")
               .formatted(retired));
     }
+    return node.cluster().sites().stream()
+        .filter(site -> machine.isRetired(site) && !site.equals(retired) && !told.contains(site))
+        .toList();
   }
 
   /** It counts the sites that are only laid out too, since the ledger may have forgotten them. */

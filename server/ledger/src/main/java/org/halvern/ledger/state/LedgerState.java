@@ -97,6 +97,10 @@ public final class LedgerState implements AutoCloseable {
     return sites.isRetired(site);
   }
 
+  public List<String> replicasOf(String site) {
+    return sites.isKnown(site) ? sites.named(site).replicas : List.of();
+  }
+
   public boolean isKnown(String site) {
     return sites.isKnown(site);
   }

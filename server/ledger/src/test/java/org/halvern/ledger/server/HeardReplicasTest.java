@@ -27,7 +27,8 @@ class HeardReplicasTest {
             cluster,
             Maps.toMap(
                 Collections2.filter(cluster.nodes(), node -> answered.contains(node.name())),
-                _ -> Testimony.getDefaultInstance()));
+                _ -> Testimony.getDefaultInstance()),
+            _ -> List.of());
     return cluster.sites().stream().filter(site -> !heard.meetEveryQuorum(site)).toList();
   }
 }

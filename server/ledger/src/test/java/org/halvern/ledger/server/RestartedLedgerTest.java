@@ -264,6 +264,23 @@ class RestartedLedgerTest {
     }
   }
 
+  /** Left in the configuration, it would be half of the sites of a ledger that forgot all three. */
+  @Test
+  void aRetiredSiteThatMissedARevocationLeavesWithItsWitness() throws IOException {
+    try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "b", "c"))) {
+      createToken(cluster);
+      cluster.stop("a-1");
+      assertThat(revoke(cluster)).isEqualTo(200);
+      cluster.stop("c-1");
+      String leader = cluster.leader();
+      assertThat(cluster.http(leader, "POST", "/v1/admin/sites/a/retire", "").statusCode())
+          .isEqualTo(503);
+
+      assertThat(cluster.http(leader, "POST", "/v1/admin/sites/c/retire", "").body())
+          .contains("\"leavesWith\":[\"a\"]");
+    }
+  }
+
   @Test
   void aNodeThatIsCutOffRefusesARevokedTokenItsStatus() throws IOException {
     try (LedgerCluster cluster = new LedgerCluster(folder, List.of("a", "b", "c"))) {
@@ -403,6 +420,36 @@ class RestartedLedgerTest {
 
       cluster.seats.put("a-1", seats("a-1", "a-2"));
       assertThat(cluster.leader()).isIn(pair);
+    }
+  }
+
+  /** A replica that is starting, distrusted or empty names no seats. */
+  @Test
+  void aReplicaThatNamesNoSeatsDoesNotSpeakForThoseThatWereTakenOut() throws IOException {
+    try (var cluster = new LedgerCluster(folder, List.of("a"), 3, LedgerNode.Timing.PROMISED)) {
+      createToken(cluster);
+      cluster.site("a").write();
+      List<String> removed = List.of("a-2", "a-3");
+      removed.forEach(cluster::stop);
+      LEDGERS.forEach(cluster::stop);
+      cluster.configure(
+          nodes -> nodes.stream().filter(node -> !removed.contains(node.name())).toList());
+      cluster.seats.put("a-1", Seating.NONE);
+
+      List<String> pair = LEDGERS.subList(0, 2);
+      for (String node : pair) {
+        cluster.restart(node);
+      }
+      Supplier<String> status = () -> pair.stream().map(cluster::status).toList().toString();
+      await(() -> status.get().matches(".*(\"leader\":true|sites \\[a]).*"));
+      assertThat(status.get()).doesNotContain("\"leader\":true");
+
+      cluster.seats.put("a-1", seats("a-1"));
+      await(() -> missingSites(cluster).isEmpty());
+      cluster.seats.put("a-1", Seating.NONE);
+      assertThat(revoke(cluster)).isEqualTo(503);
+      cluster.seats.put("a-1", seats("a-1"));
+      assertThat(revoke(cluster)).isEqualTo(200);
     }
   }
 

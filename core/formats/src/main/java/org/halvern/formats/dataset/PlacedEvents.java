@@ -236,17 +236,25 @@ public final class PlacedEvents {
       } else if (happening.fact.role == Role.ADMISSION) {
         happening.stay = byStart.get(edge);
       } else if (happening.fact.role == Role.INPATIENT_VISIT) {
-        long date = happening.start.date();
-        stays.stream()
-            .filter(
-                stay ->
-                    stay.admission.start.date() <= date
-                        && stay.end != null
-                        && date <= stay.end.date())
+        // On a date that two stays share, a ward is of the later one, once that has begun.
+        stays.reversed().stream()
+            .filter(stay -> mayHold(stay, happening))
             .findFirst()
             .ifPresent(stay -> stay.visits.add(happening));
       }
     }
+  }
+
+  private static boolean mayHold(Stays.Stay stay, Happening ward) {
+    When admitted = stay.admission.start;
+    long date = ward.start.date();
+    // As in a first load, a date alone comes before that date's times.
+    boolean hasBegun =
+        (admitted.date() == date && admitted.isTimed())
+            ? (ward.start.isTimed() && admitted.time() <= ward.start.time())
+                || (ward.end != null && ward.end.date() > date)
+            : admitted.date() <= date;
+    return hasBegun && (stay.end == null ? admitted.date() : stay.end.date()) >= date;
   }
 
   private static void tiePeriods(List<Happening> happenings) {

@@ -148,9 +148,7 @@ record Encounters(
     return start.isTimed() && days != Math.rint(days)
         ? new When(
             start.time() + seconds,
-            Times.startOfDay(start.time() + seconds)
-                + start.date()
-                - Times.startOfDay(start.time()),
+            Times.startOfDay(start.time() + start.ahead() + seconds),
             start.precision(),
             start.ahead())
         : When.day(start.date() + seconds);

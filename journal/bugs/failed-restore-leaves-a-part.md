@@ -6,4 +6,4 @@
 - **Fix.** It builds the folder under `restoring`, and one rename puts it in place. The next restore, or the node's start, deletes what a failed one left.
 - **If the disk fails after that rename**, and the rename cannot be undone either, the command fails and the node has the whole backup.
 - **Cost.** None measured.
-- **Test.** `EveryFileCallTest.aRestoreWhoseDiskFailsForGoodLeavesAllOfTheBackupOrNone` fails all calls from each one on.
+- **Test.** `EveryFileCallTest.aRestoreWhoseDiskFailsForGoodLeavesAllOfTheBackupOrNone` fails all calls from each one on. On a cluster, a `restore` that was killed half-way left only `restoring`, which the node deleted as it started.

@@ -192,6 +192,41 @@ class NewLeaderTest {
   }
 
   @Test
+  void aLeaderThatNobodyCanCallHandsOver() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      String deaf = group.leader();
+      String follower = group.followers().getFirst();
+      group.network.lost = packet -> packet.to().equals(deaf);
+
+      group.writeAt(follower, TestGroup.PATIENCE);
+
+      group.network.heal();
+      group.awaitAgreement();
+    }
+  }
+
+  @Test
+  void aLeaderThatOneFollowerCannotCallKeepsTheLead() throws IOException {
+    try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
+      String leader = group.leader();
+      String follower = group.followers().getFirst();
+      AtomicInteger lostPings = new AtomicInteger();
+      AtomicBoolean handsOver = new AtomicBoolean();
+      group.network.lost =
+          packet -> {
+            handsOver.compareAndSet(false, packet.request().hasRaftCampaign());
+            boolean lost = packet.from().equals(follower) && packet.to().equals(leader);
+            lostPings.addAndGet(lost && packet.request().hasPing() ? 1 : 0);
+            return lost;
+          };
+
+      await("it has long said so", () -> lostPings.get() > 12);
+
+      assertThat(handsOver).isFalse();
+    }
+  }
+
+  @Test
   void aLeaderWhoseFollowersAnswerButTakeNothingGivesUpTheLead() throws IOException {
     try (TestGroup group = TestGroup.found(root, 3, Tuning.DEFAULT)) {
       String stuck = group.leader();

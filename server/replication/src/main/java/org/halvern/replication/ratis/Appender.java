@@ -53,6 +53,7 @@ final class Appender extends LogAppenderBase {
   private final Deadline firstAnswerDue = Deadline.after(Timing.ELECTION_TIMEOUT);
   private volatile Deadline silentAt = Deadline.now();
   private volatile boolean lowOnDisk;
+  private volatile boolean cannotCall;
   private volatile Deadline slowAt = Deadline.after(LeaderLatency.SLOW_SPELL);
   private boolean forgot;
   private boolean reachable = true;
@@ -84,6 +85,11 @@ final class Appender extends LogAppenderBase {
   /** Whether the follower could take over as leader. */
   boolean isFit() {
     return !lowOnDisk && !getLeaderState().isFollowerBootstrapping(getFollower()) && isAnswering();
+  }
+
+  /** Whether the follower answers, but says that its own calls to this leader are lost. */
+  boolean cannotCall() {
+    return cannotCall && isAnswering();
   }
 
   long syncedIndex() {
@@ -338,6 +344,7 @@ final class Appender extends LogAppenderBase {
             || raft.getFollowerCommit() >= getRaftLog().getNextIndex()
             || member.context().applier().progress().history().contradicts(applied);
     lowOnDisk = state.getLowOnDisk();
+    cannotCall = state.getCannotCall();
     appliedIndex = state.getAppliedIndex();
     noteAnswer();
     getLeaderState().onFollowerCommitIndex(getFollower(), raft.getFollowerCommit());

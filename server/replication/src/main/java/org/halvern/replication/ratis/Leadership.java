@@ -1,5 +1,6 @@
 package org.halvern.replication.ratis;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.time.Duration;
@@ -49,6 +50,9 @@ public final class Leadership {
   /** How long a winner may go on applying its log while a follower could lead at once. */
   private static final Duration BACKLOG = Timing.SHORTEST_ELECTION_TIMEOUT;
 
+  /** A hand-over holds writes up, and may fail for good if the followers are cut apart too. */
+  private static final Duration OUT_OF_REACH_PAUSE = Duration.ofSeconds(15);
+
   private final RatisMember member;
   private final ReplicaContext context;
   private final RaftStateMachine machine;
@@ -63,6 +67,7 @@ public final class Leadership {
   private long flushedIndex = RaftLog.INVALID_LOG_INDEX;
   private Deadline diskHungAt = Deadline.after(HUNG_DISK);
   private Deadline readyDueAt = Deadline.after(BACKLOG);
+  private Deadline nextYieldOutOfReach = Deadline.now();
   private long progress;
   private Deadline stuckAt = Deadline.after(NO_COMMIT);
 
@@ -139,6 +144,10 @@ public final class Leadership {
             && member.appenders().values().stream()
                 .anyMatch(appender -> appender.getFollower().getMatchIndex() > flushed);
     if (hung || context.space().isLow()) {
+      successor().ifPresent(successor -> Waits.done(transferTo(successor), ADMIN_TIMEOUT));
+    } else if (nextYieldOutOfReach.passed() && isOutOfReach()) {
+      LOG.warn("{} hands over, since most of its group cannot call it", member.id());
+      nextYieldOutOfReach = Deadline.after(OUT_OF_REACH_PAUSE);
       successor().ifPresent(successor -> Waits.done(transferTo(successor), ADMIN_TIMEOUT));
     } else {
       Collection<Appender> followers = member.appenders().values();
@@ -327,6 +336,16 @@ public final class Leadership {
               }
             });
     return GroupSurvey.isQuorum(heard, member.standing());
+  }
+
+  /**
+   * Whether the followers that cannot call it could elect one of their own. Its heartbeats keep
+   * them from that, while nobody can bring it a write.
+   */
+  private boolean isOutOfReach() {
+    Set<String> cutOff =
+        Set.copyOf(Maps.filterValues(member.appenders(), Appender::cannotCall).keySet());
+    return !cutOff.isEmpty() && GroupSurvey.isQuorum(cutOff, member.standing());
   }
 
   private boolean isVerified() {

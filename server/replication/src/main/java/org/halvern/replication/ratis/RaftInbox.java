@@ -35,6 +35,7 @@ public final class RaftInbox {
   private final RaftStateMachine machine;
   private final ReplicaContext context;
   private final Lag lag = new Lag();
+  private final WayToLeader wayToLeader;
 
   /** Held until an append is synced, so that no reply can vouch for an entry that is not. */
   private final ReentrantLock appending = new ReentrantLock();
@@ -43,6 +44,7 @@ public final class RaftInbox {
     this.machine = machine;
     this.member = member;
     this.context = member.context();
+    this.wayToLeader = new WayToLeader(context.peers());
   }
 
   public Optional<Problem> lagProblem() {
@@ -89,6 +91,7 @@ public final class RaftInbox {
     }
     if (request.getLeaderTerm() == member.term()) {
       member.heardFromLeader();
+      wayToLeader.heardFrom(caller);
       lag.leaderIsAt(append.getLeaderPosition(), appliedPosition());
       if (append.hasLeaderLogEnd()) {
         member.heardOf(append.getLeaderLogEnd());
@@ -198,6 +201,7 @@ public final class RaftInbox {
             .setAppliedHash(applied.hash())
             .setAppliedIndex(context.applier().progress().last().index())
             .setStalled(stalled)
+            .setCannotCall(wayToLeader.isBrokenTo(nodeOf(request.getServerRequest())))
             .setLowOnDisk(context.space().isLow());
     return reply(raft.toByteArray()).setAppend(state).build();
   }
@@ -215,7 +219,7 @@ public final class RaftInbox {
   }
 
   private void admit(String caller, RaftRpcRequestProto header) {
-    if (!MemberIds.node(header.getRequestorId().toStringUtf8()).equals(caller)) {
+    if (!nodeOf(header).equals(caller)) {
       throw new Refusal(Refusal.Kind.FORBIDDEN, caller + " spoke under another member's id");
     }
     if (!member.isTrusted()
@@ -223,6 +227,10 @@ public final class RaftInbox {
         || !header.getReplyId().toStringUtf8().equals(member.id())) {
       throw Waits.unavailable("that member is restarting or rejoining");
     }
+  }
+
+  private static String nodeOf(RaftRpcRequestProto header) {
+    return MemberIds.node(header.getRequestorId().toStringUtf8());
   }
 
   private static PeerReply.Builder reply(byte[] raft) {

@@ -2,15 +2,6 @@
 
 From reading the code and not run, unless a line says otherwise.
 
-## Open
-
-- With `--deal`, a FHIR Patient's new birth is not compared with the stored events of other sites, so one that lies over a year before it stays. A table's birth is.
-- A Patient whose new version drops its birth keeps its sex, and its events with an age, at their old dates. A tester's fuzzer saw it once.
-- A month or year does not take the date of a visit that a later load moves into it.
-- A transfer to intensive care that was retracted with every other event of its row is not seen by a load that has only another row of that time.
-- A visit with no date keeps the one that it took from a row if a delta removes that row.
-- A discharge with a date alone does not follow the timed start, on its own date, of a ward with no code that comes in a later load.
-
 ## Ruled out
 
 - A feed's own event with an id of 14 characters that 0.2.0 retracted stops each `--add` until one `--replace`, which the stop names. Nothing stored tells it from a data set's row.
@@ -26,8 +17,9 @@ From reading the code and not run, unless a line says otherwise.
 
 ## Settled
 
+- Shown, and mended: [a birth that changes](../bugs/birth-changes-apart.md), [a visit and the row that dates it](../bugs/visit-and-row-change-apart.md), [a retracted transfer](../bugs/retracted-transfer-returns.md), [a discharge and a later ward](../bugs/discharge-before-later-ward.md) and [the repeat of a dealt delta](../bugs/repeat-of-dealt-delta.md).
 - Shown, and mended: [a ward's dates moving back](../bugs/ward-with-no-code.md), [a folder of exports](../bugs/folder-of-exports-undoes-one.md), [two first loads at once](../bugs/visits-of-two-sources.md), [a plain reload's 29 events](../bugs/reload-moves-date-past-retraction.md) and [merge links in the heap](../bugs/merge-links-fill-heap.md).
-- Shown, and among the known issues: [the repeat of a dealt delta](../bugs/repeat-of-dealt-delta.md), and [a retracted row of which only the id is left](../bugs/old-retraction-of-changed-row.md).
+- Shown, and among the known issues: [a retracted row of which only the id is left](../bugs/old-retraction-of-changed-row.md).
 - [Older exports](../bugs/fhir-older-export-wins.md), [a second name](../bugs/instead-of-undoes-correction.md), [a new site](../bugs/new-site-takes-old-version.md), [a retracted death](../bugs/retracted-death-hides-later-one.md), [a death in `person`](../bugs/person-apart-from-its-tables.md), [wards](../bugs/delta-misses-stored-visit.md), [a third data set's visit](../bugs/visits-of-two-sources.md), [a ward with no code](../bugs/ward-with-no-code.md), [dates that did not move back](../bugs/delta-leaves-dates-alone.md) and [a forgotten file](../bugs/late-copy-of-a-file.md).
 - [The heap that visits, deaths and corrected resources take](../bugs/findings-stall-replica.md).
 - [Loads at once](../bugs/holder-lost-in-a-race.md), [dealt deaths](../bugs/dealt-death-before-other-sites.md), [a merge's stays](../bugs/merge-keeps-two-stays.md), [dates alone](../bugs/delta-leaves-dates-alone.md) and [unknown identifiers](../bugs/fhir-unknown-identifier.md).

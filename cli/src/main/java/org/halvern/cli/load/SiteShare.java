@@ -119,7 +119,7 @@ final class SiteShare implements Closeable {
   }
 
   /** An earlier load may have dealt this resource, visit or stay to another site. */
-  private final class News {
+  private static final class News {
     /** The patient whose events are passing, and those of their visits that other sites know of. */
     private String patient = "";
 
@@ -140,7 +140,7 @@ final class SiteShare implements Closeable {
         Notice notice = isStay ? Notice.STAY_ELSEWHERE : Notice.TRANSFER_ELSEWHERE;
         told.add(notice.asEvent(patient, event.time(), event.details().withRowCodes(List.of())));
       }
-      if (event.code().equals(Codes.BIRTH) && kind == LoadOrder.Kind.TABLES) {
+      if (event.code().equals(Codes.BIRTH)) {
         told.add(Notice.BIRTH_ELSEWHERE.asEvent(patient, event.localDate(), Details.NONE));
       }
       String visit = event.details().visit();

@@ -245,6 +245,10 @@ public final class Entry {
    * @param at null if the load has that, so that an earlier load's memo can go
    */
   void awaits(Awaited kind, Fact fact, @Nullable When at) {
+    awaits(kind, fact, at, null);
+  }
+
+  void awaits(Awaited kind, Fact fact, @Nullable When at, @Nullable When until) {
     if (at == null && version != null) {
       return; // A resource's memos go with its version.
     }
@@ -258,7 +262,7 @@ public final class Entry {
       waits.add(Notice.WAIT_OVER.asEvent(patient, 0, Details.NONE.withVisit(id)));
       return;
     }
-    var wait = new Awaited.Wait(kind, kind.keyOf(patient, visit, version != null), at);
+    var wait = new Awaited.Wait(kind, kind.keyOf(patient, visit, version != null), at, until);
     waits.add(
         version == null
             ? wait.asMemo(id, table, ResourceVersion.UNKNOWN, "")

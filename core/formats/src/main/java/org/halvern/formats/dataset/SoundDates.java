@@ -135,6 +135,12 @@ final class SoundDates {
     When ofVisit = fact.isVisit() ? firstDateIn(entry.visit) : visitStarts.get(entry.visit);
     if (own != null) {
       awaitVisit(entry, fact, ofVisit);
+      if (!fact.isVisit() && !entry.visit.isEmpty()) {
+        entry.awaits(
+            own.precision() == YEAR ? Awaited.VISIT_IN_YEAR : Awaited.VISIT_IN_MONTH,
+            fact,
+            ofVisit == null || holds(own, ofVisit) ? null : own);
+      }
       return within(own, ofVisit, entry);
     }
     if (birth != null && fact.age >= 0 && fact.age <= OLDEST_AGE) {
@@ -293,6 +299,7 @@ final class SoundDates {
         happening.entry.note(
             "it has no end, so the day on which the patient reached its age is taken");
         end = When.day(atAge(birth, fact.endAge).date());
+        fact.tag(Tags.WRITTEN_END, written(written));
       }
     }
     if (end != null) {

@@ -319,6 +319,11 @@ final class Stays {
           Awaited.END_OF_INTENSIVE_CARE,
           next.fact,
           current.entry.equals(next.entry) ? null : next.start);
+      next.entry.awaits(
+          Awaited.INTENSIVE_CARE,
+          next.fact,
+          next.fact.has(Codes.ICU_TRANSFER) ? next.start : null,
+          next.end);
     }
   }
 

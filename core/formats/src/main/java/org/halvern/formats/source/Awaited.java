@@ -9,6 +9,7 @@ import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.table.When;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What would make a row give other events, if one load had both. The row leaves one of the {@link
@@ -17,7 +18,11 @@ import org.halvern.model.Event;
 public enum Awaited {
   /** The visit that would date it, on another date than the given one, or that visit's going. */
   VISIT,
-  /** For a visit with no date, a row of it before the given date. */
+  /** For a row that has only the month of the given date, its visit's move into that. */
+  VISIT_IN_MONTH,
+  /** Likewise for a year. */
+  VISIT_IN_YEAR,
+  /** For a visit with no date, a row of it before the given date, or the going of those on it. */
   ROW_OF_VISIT,
   /** The birth that would turn its age into a date. */
   BIRTH,
@@ -26,14 +31,20 @@ public enum Awaited {
   /** For a discharge, a stay that has not ended by its time. */
   ADMISSION,
   /** The going of the row by which the patient is in intensive care already at its time. */
-  END_OF_INTENSIVE_CARE;
+  END_OF_INTENSIVE_CARE,
+  /**
+   * For a row that gives a transfer, another of its time. It outlasts the transfer's retraction.
+   */
+  INTENSIVE_CARE;
 
   private static final String TAG = "awaits";
+  private static final String UNTIL_TAG = "until";
 
   /**
    * @param key see {@link #keyOf}
+   * @param until the end of a time in intensive care
    */
-  public record Wait(Awaited kind, long key, When at) {
+  public record Wait(Awaited kind, long key, When at, @Nullable When until) {
     /**
      * @param id names the row's fact
      * @param container the id of the resource with which the memo goes, or empty
@@ -42,6 +53,9 @@ public enum Awaited {
       Event memo = Memos.memo(id, table, version, TAG);
       var tags = new TreeMap<>(memo.details().tags());
       tags.put(TAG, kind + " " + key + " " + Memos.textOf(at));
+      if (until != null) {
+        tags.put(UNTIL_TAG, Memos.textOf(until));
+      }
       if (!container.isEmpty()) {
         tags.put(Tags.CONTAINER, container);
       }
@@ -59,10 +73,18 @@ public enum Awaited {
       }
       List<String> words =
           Splitter.on(' ').limit(3).splitToList(details.tags().getOrDefault(TAG, ""));
+      String until = details.tags().get(UNTIL_TAG);
       return Optional.of(
           new Wait(
-              valueOf(words.get(0)), Long.parseLong(words.get(1)), Memos.whenIn(words.get(2))));
+              valueOf(words.get(0)),
+              Long.parseLong(words.get(1)),
+              Memos.whenIn(words.get(2)),
+              until == null ? null : Memos.whenIn(until)));
     }
+  }
+
+  public boolean isOfPartialDate() {
+    return this == VISIT_IN_MONTH || this == VISIT_IN_YEAR;
   }
 
   /**
@@ -71,8 +93,9 @@ public enum Awaited {
    * @param isResource whether it is FHIR's, whose visits keep their ids through a merge of patients
    */
   public long keyOf(String patient, String visit, boolean isResource) {
-    boolean isOfVisit = this == VISIT || this == ROW_OF_VISIT;
-    return RowIds.hash(name(), isOfVisit && isResource ? "" : patient, isOfVisit ? visit : "")
+    boolean isOfVisit = this == VISIT || this == ROW_OF_VISIT || isOfPartialDate();
+    Awaited named = this == INTENSIVE_CARE ? END_OF_INTENSIVE_CARE : this;
+    return RowIds.hash(named.name(), isOfVisit && isResource ? "" : patient, isOfVisit ? visit : "")
         .getAsLong();
   }
 }

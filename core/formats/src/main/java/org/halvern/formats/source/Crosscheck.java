@@ -14,6 +14,8 @@ import java.util.Map;
  * @param leftRows the corrected rows that the extract no longer has
  * @param movedStays binary event streams of the stored stays that get another patient
  * @param withOutdated hashes of the patients of whom the load has an outdated resource
+ * @param lostBirths likewise of those whose stored birth moves or goes
+ * @param firstEvents by patient whose sex loses its birth, the first of their events
  * @param deathDates by patient, the date of a stored death that the load's events may move
  * @param lastEvents by patient, the last of the events that a death must follow
  * @param lostEvents likewise the last of those that go
@@ -26,6 +28,8 @@ public record Crosscheck(
     List<LeftRow> leftRows,
     List<byte[]> movedStays,
     List<Long> withOutdated,
+    List<Long> lostBirths,
+    Map<String, First> firstEvents,
     Map<String, Long> deathDates,
     Map<String, Last> lastEvents,
     Map<String, Last> lostEvents,
@@ -38,7 +42,7 @@ public record Crosscheck(
 
   private static Crosscheck empty(boolean isAwaited) {
     return new Crosscheck(
-        isAwaited, false, List.of(), List.of(), List.of(), Map.of(), Map.of(), Map.of(), Map.of());
+        isAwaited, false, List.of(), List.of(), List.of(), List.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
   }
 
   /**
@@ -55,6 +59,15 @@ public record Crosscheck(
     }
   }
 
+  /** The first local date of some events, and a time on it that is after none of them. */
+  public record First(long date, long time) {
+    public static final First NONE = new First(Long.MAX_VALUE, Long.MAX_VALUE);
+
+    public First or(First other) {
+      return new First(Math.min(date, other.date), Math.min(time, other.time));
+    }
+  }
+
   /** All that some sites have reported; of none, one that can be filled. */
   public static Crosscheck of(List<Crosscheck> sites) {
     var all =
@@ -64,6 +77,8 @@ public record Crosscheck(
             new ArrayList<>(),
             new ArrayList<>(),
             new ArrayList<>(),
+            new ArrayList<>(),
+            new HashMap<>(),
             new HashMap<>(),
             new HashMap<>(),
             new HashMap<>(),
@@ -72,6 +87,8 @@ public record Crosscheck(
       all.leftRows.addAll(site.leftRows);
       all.movedStays.addAll(site.movedStays);
       all.withOutdated.addAll(site.withOutdated);
+      all.lostBirths.addAll(site.lostBirths);
+      site.firstEvents.forEach((patient, first) -> all.firstEvents.merge(patient, first, First::or));
       all.outlines.putAll(site.outlines);
       all.deathDates.putAll(site.deathDates);
       site.lastEvents.forEach((patient, last) -> all.lastEvents.merge(patient, last, Last::or));
@@ -85,6 +102,8 @@ public record Crosscheck(
     return leftRows.size() > before.leftRows.size()
         || movedStays.size() > before.movedStays.size()
         || withOutdated.size() > before.withOutdated.size()
+        || lostBirths.size() > before.lostBirths.size()
+        || firstEvents.size() > before.firstEvents.size()
         || deathDates.size() > before.deathDates.size()
         || outlines.size() > before.outlines.size();
   }

@@ -24,7 +24,7 @@ public enum Notice {
   STAY_ELSEWHERE,
   /** Likewise a transfer to intensive care. */
   TRANSFER_ELSEWHERE,
-  /** Likewise a table's birth on this date. */
+  /** Likewise a birth on this date. */
   BIRTH_ELSEWHERE,
   /** A row lacks what is {@link Awaited}. It has the details of the memo that says so. */
   WAITS,

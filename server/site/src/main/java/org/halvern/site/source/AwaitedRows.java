@@ -3,7 +3,12 @@ package org.halvern.site.source;
 import com.carrotsearch.hppc.IntLongHashMap;
 import com.carrotsearch.hppc.LongHashSet;
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
+import java.time.YearMonth;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -31,6 +36,15 @@ import org.halvern.storage.SourceRows;
 final class AwaitedRows {
   /** A date this long before the birth is a placeholder, even if it is that of a whole year. */
   private static final long BEFORE_ANY_LIFE = 2 * 366 * Times.SECONDS_PER_DAY;
+
+  /** They share their keys. */
+  private static final Set<Awaited> OF_INTENSIVE_CARE =
+      Set.of(Awaited.END_OF_INTENSIVE_CARE, Awaited.INTENSIVE_CARE);
+
+  /** The kinds of row that the going of an event may change. */
+  private static final Set<Awaited> NEEDING_ONE =
+      Sets.complementOf(
+          Set.of(Awaited.BIRTH, Awaited.FIRST_EVENT, Awaited.ADMISSION, Awaited.INTENSIVE_CARE));
 
   /**
    * What the rows of earlier loads await. Any thread may read it.
@@ -63,6 +77,9 @@ final class AwaitedRows {
   private final ListMultimap<Long, StayTimes> gained = ArrayListMultimap.create();
   private final ListMultimap<Long, StayTimes> lost = ArrayListMultimap.create();
 
+  /** By the same keys, the dates on which a visit that took its date from a row still has one. */
+  private final SetMultimap<Long, Long> datesOfRows = HashMultimap.create();
+
   // By patient, what the load has that stored events may bear on.
   private final ListMultimap<Integer, Wait> ofLoad = ArrayListMultimap.create();
   private final ListMultimap<Integer, StayTimes> transfers = ArrayListMultimap.create();
@@ -70,7 +87,8 @@ final class AwaitedRows {
 
   void noteOfLoad(int patient, Event notice, BatchComparison.Shared shared) {
     Wait.in(notice.details())
-        .filter(wait -> shared.waits().matters && wait.kind() != Awaited.END_OF_INTENSIVE_CARE)
+        .filter(wait -> shared.waits().matters && !wait.kind().isOfPartialDate())
+        .filter(wait -> !OF_INTENSIVE_CARE.contains(wait.kind()))
         .ifPresent(wait -> ofLoad.put(patient, wait));
   }
 
@@ -88,7 +106,10 @@ final class AwaitedRows {
 
   /** An event that the source gains. */
   void noteNew(Event event, BatchComparison.Shared shared) {
-    if (!shared.waits().matters || event.deleted()) {
+    if (!shared.waits().matters) {
+      return;
+    } else if (event.deleted()) {
+      noteIfOfTransfer(event, shared, gained);
       return;
     }
     if (event.code().equals(Codes.ICU_TRANSFER)) {
@@ -99,6 +120,32 @@ final class AwaitedRows {
     for (Awaited kind : shared.waits().kinds) {
       storedKeyOf(kind, event, shared).ifPresent(key -> gain(kind, key, timesOf(kind, event)));
     }
+  }
+
+  /** An event of the load, new or not. */
+  void noteStanding(Event event, BatchComparison.Shared shared) {
+    if (shared.waits().kinds.contains(Awaited.ROW_OF_VISIT)) {
+      storedKeyOf(Awaited.ROW_OF_VISIT, event, shared)
+          .ifPresent(key -> datesOfRows.put(key, event.localDate()));
+    }
+  }
+
+  /** Only once all batches are added. */
+  void noteLostMemo(Event memo, BatchComparison.Shared shared) {
+    noteIfOfTransfer(memo, shared, lost);
+  }
+
+  /** A transfer's memo comes and goes with its row, even if its event was retracted. */
+  private static void noteIfOfTransfer(
+      Event memo, BatchComparison.Shared shared, ListMultimap<Long, StayTimes> changes) {
+    Wait.in(memo.details())
+        .filter(wait -> wait.kind() == Awaited.INTENSIVE_CARE)
+        .filter(wait -> shared.waits().keys.contains(wait.key()))
+        .ifPresent(wait -> changes.put(wait.key(), timesOf(wait)));
+  }
+
+  private static StayTimes timesOf(Wait transfer) {
+    return new StayTimes(transfer.at(), transfer.until(), false);
   }
 
   private void gain(Awaited kind, long key, StayTimes times) {
@@ -118,7 +165,7 @@ final class AwaitedRows {
         births.remove(patient); // Earlier loads were read by it.
       }
     }
-    for (Awaited kind : List.of(Awaited.VISIT, Awaited.END_OF_INTENSIVE_CARE)) {
+    for (Awaited kind : NEEDING_ONE) {
       if (shared.waits().kinds.contains(kind)) {
         storedKeyOf(kind, event, shared).ifPresent(key -> lost.put(key, StayTimes.of(event)));
       }
@@ -127,19 +174,31 @@ final class AwaitedRows {
 
   void add(AwaitedRows more) {
     gained.putAll(more.gained);
+    datesOfRows.putAll(more.datesOfRows);
     ofLoad.putAll(more.ofLoad);
     transfers.putAll(more.transfers);
     births.putAll(more.births);
   }
 
   long heapBytes() {
-    return Held.inEntries(gained.size(), lost.size(), ofLoad.size(), transfers.size())
+    return Held.inEntries(
+            gained.size(), lost.size(), datesOfRows.size(), ofLoad.size(), transfers.size())
         + Held.inTables(births);
   }
 
   void check(BatchComparison.Shared shared, Omissions.Rest rest) {
     if (!gained.isEmpty() || !lost.isEmpty()) {
-      rest.scanWhere(Wait::isIn, _ -> true, memo -> checkMemo(memo, shared.request()));
+      List<Event> ofVisits = new ArrayList<>();
+      rest.scanWhere(
+          Wait::isIn,
+          _ -> true,
+          memo -> {
+            checkMemo(memo, shared.request());
+            if (losesARowOfItsDate(Wait.in(memo.details()).orElseThrow())) {
+              ofVisits.add(memo);
+            }
+          });
+      requireAnotherRow(ofVisits, shared, rest);
     }
     if (!ofLoad.isEmpty() || !transfers.isEmpty() || !births.isEmpty()) {
       rest.scanWhere(
@@ -156,6 +215,32 @@ final class AwaitedRows {
     }
   }
 
+  private boolean losesARowOfItsDate(Wait wait) {
+    return wait.kind() == Awaited.ROW_OF_VISIT
+        && !datesOfRows.containsEntry(wait.key(), wait.at().date())
+        && lost.get(wait.key()).stream().anyMatch(row -> row.start().date() == wait.at().date());
+  }
+
+  private void requireAnotherRow(
+      List<Event> ofVisits, BatchComparison.Shared shared, Omissions.Rest rest) {
+    if (ofVisits.isEmpty()) {
+      return;
+    }
+    rest.scanWhere(
+        _ -> true,
+        _ -> true,
+        row -> {
+          if (!row.deleted()) {
+            noteStanding(row, shared);
+          }
+        });
+    for (Event memo : ofVisits) {
+      if (losesARowOfItsDate(Wait.in(memo.details()).orElseThrow())) {
+        throw refusal(shared.request(), Awaited.ROW_OF_VISIT, memo);
+      }
+    }
+  }
+
   private void checkMemo(Event memo, LoadRequest request) {
     Wait wait = Wait.in(memo.details()).orElseThrow();
     List<StayTimes> coming = gained.get(wait.key());
@@ -164,6 +249,9 @@ final class AwaitedRows {
     boolean changesTheRow =
         switch (wait.kind()) {
           case VISIT -> !(coming.isEmpty() && going.isEmpty()) && coming.stream().allMatch(meets);
+          // An emergency phase may have lain there all along.
+          case VISIT_IN_MONTH, VISIT_IN_YEAR ->
+              coming.stream().filter(meets).count() > going.stream().filter(meets).count();
           case END_OF_INTENSIVE_CARE ->
               going.stream().anyMatch(meets) && coming.stream().noneMatch(meets);
           default -> coming.stream().anyMatch(meets);
@@ -183,14 +271,17 @@ final class AwaitedRows {
     }
     if (isOfTransfer(row)) {
       StayTimes stored = StayTimes.of(row);
-      if (transfers.get(patient).stream()
-          .anyMatch(own -> own.takesIn(stored.start()) || stored.takesIn(own.start()))) {
+      if (transfers.get(patient).stream().anyMatch(own -> areOneTime(own, stored))) {
         throw refusal(request, Awaited.END_OF_INTENSIVE_CARE, row);
       }
     }
     if (births.containsKey(patient) && isPlaceholder(row, births.get(patient))) {
       throw refusal(request, Awaited.BIRTH, row);
     }
+  }
+
+  private static boolean areOneTime(StayTimes transfer, StayTimes other) {
+    return transfer.takesIn(other.start()) || other.takesIn(transfer.start());
   }
 
   /** Its row's other events still show a transfer that was corrected by id. */
@@ -230,7 +321,11 @@ final class AwaitedRows {
       case VISIT ->
           Omissions.VISITS.contains(Differences.tableOf(event))
               && !event.code().equals(Codes.DISCHARGE);
-      case ROW_OF_VISIT -> hasOwnDate;
+      case VISIT_IN_MONTH, VISIT_IN_YEAR ->
+          concerns(Awaited.VISIT, event) && !event.code().equals(Codes.ICU_TRANSFER);
+      // A discharge has none of its visit's tags.
+      case ROW_OF_VISIT -> hasOwnDate && !event.code().equals(Codes.DISCHARGE);
+      case INTENSIVE_CARE -> false; // Only memos are compared.
       case BIRTH -> event.code().equals(Codes.BIRTH);
       case FIRST_EVENT -> true;
       case ADMISSION -> event.code().equals(Codes.STAY);
@@ -249,6 +344,10 @@ final class AwaitedRows {
     When at = wait.at();
     return switch (wait.kind()) {
       case VISIT -> times.start().date() != at.date();
+      case VISIT_IN_MONTH ->
+          YearMonth.from(times.start().localDate()).equals(YearMonth.from(at.localDate()));
+      case VISIT_IN_YEAR -> times.start().localDate().getYear() == at.localDate().getYear();
+      case INTENSIVE_CARE -> areOneTime(timesOf(wait), times);
       case BIRTH -> true;
       case ROW_OF_VISIT, FIRST_EVENT -> times.start().date() < at.date();
       case ADMISSION ->
@@ -260,12 +359,13 @@ final class AwaitedRows {
   private static Refusal refusal(LoadRequest request, Awaited kind, Event stored) {
     String both =
         switch (kind) {
-          case VISIT -> "a row with no full date, and the visit that dates it";
+          case VISIT, VISIT_IN_MONTH, VISIT_IN_YEAR ->
+              "a row with no full date, and the visit that dates it";
           case ROW_OF_VISIT -> "a visit with no full date, and the row that dates it";
           case BIRTH -> "a birth, and a row with an age or a date before it";
           case FIRST_EVENT -> "a row with no time, and the birth or first event that dates it";
           case ADMISSION -> "an admission, and its discharge";
-          case END_OF_INTENSIVE_CARE -> "both are of one time in intensive care";
+          case END_OF_INTENSIVE_CARE, INTENSIVE_CARE -> "both are of one time in intensive care";
         };
     return Omissions.refusal(
         request,

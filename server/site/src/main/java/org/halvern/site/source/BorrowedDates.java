@@ -4,7 +4,9 @@ import com.carrotsearch.hppc.LongHashSet;
 import com.google.common.hash.Hashing;
 import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.dataset.Tags;
+import org.halvern.formats.source.Crosscheck;
 import org.halvern.formats.source.LoadOrder;
+import org.halvern.model.Details;
 import org.halvern.model.Event;
 
 /**
@@ -13,15 +15,19 @@ import org.halvern.model.Event;
  */
 final class BorrowedDates {
 
-  private static final long ANY_DATE = Long.MIN_VALUE;
-
   // Hashes of the dates that rows may have taken, and of patients.
   private final LongHashSet standing = new LongHashSet();
   private final LongHashSet gone = new LongHashSet();
+  private final LongHashSet lostBirths = new LongHashSet();
 
   /** An event of the load. */
   void noteStanding(Event event) {
     note(event, standing);
+  }
+
+  /** One that the load deals to another site. */
+  void noteBirth(String patient, long date) {
+    standing.add(ofBirth(patient, date));
   }
 
   /**
@@ -32,9 +38,8 @@ final class BorrowedDates {
   void noteGone(Event row, String patient) {
     if (!row.code().equals(Codes.BIRTH)) {
       note(row, gone);
-    } else if (standing.contains(ofBirth(patient, ANY_DATE))
-        && !standing.contains(ofBirth(patient, row.localDate()))) {
-      gone.add(ofAge(row));
+    } else if (!standing.contains(ofBirth(patient, row.localDate()))) {
+      lostBirths.add(ofAge(row));
     }
   }
 
@@ -43,30 +48,45 @@ final class BorrowedDates {
   }
 
   long heapBytes() {
-    return Held.inTables(standing, gone);
+    return Held.inTables(standing, gone, lostBirths);
+  }
+
+  /** Tells the other sites of a dealt load, which may have the patients' ages. */
+  void reportTo(Crosscheck report) {
+    for (var patient : lostBirths) {
+      report.lostBirths().add(patient.value);
+    }
   }
 
   void check(LoadRequest request, Omissions.Rest rest) {
+    if (request.order().kind() == LoadOrder.Kind.RESOURCES) {
+      gone.addAll(lostBirths);
+      request.order().crosscheck().lostBirths().forEach(gone::add);
+    }
     gone.removeAll(standing);
     if (gone.isEmpty()) {
       return;
     }
-    boolean hasAges = request.order().kind() == LoadOrder.Kind.RESOURCES;
     rest.scanWhere(
-        details -> details.tags().containsKey(Tags.WRITTEN_DATE),
+        details -> details.tags().containsKey(Tags.WRITTEN_DATE) || hasBorrowedEnd(details),
         _ -> true,
         row -> {
           String table = Differences.tableOf(row);
-          boolean isAlone = row.details().dateAlone() && !UndatedDeaths.isDeath(row);
+          boolean isBorrowed = row.details().tags().containsKey(Tags.WRITTEN_DATE);
+          boolean isAlone = isBorrowed && row.details().dateAlone() && !UndatedDeaths.isDeath(row);
           if ((isAlone && gone.contains(ofVisit(row)))
-              || (isAlone && hasAges && gone.contains(ofAge(row)))
-              || (table.equals("Observation") && gone.contains(ofReport(row)))) {
+              || ((isAlone || hasBorrowedEnd(row.details())) && gone.contains(ofAge(row)))
+              || (isBorrowed && table.equals("Observation") && gone.contains(ofReport(row)))) {
             throw Omissions.refusal(
                 request,
                 "moves or removes a visit, report or birth that gave an earlier row its date",
                 table);
           }
         });
+  }
+
+  static boolean hasBorrowedEnd(Details details) {
+    return Tags.NONE.equals(details.tags().get(Tags.WRITTEN_END));
   }
 
   private static void note(Event event, LongHashSet dates) {
@@ -79,7 +99,7 @@ final class BorrowedDates {
     } else if (table.equals("DiagnosticReport")) {
       dates.add(ofReport(event));
     } else if (event.code().equals(Codes.BIRTH)) {
-      dates.addAll(ofBirth(event.patient(), ANY_DATE), ofBirth(event.patient(), event.localDate()));
+      dates.add(ofBirth(event.patient(), event.localDate()));
     }
   }
 
@@ -96,7 +116,7 @@ final class BorrowedDates {
   }
 
   private static long ofAge(Event event) {
-    return hash('a', event.patient(), "", ANY_DATE);
+    return hash('a', event.patient(), "", 0);
   }
 
   private static long hash(char kind, String patient, String visit, long date) {

@@ -220,6 +220,9 @@ final class DataSetEvents {
         && UndatedDeaths.isOne(event)
         && (stored == null || !UndatedDeaths.isAgain(event, stored.event()))) {
       postpone(event, ids, stored, findings.deathsWithoutDate);
+    } else if (ids.isUndated() && losesItsBirth(event, ids)) {
+      noteChange(event, ids);
+      findings.droppedBirths.noteSex(event, /* isDated= */ true);
     } else if (stored == null || !keepsDates || ids.resource().isEmpty()) {
       noteStanding(event);
       compare(event, ids);
@@ -233,6 +236,13 @@ final class DataSetEvents {
       noteStanding(dated);
       compare(dated, ids);
     }
+  }
+
+  /** For an event that its resource gives no date. */
+  private boolean losesItsBirth(Event event, Ids ids) {
+    return request.addsToDataSet()
+        && StoredDates.isSex(event)
+        && StoredDates.counterpart(Codes.BIRTH, resources.rowsOf(ids.resource())).isPresent();
   }
 
   /** The source's row that said the same, if the event's date may depend on it. */
@@ -408,6 +418,10 @@ final class DataSetEvents {
         placeholders.add(request.placeholder(stored, version));
       } else if (UndatedDeaths.isOne(stored)) {
         postpone(version.onto(stored), ids, row, findings.deathsWithoutDate);
+      } else if (losesItsBirth(stored, ids)) {
+        noteChange(withdrawal, ids);
+        findings.droppedBirths.noteSex(
+            version.onto(stored.withCode(code.get())), /* isDated= */ false);
       } else {
         compare(version.onto(stored.withCode(code.get())), ids);
       }
@@ -465,6 +479,7 @@ final class DataSetEvents {
     }
     findings.noteGained(lastNumber, event, shared);
     findings.borrowedDates.noteStanding(event);
+    findings.waits.noteStanding(event, shared);
   }
 
   /** Returns whether the event stands for one of those things that are never stored. */
@@ -512,6 +527,8 @@ final class DataSetEvents {
     } else if (notice == Notice.ROW_OF_PATIENT
         && Differences.tableOf(sent).equals(PersonMemos.TABLE)) {
       PersonRows.overtakeMemo(PersonMemos.UNDATED_SEX, sent.patient(), shared, batch);
+    } else if (notice == Notice.BIRTH_ELSEWHERE) {
+      findings.borrowedDates.noteBirth(name, sent.localDate());
     } else if (notice == Notice.NEW_SITE) {
       findings.omissions.noteNewSite();
     } else if (notice == Notice.ROW_KEY) {
@@ -549,7 +566,12 @@ final class DataSetEvents {
           findings.dependents.noteVisitElsewhere(patient, sent.details().visit());
       case ROW_OF_PATIENT -> shared.rowKeys().noteRowOfPatient(patient, sent);
       case ROW_KEY, NEW_SITE, WAIT_OVER -> {}
-      case BIRTH_ELSEWHERE -> findings.waits.noteBirth(patient, sent, shared);
+      case BIRTH_ELSEWHERE -> {
+        // A FHIR delta repeats every Patient, so its site reports which births are new.
+        if (request.order().kind() == LoadOrder.Kind.TABLES) {
+          findings.waits.noteBirth(patient, sent, shared);
+        }
+      }
       case WAITS -> findings.waits.noteOfLoad(patient, sent, shared);
       case TRANSFER_ELSEWHERE -> findings.waits.noteTransfer(patient, sent, shared);
       case STAY_ELSEWHERE -> findings.omissions.noteNewStay(patient, sent);

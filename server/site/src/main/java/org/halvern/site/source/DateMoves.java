@@ -1,5 +1,6 @@
 package org.halvern.site.source;
 
+import org.halvern.formats.dataset.Codes;
 import static org.halvern.model.Times.SECONDS_PER_DAY;
 
 import com.carrotsearch.hppc.LongHashSet;
@@ -54,6 +55,9 @@ final class DateMoves implements Closeable {
 
   /** The id of what marks, in an outline, a date that gains events. */
   private static final String NEW_DATE = "d";
+
+  /** Likewise one that gains a birth. */
+  private static final String NEW_BIRTH = "b";
 
   /** Likewise the time of an event that goes. */
   private static final String LOST = "l";
@@ -170,16 +174,26 @@ final class DateMoves implements Closeable {
   /** Those who lose a timed event, by what the sites of a dealt load have reported. */
   static Set<String> patientsWhoLose(Crosscheck sites) throws IOException {
     Set<String> names = new HashSet<>();
+    forEachMark(sites, LOST, mark -> names.add(mark.patient()));
+    return names;
+  }
+
+  /** Likewise passes on the patient and date of each birth that is new or has moved. */
+  static void forEachNewBirth(Crosscheck sites, Consumer<Event> action) throws IOException {
+    forEachMark(sites, NEW_BIRTH, action);
+  }
+
+  private static void forEachMark(Crosscheck sites, String id, Consumer<Event> action)
+      throws IOException {
     for (byte[] outline : sites.outlines().values()) {
       new EventStreamReader(new ByteArrayInputStream(outline))
           .transferTo(
               event -> {
-                if (event.id().equals(LOST)) {
-                  names.add(event.patient());
+                if (event.id().equals(id)) {
+                  action.accept(event);
                 }
               });
     }
-    return names;
   }
 
   private void takeOutlinesOfOtherSites() throws IOException {
@@ -188,7 +202,7 @@ final class DateMoves implements Closeable {
         new EventStreamReader(new ByteArrayInputStream(outline.getValue()))
             .transferTo(
                 event -> {
-                  if (!event.id().equals(NEW_DATE)) {
+                  if (!event.id().equals(NEW_DATE) && !event.id().equals(NEW_BIRTH)) {
                     keep(event);
                   }
                   if (!event.id().equals(PlacedEvents.OUTLINED)) {
@@ -200,6 +214,7 @@ final class DateMoves implements Closeable {
   }
 
   private void keep(Event event) {
+    wards.noteIfDischarge(event);
     Difference.write(events, event);
     count++;
   }
@@ -235,6 +250,7 @@ final class DateMoves implements Closeable {
           });
     }
     events.finish();
+    wards.findThoseOfDischarges(stored, gone);
     long parts = Math.ceilDiv(count, EVENTS_AT_ONCE);
     for (long part : LongStream.range(0, parts).toArray()) {
       ListMultimap<String, Event> byPatient = ArrayListMultimap.create();
@@ -256,6 +272,7 @@ final class DateMoves implements Closeable {
                   before.stream()
                       .map(event -> PlacedEvents.released(event, times))
                       .map(event -> isOwn(event) ? wards.afterItsWard(event, finder, gone) : event)
+                      .map(event -> isOwn(event) ? wards.afterItsWards(event, before) : event)
                       .toList());
           for (int i = 0; i < before.size(); i++) {
             Event old = before.get(i);
@@ -316,13 +333,18 @@ final class DateMoves implements Closeable {
   }
 
   private static void write(List<Event> ofPatient, EventSink outline) throws IOException {
+    Set<Long> births =
+        ofPatient.stream()
+            .filter(event -> isNew(event) && event.code().equals(Codes.BIRTH))
+            .map(Event::localDate)
+            .collect(Collectors.toSet());
     for (long date :
         ofPatient.stream()
             .filter(DateMoves::isNew)
             .flatMapToLong(DateMoves::edgesOf)
             .distinct()
             .toArray()) {
-      outline.write(mark(NEW_DATE, ofPatient.getFirst().patient(), date));
+      outline.write(mark(births.contains(date) ? NEW_BIRTH : NEW_DATE, ofPatient.getFirst().patient(), date));
     }
     for (Event event : PlacedEvents.outline(ofPatient)) {
       outline.write(event);

@@ -144,6 +144,7 @@ public final class Difference implements Closeable {
         findings.movedStays.check(moved, shared, restOf(shared), crosscheck);
       }
       if (request.isDataSet()) {
+        findings.droppedBirths.place(moved, shared, this);
         placeDeaths(shared, moved);
       }
       if (!request.order().confirmed()) {
@@ -342,7 +343,7 @@ public final class Difference implements Closeable {
         scanStanding(shared, variant, patient, row -> action.accept(row.event()));
   }
 
-  private void requireNothingOmitted(BatchComparison.Shared shared) {
+  private void requireNothingOmitted(BatchComparison.Shared shared) throws IOException {
     Omissions.Rest rest = restOf(shared);
     findings.merges.check(shared, rest);
     findings.deathsWithoutDate.forEach(
@@ -360,6 +361,13 @@ public final class Difference implements Closeable {
     findings.dependents.check(request, shared.patients(), rest);
     findings.personRows.check(shared, rest);
     findings.wards.check(request, rest);
+    if (dateMoves != null && request.order().kind() == LoadOrder.Kind.RESOURCES) {
+      findings.borrowedDates.reportTo(crosscheck);
+      DateMoves.forEachNewBirth(
+          request.order().crosscheck(),
+          birth ->
+              findings.waits.noteBirth(shared.patients().numberOf(birth.patient()), birth, shared));
+    }
     findings.waits.check(shared, rest);
     findings.borrowedDates.check(request, rest);
   }
@@ -510,6 +518,7 @@ public final class Difference implements Closeable {
     Event event = row.event();
     if (request.isDataSet() && event.deleted()) {
       findings.wardEnds.noteLost(event, request);
+      findings.waits.noteLostMemo(event, shared);
       if (dateMoves != null) {
         dateMoves.noteLostMemo(event);
       }

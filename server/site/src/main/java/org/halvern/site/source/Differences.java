@@ -45,6 +45,7 @@ final class Differences {
   final AwaitedRows waits = new AwaitedRows();
   final OutdatedDates outdatedDates = new OutdatedDates();
   final BorrowedDates borrowedDates = new BorrowedDates();
+  final DroppedBirths droppedBirths = new DroppedBirths();
   final UndatedDeaths undatedDeaths = new UndatedDeaths();
 
   final DealtDeaths dealtDeaths = new DealtDeaths();
@@ -128,6 +129,7 @@ final class Differences {
     waits.add(more.waits);
     outdatedDates.add(more.outdatedDates);
     borrowedDates.add(more.borrowedDates);
+    droppedBirths.add(more.droppedBirths);
     undatedDeaths.add(more.undatedDeaths);
     reliedOn.addAll(more.reliedOn);
     merges.add(more.merges);
@@ -159,6 +161,7 @@ final class Differences {
         + waits.heapBytes()
         + outdatedDates.heapBytes()
         + borrowedDates.heapBytes()
+        + droppedBirths.heapBytes()
         + undatedDeaths.heapBytes()
         + dealtDeaths.heapBytes()
         + movedStays.heapBytes()

@@ -19,13 +19,15 @@ final class StoredDates {
 
   private StoredDates() {}
 
+  static boolean isSex(Event event) {
+    return event.code().startsWith(SEX);
+  }
+
   /** The resource's stored event that says the same kind of thing. */
   static Optional<Row> counterpart(String code, List<Row> rows) {
     return rows.stream()
         .filter(
-            row ->
-                row.event().code().equals(code)
-                    || (code.startsWith(SEX) && row.event().code().startsWith(SEX)))
+            row -> row.event().code().equals(code) || (code.startsWith(SEX) && isSex(row.event())))
         .findFirst();
   }
 
@@ -35,7 +37,7 @@ final class StoredDates {
   static Event keptIn(Event event, boolean isBorrowed, Event stored) {
     if (!event.patient().equals(stored.patient())) {
       return event;
-    } else if (isBorrowed && event.code().startsWith(SEX)) {
+    } else if (isBorrowed && isSex(event)) {
       return stored.time() < event.time() ? datedAs(event, stored) : event;
     }
     boolean isUnmoved = event.details().dateAlone() && event.time() == event.localDate();

@@ -1,0 +1,247 @@
+package org.halvern.cli.cases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.halvern.cli.Run;
+import org.halvern.model.Event;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A FHIR delta changes what a stored resource was dated by. It stops, or gives what a first load
+ * does. In a resource, {@code #} stands for a number: each test has a source of its own, and where
+ * it deals, so many copies of its patient that some of them lie at both sites.
+ */
+final class ChangedLaterTest {
+  private static final String PATIENT = "p#";
+  private static final String BORN = Fhir.patient(PATIENT, 1, "");
+  private static final String UNBORN = Fhir.resource("Patient", PATIENT, 2, ",'gender':'female'");
+  private static final String IN_V = ",'encounter':{'reference':'Encounter/v#'}";
+
+  private static Hospitals sites;
+  private static int source;
+  private String where = "--site=a";
+  private int day;
+
+  @BeforeAll
+  static void start(@TempDir Path folder) throws IOException {
+    sites = new Hospitals(folder);
+  }
+
+  @AfterAll
+  static void stop() {
+    sites.close();
+  }
+
+  @BeforeEach
+  void nameTheSource() {
+    source++;
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--site=a", "--deal"})
+  void aNewBirthStopsAtAnEventOfOverAYearBefore(String option) throws IOException {
+    where = option;
+    String early = result("r#", 1, "1940-01-01", "");
+    // One at a time, since any copy that lies at one site would stop them all.
+    for (int copy = 0; copy < copies(); copy++) {
+      String[] rows = {numbered(BORN, copy), numbered(early, copy)};
+      load(rows[1]).succeeded();
+      assertThat(load(rows[0]).expect(2).err()).contains("all Observation");
+      load(rows).succeeded();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"--site=a,onset", "--deal,onset", "--site=a,abatement", "--deal,abatement"})
+  void aBirthThatMovesOrGoesStopsAtAnAge(String option, String edge) throws IOException {
+    where = option;
+    String age =
+        ",'%sAge':{'value':40,'code':'a','system':'http://unitsofmeasure.org'}".formatted(edge);
+    String aged = condition(edge.equals("onset") ? age : ",'onsetDateTime':'1980-01-01'" + age);
+    for (int copy = 0; copy < copies(); copy++) {
+      String row = numbered(aged, copy);
+      String moved = numbered(Fhir.patient(PATIENT, 3, "").replace("1950", "1951"), copy);
+      load(numbered(BORN, copy), row).succeeded();
+      load(numbered(Fhir.patient(PATIENT, 2, ""), copy)).succeeded();
+      for (String change : List.of(moved, numbered(UNBORN, copy))) {
+        assertThat(load(change).expect(2).err()).contains("all Condition");
+      }
+      load(moved, row).succeeded();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--site=a", "--deal"})
+  void aSexGoesToTheFirstEventOnceTheBirthIsDropped(String option) throws IOException {
+    where = option;
+    String first = result("r#", 1, "2024-01-02T06:00:00+09:00", "");
+    load(BORN, first).succeeded();
+    load(UNBORN).succeeded();
+    assertIsFirstLoadOf(UNBORN, first);
+
+    String later = result("s#", 1, "2024-03-01", "");
+    String again = UNBORN.replace("'2'", "'4'");
+    load(Fhir.patient(PATIENT, 3, "")).succeeded();
+    load(again, later).succeeded();
+    assertIsFirstLoadOf(again, first, later);
+  }
+
+  @Test
+  void orGoesIfThereIsNone() throws IOException {
+    load(BORN).succeeded();
+    load(UNBORN).succeeded();
+    assertThat(events("p")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"--site=a,2024-01", "--deal,2024-01", "--site=a,2024"})
+  void aVisitThatMovesIntoAMonthOrYearNeedsThatRow(String option, String partial)
+      throws IOException {
+    where = option;
+    String vague = condition(IN_V + ",'onsetDateTime':'%s'".formatted(partial));
+    load(Fhir.stay("v#", 1, PATIENT, "2023-12-20", "2024-01-09"), vague).succeeded();
+    load(Fhir.stay("v#", 2, PATIENT, "2023-12-21", "2024-01-10")).succeeded();
+    String moved = Fhir.stay("v#", 3, PATIENT, "2024-01-05", "2024-01-10");
+    assertThat(load(moved).expect(2).err()).contains("all Condition");
+    load(moved, vague).succeeded();
+    assertIsFirstLoadOf(moved, vague);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--site=a", "--deal"})
+  void theRowThatDatedAVisitGoesOnlyWithThatVisit(String option) throws IOException {
+    where = option;
+    String visit =
+        Fhir.resource("Encounter", "v#", 1, Fhir.subject(PATIENT) + ",'class':{'code':'AMB'}");
+    String last = result("t#", 1, "2024-01-05", IN_V);
+    load(visit, result("r#", 1, "2024-01-02", IN_V), result("s#", 1, "2024-01-02", IN_V), last)
+        .succeeded();
+    load(Fhir.deletion("Observation/s#")).succeeded();
+    String gone = Fhir.deletion("Observation/r#");
+    assertThat(load(gone).expect(2).err()).contains("all Encounter");
+    load(gone, visit, last).succeeded();
+    assertIsFirstLoadOf(visit, last);
+  }
+
+  @Test
+  void aRetractedTransferStillStandsForTheOtherRowsOfItsTime() throws IOException {
+    String unit = Fhir.resource("Location", "icu", 1, ",'type':[{'coding':[{'code':'ICU'}]}]");
+    UnaryOperator<String> inUnit =
+        visit ->
+            visit
+                .replace("IMP", "AMB")
+                .replace(
+                    "'period'",
+                    "'location':[{'location':{'reference':'Location/icu'},%s}],'period'"
+                        .formatted(visit.replaceAll(".*('period':\\{.*?}).*", "$1")));
+    String whole = inUnit.apply(Fhir.stay("v#", 1, PATIENT, "2024-01-02", "2024-01-09"));
+    String bed = inUnit.apply(Fhir.stay("w#", 1, PATIENT, "2024-01-03", "2024-01-05"));
+    load(unit, whole).succeeded();
+    sites.write("a", Hospitals.retraction(sites.only(numbered(PATIENT, 0), "ADT:icu_transfer")));
+
+    assertThat(load(unit, bed).expect(2).err()).contains("intensive care");
+    load(unit, whole, bed).succeeded();
+    load(unit, whole.replace("'1'", "'2'")).succeeded();
+    assertThat(sites.with("ADT:icu_transfer")).isEmpty();
+    String gone = Fhir.deletion("Encounter/v#");
+    assertThat(load(gone).expect(2).err()).contains("intensive care");
+    load(unit, gone, bed).succeeded();
+    assertIsFirstLoadOf(unit, bed);
+  }
+
+  @Test
+  void aDischargeFollowsAWardWithNoCode() throws IOException {
+    String stay = Fhir.stay("v#", 1, PATIENT, "2024-01-05T08:00:00Z", "2024-01-09");
+    String ward =
+        Fhir.stay("w#", 1, PATIENT, "2024-01-09T14:00:00Z", "2024-01-09")
+            .replace("'status'", "'partOf':{'reference':'Encounter/v#'},'status'");
+    load(stay).succeeded();
+    load(ward).succeeded();
+    assertIsFirstLoadOf(stay, ward);
+
+    String earlier = ward.replace("'1'", "'2'").replace("T14", "T11");
+    load(earlier).succeeded();
+    assertIsFirstLoadOf(stay, earlier);
+
+    String result = result("r#", 1, "2024-01-09T16:00:00Z", IN_V.replace("v#", "w#"));
+    load(result).succeeded();
+    assertIsFirstLoadOf(stay, earlier, result);
+
+    load(Fhir.deletion("Encounter/w#")).succeeded();
+    assertIsFirstLoadOf(stay, result);
+  }
+
+  private static String result(String id, long version, String time, String more) {
+    return Fhir.observation(id, version, PATIENT, time, Fhir.loinc("1-1") + more);
+  }
+
+  private static String condition(String more) {
+    return Fhir.resource(
+        "Condition", "c#", 1, Fhir.subject(PATIENT) + "," + Fhir.loinc("2-2") + more);
+  }
+
+  private static String numbered(String resource, int copy) {
+    return resource.replace("#", source + "-" + copy);
+  }
+
+  private int copies() {
+    return where.equals("--deal") ? 5 : 1;
+  }
+
+  private Path export(String... resources) throws IOException {
+    return sites.folder(
+        "all.ndjson",
+        Fhir.lines(
+            IntStream.range(0, copies())
+                .boxed()
+                .flatMap(copy -> Stream.of(resources).map(one -> numbered(one, copy)))
+                .distinct()
+                .toList()));
+  }
+
+  private Run load(String... resources) throws IOException {
+    Path delta = export(resources);
+    Files.writeString(delta.resolve("manifest.json"), Fhir.manifest(++day, /* isDelta= */ true));
+    return sites.run("load", where, delta, "--source", "s" + source);
+  }
+
+  private void assertIsFirstLoadOf(String... resources) throws IOException {
+    List<String> loaded = events("p");
+    // Ids of its own keep this load's patients, and so its visits, apart.
+    sites
+        .load(
+            export(resources), "--source", "first" + source, "--ids", "local", "--replace", "--yes")
+        .succeeded();
+    assertThat(loaded).isNotEmpty().isEqualTo(events("local:a:p"));
+  }
+
+  private static List<String> events(String start) {
+    String prefix = start + source + "-";
+    return sites.events().stream()
+        .filter(event -> event.patient().startsWith(prefix))
+        .map(
+            event ->
+                String.join(
+                    " ",
+                    event.patient().substring(prefix.length()),
+                    event.code(),
+                    event.localDate() + " " + event.time(),
+                    String.valueOf(event.atEnd().map(Event::time))))
+        .sorted()
+        .toList();
+  }
+}

@@ -6,5 +6,5 @@
 - **Fix.** The load leaves a row for each such id among its source's (`SupersededIds`). A correction of an id that has only that row is refused with 409, and told to start from a new export.
 - **Not taken.** Passing the correction on to the new id. The row would have to name it in a tag, each distinct set of tags takes heap, and all rows of an extract may change.
 - **Cost.** One stored row for each changed event. A request that corrects an id of a table's shape takes one more log entry, and two look-ups for each; not measured.
-- **What is left.** A correction that is checked before that load counts, and logged after it, still takes effect only at the next load.
+- **What was left,** and mended later: [a correction that races that load](old-id-races-reload.md).
 - **Test.** The case `ids-of-0-2`.

@@ -1,6 +1,7 @@
 package org.halvern.cli.cases;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.halvern.cli.cases.Hospitals.POTASSIUM;
 import static org.halvern.cli.cases.Hospitals.corrected;
 import static org.halvern.cli.cases.Hospitals.retraction;
@@ -208,8 +209,12 @@ final class CorrectedRowsTest {
     assertThat(sites.events()).extracting(Event::patient).containsOnly("other");
   }
 
-  @Test
-  void whenItComesWhileALoadChangesTheEventsId() throws IOException {
+  /**
+   * @param isLate whether the correction, in a file, was compared before the load and counts after
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whenItComesWhileALoadChangesTheEventsId(boolean isLate) throws IOException {
     var source = new SiteSource(sites.client(), "a", "omop");
     var order =
         new LoadOrder(
@@ -227,12 +232,21 @@ final class CorrectedRowsTest {
         EventFields.of("cBBBBBBBBBBBBBB " + old.id(), 1, "p1", POTASSIUM, 60, 7, "", tagged);
     source.load(order, body -> body.write(EventStream.encode(List.of(old))));
     Event retraction = retraction(sites.only("p1", POTASSIUM));
+    byte[] reload = EventStream.encode(List.of(SupersededIds.notice(old), mended));
     // The check runs once the site has compared the load with its events.
-    source.load(
-        order,
-        body -> body.write(EventStream.encode(List.of(SupersededIds.notice(old), mended))),
-        () -> sites.write("a", retraction));
-    assertThat(sites.events()).isEmpty();
+    if (isLate) {
+      var file = new SiteSource(sites.client(), "a", "fixes");
+      assertThatThrownBy(
+              () ->
+                  file.load(
+                      LoadOrder.PLAIN,
+                      body -> body.write(EventStream.encode(List.of(retraction))),
+                      () -> source.load(order, body -> body.write(reload))))
+          .hasMessageContaining("from a new export");
+    } else {
+      source.load(order, body -> body.write(reload), () -> sites.write("a", retraction));
+      assertThat(sites.events()).isEmpty();
+    }
   }
 
   /** The site stores the correction as release 0.2 did, since it has yet to see the row. */

@@ -36,6 +36,7 @@ final class Middleman implements AutoCloseable {
   private final HttpServer server =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
   private final AtomicReference<Trap> trap = new AtomicReference<>();
+  private final AtomicReference<String> refused = new AtomicReference<>();
   private volatile Throwable failure;
 
   Middleman() throws IOException {
@@ -50,8 +51,21 @@ final class Middleman implements AutoCloseable {
     trap.set(new Trap(line, meddling));
   }
 
+  /** Answers 400 to the next request whose whole URL matches, and does not pass it on. */
+  void refuseOnce(String url) {
+    refused.set(url);
+  }
+
   private void relay(HttpExchange exchange) throws IOException {
     try (exchange) {
+      String url = refused.get();
+      if (url != null
+          && exchange.getRequestURI().toString().matches(url)
+          && refused.compareAndSet(url, null)) {
+        exchange.getRequestBody().readAllBytes();
+        exchange.sendResponseHeaders(400, -1);
+        return;
+      }
       HttpRequest.Builder copy =
           HttpRequest.newBuilder(exchange.getRequestURI())
               .method(
@@ -87,7 +101,7 @@ final class Middleman implements AutoCloseable {
     ProxySelector.setDefault(before);
     server.stop(0);
     http.shutdownNow();
-    if (failure != null || trap.get() != null) {
+    if (failure != null || trap.get() != null || refused.get() != null) {
       throw new AssertionError("the meddling failed, or its request never came", failure);
     }
   }

@@ -2,6 +2,7 @@ package org.halvern.cli.cases;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,13 +10,11 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.halvern.cli.Run;
 import org.halvern.model.Event;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -193,36 +192,40 @@ final class RowsInTwoLoadsTest {
         .isGreaterThan(placed.localDate());
   }
 
-  /** Site a has its share already, as when only site b failed to save. */
-  @Test
-  @KnownBug("the dates alone after the repeat")
-  void theRepeatOfADealtDeltaMovesDatesForWhatOthersHaveSaved() throws IOException {
+  /**
+   * @param date of the stored dates alone, which follow the delta's events only on the second
+   */
+  @ParameterizedTest
+  @CsvSource({"2024-01-02,2", "2024-01-05,0"})
+  void theRepeatOfADealtDeltaStopsIfItMovedDatesForWhatOthersHaveSaved(String date, int exit)
+      throws IOException {
     String prefix = "r" + ++patient + "-";
-    IntFunction<String> evening =
-        i ->
-            Fhir.observation(
-                "e" + i, 1, prefix + i, "2024-01-01T22:00:00-05:00", Fhir.loinc("5-5"));
-    IntFunction<String> nextDay =
-        i -> Fhir.observation("n" + i, 1, prefix + i, "2024-01-02", Fhir.loinc("6-6"));
-    Path delta = fhir(IntStream.range(0, 16).mapToObj(evening).toArray(String[]::new));
-    sites.run("load", "--deal", "--source", "trial", delta).succeeded();
-    String[] share =
-        sites.events("a").stream()
-            .filter(event -> event.code().equals("LOINC:5-5"))
-            .map(
-                event ->
-                    evening.apply(Integer.parseInt(event.patient().substring(prefix.length()))))
-            .toArray(String[]::new);
-    load("--deal", fhir(IntStream.range(0, 16).mapToObj(nextDay).toArray(String[]::new)))
-        .succeeded();
-    load("--site=a", fhir(share)).succeeded();
-    load("--deal", delta).succeeded();
+    String[] evenings = results("e", prefix, "2024-01-01T22:00:00-05:00");
+    String[] dates = results("n", prefix, date);
+    load("--deal", fhir(dates)).succeeded();
+    try (var between = new Middleman()) {
+      between.refuseOnce(".*/loads\\?generation=\\d+&change=\\d+");
+      assertThat(load("--deal", fhir(evenings)).err()).contains("Not acknowledged by");
+    }
+    Run repeat = load("--deal", fhir(evenings)).expect(exit);
+    if (exit != 0) {
+      assertThat(repeat.err()).contains("--replace");
+      load("--deal", fhir(ObjectArrays.concat(evenings, dates, String.class)), "--replace")
+          .succeeded();
+    }
+    load("--deal", fhir(evenings)).succeeded();
 
     assertThat(sites.events())
-        .filteredOn(event -> event.code().equals("LOINC:6-6"))
+        .filteredOn(event -> event.patient().startsWith(prefix) && event.details().dateAlone())
         .hasSize(16)
         .as("the dates alone after the repeat")
-        .allMatch(event -> event.time() > event.localDate());
+        .allMatch(event -> (event.time() > event.localDate()) == (exit != 0));
+  }
+
+  private static String[] results(String id, String prefix, String time) {
+    return IntStream.range(0, 16)
+        .mapToObj(i -> Fhir.observation(id + i, 1, prefix + i, time, Fhir.loinc("5-5")))
+        .toArray(String[]::new);
   }
 
   private static Run load(String where, Path data, String... options) {

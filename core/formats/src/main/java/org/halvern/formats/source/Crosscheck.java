@@ -2,8 +2,10 @@ package org.halvern.formats.source;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * What the sites of a dealt load must know of each other's rows. Each reports its share when the
@@ -21,6 +23,8 @@ import java.util.Map;
  * @param lostEvents likewise the last of those that go
  * @param outlines by site, a binary event stream of the dates that gain events, and of what dates
  *     alone near those are ordered by
+ * @param deals by site, how many dealt loads that moved stored dates it has saved its share of
+ * @param movingSites those at which this load moves such a date
  */
 public record Crosscheck(
     boolean isAwaited,
@@ -33,7 +37,9 @@ public record Crosscheck(
     Map<String, Long> deathDates,
     Map<String, Last> lastEvents,
     Map<String, Last> lostEvents,
-    Map<String, byte[]> outlines) {
+    Map<String, byte[]> outlines,
+    Map<String, Long> deals,
+    Set<String> movingSites) {
   /** They must fit into a {@link LoadOrder}. */
   public static final int MAX_OUTLINE_BYTES = 12 << 20;
 
@@ -42,7 +48,8 @@ public record Crosscheck(
 
   private static Crosscheck empty(boolean isAwaited) {
     return new Crosscheck(
-        isAwaited, false, List.of(), List.of(), List.of(), List.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
+        isAwaited, false, List.of(), List.of(), List.of(), List.of(), Map.of(), Map.of(), Map.of(),
+        Map.of(), Map.of(), Map.of(), Set.of());
   }
 
   /**
@@ -82,19 +89,34 @@ public record Crosscheck(
             new HashMap<>(),
             new HashMap<>(),
             new HashMap<>(),
-            new HashMap<>());
+            new HashMap<>(),
+            new HashMap<>(),
+            new HashSet<>());
     for (Crosscheck site : sites) {
       all.leftRows.addAll(site.leftRows);
       all.movedStays.addAll(site.movedStays);
       all.withOutdated.addAll(site.withOutdated);
       all.lostBirths.addAll(site.lostBirths);
-      site.firstEvents.forEach((patient, first) -> all.firstEvents.merge(patient, first, First::or));
+      site.firstEvents.forEach(
+          (patient, first) -> all.firstEvents.merge(patient, first, First::or));
       all.outlines.putAll(site.outlines);
+      all.deals.putAll(site.deals);
+      all.movingSites.addAll(site.movingSites);
       all.deathDates.putAll(site.deathDates);
       site.lastEvents.forEach((patient, last) -> all.lastEvents.merge(patient, last, Last::or));
       site.lostEvents.forEach((patient, last) -> all.lostEvents.merge(patient, last, Last::or));
     }
     return all;
+  }
+
+  /** The {@link #deals} of a site that has missed none. */
+  public long dealsBefore() {
+    return deals.values().stream().reduce(0L, Math::max);
+  }
+
+  /** Likewise once it has saved its share. A death moves back only after the last check. */
+  public long dealsAfter() {
+    return dealsBefore() + (movingSites.isEmpty() && lostEvents.isEmpty() ? 0 : 1);
   }
 
   /** Whether the sites may refuse the load, or report more, once they know this. */

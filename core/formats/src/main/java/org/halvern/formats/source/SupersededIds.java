@@ -2,9 +2,12 @@ package org.halvern.formats.source;
 
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
+import java.util.Optional;
+import java.util.function.Predicate;
 import org.halvern.formats.DerivedTags;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
+import org.halvern.model.Refusal;
 
 /** The ids that release 0.2 gave events of a table's row, which now gives them under others. */
 public final class SupersededIds {
@@ -40,11 +43,38 @@ public final class SupersededIds {
         .with(notice.details().withTags(ImmutableSortedMap.copyOfSorted(tags)));
   }
 
-  public static String rowIdOf(String id) {
+  /**
+   * Why a correction must be refused, if a load has dropped its id. It would leave the event as it
+   * is, under its new one.
+   *
+   * @param isStored whether the site has a row with an id
+   */
+  public static Optional<String> objectionTo(Event sent, Predicate<String> isStored) {
+    return sent.revision() > 1
+            && mayBeOne(sent.id())
+            && !isStored.test(sent.id())
+            && isStored.test(rowIdOf(sent.id()))
+        ? Optional.of(
+            ("the event %s of release 0.2.0 got another id when its data set was loaded again;"
+                    + " make the correction from a new export")
+                .formatted(sent.id()))
+        : Optional.empty();
+  }
+
+  /** Likewise, and refuses it. */
+  public static void requireNone(Event sent, Predicate<String> isStored) {
+    objectionTo(sent, isStored)
+        .ifPresent(
+            reason -> {
+              throw new Refusal(Refusal.Kind.CONFLICT, reason);
+            });
+  }
+
+  private static String rowIdOf(String id) {
     return id + ID_END;
   }
 
-  public static boolean mayBeOne(String id) {
+  private static boolean mayBeOne(String id) {
     return id.length() == RowIds.CONTENT_CHARS && CorrectedIds.mayBeOfDataSet(id);
   }
 }

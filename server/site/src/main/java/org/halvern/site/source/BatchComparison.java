@@ -17,6 +17,7 @@ import org.halvern.formats.source.RowIds;
 import org.halvern.formats.source.SkippedRevisions;
 import org.halvern.formats.source.SourceNames;
 import org.halvern.formats.source.StoredIds;
+import org.halvern.formats.source.SupersededIds;
 import org.halvern.model.Details;
 import org.halvern.model.End;
 import org.halvern.model.Event;
@@ -142,6 +143,8 @@ final class BatchComparison {
   private void takeOfFile(Event sent) {
     findings.events++;
     if (sent.revision() > 1 && CorrectedIds.mayBeOfDataSet(sent.id())) {
+      // The request's own check may have come before the load that this comparison sees.
+      SupersededIds.requireNone(sent, id -> !finder.findWithWaiting(id).isEmpty());
       finder.find(sent.id()).map(Row::event).ifPresent(this::noteCorrected);
     }
     compare(request.name().isEmpty() ? sent : asStored(sent, sent.id()));

@@ -1,6 +1,5 @@
 package org.halvern.site.source;
 
-import org.halvern.formats.dataset.Codes;
 import static org.halvern.model.Times.SECONDS_PER_DAY;
 
 import com.carrotsearch.hppc.LongHashSet;
@@ -25,6 +24,7 @@ import java.util.stream.LongStream;
 import org.halvern.formats.EventSink;
 import org.halvern.formats.EventStreamReader;
 import org.halvern.formats.EventStreamWriter;
+import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.dataset.PlacedEvents;
 import org.halvern.formats.dataset.Spool;
 import org.halvern.formats.source.Crosscheck;
@@ -276,6 +276,13 @@ final class DateMoves implements Closeable {
                       .toList());
           for (int i = 0; i < before.size(); i++) {
             Event old = before.get(i);
+            // A repeat places a new event again, but not by what has gone.
+            if (report != null
+                && isOwn(old)
+                && !old.equals(after.get(i))
+                && !(isNew(old) && lost.isEmpty())) {
+              report.movingSites().add(request.site());
+            }
             if (isNew(old) || old.details().source().equals(inPlace)) {
               add.accept(request.asOwn(after.get(i)));
             } else if (isOwn(old) && isSoundMove(old, after.get(i))) {
@@ -344,7 +351,8 @@ final class DateMoves implements Closeable {
             .flatMapToLong(DateMoves::edgesOf)
             .distinct()
             .toArray()) {
-      outline.write(mark(births.contains(date) ? NEW_BIRTH : NEW_DATE, ofPatient.getFirst().patient(), date));
+      outline.write(
+          mark(births.contains(date) ? NEW_BIRTH : NEW_DATE, ofPatient.getFirst().patient(), date));
     }
     for (Event event : PlacedEvents.outline(ofPatient)) {
       outline.write(event);

@@ -122,6 +122,7 @@ public final class Difference implements Closeable {
       var shared = BatchComparison.Shared.of(request, stored, store.patients(), rowKeys, legacy);
       gone = stored.new Marks();
       dateMoves = moves;
+      crosscheck.deals().put(request.site(), request.source().getDeals());
       storedBytes = shared.heapBytes();
       charge();
       compare(visits.keptApartIn(load), shared, progress);
@@ -345,6 +346,7 @@ public final class Difference implements Closeable {
 
   private void requireNothingOmitted(BatchComparison.Shared shared) throws IOException {
     Omissions.Rest rest = restOf(shared);
+    MissedDeals.requireNone(shared, rest);
     findings.merges.check(shared, rest);
     findings.deathsWithoutDate.forEach(
         death ->

@@ -65,6 +65,7 @@ public record LoadRequest(
             .setGeneration(source().getGeneration())
             .setIds(ids())
             .setKeepsIds(true)
+            .setDeals(order.crosscheck().dealsAfter())
             .setHoldsRepeats(true)
             .setConfirmed(order.confirmed())
             .setHoldsRevised(replaces() && !isDataSet())

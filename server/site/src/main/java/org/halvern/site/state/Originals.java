@@ -13,6 +13,7 @@ import org.halvern.formats.source.Original;
 import org.halvern.formats.source.SkippedRevisions;
 import org.halvern.formats.source.SourceNames;
 import org.halvern.formats.source.StoredIds;
+import org.halvern.formats.source.SupersededIds;
 import org.halvern.model.Event;
 import org.halvern.storage.BatchOutcome;
 import org.halvern.storage.EventStore;
@@ -25,9 +26,14 @@ import org.halvern.storage.NewestRows.Row;
  * @param rows the {@link Original}s to store with the write
  * @param sources those that have an event corrected
  * @param conflicts the stored events that a merge has raised past a revision of the write
+ * @param objections why it is refused, if a load has dropped an id since its request was checked
  */
-record Originals(List<Event> rows, Set<String> sources, List<BatchOutcome.Conflict> conflicts) {
-  static final Originals NONE = new Originals(List.of(), Set.of(), List.of());
+record Originals(
+    List<Event> rows,
+    Set<String> sources,
+    List<BatchOutcome.Conflict> conflicts,
+    List<String> objections) {
+  static final Originals NONE = new Originals(List.of(), Set.of(), List.of(), List.of());
 
   static Originals of(List<Event> write, EventStore store) {
     // By their places, since a heavy batch fits in the heap only while its events are packed.
@@ -43,14 +49,24 @@ record Originals(List<Event> rows, Set<String> sources, List<BatchOutcome.Confli
     if (highest.isEmpty()) {
       return NONE;
     }
-    var found = new Originals(new ArrayList<>(), new TreeSet<>(), new ArrayList<>());
+    var found =
+        new Originals(new ArrayList<>(), new TreeSet<>(), new ArrayList<>(), new ArrayList<>());
     try (NewestRows stored = store.newestRows();
         NewestRows.Finder finder = stored.new Finder()) {
       highest.forEach(
           (id, place) ->
-              finder.find(id).ifPresent(row -> found.note(write.get(place), row.event(), finder)));
+              finder
+                  .find(id)
+                  .ifPresentOrElse(
+                      row -> found.note(write.get(place), row.event(), finder),
+                      () -> found.noteUnknown(write.get(place), finder)));
     }
     return found;
+  }
+
+  private void noteUnknown(Event sent, NewestRows.Finder finder) {
+    SupersededIds.objectionTo(sent, id -> !finder.findWithWaiting(id).isEmpty())
+        .ifPresent(objections::add);
   }
 
   private void note(Event sent, Event old, NewestRows.Finder finder) {

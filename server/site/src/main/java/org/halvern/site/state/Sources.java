@@ -95,6 +95,11 @@ public final class Sources {
       return Optional.of(
           WriteApplier.tryAgain("an event was corrected while the load ran; send it again"));
     }
+    if (change.getCorrectedList().stream()
+        .anyMatch(name -> get(name).getIdsChangedAt() > comparedAt)) {
+      return Optional.of(
+          WriteApplier.tryAgain("events that it corrects may have got other ids; send it again"));
+    }
     // The events that it removes were not handed over to a holder that came meanwhile.
     Stream<String> losing =
         Stream.concat(
@@ -135,6 +140,7 @@ public final class Sources {
               .setGeneration(stamp)
               .setIds(change.getIds())
               .setBesideLegacy(change.getBesideLegacy())
+              .setDeals(Math.max(get(name).getDeals(), change.getDeals()))
               .setRenewed(change.getRenewed())
               .clearRenewedTables()
               .addAllRenewedTables(change.getRenewedTablesList())
@@ -143,6 +149,9 @@ public final class Sources {
       // If every delta counted, a steady feed of them would keep a long load from ever ending.
       if (change.getHasVisits() && !holdsRows(get(name))) {
         source.setVisitsAt(stamp);
+      }
+      if (change.getChangesIds()) {
+        source.setIdsChangedAt(stamp);
       }
       if (change.hasExports()) {
         source.setExports(change.getExports());

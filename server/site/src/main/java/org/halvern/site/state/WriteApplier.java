@@ -173,6 +173,8 @@ final class WriteApplier {
         format <= Commands.SECOND_FORMAT ? Originals.NONE : Originals.of(events, store);
     if (!originals.conflicts().isEmpty()) {
       return verdict(originals.conflicts().getFirst());
+    } else if (!originals.objections().isEmpty()) {
+      return Verdict.newBuilder().setConflict(originals.objections().getFirst()).build();
     } else if (originals.sources().isEmpty()) {
       return save.apply(events);
     }

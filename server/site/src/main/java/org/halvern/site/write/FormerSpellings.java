@@ -35,23 +35,8 @@ public final class FormerSpellings {
 
   /** The event to log, under the id that it was sent with. */
   public Event asStored(Event sent) {
-    requireNotSuperseded(sent);
+    SupersededIds.requireNone(sent, id -> !rows.of(List.of(id)).isEmpty());
     return StaleTags.dropFrom(NormalText.of(sent), rows);
-  }
-
-  /** A correction under such an id would leave the event as it is, under its new one. */
-  private void requireNotSuperseded(Event sent) {
-    if (sent.revision() > 1 && SupersededIds.mayBeOne(sent.id())) {
-      ListMultimap<String, Event> known =
-          rows.of(List.of(sent.id(), SupersededIds.rowIdOf(sent.id())));
-      if (!known.isEmpty() && !known.containsKey(sent.id())) {
-        throw new Refusal(
-            Refusal.Kind.CONFLICT,
-            ("the event %s of release 0.2.0 got another id when its data set was loaded again;"
-                    + " make the correction from a new export")
-                .formatted(sent.id()));
-      }
-    }
   }
 
   /** The event to log, and then the retractions of the copies that it outdates under other ids. */

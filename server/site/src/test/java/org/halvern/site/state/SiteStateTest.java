@@ -19,6 +19,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.halvern.formats.EventStream;
+import org.halvern.formats.source.SupersededIds;
 import org.halvern.ledger.SiteReport;
 import org.halvern.ledger.wire.Outcome;
 import org.halvern.model.Details;
@@ -85,6 +86,16 @@ class SiteStateTest {
 
     assertThat(verdicts).extracting(Verdict::hasConflict).containsExactly(false, true, false);
     assertThat(live()).containsExactlyInAnyOrder(event("e1", 1, "p1"), event("e3", 1, "p1"));
+  }
+
+  /** The replica that took the request checked it before the reload counted. */
+  @Test
+  void aCorrectionUnderAnIdThatAReloadHasJustDroppedIsRefused() throws IOException {
+    Event late = Event.retraction("AAAAAAAAAAAAAA", 2);
+    apply(writes(write(SupersededIds.rowFor(Event.retraction(late.id(), 1)))));
+
+    assertThat(apply(writes(write(late))).getFirst().getConflict()).contains("new export");
+    assertThat(apply(part("c", late)).getFirst().getConflict()).contains("new export");
   }
 
   @Test

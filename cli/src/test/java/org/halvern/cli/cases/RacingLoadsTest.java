@@ -223,6 +223,22 @@ class RacingLoadsTest {
     assertThat(first).hasValue(status);
   }
 
+  @Test
+  void soDoesOneBesideANewOneLikeItsCorrection() throws Exception {
+    run("load", "--site", "b", "--source", "refiled", results("refiled-1", "refiled", "1,wrong"))
+        .succeeded();
+    String id = idAt("b", "LOINC:refiled");
+    Path next = results("refiled-2", "refiled", "1,right");
+    try (var between = new Middleman()) {
+      between.once(
+          ADOPTION,
+          after(() -> write("b", new Event(id, 2, false, "right", "LOINC:refiled", 0, 7, ""))));
+      assertThat(
+              run("load", "--site", "b", "--source", "refiled", "--replace", next).expect(2).err())
+          .contains("may be the same one");
+    }
+  }
+
   private static Path results(String name, String code, String keyAndPerson) throws IOException {
     Path extract = Files.createDirectory(folder.resolve(name));
     Files.writeString(

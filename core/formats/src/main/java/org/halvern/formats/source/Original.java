@@ -81,7 +81,11 @@ public record Original(
   }
 
   public static boolean isRow(Event row) {
-    return row.deleted() && row.id().endsWith(ID_END) && row.details().tags().containsKey(TAG);
+    return row.deleted() && row.id().endsWith(ID_END) && isIn(row.details());
+  }
+
+  public static boolean isIn(Details details) {
+    return details.tags().containsKey(TAG);
   }
 
   public static Optional<Original> in(Event row) {

@@ -2,9 +2,11 @@ package org.halvern.site.state;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
-import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -15,6 +17,7 @@ import org.halvern.model.Event;
 import org.halvern.site.proto.SourceChange;
 import org.halvern.storage.EventStore;
 import org.halvern.storage.NewestRows;
+import org.halvern.storage.NewestRows.Row;
 import org.halvern.storage.PreparedBulk;
 import org.halvern.storage.SourceRows;
 
@@ -24,30 +27,32 @@ import org.halvern.storage.SourceRows;
  */
 record LateCorrections(SourceChange change, PreparedBulk bulk, EventStore store) {
   boolean bearOnTheLoad() {
-    List<Original> listed = new ArrayList<>();
+    Map<Original, Event> listed = new HashMap<>();
     try (NewestRows stored = store.newestRows();
         NewestRows.Finder finder = stored.new Finder()) {
       stored.scan(
-          SourceRows.named(SourceNames.correctionsOf(change.getSource())),
+          SourceRows.named(SourceNames.correctionsOf(change.getSource())).where(Original::isIn),
           stored.new Marks(),
           _ -> true,
           row ->
               Original.in(row.event())
                   .filter(original -> bulk.listsForRemoval(original.id()))
-                  .filter(original -> isCorrected(original.id(), finder))
-                  .ifPresent(listed::add));
+                  .ifPresent(
+                      original ->
+                          correctionOf(original.id(), finder)
+                              .ifPresent(correction -> listed.put(original, correction))));
     }
     if (listed.isEmpty()) {
       return false;
     }
     bulk.registerPatients(store.patients());
     return change.hasExports()
-        ? listed.stream().anyMatch(this::mayMoveInItsResource)
+        ? listed.keySet().stream().anyMatch(this::mayMoveInItsResource)
         : !change.getConfirmed() && mayComeAsOtherRows(listed);
   }
 
-  private static boolean isCorrected(String id, NewestRows.Finder finder) {
-    return finder.find(id).filter(row -> row.event().revision() > 1).isPresent();
+  private static Optional<Event> correctionOf(String id, NewestRows.Finder finder) {
+    return finder.find(id).map(Row::event).filter(row -> row.revision() > 1);
   }
 
   /** An event that comes again in its place, with its patient and codings, is simply outranked. */
@@ -59,11 +64,17 @@ record LateCorrections(SourceChange change, PreparedBulk bulk, EventStore store)
   }
 
   /** If so, the next comparison stops the load and names both. */
-  private boolean mayComeAsOtherRows(List<Original> listed) {
+  private boolean mayComeAsOtherRows(Map<Original, Event> listed) {
     SetMultimap<String, String> gone = HashMultimap.create();
-    listed.stream()
-        .filter(row -> bulk.liveEvent(row.id(), store.patients()).isEmpty())
-        .forEach(row -> gone.putAll(row.patient(), codesOf(row)));
+    listed.forEach(
+        (row, correction) -> {
+          if (bulk.liveEvent(row.id(), store.patients()).isEmpty()) {
+            gone.putAll(row.patient(), codesOf(row));
+            if (!correction.deleted()) {
+              gone.putAll(Original.patientOf(correction), codesOf(correction));
+            }
+          }
+        });
     return !gone.isEmpty()
         && bulk.anyLiveEvent(
             store.patients(),

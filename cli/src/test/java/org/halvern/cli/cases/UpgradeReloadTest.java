@@ -1,6 +1,7 @@
 package org.halvern.cli.cases;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.halvern.cli.cases.Hospitals.POTASSIUM;
 import static org.halvern.cli.cases.Hospitals.corrected;
 import static org.halvern.cli.cases.Hospitals.retraction;
@@ -105,6 +106,17 @@ final class UpgradeReloadTest {
         data.resolve("death.csv"), "person_id,death_date,cause_concept_id\np2,2021-03-01,7\n");
     reload(data);
     assertThat(sites.events()).extracting(Event::code).isEmpty();
+  }
+
+  @Test
+  void aCorrectionUnderAnIdThatItHasDroppedIsRefused() throws IOException {
+    Event late = retraction(oldResult("a", 1, 7.1));
+    Path extract = sites.omop("1,p1,7.1");
+    reload(extract);
+    sites.load(extract, "--replace").succeeded();
+    assertThatThrownBy(() -> sites.write("a", late)).hasMessageContaining("from a new export");
+    // A correction may move the event to a site that never had it.
+    sites.write("b", late);
   }
 
   @Test

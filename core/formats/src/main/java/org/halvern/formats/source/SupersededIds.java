@@ -9,7 +9,7 @@ import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 
-/** The ids that release 0.2 gave events of a table's row, which now gives them under others. */
+/** The ids that earlier releases gave events of a data set, which now gives them under others. */
 public final class SupersededIds {
   private static final String MARK_TAG = "mark";
   private static final String ID_END = "!>";
@@ -44,6 +44,15 @@ public final class SupersededIds {
   }
 
   /**
+   * Likewise for an event of release 0.1. No later load names it again, so it lies among the
+   * source's corrections, which {@code --replace} keeps.
+   */
+  public static Event rowForLegacy(String id, String source) {
+    return Event.retraction(rowIdOf(id), 1)
+        .with(Details.NONE.withSource(SourceNames.correctionsOf(source)));
+  }
+
+  /**
    * Why a correction must be refused, if a load has dropped its id. It would leave the event as it
    * is, under its new one.
    *
@@ -51,11 +60,11 @@ public final class SupersededIds {
    */
   public static Optional<String> objectionTo(Event sent, Predicate<String> isStored) {
     return sent.revision() > 1
-            && mayBeOne(sent.id())
+            && CorrectedIds.mayBeOfDataSet(sent.id())
             && !isStored.test(sent.id())
             && isStored.test(rowIdOf(sent.id()))
         ? Optional.of(
-            ("the event %s of release 0.2.0 got another id when its data set was loaded again;"
+            ("the event %s of an earlier release got another id when its data set was loaded again;"
                     + " make the correction from a new export")
                 .formatted(sent.id()))
         : Optional.empty();
@@ -72,9 +81,5 @@ public final class SupersededIds {
 
   private static String rowIdOf(String id) {
     return id + ID_END;
-  }
-
-  private static boolean mayBeOne(String id) {
-    return id.length() == RowIds.CONTENT_CHARS && CorrectedIds.mayBeOfDataSet(id);
   }
 }

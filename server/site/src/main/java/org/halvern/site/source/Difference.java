@@ -26,6 +26,7 @@ import org.halvern.formats.source.HolderRows;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadReport;
 import org.halvern.formats.source.Original;
+import org.halvern.formats.source.SupersededIds;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
@@ -174,7 +175,7 @@ public final class Difference implements Closeable {
     if (legacy == null) {
       LegacyEvents.requireChoice(request, shared.stored(), findings);
     } else {
-      legacyComparison = legacy.remove(request, findings, this::list);
+      legacyComparison = legacy.remove(request, findings, this::supersede);
     }
     Consumer<Row> lose = row -> lose(row, shared);
     shared.overtaken().forEachNotIn(shared.kept(), lose);
@@ -559,6 +560,14 @@ public final class Difference implements Closeable {
     return !shared.retold().contains(row)
         && (Objects.requireNonNull(gone).contains(row)
             || (!emptied.isEmpty() && emptied.equals(row.event().details().source())));
+  }
+
+  /** A row of the first release leaves a trace, by which a correction under its id is refused. */
+  private void supersede(Row row) {
+    list(row);
+    if (request.isDataSet()) {
+      store(SupersededIds.rowForLegacy(row.event().id(), request.name()));
+    }
   }
 
   private void list(Row row) {

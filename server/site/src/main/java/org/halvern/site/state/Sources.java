@@ -131,6 +131,10 @@ public final class Sources {
     change
         .getEmptiedList()
         .forEach(name -> noteEmptied(stamp, name, change.getKeepsIds(), removedEvents));
+    if (change.getListsLegacy()) {
+      sources.put(
+          SourceNames.LEGACY, get(SourceNames.LEGACY).toBuilder().setIdsChangedAt(stamp).build());
+    }
     noteCorrected(stamp, change.getCorrectedList());
     noteHeld(stamp, change.getHeldList());
     String name = change.getSource();

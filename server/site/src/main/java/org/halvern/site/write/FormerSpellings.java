@@ -12,7 +12,6 @@ import org.halvern.formats.EventSource;
 import org.halvern.formats.FormerReadings;
 import org.halvern.formats.NormalText;
 import org.halvern.formats.source.SourceNames;
-import org.halvern.formats.source.SupersededIds;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
@@ -35,7 +34,6 @@ public final class FormerSpellings {
 
   /** The event to log, under the id that it was sent with. */
   public Event asStored(Event sent) {
-    SupersededIds.requireNone(sent, id -> !rows.of(List.of(id)).isEmpty());
     return StaleTags.dropFrom(NormalText.of(sent), rows);
   }
 

@@ -134,6 +134,19 @@ final class RowsInTwoLoadsTest {
   }
 
   @Test
+  void aTimeInIntensiveCareLastsAsLongAsItsLastRow() throws IOException {
+    patient++;
+    String[] rows = {
+      "visit_detail,1,32037,2024-01-02,2024-01-05", "visit_detail,2,32037,2024-01-03,2024-01-10"
+    };
+    load("--site=a", omop(rows)).succeeded();
+    Path within = omop("visit_detail,3,32037,2024-01-07,2024-01-08");
+    assertThat(load("--site=a", within, "--add").expect(2).err()).contains(STOP);
+    load("--site=a", omop(rows[0]), "--add").succeeded();
+    load("--site=a", omop("visit_detail,4,32037,2024-01-11,2024-01-12"), "--add").succeeded();
+  }
+
+  @Test
   void norBringsBackOneThatWasRetracted() throws IOException {
     String id = "p" + ++patient;
     String bed = "visit_detail,1,32037,2024-01-03,2024-01-05";

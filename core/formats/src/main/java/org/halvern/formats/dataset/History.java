@@ -33,32 +33,41 @@ record History(EventMaker maker, SiteChooser siteChooser, Terms terms) {
   record Outcome(Entry entry, List<Event> events, boolean byHash) {}
 
   List<Outcome> settle(List<Entry> entries) {
-    return settle(entries, visit -> FormerIds.isCorrected(visit, terms.corrections()));
+    return settle(entries, /* asBefore= */ false);
   }
 
-  /** Release 0.2 joined corrected visits too. */
+  /** Release 0.2 joined corrected visits too, and gave some times in intensive care twice. */
   List<Outcome> settleAsBefore(List<Entry> entries) {
-    return settle(entries, _ -> false);
+    return settle(entries, /* asBefore= */ true);
   }
 
   /** Whether that release may have made other events of these rows, though it read each alike. */
   boolean mayHaveSettledOtherwise(List<Entry> entries) {
-    return !terms.corrections().isEmpty()
-        && entries.stream().allMatch(entry -> entry.version == null)
-        && entries.stream()
-                .flatMap(entry -> entry.facts.stream())
-                .filter(fact -> fact.role == Role.INPATIENT_VISIT)
-                .count()
-            > 1;
+    return entries.stream().allMatch(entry -> entry.version == null)
+        && (hasSeveral(entries, fact -> fact.intensiveCare)
+            || (!terms.corrections().isEmpty()
+                && hasSeveral(entries, fact -> fact.role == Role.INPATIENT_VISIT)));
   }
 
-  private List<Outcome> settle(List<Entry> entries, Predicate<Happening> standsAlone) {
+  private static boolean hasSeveral(List<Entry> entries, Predicate<Fact> kind) {
+    int count = 0;
+    for (Entry entry : entries) {
+      for (Fact fact : entry.facts) {
+        count += kind.test(fact) ? 1 : 0;
+      }
+    }
+    return count > 1;
+  }
+
+  private List<Outcome> settle(List<Entry> entries, boolean asBefore) {
     if (!terms.adds() && entries.stream().noneMatch(entry -> entry.skippedIfAlone.isEmpty())) {
       entries.forEach(entry -> entry.skip(entry.skippedIfAlone));
     }
     StayRows.pair(entries);
     List<Happening> happenings = SoundDates.of(entries);
-    Stays.settle(happenings, standsAlone);
+    Stays.settle(
+        happenings, visit -> !asBefore && FormerIds.isCorrected(visit, terms.corrections()));
+    IntensiveCare.mark(happenings, asBefore);
     endPeriods(happenings);
     DatesAlone.settle(happenings);
     tellOfWaits(entries);

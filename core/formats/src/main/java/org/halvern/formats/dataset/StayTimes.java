@@ -39,7 +39,7 @@ public record StayTimes(When start, @Nullable When end, boolean open) {
   public boolean takesIn(When next) {
     return !next.isBefore(start)
         && (next.isTimed() || !start.isTimed() || start.date() < next.date())
-        && Stays.isStillThere(start, end, next);
+        && IntensiveCare.isStillThere(start, end, next);
   }
 
   /** Whether a ward that ends then would leave the stay's end as it is. */

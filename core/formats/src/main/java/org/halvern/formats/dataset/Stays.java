@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.halvern.formats.dataset.Fact.Role;
-import org.halvern.formats.source.Awaited;
 import org.halvern.formats.source.Memos;
 import org.halvern.formats.source.Ward;
 import org.halvern.formats.table.When;
@@ -23,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Stays {
   /** An unfinished stay is over if no ward of it has begun or ended for so long. */
-  private static final long LONGEST_SILENCE = 90 * Times.SECONDS_PER_DAY;
+  static final long LONGEST_SILENCE = 90 * Times.SECONDS_PER_DAY;
 
   /** Visits that make up one time in hospital. */
   static final class Stay {
@@ -100,7 +99,7 @@ final class Stays {
   private Stays() {}
 
   /**
-   * Marks admissions and transfers to intensive care, and adds the discharges.
+   * Marks admissions, and adds the discharges.
    *
    * @param standsAlone which visits join no other: a site has corrected their own admission or
    *     discharge, which a joined stay would not give
@@ -132,7 +131,6 @@ final class Stays {
       settle(stay, happenings);
       stay.open &= stay.next == null; // The patient must have left, though nothing says when.
     }
-    markIntensiveCare(happenings);
   }
 
   private static void settle(Stay stay, List<Happening> happenings) {
@@ -294,43 +292,5 @@ final class Stays {
   /** On one date, a time says more than the date alone. */
   static boolean endsLater(When end, When other) {
     return other.isBefore(end) || (end.date() == other.date() && end.isTimed() && !other.isTimed());
-  }
-
-  /** A patient who is in intensive care already, by another row, is not transferred to it. */
-  private static void markIntensiveCare(List<Happening> happenings) {
-    List<Happening> transfers = new ArrayList<>(0);
-    for (Happening happening : happenings) {
-      if (happening.fact.intensiveCare) {
-        transfers.add(happening);
-      }
-    }
-    transfers.sort(BY_START);
-    Happening current = null;
-    List<Entry> rows = new ArrayList<>(0);
-    for (Happening next : transfers) {
-      if (current == null || !isStillThere(current.start, current.end, next.start)) {
-        next.fact.code(Codes.ICU_TRANSFER);
-        current = next;
-        rows = new ArrayList<>(1);
-        next.entry.givesFor(Codes.ICU_TRANSFER, next.entry, rows);
-      }
-      rows.add(next.entry);
-      next.entry.awaits(
-          Awaited.END_OF_INTENSIVE_CARE,
-          next.fact,
-          current.entry.equals(next.entry) ? null : next.start);
-      next.entry.awaits(
-          Awaited.INTENSIVE_CARE,
-          next.fact,
-          next.fact.has(Codes.ICU_TRANSFER) ? next.start : null,
-          next.end);
-    }
-  }
-
-  /** Whether one time in intensive care holds the start of another that is no earlier. */
-  static boolean isStillThere(When start, @Nullable When end, When next) {
-    return (end != null && next.isBefore(end))
-        || (!start.isTimed() && start.date() == next.date())
-        || start.equals(next);
   }
 }

@@ -6,7 +6,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -82,7 +84,8 @@ record Encounters(
         entry.needs(NeededRows.VISITS);
       }
     }
-    if (UNDER_WAY.contains(text(encounter.path("status")))) {
+    boolean isUnderWay = UNDER_WAY.contains(text(encounter.path("status")));
+    if (isUnderWay) {
       visit.open();
     }
     for (JsonNode type : encounter.path("type")) {
@@ -99,16 +102,42 @@ record Encounters(
           .visit(Codes.EMERGENCY, emergency.start == null ? start : emergency.start)
           .until(emergency.end);
     }
+    addIntensiveCare(encounter, container, entry, from, isUnderWay);
+  }
+
+  /** A location with no end lasts while the encounter does, unless the patient has moved on. */
+  private void addIntensiveCare(
+      JsonNode encounter,
+      JsonNode container,
+      Entry entry,
+      @Nullable When from,
+      boolean isUnderWay) {
+    Map<Fact, When> unended = new HashMap<>();
+    List<JsonNode> elsewhere = new ArrayList<>(0);
     for (JsonNode stay : encounter.path("location")) {
+      String status = text(stay.path("status"));
+      boolean isThere = !NOT_THERE.contains(status);
       if (Elements.isModified(stay)) {
         entry.note(Standing.MODIFIED_PART);
-      } else if (!NOT_THERE.contains(text(stay.path("status")))
-          && references.isIntensiveCare(stay.path("location"), container, entry)) {
+      } else if (isThere && references.isIntensiveCare(stay.path("location"), container, entry)) {
         When came = Elements.start(stay.path("period"), notation);
         When left = Elements.end(stay.path("period"), notation);
-        entry.add(came == null ? from : came).until(left).intensiveCare();
+        Fact care = entry.add(came == null ? from : came).until(left).intensiveCare();
+        if (isUnderWay && came != null && left == null && !status.equals("completed")) {
+          unended.put(care, came);
+        }
+      } else if (isThere) {
+        elsewhere.add(stay.path("period"));
       }
     }
+    unended.forEach(
+        (care, came) -> {
+          if (elsewhere.stream()
+              .map(period -> Elements.start(period, notation))
+              .noneMatch(later -> later != null && came.isBefore(later))) {
+            care.open();
+          }
+        });
   }
 
   /** The code that release 0.1 gave an encounter for its class. */

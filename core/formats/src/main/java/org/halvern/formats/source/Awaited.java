@@ -33,7 +33,8 @@ public enum Awaited {
   /** The going of the row by which the patient is in intensive care already at its time. */
   END_OF_INTENSIVE_CARE,
   /**
-   * For a row that gives a transfer, another of its time. It outlasts the transfer's retraction.
+   * For a row that starts or prolongs a time there, another transfer in it. It outlasts the
+   * transfer's retraction.
    */
   INTENSIVE_CARE;
 

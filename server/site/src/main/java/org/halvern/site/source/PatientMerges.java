@@ -167,8 +167,9 @@ final class PatientMerges {
           // Its date may come from the other record's birth, and its stay from that one's visits.
           boolean dependsOnOther =
               (!record.isEmpty()
-                      && row.details().dateAlone()
-                      && row.details().tags().containsKey(Tags.WRITTEN_DATE))
+                      && (BorrowedDates.hasBorrowedEnd(row.details())
+                          || (row.details().dateAlone()
+                              && row.details().tags().containsKey(Tags.WRITTEN_DATE))))
                   || finder.find(Memos.idOfJoinedVisit(StoredIds.resourceOf(row.id()))).isPresent();
           if (isOld || dependsOnOther || (!record.isEmpty() && !records.containsKey(record))) {
             throw refusal(request, LACKS_MOVED);

@@ -117,6 +117,12 @@ public interface Replica extends AutoCloseable {
   void reportDamage(String what);
 
   /**
+   * Says that the state could not read one of its files. The replica starts again from its
+   * checkpoint and log, which checks them, and keeps its vote.
+   */
+  void reportReadError(RuntimeException error);
+
+  /**
    * Says that the witness disagreed with this replica's history. The replica asks for the floor
    * again, and stands aside if it does not hold it.
    */

@@ -8,6 +8,8 @@ import org.halvern.replication.Replica;
 import org.halvern.site.state.Contents;
 import org.halvern.site.state.SiteState;
 import org.halvern.site.state.SiteViews;
+import org.halvern.site.state.StoreFaults;
+import org.halvern.storage.CorruptStoreException;
 import org.halvern.storage.StoreView;
 
 /** Opens versions of the local state, after checking them against the replica's history. */
@@ -64,7 +66,7 @@ record ReplicaViews(Replica replica, SiteState state) implements SiteViews {
   }
 
   @Override
-  public void reportDamage(String what) {
-    replica.reportDamage(what);
+  public void reportDamage(CorruptStoreException found) {
+    StoreFaults.report(found, replica);
   }
 }

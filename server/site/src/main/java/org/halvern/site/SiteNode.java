@@ -30,6 +30,7 @@ import org.halvern.site.state.Contents;
 import org.halvern.site.state.Folders;
 import org.halvern.site.state.SiteState;
 import org.halvern.site.state.SiteViews;
+import org.halvern.site.state.StoreFaults;
 import org.halvern.site.totals.TotalsService;
 import org.halvern.site.write.BulkLoader;
 import org.halvern.site.write.Eraser;
@@ -41,6 +42,7 @@ import org.halvern.site.write.Reporter;
 import org.halvern.site.write.Siblings;
 import org.halvern.site.write.SiteLog;
 import org.halvern.site.write.StoreMemory;
+import org.halvern.storage.CorruptStoreException;
 import org.halvern.storage.StoreOptions;
 
 /** One running replica of a site. */
@@ -198,8 +200,8 @@ public final class SiteNode implements AutoCloseable {
     return progress().map(SiteReport::enrolment).orElse(Enrolment.getDefaultInstance());
   }
 
-  private void reportDamage(String what) {
-    replica.reportDamage(what);
+  private void reportDamage(CorruptStoreException found) {
+    StoreFaults.report(found, replica);
   }
 
   @Override

@@ -6,6 +6,7 @@ import org.halvern.node.Deadline;
 import org.halvern.replication.Replica;
 import org.halvern.site.state.Contents;
 import org.halvern.site.state.SiteState;
+import org.halvern.site.state.StoreFaults;
 import org.halvern.storage.CorruptStoreException;
 
 /** A replica's regular checks and clean-up of its own files. */
@@ -40,7 +41,7 @@ final class StoreUpkeep {
       }
     } catch (CorruptStoreException e) {
       // From the scrub, or from any call once a compaction has met the damage.
-      replica.reportDamage(String.valueOf(e.getMessage()));
+      StoreFaults.report(e, replica);
     }
   }
 

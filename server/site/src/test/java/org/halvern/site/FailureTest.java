@@ -42,6 +42,7 @@ import org.halvern.site.state.Commands;
 import org.halvern.site.state.Folders;
 import org.halvern.site.state.SiteViews;
 import org.halvern.storage.BulkWriter;
+import org.halvern.storage.CorruptStoreException;
 import org.halvern.storage.StoreView;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -60,6 +61,21 @@ class FailureTest {
   @AfterEach
   void stop() {
     cluster.close();
+  }
+
+  @Test
+  void aReadErrorInTheStoreCostsAReplicaNoVote() throws Exception {
+    cluster = new TestCluster(root, List.of("a"), 1, TestCluster.SMALL);
+    cluster.at("a-1").persistently(node -> node.write(event("e1", 1, "p"))).expect(200);
+    SiteNode site = cluster.site("a-1");
+    String id = site.replica().status().memberId();
+    var before = site.contents();
+
+    site.views().reportDamage(new CorruptStoreException(root, "EIO", new IOException()));
+
+    eventually("it has opened its store again", before::isReplaced);
+    cluster.at("a-1").persistently(node -> node.write(event("e2", 1, "p"))).expect(200);
+    assertThat(site.replica().status().memberId()).isEqualTo(id);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package org.halvern.storage.codec;
 
 import com.carrotsearch.hppc.IntArrayList;
+import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -9,8 +10,8 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.function.Function;
 import org.halvern.model.Envelope;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link SealedFile} that gives out only the bytes that were written, whatever happens to it on
@@ -25,21 +26,25 @@ public final class CheckedFile implements AutoCloseable {
   static final int PAGE_BYTES = 1 << PAGE_SHIFT;
   private static final int PAGES_PER_READ = 32;
 
-  private final Function<String, RuntimeException> damage;
+  /** Turns a problem that a read finds into the exception for it to throw. */
+  @FunctionalInterface
+  public interface Failure {
+    /**
+     * @param readError null if the file is known to have changed
+     */
+    RuntimeException of(String problem, @Nullable IOException readError);
+  }
+
+  private final Failure failure;
   private final IntArrayList pageChecksums = new IntArrayList();
   private final int checksum;
   private final RandomAccessFile file;
   private long size;
   private boolean closed;
 
-  /**
-   * Verifies the whole file.
-   *
-   * @param damage turns a problem that a later read finds into the exception for it to throw
-   */
-  public CheckedFile(Path path, SealedFile.Format format, Function<String, RuntimeException> damage)
-      throws IOException {
-    this.damage = damage;
+  /** Verifies the whole file. */
+  public CheckedFile(Path path, SealedFile.Format format, Failure failure) throws IOException {
+    this.failure = failure;
     checksum = SealedFile.verify(path, format, this::notePages);
     pageChecksums.trimToSize();
     try {
@@ -96,7 +101,7 @@ public final class CheckedFile implements AutoCloseable {
     for (int at = 0; at < length; at += PAGE_BYTES) {
       int expected = pageChecksums.get((int) ((offset + at) >>> PAGE_SHIFT));
       if (checksumOfPage(pages, at, length) != expected) {
-        throw damage.apply("the page at byte " + (offset + at) + " has changed");
+        throw failure.of("the page at byte " + (offset + at) + " has changed", null);
       }
     }
   }
@@ -108,8 +113,10 @@ public final class CheckedFile implements AutoCloseable {
     try {
       file.seek(offset);
       file.readFully(target, 0, length);
+    } catch (EOFException e) {
+      throw failure.of("it ends within the pages from byte " + offset, null);
     } catch (IOException e) {
-      throw damage.apply("the page at byte " + offset + " cannot be read: " + e);
+      throw failure.of("the page at byte " + offset + " cannot be read: " + e, e);
     }
   }
 

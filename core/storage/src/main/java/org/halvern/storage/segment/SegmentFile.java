@@ -46,7 +46,9 @@ public final class SegmentFile implements AutoCloseable {
               path,
               () ->
                   new CheckedFile(
-                      path, StoreFiles.SEGMENT, why -> new CorruptStoreException(path, why)));
+                      path,
+                      StoreFiles.SEGMENT,
+                      (why, readError) -> new CorruptStoreException(path, why, readError)));
     } catch (RuntimeException e) {
       discard();
       throw e;

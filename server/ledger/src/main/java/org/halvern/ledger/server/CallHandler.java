@@ -7,6 +7,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.halvern.ledger.state.LedgerState;
+import org.halvern.ledger.state.StoreDamage;
 import org.halvern.ledger.wire.Command;
 import org.halvern.ledger.wire.Reply;
 import org.halvern.ledger.wire.Request;
@@ -102,7 +103,11 @@ final class CallHandler implements RpcServer.BlockingHandler<Request, Reply> {
     try {
       return machine.read(command);
     } catch (UncheckedIOException e) {
-      replica.reportDamage(String.valueOf(e.getMessage()));
+      if (e instanceof StoreDamage) {
+        replica.reportDamage(String.valueOf(e.getMessage()));
+      } else {
+        replica.reportReadError(e);
+      }
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "it is repairing its store");
     }
   }

@@ -213,6 +213,11 @@ public final class GroupReplica implements Replica {
   }
 
   @Override
+  public void reportReadError(RuntimeException error) {
+    supervisor.member().ifPresent(member -> member.fail(error));
+  }
+
+  @Override
   public void recheckFloor() {
     context.signals().doubtFloor();
   }

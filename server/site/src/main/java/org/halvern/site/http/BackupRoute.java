@@ -17,6 +17,7 @@ import org.halvern.replication.Mark;
 import org.halvern.replication.Replica;
 import org.halvern.replication.Witness;
 import org.halvern.site.state.Contents;
+import org.halvern.site.state.StoreFaults;
 import org.halvern.site.write.Eraser;
 import org.halvern.storage.CorruptStoreException;
 import org.halvern.storage.EventStore;
@@ -66,7 +67,7 @@ public final class BackupRoute {
             BackupFile.send(request, node, replica, scratch, BackupRoute::copy);
             return true;
           } catch (CorruptStoreException e) {
-            replica.reportDamage(String.valueOf(e.getMessage()));
+            StoreFaults.report(e, replica);
             throw new Refusal(Refusal.Kind.UNAVAILABLE, "this replica is damaged; try another");
           }
         });

@@ -88,7 +88,7 @@ public final class ExportRoute {
                 out -> send(view, out, binary ? accepted : null));
             return true;
           } catch (CorruptStoreException e) {
-            views.reportDamage(String.valueOf(e.getMessage()));
+            views.reportDamage(e);
             throw new Refusal(Refusal.Kind.UNAVAILABLE, "this replica is damaged; try another");
           }
         });

@@ -148,7 +148,7 @@ public final class SiteQueries implements AutoCloseable {
           .setHeldMicros(NANOSECONDS.toMicros(System.nanoTime() - arrival))
           .build();
     } catch (CorruptStoreException e) {
-      views.reportDamage(String.valueOf(e.getMessage()));
+      views.reportDamage(e);
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "this replica has found a damaged file");
     } finally {
       working.remove(call);

@@ -24,14 +24,14 @@ public final class SiteState implements ReplicatedState, AutoCloseable {
 
   private final Path scratch;
   private final StoreOptions options;
-  private final Consumer<String> onDamage;
+  private final Consumer<CorruptStoreException> onDamage;
   private volatile @Nullable Contents contents;
 
   /**
    * @param scratch a folder on the same file system as the checkpoints
-   * @param onDamage told when one of the store's files is found corrupt
+   * @param onDamage told when one of the store's files is found corrupt, or cannot be read
    */
-  public SiteState(Path scratch, StoreOptions options, Consumer<String> onDamage) {
+  public SiteState(Path scratch, StoreOptions options, Consumer<CorruptStoreException> onDamage) {
     this.scratch = scratch;
     this.options = options;
     this.onDamage = onDamage;
@@ -118,7 +118,7 @@ public final class SiteState implements ReplicatedState, AutoCloseable {
     try {
       return step.run();
     } catch (CorruptStoreException e) {
-      onDamage.accept(String.valueOf(e.getMessage()));
+      onDamage.accept(e);
       throw e;
     }
   }

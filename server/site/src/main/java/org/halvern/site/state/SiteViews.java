@@ -3,6 +3,7 @@ package org.halvern.site.state;
 import java.time.Duration;
 import org.halvern.model.SiteVersion;
 import org.halvern.replication.Mark;
+import org.halvern.storage.CorruptStoreException;
 import org.halvern.storage.StoreView;
 
 /** How queries and exports read a replica. It needs no leader and no ledger. */
@@ -28,5 +29,5 @@ public interface SiteViews {
   boolean contradicts(SiteVersion version);
 
   /** Says that a read met a corrupt file. The replica stops serving and repairs itself. */
-  void reportDamage(String what);
+  void reportDamage(CorruptStoreException found);
 }

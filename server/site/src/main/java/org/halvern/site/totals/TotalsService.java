@@ -59,7 +59,7 @@ public final class TotalsService implements AutoCloseable {
           .setWaitingRows(waitingRows)
           .build();
     } catch (CorruptStoreException e) {
-      views.reportDamage(String.valueOf(e.getMessage()));
+      views.reportDamage(e);
       throw new Refusal(Refusal.Kind.UNAVAILABLE, "this replica has found a damaged file");
     }
   }

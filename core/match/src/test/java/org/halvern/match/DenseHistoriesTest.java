@@ -181,20 +181,45 @@ class DenseHistoriesTest {
   /** A replica's default heap, and as many threads as its scheduler has on four cores. */
   @Test
   void concurrentQueriesOfTwoMillionEventsFitTheDefaultHeap(@TempDir Path folder) throws Exception {
-    List<String> command =
-        List.of(
-            ProcessHandle.current().info().command().orElseThrow(),
-            "-Xmx512m",
-            "-XX:+UseSerialGC",
-            "-XX:ActiveProcessorCount=4",
-            "-XX:+ExitOnOutOfMemoryError",
-            "-cp",
-            System.getProperty("java.class.path"),
-            DensePatient.class.getName(),
+    List<String> counts =
+        countsOfDensePatient(
+            folder,
+            List.of("-Xmx512m"),
             "\"A\" THEN \"A\" THEN WITHIN 10 SECONDS \"A\" ALL WITHIN 10 SECONDS",
             // It is refused, and the next needs its memory back.
             "\"A\" AND AT LEAST 2 EVENTS OF \"B\" EVER AFTER IT",
             "\"A\"" + NEAR + (" THEN BEYOND 2 DAYS \"A\"" + NEAR).repeat(7));
+    List<String> expected = new ArrayList<>(Collections.nCopies(16, "1"));
+    expected.addAll(8, Collections.nCopies(8, "refused"));
+    assertThat(counts).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"B\"", "((END OF \"B\") OR \"C\")"})
+  void rowsAreCountedThoughTheirTagsExceedTheHeap(String counted, @TempDir Path folder)
+      throws Exception {
+    assertThat(
+            countsOfDensePatient(
+                folder,
+                List.of("-Xmx64m", "-Devents=8000", "-Dtags=32"),
+                "\"A\" AND AT LEAST 2 EVENTS OF " + counted + " EVER AFTER IT"))
+        .isEqualTo(Collections.nCopies(8, "1"));
+  }
+
+  private static List<String> countsOfDensePatient(
+      Path folder, List<String> options, String... queries) throws Exception {
+    List<String> command = new ArrayList<>();
+    command.add(ProcessHandle.current().info().command().orElseThrow());
+    command.addAll(options);
+    Collections.addAll(
+        command,
+        "-XX:+UseSerialGC",
+        "-XX:ActiveProcessorCount=4",
+        "-XX:+ExitOnOutOfMemoryError",
+        "-cp",
+        System.getProperty("java.class.path"),
+        DensePatient.class.getName());
+    Collections.addAll(command, queries);
     Path output = folder.resolve("counts");
     Process process =
         new ProcessBuilder(command)
@@ -206,8 +231,6 @@ class DenseHistoriesTest {
     } finally {
       process.destroyForcibly();
     }
-    List<String> expected = new ArrayList<>(Collections.nCopies(16, "1"));
-    expected.addAll(8, Collections.nCopies(8, "refused"));
-    assertThat(Files.readAllLines(output, UTF_8)).isEqualTo(expected);
+    return Files.readAllLines(output, UTF_8);
   }
 }

@@ -1,6 +1,7 @@
 package org.halvern.match;
 
 import com.carrotsearch.hppc.LongArrayList;
+import com.google.common.collect.ImmutableSortedMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,6 +24,11 @@ import org.halvern.testkit.SiteEvent;
  * accepts. As a program, it runs each query on eight threads at once and prints the counts.
  */
 record DensePatient(int events, long first) implements Timelines, Timelines.Selection {
+  private static final int EVENTS = Integer.getInteger("events", 2_000_000);
+
+  /** Of each event, all with values of their own. */
+  private static final int TAGS = Integer.getInteger("tags", 0);
+
   public static void main(String[] queries) throws InterruptedException {
     for (String query : queries) {
       List<Thread> threads =
@@ -35,12 +41,12 @@ record DensePatient(int events, long first) implements Timelines, Timelines.Sele
     }
   }
 
-  /** Site a has two million events, and site b one, just after the first of those. */
+  /** Site a has the many events, and site b one, just after the first of those. */
   private static String count(String query) {
     MemoryNetwork network =
         new MemoryNetwork(List.of(new SiteEvent("a", event(0)), new SiteEvent("b", event(0))));
     network.stores =
-        (site, _) -> site.equals("a") ? new DensePatient(2_000_000, 0) : new DensePatient(1, 3);
+        (site, _) -> site.equals("a") ? new DensePatient(EVENTS, 0) : new DensePatient(1, 3);
     network.chooser = (_, _, _) -> Strategy.DIRECT;
     try {
       var plan = MemoryNetwork.plan(ParsedQuery.parse(query), false, Planner.Output.NONE);
@@ -112,7 +118,12 @@ record DensePatient(int events, long first) implements Timelines, Timelines.Sele
     Details twin = Details.NONE.withRowCodes(List.of("A", "B"));
     for (int i = 0; i < events; i++) {
       long time = first + 10L * i;
-      Event span = event(time).with(twin.withEnd(new End(time + 1, 0, false)));
+      ImmutableSortedMap.Builder<String, String> tags = ImmutableSortedMap.naturalOrder();
+      for (int key = 0; key < TAGS; key++) {
+        tags.put("k" + key, time + "x".repeat(200));
+      }
+      Event span =
+          event(time).with(twin.withTags(tags.buildOrThrow()).withEnd(new End(time + 1, 0, false)));
       sink.accept(batch.lanes()[0], Row.of(span, 0));
     }
   }

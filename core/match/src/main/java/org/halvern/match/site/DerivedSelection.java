@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.halvern.match.eval.Scratch;
 import org.halvern.match.wire.Bits;
@@ -45,7 +44,11 @@ final class DerivedSelection implements Timelines.Selection {
     }
   }
 
-  private record Seen(int lane, boolean atEnd, Event stored, long visit) {}
+  private record Seen(boolean atEnd, Fingerprint stored) {}
+
+  private interface Novelty {
+    boolean test(int lane, Event stored, long visit);
+  }
 
   private final List<Part> parts = new ArrayList<>();
   private final boolean byDate;
@@ -92,7 +95,7 @@ final class DerivedSelection implements Timelines.Selection {
         read(
             part,
             new Timelines.Batch(patients, lanes),
-            _ -> true,
+            (_, _, _) -> true,
             (lane, _) -> Bits.set(bits, patients[lane]));
       }
     }
@@ -110,7 +113,7 @@ final class DerivedSelection implements Timelines.Selection {
             read(
                 part,
                 batch,
-                _ -> true,
+                (_, _, _) -> true,
                 (lane, row) -> found.add(Keys.of(lane, byDate ? row.localDate() : row.time()))));
     found.sort();
   }
@@ -157,19 +160,24 @@ final class DerivedSelection implements Timelines.Selection {
     Map<Seen, Integer> firstParts = new HashMap<>();
     for (int i = 0; i < parts.size(); i++) {
       int number = i;
+      boolean atEnd = parts.get(i).derivation.atEnd();
       read(
           parts.get(i),
           batch,
-          seen -> {
+          (lane, stored, visit) -> {
             Scratch.checkFits((long) EventRows.INSTANTS_PER_EVENT * firstParts.size());
-            return parts.size() == 1 || firstParts.computeIfAbsent(seen, _ -> number) == number;
+            if (parts.size() == 1) {
+              return true;
+            }
+            var seen = new Seen(atEnd, Fingerprint.of(lane, stored, visit));
+            return firstParts.computeIfAbsent(seen, _ -> number) == number;
           },
           sink);
     }
   }
 
   private static void read(
-      Part part, Timelines.Batch batch, Predicate<Seen> isNew, Timelines.EventSink sink) {
+      Part part, Timelines.Batch batch, Novelty isNew, Timelines.EventSink sink) {
     Derivation derivation = part.derivation;
     // Most of what is read as written is observation periods, which only an amendment changes.
     boolean keepsPeriods =
@@ -184,7 +192,7 @@ final class DerivedSelection implements Timelines.Selection {
               Event stored = row.event();
               derivation
                   .apply(stored)
-                  .filter(_ -> isNew.test(new Seen(lane, derivation.atEnd(), stored, row.visit())))
+                  .filter(_ -> isNew.test(lane, stored, row.visit()))
                   .ifPresent(event -> sink.accept(lane, Timelines.Row.of(event, row.visit())));
             });
   }

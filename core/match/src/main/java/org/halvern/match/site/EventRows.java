@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import java.time.LocalDate;
 import java.time.temporal.ChronoField;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,15 +24,41 @@ import org.halvern.model.Event;
 import org.halvern.model.Keys;
 import org.halvern.model.Timelines;
 import org.halvern.model.Times;
+import org.jspecify.annotations.Nullable;
 
 /** Makes the rows of a leaf that needs more of its events than their times. */
 final class EventRows implements Timelines.EventSink {
-  /** The events of one stored row, or of several that are alike. */
-  private record Twins(int lane, Event row, long visit) {}
+  private interface RowSink {
+    void add(long start, long end, long key, long visit, long dating);
+  }
 
-  /**
-   * A copy of an event takes about as much heap as so many instants do, with their working copies.
-   */
+  /** An event of a row with several codes, and what it gives if it stands for that row. */
+  private static final class Twin implements RowSink {
+    final String code;
+    final int rank;
+    long @Nullable [] columns;
+
+    Twin(Event event) {
+      code = event.code();
+      rank = event.rankInRow();
+    }
+
+    @Override
+    public void add(long start, long end, long key, long visit, long dating) {
+      columns = new long[] {start, end, key, visit, dating};
+    }
+
+    void addTo(RowSink rows) {
+      if (columns != null) {
+        rows.add(columns[0], columns[1], columns[2], columns[3], columns[4]);
+      }
+    }
+  }
+
+  private static final Comparator<Twin> FIRST_IN_ROW =
+      Comparator.<Twin>comparingInt(twin -> twin.rank).thenComparing(twin -> twin.code);
+
+  /** What is kept of an event takes about as much heap as so many instants, with their copies. */
   static final int INSTANTS_PER_EVENT = 16;
 
   private static final int LONGS_PER_EVENT = 3 * INSTANTS_PER_EVENT;
@@ -40,7 +67,11 @@ final class EventRows implements Timelines.EventSink {
   private final long salt;
   private final Scratch scratch;
   private final RowsBuilder rows;
-  private final Map<Twins, List<Timelines.Row>> twins = new LinkedHashMap<>();
+  private final RowSink toRows;
+
+  /** The events of each stored row, or of several that are alike. */
+  private final Map<Fingerprint, List<Twin>> twins = new LinkedHashMap<>();
+
   private String lastCode = "";
   private long keyOfLastCode;
   private long eventCount;
@@ -51,6 +82,7 @@ final class EventRows implements Timelines.EventSink {
     this.salt = salt;
     this.scratch = scratch;
     rows = new RowsBuilder(scratch);
+    toRows = rows::add;
   }
 
   @Override
@@ -58,15 +90,15 @@ final class EventRows implements Timelines.EventSink {
     eventCount++;
     List<String> codes = leaf.key() == Leaf.Key.NONE ? List.of() : event.rowCodes();
     if (codes.isEmpty()) {
-      add(lane, event);
+      add(lane, event, toRows);
     } else {
       Scratch.checkFits(INSTANTS_PER_EVENT * ++copyCount);
       scratch.charge(LONGS_PER_EVENT);
       Timelines.Row copy = event.copy();
-      twins
-          .computeIfAbsent(
-              new Twins(lane, copy.event().storedRow(), copy.visit()), _ -> new ArrayList<>())
-          .add(copy);
+      var twin = new Twin(copy.event());
+      add(lane, copy, twin);
+      var row = Fingerprint.of(lane, copy.event().storedRow(), copy.visit());
+      twins.computeIfAbsent(row, _ -> new ArrayList<>(2)).add(twin);
     }
   }
 
@@ -75,19 +107,15 @@ final class EventRows implements Timelines.EventSink {
   }
 
   Rows build() {
-    twins.forEach(
-        (row, events) -> {
-          Cancellation.check();
-          String code =
-              events.stream()
-                  .map(Timelines.Row::event)
-                  .min(Comparator.comparingInt(Event::rankInRow).thenComparing(Event::code))
-                  .orElseThrow()
-                  .code();
-          events.stream()
-              .filter(event -> event.code().equals(code))
-              .forEach(event -> add(row.lane(), event));
-        });
+    for (List<Twin> ofRow : twins.values()) {
+      Cancellation.check();
+      String code = Collections.min(ofRow, FIRST_IN_ROW).code;
+      for (Twin twin : ofRow) {
+        if (twin.code.equals(code)) {
+          twin.addTo(toRows);
+        }
+      }
+    }
     Rows all = rows.build();
     return leaf.isPlain()
         ? Sweeps.distinctStarts(all, scratch)
@@ -110,7 +138,7 @@ final class EventRows implements Timelines.EventSink {
     return Sweeps.kept(all, isNew, scratch);
   }
 
-  private void add(int lane, Timelines.Row event) {
+  private void add(int lane, Timelines.Row event, RowSink sink) {
     if (leaf.ends() == Leaf.Ends.OF_SPANS && event.end() == null) {
       return;
     }
@@ -163,7 +191,7 @@ final class EventRows implements Timelines.EventSink {
           case CONCEPT -> keyOf(AsWritten.conceptOf(event.event()));
           case DATE -> date / Times.SECONDS_PER_DAY;
         };
-    rows.add(
+    sink.add(
         Keys.of(lane, start),
         Keys.of(lane, last),
         key,

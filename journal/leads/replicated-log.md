@@ -2,7 +2,7 @@
 
 ## Open
 
-- **Two of three replicas once elected nobody for 30 s**, after one had skipped ahead, while all of that one's requests for votes were being lost. The machine had some three runnable threads a core. It did not come again in 275 runs.
+- **Two of three replicas once elected nobody for 30 s**, after one had skipped ahead, while all of that one's requests for votes were being lost. The machine had some three runnable threads a core. It did not come again in 275 runs. A later reading of `Candidacy`, `RaftCalls` and `Votes` found no state that lasts: a candidate whose own requests hang turns down every second pre-vote of the other, which only halves its rounds.
 
 ## Limits that stay
 

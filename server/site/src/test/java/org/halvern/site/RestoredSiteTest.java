@@ -15,12 +15,16 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.halvern.model.Event;
 import org.halvern.replication.BackupFile;
+import org.halvern.replication.Mark;
 import org.halvern.replication.files.Disk;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Which history a site goes on with after its disks, or the ledger's, were lost. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -57,6 +61,20 @@ class RestoredSiteTest {
     restore(backup, "a-1");
 
     assertThat(cluster.at("a-1").persistently(NodeClient::export).events()).containsExactly(FIRST);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"p1, 200", "p2, 409"})
+  @KnownBug("what a restored site must hold")
+  void aRequestThatChangesNothingLeavesABackupEnough(String patient, int status) throws Exception {
+    start(1);
+    Mark backedUp = cluster.site("a-1").replica().applied();
+
+    cluster.at("a-1").persistently(node -> node.write(event("first", 1, patient))).expect(status);
+
+    assertThat(cluster.site("a-1").contents().reportable().position())
+        .as("what a restored site must hold")
+        .isLessThanOrEqualTo(backedUp.position());
   }
 
   @Test

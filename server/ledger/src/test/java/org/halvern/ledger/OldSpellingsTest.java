@@ -6,6 +6,7 @@ import static org.halvern.model.Refusal.Kind.EXPIRED;
 
 import java.util.List;
 import org.halvern.model.Snapshot;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +52,21 @@ class OldSpellingsTest extends ThreeSites {
     a.settle(atA);
     a.report();
     assertThat(newest(a).unknown()).isFalse();
+  }
+
+  @Test
+  @KnownBug("the snapshot that first shows the part")
+  void anOldPartTakesEffectInASnapshotThatCanBeFinished() {
+    a.appendPart("c1", 1, "a", "b");
+    upgradeAllButA();
+    a.respell();
+    a.report();
+    assertThat(newest(a).unknown()).isFalse();
+
+    b.appendPart("c1", 2, "a", "b");
+    b.report();
+
+    assertThat(newest(a).unknown()).as("the snapshot that first shows the part").isFalse();
   }
 
   private void upgradeAllButA() {

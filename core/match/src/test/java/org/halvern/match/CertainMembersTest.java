@@ -10,9 +10,7 @@ import org.halvern.match.merge.Findings;
 import org.halvern.match.plan.Planner;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
-import org.halvern.testkit.KnownBug;
 import org.halvern.testkit.SiteEvent;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -59,15 +57,25 @@ class CertainMembersTest {
     }
   }
 
-  @Test
-  @KnownBug("the certain members of a clipped period")
-  void aClippedPeriodThatNothingCanUndoIsCertain() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'S' LASTING UNTIL IT CLIPPED TO '2020-12-31'",
+        "'S' LASTING UNTIL 99999 DAYS AFTER IT JOINED WITHIN 1 DAY CLIPPED FROM '2020-12-31'",
+        "('S' LASTING UNTIL IT CLIPPED TO '2020-12-31') OR ('S' THEN LAST 'B')",
+        "'S' AND DURING ('S' LASTING UNTIL IT CLIPPED TO '2020-12-31')"
+      })
+  void aClippedPeriodThatNothingCanUndoIsCertain(String text) {
     add("a", "sure", "S");
     add("b", "sure", "other");
-    var query = ParsedQuery.parse("BY DAY; \"S\" LASTING UNTIL IT CLIPPED TO \"2020-12-31\"");
-    var plan = MemoryNetwork.plan(query, false, Planner.Output.NONE);
-    assertThat(new MemoryNetwork(events).run(plan, Set.of("b")).certain())
-        .as("the certain members of a clipped period")
-        .isOne();
+    var query = ParsedQuery.parse("BY DAY; " + text.replace('\'', '"'));
+    for (boolean attrition : List.of(false, true)) {
+      for (Planner.Output output : Planner.Output.values()) {
+        var plan = MemoryNetwork.plan(query, attrition, output);
+        assertThat(new MemoryNetwork(events).run(plan, Set.of("b")).certain())
+            .as("with %s, attrition %s", output, attrition)
+            .isOne();
+      }
+    }
   }
 }

@@ -35,8 +35,8 @@ class StrayEventsTest {
   private static final int PATIENTS = 200;
 
   private record Case(int seed, ParsedQuery query, List<SiteEvent> events) {
-    static Case of(int seed) {
-      var generator = new StrayEventsGenerator(seed);
+    static Case of(int seed, boolean clipsByDay) {
+      var generator = new StrayEventsGenerator(seed, clipsByDay);
       return new Case(
           seed,
           ParsedQuery.parse(generator.query())
@@ -72,7 +72,13 @@ class StrayEventsTest {
   }
 
   private static Stream<Case> cases(int share) {
-    return IntStream.range(FIRST_SEED, FIRST_SEED + SEEDS / share).parallel().mapToObj(Case::of);
+    return Stream.concat(cases(SEEDS / share, false), cases(SEEDS / share / 3, true));
+  }
+
+  private static Stream<Case> cases(int count, boolean clipsByDay) {
+    return IntStream.range(FIRST_SEED, FIRST_SEED + count)
+        .parallel()
+        .mapToObj(seed -> Case.of(seed, clipsByDay));
   }
 
   @Test

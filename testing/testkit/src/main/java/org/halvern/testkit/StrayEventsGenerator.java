@@ -30,13 +30,30 @@ public final class StrayEventsGenerator {
   private final Random random;
   private final List<String> codes = new ArrayList<>();
   private final boolean byDay;
+  private final boolean clipsByDay;
   private final String query;
   private int eventCount;
 
-  public StrayEventsGenerator(long seed) {
+  /**
+   * @param clipsByDay whether the query is BY DAY, with most of its periods clipped
+   */
+  public StrayEventsGenerator(long seed, boolean clipsByDay) {
+    this.clipsByDay = clipsByDay;
     random = TinyDomain.random(seed);
-    byDay = random.nextInt(4) == 0;
-    query = pick("", "", "", "AS WRITTEN; ") + (byDay ? "BY DAY; " : "") + pattern();
+    byDay = random.nextInt(4) == 0 || clipsByDay;
+    query =
+        pick("", "", "", "AS WRITTEN; ")
+            + (byDay ? "BY DAY; " : "")
+            + (clipsByDay ? oneOf(this::pattern, this::ofPeriods) : pattern());
+  }
+
+  private String ofPeriods() {
+    return oneOf(
+        () -> periods(0),
+        () -> periods(1),
+        () -> "%s %s %s".formatted(periods(0), pick("OR", "AND", "AND NOT"), step(1)),
+        () -> "%s %s".formatted(pick("FIRST", "LAST"), periods(0)),
+        () -> "%s THEN %s".formatted(step(1), periods(0)));
   }
 
   public String query() {
@@ -220,9 +237,14 @@ public final class StrayEventsGenerator {
                 () -> exit(depth),
                 () -> "THE EARLIEST OF (%s, %s)".formatted(exit(depth), exit(depth))),
             pick("", "", " JOINED WITHIN " + duration()),
-            random.nextInt(6) > 0
-                ? ""
-                : " CLIPPED %s \"%s\"".formatted(pick("FROM", "TO"), date()));
+            random.nextInt(6) > (clipsByDay ? 4 : 0) ? "" : clip());
+  }
+
+  private String clip() {
+    if (clipsByDay && random.nextInt(3) == 0) {
+      return " CLIPPED FROM \"%1$s\" TO \"%1$s\"".formatted(date());
+    }
+    return " CLIPPED %s \"%s\"".formatted(pick("FROM", "TO"), date());
   }
 
   private String exit(int depth) {

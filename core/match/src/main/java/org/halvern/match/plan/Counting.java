@@ -43,7 +43,8 @@ final class Counting {
     Pattern starts = forStarts(pattern);
     return starts instanceof Pattern.Alternatives any
         ? any.branches().stream().anyMatch(Counting::needsMoreForStarts)
-        : !starts.equals(forMembers(starts));
+        : !starts.equals(forMembers(starts))
+            || (starts instanceof Pattern.Periods periods && periods.isClipped());
   }
 
   /** One that also has the same earliest start. */

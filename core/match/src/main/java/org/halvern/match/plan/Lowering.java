@@ -97,6 +97,16 @@ final class Lowering {
     return matches(pattern, true);
   }
 
+  /**
+   * Rows that only the pattern's members have. A further entry can move a clipped period's start,
+   * but by day cannot leave the period empty.
+   */
+  int members(Pattern pattern) {
+    return steps.clipsByDay(pattern)
+        ? ops.add(new Op.Instants(steps.united(pattern, false)))
+        : ends(pattern);
+  }
+
   /** Where matches start. */
   int starts(Pattern pattern) {
     return matches(pattern, false);

@@ -25,10 +25,13 @@ record PeriodLowering(ProgramBuilder ops, StepLowering steps, Lowering sequences
    * @param dated whether their edges need their local dates
    */
   int rows(Pattern.Periods periods, boolean dated) {
-    int joined = ops.add(new Op.Join(unjoined(periods, dated), periods.gap()));
+    return clipped(ops.add(new Op.Join(unjoined(periods, dated), periods.gap())), periods);
+  }
+
+  int clipped(int rows, Pattern.Periods periods) {
     return periods.isClipped()
-        ? ops.add(new Op.Clip(joined, periods.clip(), periods.clipDates()))
-        : joined;
+        ? ops.add(new Op.Clip(rows, periods.clip(), periods.clipDates()))
+        : rows;
   }
 
   /** Each entry until its exit. */

@@ -74,6 +74,10 @@ final class Polarity {
       case Op.Span span ->
           rows(span.of(), direction, visit(span.start(), either, 0) | visit(span.end(), ofEnds, 0));
       case Op.Join join -> rows(join.of(), either, either);
+      // What united spans hold between two fixed times grows with what they hold.
+      case Op.Clip clip
+          when program.op(clip.of()) instanceof Op.United united && !united.hasDateEnds() ->
+          rows(clip.of(), direction, direction);
       case Op.Clip clip -> rows(clip.of(), either, either);
       // They are only asked what they hold, and that grows as rows are added.
       // But an end that is earlier as an instant may be later by its local clock.

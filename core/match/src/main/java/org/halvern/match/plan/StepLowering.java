@@ -290,14 +290,23 @@ final class StepLowering {
    */
   private int spans(Pattern spans, Need need) {
     return switch (spans) {
-      case Pattern.Periods each when !each.isClipped() ->
-          ops.add(
-              new Op.United(
-                  periods.unjoined(each, need.dated() || byLocalDates), each.gap(), byLocalDates));
+      case Pattern.Periods each when !each.isClipped() || clipsByDay(each) ->
+          periods.clipped(
+              ops.add(
+                  new Op.United(
+                      periods.unjoined(each, need.dated() || byLocalDates),
+                      each.gap(),
+                      byLocalDates)),
+              each);
       case Pattern.Alternatives any ->
           ops.union(any.branches().stream().map(branch -> spans(branch, need)).toList());
       default -> rows(spans, need);
     };
+  }
+
+  /** Only then does clipping the united spans give what clipping their joined period does. */
+  boolean clipsByDay(Pattern pattern) {
+    return scale == TimeScale.BY_DAY && pattern instanceof Pattern.Periods each && each.isClipped();
   }
 
   private int age(Guard.Age age) {

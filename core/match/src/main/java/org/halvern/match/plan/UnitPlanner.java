@@ -66,7 +66,7 @@ final class UnitPlanner {
       reductions.add(new Reductions(ops, home, chain, anchorSteps, false));
       goals.add(
           goal(
-              new Lowering(ops, scale, reductions.getLast()).ends(chain.pattern()),
+              new Lowering(ops, scale, reductions.getLast()).members(chain.pattern()),
               chain.pattern()));
     }
     if (open.isEmpty()) {

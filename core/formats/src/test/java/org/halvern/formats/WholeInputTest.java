@@ -171,6 +171,20 @@ class WholeInputTest {
         .hasMessageContaining("only 1 of the files");
   }
 
+  @Test
+  void aSeriesIsKnownWhateverFollowsItsTotal() {
+    assertThatThrownBy(
+            () ->
+                Shards.requireAll(
+                    List.of(Path.of("labs1of3final.csv"), Path.of("labs3of3final.csv"))))
+        .hasMessageContaining("only 2 of the files");
+    assertThatThrownBy(() -> Shards.requireAll(List.of(Path.of("Part1Of3Labs.csv"))))
+        .hasMessageContaining("only 1 of the files");
+    assertThatCode(
+            () -> Shards.requireAll(List.of(Path.of("Part1Of2Labs.csv"), Path.of("part2of2b.csv"))))
+        .doesNotThrowAnyException();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"Patient-%d-of-3.json", "Patient.ndjson-%d-of-3", "part-%d-of-3"})
   void soDoesOneOfFhirUnderAnyName(String name) throws IOException {

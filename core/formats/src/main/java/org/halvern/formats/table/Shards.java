@@ -3,8 +3,10 @@ package org.halvern.formats.table;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -14,7 +16,7 @@ import org.halvern.model.Refusal;
 /** Files that say how many of them there are, as in {@code 00001-of-00003}. */
 public final class Shards {
   private static final Pattern NUMBERED =
-      Pattern.compile("(?<!\\d)(\\d{1,9})[-_ ]?of[-_ ]?(\\d{1,9})(?![\\da-z])");
+      Pattern.compile("(?<!\\d)(\\d{1,9})[-_ ]?(?i:of)[-_ ]?(\\d{1,9})(?!\\d)(?<runOn>[a-z])?");
 
   private static final String TIMESTAMP = "\\d([-_t:. ]?\\d){3,}";
 
@@ -26,16 +28,26 @@ public final class Shards {
   /** Refuses a series that has a gap, since its rows would be missing with no sign. */
   public static void requireAll(List<Path> files) {
     Map<Series, Multiset<Integer>> present = new LinkedHashMap<>();
+    Set<Series> plain = new HashSet<>();
     for (Path file : Set.copyOf(files)) {
-      Matcher name = NUMBERED.matcher(Table.lowerName(file));
+      String written = String.valueOf(file.getFileName());
+      Matcher name = NUMBERED.matcher(written);
       if (name.find()) {
-        String start = Table.lowerName(file).substring(0, name.start()).replaceAll(TIMESTAMP, "");
+        String start =
+            written.substring(0, name.start()).toLowerCase(Locale.ROOT).replaceAll(TIMESTAMP, "");
         var series = new Series(file.resolveSibling(start + "N"), Integer.parseInt(name.group(2)));
         present
             .computeIfAbsent(series, _ -> HashMultiset.create())
             .add(Integer.parseInt(name.group(1)));
+        if (name.group("runOn") == null) {
+          plain.add(series);
+        }
       }
     }
+    // Numbers inside a word may be a random name's, unless a second file has them too.
+    present
+        .entrySet()
+        .removeIf(each -> each.getValue().size() == 1 && !plain.contains(each.getKey()));
     present.forEach(
         (series, numbers) -> {
           // Whole series, such as one a month, have each number equally often.

@@ -159,7 +159,16 @@ final class DirectoryFollower implements Directories, AutoCloseable {
         previous = copy;
         successor = null;
         if (heapBytes() > mostBytes && !reply.getStartOver()) {
-          return false;
+          boolean erasedNamesAreInTheWay =
+              reply.hasBlanking() || (reply.getPagesCount() > 0 && copy.remembersErasedNames());
+          if (!erasedNamesAreInTheWay) {
+            return false;
+          }
+          // Only a new copy frees their room, and this one could serve no later snapshot.
+          copy = new DirectoryCopy(0);
+          previous = copy;
+          fetched = fetch(copy.place());
+          continue;
         }
       }
       if (!reply.getMore()) {

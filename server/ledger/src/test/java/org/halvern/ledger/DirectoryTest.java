@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.halvern.ledger.server.LedgerCluster;
@@ -33,6 +34,7 @@ import org.halvern.model.Directory;
 import org.halvern.model.RangeLists;
 import org.halvern.model.Ranges;
 import org.halvern.model.Snapshot;
+import org.halvern.node.Deadline;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -95,6 +97,45 @@ class DirectoryTest extends ThreeSites {
           .hasMessageContaining("larger heap");
       directoryOf(snapshot);
       assertThat(small.heapBytes()).isLessThan(follower.heapBytes());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void erasedNamesDoNotKeepAFollowerFull(boolean fullBeforeTheErasure) throws InterruptedException {
+    // Each name takes 235 bytes, and an erased one under 40.
+    int first = fullBeforeTheErasure ? 6000 : 3000;
+    a.appendPatients(longNames("old", first));
+    a.report();
+    try (DirectoryFollower small = new DirectoryFollower(ledger, 1 << 20)) {
+      while (small.heapBytes() <= (fullBeforeTheErasure ? 1 << 20 : 700_000)) {
+        Thread.sleep(10);
+      }
+      a.erase(IntStream.range(0, first).toArray());
+      a.report();
+      a.appendPatients(longNames("new", 2500));
+      a.report();
+      awaitNamesAt(small, first + 2500);
+      name(a, "last");
+      awaitNamesAt(small, first + 2501);
+    }
+  }
+
+  private static List<String> longNames(String stem, int count) {
+    return IntStream.range(0, count).mapToObj(n -> stem + "%0197d".formatted(n)).toList();
+  }
+
+  private void awaitNamesAt(DirectoryFollower at, int count) throws InterruptedException {
+    Deadline end = Deadline.after(Duration.ofSeconds(20));
+    while (true) {
+      try {
+        assertThat(namesIn(at.covering(ledger.newest(), Ledger.TIMEOUT).join(), "a"))
+            .hasSize(count);
+        return;
+      } catch (CompletionException refused) {
+        assertThat(end.passed()).as(refused.getMessage()).isFalse();
+        Thread.sleep(20);
+      }
     }
   }
 

@@ -58,3 +58,12 @@ A model testing as a new user, which wrote none of these, compared them by readi
 | `DerivedTagsTest`, on a correction from 0.2.0's export | Stricter where the site has the row: it compares all tags, for four fields. **Narrower** by itself, as the old marked test had no row and the new one is handed it. `atlas-correction-of-old-export` has the path through a site, and the marked `atlas-correction-without-its-row` keeps the open case. |
 | `RetractedByLastReleaseTest`, `CorrectedByLastReleaseTest` | As strict: the same inputs must exit 2, and the members are as before. The new phrase is only in the stop that names a pair, but no assertion reads the pair's ids. The other stop, which lists all new events, is left to the marked `alsoOnceItHasOnlyTheId`. |
 | `AtlasRulesTest.periodsHaveLocalDatesAndMayBeOpen` | As strict: it still compares whole rows. 12:59:59Z is the last second of 6 January at +11:00; the old time lay on the 7th there, against its own `end_date`. |
+
+A model testing the log, which wrote none of these, compared them by reading.
+
+| Test | Verdict |
+| --- | --- |
+| `ResizedGroupTest.awaitRefusalOf` | Stricter: the refusal must come from the named node, and a leader anywhere still fails it. |
+| `HedgingTest`, the two timed tests | As strict about hedging: the fault, the exact count and the 1,000 ms are the same, and the count must now be above 0. With 50 patients and not 2,000 they bound less evaluation, which was not their purpose. They pass without the rule for stragglers, as before; the new 200 ms in `FailingNodesTest` covers that. |
+| `HeardReplicasTest` | As strict. Its new argument is an empty record, which gives the old rule, so only `RestartedLedgerTest` covers the new one. |
+| `EveryFileCallTest` and `Story` | As strict: the same steps in the same order, and one more test. |

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.halvern.cli.Run;
 import org.halvern.model.Event;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -156,11 +157,49 @@ final class ChangedLaterTest {
     assertThat(load(unit, bed).expect(2).err()).contains("intensive care");
     load(unit, whole, bed).succeeded();
     load(unit, whole.replace("'1'", "'2'")).succeeded();
-    assertThat(sites.with("ADT:icu_transfer")).isEmpty();
+    assertThat(events("p")).noneMatch(event -> event.contains("ADT:icu_transfer"));
     String gone = Fhir.deletion("Encounter/v#");
     assertThat(load(gone).expect(2).err()).contains("intensive care");
     load(unit, gone, bed).succeeded();
     assertIsFirstLoadOf(unit, bed);
+  }
+
+  /** The emergency visit has a type, or else a transfer, and then turns into a stay. */
+  @ParameterizedTest
+  @CsvSource({
+    "ADT:emergency,ADT:admission ADT:stay LOINC:3-3",
+    "LOINC:3-3,ADT:admission ADT:stay",
+    "ADT:icu_transfer,ADT:admission ADT:stay"
+  })
+  void aRetractionTakesNoLaterAdmissionWithIt(String code, String left) throws IOException {
+    String unit = Fhir.resource("Location", "icu", 1, ",'type':[{'coding':[{'code':'ICU'}]}]");
+    boolean isTransfer = code.equals("ADT:icu_transfer");
+    String visit =
+        Fhir.subject(PATIENT)
+            + ",'status':'in-progress','period':{'start':'2024-03-01T10:00:00Z'}"
+            + (isTransfer
+                ? ""
+                : ",'type':[{'coding':[{'system':'http://loinc.org','code':'3-3'}]}]");
+    String ward = isTransfer ? ",'location':[{'location':{'reference':'Location/icu'}}]" : "";
+    load(unit, Fhir.resource("Encounter", "v#", 1, visit + ward + ",'class':{'code':'EMER'}"))
+        .succeeded();
+    sites.write("a", Hospitals.retraction(sites.only(numbered(PATIENT, 0), code)));
+    load(Fhir.resource("Encounter", "v#", 2, visit + ",'class':{'code':'IMP'}")).succeeded();
+
+    assertThat(sites.events())
+        .filteredOn(event -> event.patient().equals(numbered(PATIENT, 0)))
+        .extracting(Event::code)
+        .containsExactlyInAnyOrder(left.split(" ", -1));
+  }
+
+  @Test
+  @KnownBug("the sex of a Patient with no birth")
+  void aSexWithNoBirthFollowsTheFirstEvent() throws IOException {
+    load(UNBORN, result("r#", 1, "2024-03-01", "")).succeeded();
+    load(result("s#", 1, "2024-01-01", "")).succeeded();
+    assertThat(sites.only(numbered(PATIENT, 0), "PERSON:sex:female").localDate())
+        .as("the sex of a Patient with no birth")
+        .isEqualTo(Hospitals.time("2024-01-01"));
   }
 
   @Test

@@ -115,8 +115,8 @@ public record Original(
     return digest(event.patient());
   }
 
-  public static String digestOf(String patientName) {
-    return digest(patientName);
+  public static String digestOf(String patientOrCode) {
+    return digest(patientOrCode);
   }
 
   /** Empty unless a key can be tested against its table's row. */

@@ -11,8 +11,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.halvern.formats.EventTimes;
+import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.model.Event;
@@ -30,6 +33,12 @@ final class CorrectedResource {
   private static final int MOST_EVENTS_LOST = 64;
 
   private static final String VISIT_KINDS = "ADT:";
+
+  /** Each says something of its own, so none is another code for an event, nor has one. */
+  private static final Set<String> OF_A_STAY =
+      Stream.of(Codes.ADMISSION, Codes.STAY, Codes.DISCHARGE, Codes.ICU_TRANSFER)
+          .map(Original::digestOf)
+          .collect(Collectors.toUnmodifiableSet());
 
   private record Slot(int ordinal, Event correction, @Nullable Original original) {
     /** Null for a retraction that release 0.2 stored. */
@@ -222,7 +231,12 @@ final class CorrectedResource {
       }
     }
     if (isOneHappening()) {
-      recoded.forEach(slot -> take(slot.ordinal, slot));
+      recoded.stream()
+          .filter(
+              slot ->
+                  OF_A_STAY.stream().noneMatch(code -> code.equals(slot.code()))
+                      && !isOfStay(slot.ordinal))
+          .forEach(slot -> take(slot.ordinal, slot));
     }
     boolean mayBeErased = request.source().getEmptiedAt() > 0 || request.followsUnload();
     // A place is sure only if a stored row after it is where it was.
@@ -271,11 +285,25 @@ final class CorrectedResource {
             .toList();
     Original original = slot.original;
     if (original != null
+        && wasCorrectedUnderAllCodes(original)
         && open.containsAll(others)
         && others.stream()
             .noneMatch(place -> original.aliases().contains(Original.codeOf(events.get(place))))) {
-      others.forEach(place -> take(place, slot));
+      others.stream().filter(place -> !isOfStay(place)).forEach(place -> take(place, slot));
     }
+  }
+
+  /** A retraction of release 0.2 may have been of any. */
+  private boolean wasCorrectedUnderAllCodes(Original row) {
+    return row.aliases().stream()
+        .skip(1)
+        .allMatch(
+            code ->
+                slots.stream().anyMatch(slot -> slot.code() == null || code.equals(slot.code())));
+  }
+
+  private boolean isOfStay(int place) {
+    return place < events.size() && OF_A_STAY.contains(Original.codeOf(events.get(place)));
   }
 
   private static boolean areOneHappening(Event one, Event other) {

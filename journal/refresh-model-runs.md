@@ -11,8 +11,10 @@ Each seed of `RefreshModelTest` is one story of a FHIR server and one of an OMOP
 | 100 from 21000 | With that mended, and the stops for [rows in two loads](bugs/rows-in-two-loads.md) and [outdated resources](bugs/outdated-resource-moves-dates.md) | 100 passed | 100 passed |
 | 17 from 22000 | With fewer retries for [late corrections](bugs/correction-during-refresh.md) | 17 passed | 17 passed |
 | 44 from 23001 | With fewer still | 44 passed | 44 passed |
-| 44 from 24001 | The last code of the loaders | 44 passed | 44 passed |
+| 44 from 24001 | With the last of those changes | 44 passed | 44 passed |
+| 20 from 25001 | With the [leads](leads/loading-again.md) mended | 20 passed | 20 passed |
+| 20 from 26001 | With [stays matched by their own codes](bugs/correction-swallows-admission.md) | 20 passed | 20 passed |
 
-Seeds 7125, 8029, 8045, 8047 and 20101 pass since their fixes. The last four runs were meant to have 300 seeds, in four ranges 75 apart, and were stopped early because the code changed or time ran out. None of their seeds failed.
+Seeds 7125, 8029, 8045, 8047 and 20101 pass since their fixes. The four runs from 21000 to 24001 were meant to have 300 seeds, in four ranges 75 apart, and were stopped early because the code changed or time ran out. None of their seeds failed.
 
 The model has no races, MEDS, wards or intensive care. Testers found the bugs there.

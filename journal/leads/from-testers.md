@@ -7,4 +7,3 @@ Each was seen once or comes from reading. None has a script.
 - `TagSieve` scans every series' tags for each criterion, so the library's definition 1318 can pass its minute on a crowded machine. Alone it took 7.6 s.
 - On an idle machine with TLS, a restart of a site's three replicas once took 25 s to serve, and one killed replica 18 s. Four runs of each, on a crowded machine, took 12 to 15 s and 7 to 8 s, two thirds of it before the ports opened. A node may also [warm up](../bugs/cold-node-serves.md) for 10 s, while it already votes and takes writes.
 - While eight large loads ran at a replica of 512 MB, writes of 50,000 events got 503, once for two minutes on end. Small writes and queries went on.
-- A correction of an undated death from 0.2.0's export may lose `written_date=none`.

@@ -88,6 +88,20 @@ class RetractedByLastReleaseTest {
     load("a", input("beside"), "beside", "--replace").succeeded();
   }
 
+  /** Without the second row, the third gives the transfer that release 0.2 gave beside it. */
+  @Test
+  void norAtThatOfAnEventWhichItsRowNoLongerGives() throws IOException {
+    String[] rows = {
+      "1,2024-03-02,2024-03-05", "2,2024-03-03,2024-03-10", "3,2024-03-07,2024-03-08"
+    };
+    load("c", intensiveCare("unchained", rows[0], rows[2]), "beside").succeeded();
+    String id = idAtC(",chain,ADT:icu_transfer,2024-03-07");
+    CLUSTER.client().write("a", List.of(Event.retraction(id, 2)));
+
+    load("a", intensiveCare("chained", rows), "beside", "--add").succeeded();
+    load("a", intensiveCare("later", "4,2024-06-01,2024-06-02"), "beside", "--add").succeeded();
+  }
+
   @Test
   void aLoadWithNoOptionStopsAtARenumberedRow() throws IOException {
     assertThat(load("b", renumbered("plain"), "plain").expect(2).err()).contains(STOP);
@@ -128,15 +142,7 @@ class RetractedByLastReleaseTest {
     String header = "measurement_id,person_id,measurement_concept_id,measurement_date\n";
     Files.writeString(results, header + "3,dropped,3,2024-01-10\n");
     load("c", extract, "plain").succeeded();
-    String id =
-        CLUSTER
-            .run("export", "--site", "c")
-            .out()
-            .lines()
-            .filter(line -> line.contains(",dropped,"))
-            .findAny()
-            .orElseThrow()
-            .split(",", -1)[0];
+    String id = idAtC(",dropped,");
     CLUSTER.client().write("b", List.of(Event.retraction(id, 2)));
     Files.writeString(
         results,
@@ -148,6 +154,30 @@ class RetractedByLastReleaseTest {
         .contains(id)
         .as("the stop names the row among many new ones")
         .contains(id + " at site b: ");
+  }
+
+  private static String idAtC(String text) {
+    return CLUSTER
+        .run("export", "--site", "c")
+        .out()
+        .lines()
+        .filter(line -> line.contains(text))
+        .findAny()
+        .orElseThrow()
+        .split(",", -1)[0];
+  }
+
+  private static Path intensiveCare(String name, String... rows) throws IOException {
+    Path extract = Files.createDirectory(input(name));
+    Files.copy(input("confirmed").resolve("concept.csv"), extract.resolve("concept.csv"));
+    String header =
+        "person_id,visit_detail_concept_id,visit_detail_id,visit_detail_start_date,visit_detail_end_date\n";
+    Files.writeString(
+        extract.resolve("visit_detail.csv"),
+        Stream.of(rows)
+            .map(row -> "chain,32037," + row + "\n")
+            .collect(Collectors.joining("", header, "")));
+    return extract;
   }
 
   /** The input with another key for the retracted result. */

@@ -266,6 +266,25 @@ final class CorrectedRowsTest {
         .doesNotContainKey("written_date");
   }
 
+  /** The correction is made from release 0.2's export, and changes only the patient. */
+  @Test
+  @KnownBug("the tags of a death that has moved")
+  void aDeathWithNoDateStaysSoThoughItHasMovedSinceTheExport() throws IOException {
+    Path extract = sites.omop("1,p1,5");
+    Files.writeString(extract.resolve("death.csv"), "person_id,death_date\np1,\n");
+    sites.load(extract).succeeded();
+    Event old = sites.only("p1", "PERSON:death");
+    sites.load(redated(sites.omop("2,p1,4")), "--add").succeeded();
+    Details tags =
+        Details.NONE.withTags(ImmutableSortedMap.of("table", "death", "written_date", "none"));
+    sites.write(
+        "a", EventFields.of(old.id(), 2, "p2", old.code(), old.time(), Double.NaN, "", tags));
+
+    assertThat(sites.only("p2", "PERSON:death").details().tags())
+        .as("the tags of a death that has moved")
+        .containsKey("written_date");
+  }
+
   /** The steps of a dealt replace, whose changed row goes to site b. */
   @Test
   @KnownBug("the row that was retracted after the check")

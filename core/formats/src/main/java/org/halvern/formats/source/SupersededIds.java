@@ -52,17 +52,22 @@ public final class SupersededIds {
         .with(Details.NONE.withSource(SourceNames.correctionsOf(source)));
   }
 
+  /** Whether it may correct a data set's event, or come from an export of one. */
+  public static boolean mayNameOne(Event sent) {
+    return sent.revision() > 1
+        ? CorrectedIds.mayBeOfDataSet(sent.id())
+        : sent.id().length() == RowIds.CONTENT_CHARS
+            && sent.details().tags().containsKey(Declared.TABLE_TAG);
+  }
+
   /**
-   * Why a correction must be refused, if a load has dropped its id. It would leave the event as it
-   * is, under its new one.
+   * Why an event must be refused, if a load has dropped its id. It would neither correct nor repeat
+   * the event under its new one.
    *
    * @param isStored whether the site has a row with an id
    */
   public static Optional<String> objectionTo(Event sent, Predicate<String> isStored) {
-    return sent.revision() > 1
-            && CorrectedIds.mayBeOfDataSet(sent.id())
-            && !isStored.test(sent.id())
-            && isStored.test(rowIdOf(sent.id()))
+    return mayNameOne(sent) && !isStored.test(sent.id()) && isStored.test(rowIdOf(sent.id()))
         ? Optional.of(
             ("the event %s of an earlier release got another id when its data set was loaded again;"
                     + " make the correction from a new export")
@@ -79,7 +84,7 @@ public final class SupersededIds {
             });
   }
 
-  private static String rowIdOf(String id) {
+  public static String rowIdOf(String id) {
     return id + ID_END;
   }
 }

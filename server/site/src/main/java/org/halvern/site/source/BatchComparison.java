@@ -142,9 +142,8 @@ final class BatchComparison {
 
   private void takeOfFile(Event sent) {
     findings.events++;
+    SupersededIds.requireNone(sent, id -> !finder.findWithWaiting(id).isEmpty());
     if (sent.revision() > 1 && CorrectedIds.mayBeOfDataSet(sent.id())) {
-      // The request's own check may have come before the load that this comparison sees.
-      SupersededIds.requireNone(sent, id -> !finder.findWithWaiting(id).isEmpty());
       finder.find(sent.id()).map(Row::event).ifPresent(this::noteCorrected);
     }
     compare(request.name().isEmpty() ? sent : asStored(sent, sent.id()));

@@ -21,6 +21,7 @@ import org.halvern.formats.source.Notice;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.PersonMemos;
 import org.halvern.formats.source.RowIds;
+import org.halvern.formats.source.SupersededIds;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 import org.halvern.storage.NewestRows;
@@ -98,6 +99,9 @@ final class ChangedRows {
 
   /** The row that was retracted stays on disk until a compaction after its last snapshot. */
   private void considerUnknown(String id, NewestRows.Finder finder) {
+    if (finder.find(SupersededIds.rowIdOf(id)).isPresent()) {
+      return; // A load has had its row, which no longer gives that event.
+    }
     Optional<Event> row = finder.findFirstRevision(id);
     if (row.isEmpty()) {
       unknown.add(id);

@@ -334,6 +334,7 @@ final class DataSetEvents {
     if (superseded.isPresent() || correction.isPresent() || batch.findOwnId(row.id()).isPresent()) {
       batch.compare(row);
     }
+    correction.ifPresent(found -> corrections.noteMet(found.id()));
     correction.ifPresent(found -> dropStaleTags(found, SupersededIds.markIn(notice)));
   }
 

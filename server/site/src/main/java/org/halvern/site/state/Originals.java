@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
-import org.halvern.formats.source.CorrectedIds;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.SkippedRevisions;
 import org.halvern.formats.source.SourceNames;
@@ -26,7 +25,7 @@ import org.halvern.storage.NewestRows.Row;
  * @param rows the {@link Original}s to store with the write
  * @param sources those that have an event corrected
  * @param conflicts the stored events that a merge has raised past a revision of the write
- * @param objections why it is refused, if a load has dropped an id since its request was checked
+ * @param objections why it is refused, if a load has dropped one of its ids
  */
 record Originals(
     List<Event> rows,
@@ -42,7 +41,7 @@ record Originals(
         BinaryOperator.maxBy(Comparator.comparingLong(place -> write.get(place).revision()));
     for (int place = 0; place < write.size(); place++) {
       Event event = write.get(place);
-      if (event.revision() > 1 && CorrectedIds.mayBeOfDataSet(event.id())) {
+      if (SupersededIds.mayNameOne(event)) {
         highest.merge(event.id(), place, higher);
       }
     }
@@ -70,7 +69,9 @@ record Originals(
   }
 
   private void note(Event sent, Event old, NewestRows.Finder finder) {
-    if (SkippedRevisions.has(sent, old, id -> finder.find(id).map(Row::event))) {
+    if (sent.revision() == 1) {
+      return;
+    } else if (SkippedRevisions.has(sent, old, id -> finder.find(id).map(Row::event))) {
       conflicts.add(new BatchOutcome.Conflict(old.id(), old.revision()));
     } else if (StoredIds.isLegacy(old)) {
       sources.add(SourceNames.LEGACY);

@@ -67,3 +67,12 @@ A model testing the log, which wrote none of these, compared them by reading.
 | `HedgingTest`, the two timed tests | As strict about hedging: the fault, the exact count and the 1,000 ms are the same, and the count must now be above 0. With 50 patients and not 2,000 they bound less evaluation, which was not their purpose. They pass without the rule for stragglers, as before; the new 200 ms in `FailingNodesTest` covers that. |
 | `HeardReplicasTest` | As strict. Its new argument is an empty record, which gives the old rule, so only `RestartedLedgerTest` covers the new one. |
 | `EveryFileCallTest` and `Story` | As strict: the same steps in the same order, and one more test. |
+
+A model testing the answers, which wrote none of these, compared them by reading.
+
+| Test | Verdict |
+| --- | --- |
+| `LaggingTotalsTest`, for `LackingTotalsTest` | Stricter about answers: each state of the totals must give the right codes, units and count, where two expected a refusal. The refusal's refund and the second run went with their code. **Narrower** in one test: totals that the disk refuses must now only be held, and no longer be summed. |
+| `BlurredProbesTest`, for `CommonCodesTest` | As strict about size: the probes may be no larger than exact ones, with 50 comparisons and not 500. The other old test was of the removed second run. |
+| `StrayEventsTest` | Stricter: the old seeds draw the same cases, and the new ones are added to them. |
+| `CertainMembersTest` on clips, and `DerivedTagsTest` on 32 tags | Stricter than the marked tests: the first has four queries with every output, and the second compares the whole event. |

@@ -5,6 +5,8 @@ All are from reading, unless they say otherwise.
 ## Ruled out
 
 - **A ledger that is founded anew gives gateways snapshots with every version 0, until its rebuild.** A tester saw one. Such a ledger answers only after a review has put every configured site in doubt, and a site that has reported to another ledger stays so. The answers name those sites missing, have no upper bound, and are void afterwards, which breaks no promise. Refusing a gateway that knows another ledger would not cover a new gateway, and would lock out one that had met a ledger founded by mistake.
+- **`accept-loss` may pass over replicas that were added after the ledger's backup**, if they leave `cluster.yaml` before the rebuild and the site's other disks are lost. Then no configured node and no file that is left names them. Any that is still configured is asked.
+- **RocksDB and a passing read error.** Only its code `Corruption` is taken for damage (`StoreDamage`). The one caller that took any failure for it is [mended](../bugs/read-error-costs-the-vote.md). No read of RocksDB was made to fail.
 - **A site is confirmed by any majority of its replicas after the ledger restarts.** A write is missed only if most ledger nodes were rolled back, and so was one of the two replicas that held it, while the other is silent. That is two majorities lost. No running node can tell it from a power cut that one replica did not survive, after which the site must serve.
 - **`accept-loss` after a rebuild may say that nothing was lost.** If the site and the ledger both lost their disks, nobody knows of the later writes, and the site serves by itself. A loss that only the ledger forgot is [no longer accepted twice](../bugs/forgotten-loss-breaks-kept-pin.md).
 - **A forgotten retirement and cohorts.** The site is back in new snapshots, which name it, and is missing from their answers if it is gone. For tokens, see [the witnesses](../bugs/retirement-shifts-the-witnesses.md).

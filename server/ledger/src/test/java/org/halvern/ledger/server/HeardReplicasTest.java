@@ -10,6 +10,7 @@ import java.util.Set;
 import org.halvern.ledger.wire.Testimony;
 import org.halvern.node.LoopbackLayout;
 import org.halvern.node.config.ClusterConfig;
+import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class HeardReplicasTest {
@@ -19,6 +20,22 @@ class HeardReplicasTest {
 
     assertThat(unheardSites(cluster, Set.of("a-1", "a-3", "b-2", "b-3"))).isEmpty();
     assertThat(unheardSites(cluster, Set.of("a-1", "a-2", "a-3", "b-1"))).containsExactly("b");
+  }
+
+  /** All three are copies, which name no seats until the ledger lets them form their group. */
+  @Test
+  @KnownBug("the ledger may elect without the replica that was replaced")
+  void aReplicaThatWasReplacedSinceTheLastWriteIsNotAwaited() throws IOException {
+    ClusterConfig cluster = LoopbackLayout.plan(List.of("a"), 3, 3, 1);
+    HeardReplicas heard =
+        new HeardReplicas(
+            cluster,
+            Maps.toMap(cluster.nodes(), _ -> Testimony.getDefaultInstance()),
+            _ -> List.of("a-1", "a-2", "replaced", "a-3"));
+
+    assertThat(heard.meetEveryQuorum("a"))
+        .as("the ledger may elect without the replica that was replaced")
+        .isTrue();
   }
 
   private static List<String> unheardSites(ClusterConfig cluster, Set<String> answered) {

@@ -67,6 +67,7 @@ A model testing the log, which wrote none of these, compared them by reading.
 | `HedgingTest`, the two timed tests | As strict about hedging: the fault, the exact count and the 1,000 ms are the same, and the count must now be above 0. With 50 patients and not 2,000 they bound less evaluation, which was not their purpose. They pass without the rule for stragglers, as before; the new 200 ms in `FailingNodesTest` covers that. |
 | `HeardReplicasTest` | As strict. Its new argument is an empty record, which gives the old rule, so only `RestartedLedgerTest` covers the new one. |
 | `EveryFileCallTest` and `Story` | As strict: the same steps in the same order, and one more test. |
+| `DenseHistoriesTest`, on two million events | As strict: the same heap, events, queries and expected counts, now through a helper. |
 
 A model testing the answers, which wrote none of these, compared them by reading.
 

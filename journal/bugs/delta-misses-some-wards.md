@@ -1,9 +1,10 @@
-# A delta does not know every ward as part of its stay
+# A delta does not know every visit of a joined stay
 
-**Open.** Local dates are right, so `BY DAY` is.
+**Open**, in part. Local dates are right, so `BY DAY` is.
 
 - **Found by** a model testing the clients and loaders, by loading random patients at once and in three parts.
-- **How it shows.** A stay ends on a date alone, and a later load has a timed event of its ward on that date. One load puts the discharge after the event, while the delta leaves it before. A date alone may likewise stay before the start of its ward. Of 1,500 crowded patients, 22 differed so in FHIR and 1 in OMOP. The tester saw 7 in MEDS.
-- **Cause.** `PlacedEvents` knows a ward only by a stored event of a table of visits, in a visit with no class of its own. A FHIR ward with no code has no event, a visit that is both emergency and inpatient has a class, and MEDS has one table for everything.
-- **Not tried.** Stored events would have to say which stay each visit is of. That changes what loads store, and there was no time to have it tested. Guessing from times alone is what [erased a readmission](delta-erases-readmission.md).
-- **Test.** The case `delta-misses-some-wards`, marked as a known bug.
+- **How it shows.** A stay ends on a date alone, and a later load has a timed event of a joined visit on that date. One load puts the discharge after the event, while the delta leaves it before. A date alone may also stay before a late time of the day before, which only a row with no event had.
+- **What was mended.** [FHIR wards with no code](ward-of-the-eve.md), which were most of it. Of 1,500 crowded patients, 0, 2 and 4 still differ in three runs of FHIR, and 1 did in OMOP. The tester saw 7 in MEDS, and 4 by a second in OMOP under `--deal`.
+- **Cause.** The site orders dates by what is stored. `PlacedEvents` knows a joined visit only by an event of a table of visits, in a visit with no class of its own: one that is also an emergency has a class, and MEDS has one table for everything. Nothing is stored of a row of intensive care that gives no transfer, nor of the first visit's own end in a longer stay.
+- **Why it stays.** Stored events cannot tell those visits from an emergency visit that only overlaps the stay, and guessing by times is what [erased a readmission](delta-erases-readmission.md). Loads would have to store a memo for each such row, in every format, with rules for replacing it. That was not tried.
+- **Test.** The case `delta-misses-some-wards`, marked as a known bug. The times of rows with no event have no case of their own.

@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
@@ -21,6 +22,7 @@ import org.halvern.model.Details;
 import org.halvern.model.End;
 import org.halvern.model.Event;
 import org.halvern.model.Times;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets {@link DatesAlone} order the events that several loads gave one patient. Events say less
@@ -130,6 +132,28 @@ public final class PlacedEvents {
     }
     Stream.of(firsts, lasts, lastsAlone, lastEnds).map(Map::values).forEach(outline::addAll);
     return outline.stream().map(PlacedEvents::bare).toList();
+  }
+
+  /**
+   * What an {@link #outline} would have for a row with no event. Empty if it has no time of day.
+   *
+   * @param start null unless it is timed
+   */
+  public static Optional<Event> standIn(String patient, @Nullable When start, When last) {
+    if (start == null && !last.isTimed()) {
+      return Optional.empty();
+    }
+    When from =
+        start != null
+            ? start
+            : new When(Math.min(last.date(), last.time()), last.date(), When.Precision.DAY);
+    Details details =
+        Details.NONE
+            .withDating(EventMaker.dayShift(from), !from.isTimed())
+            .withEnd(
+                last.isTimed() ? new End(last.time(), EventMaker.dayShift(last), false) : null);
+    return Optional.of(
+        new Event(OUTLINED, 1, false, patient, "-", from.time(), Double.NaN, "", details));
   }
 
   private static boolean isOfStay(Event event) {

@@ -72,6 +72,7 @@ final class DateMoves implements Closeable {
 
   private final Spool events;
   private final UnseenWards wards;
+  private final WardTimes wardTimes;
   private final RoaringBitmap known = new RoaringBitmap();
 
   /** For each new event's dates, its patient's hash plus the date. */
@@ -84,6 +85,7 @@ final class DateMoves implements Closeable {
     this.patients = patients;
     inPlace = SourceNames.correctionsOf(request.name());
     wards = new UnseenWards(request);
+    wardTimes = new WardTimes(request);
     events = new Spool(folder);
   }
 
@@ -118,6 +120,7 @@ final class DateMoves implements Closeable {
    */
   boolean take(Event event, boolean isInPlace) {
     wards.note(event);
+    wardTimes.note(event);
     if (event.deleted() || !request.owns(event)) {
       return false;
     }
@@ -142,6 +145,7 @@ final class DateMoves implements Closeable {
 
   void noteLostMemo(Event memo) {
     wards.noteLost(memo);
+    wardTimes.noteLost(memo);
   }
 
   /** An event of the load that a correction outranks places dates as it does in a first load. */
@@ -213,6 +217,12 @@ final class DateMoves implements Closeable {
     }
   }
 
+  private void keepIfInReach(Event event) {
+    if (isInReach(event)) {
+      keep(event);
+    }
+  }
+
   private void keep(Event event) {
     wards.noteIfDischarge(event);
     Difference.write(events, event);
@@ -234,6 +244,7 @@ final class DateMoves implements Closeable {
       throws IOException {
     wards.scanReleased(stored, this::noteLost);
     wards.scanTheirEvents(stored, gone, this::noteDates);
+    wardTimes.scanChanged(stored, this::noteDates, this::noteLost);
     takeOutlinesOfOtherSites();
     var bytes = new ByteArrayOutputStream();
     var outline = new EventStreamWriter(bytes);
@@ -244,11 +255,13 @@ final class DateMoves implements Closeable {
           known::contains,
           row -> {
             Event event = row.event();
-            if (!event.deleted() && request.owns(event) && isInReach(event)) {
-              keep(event);
+            if (!event.deleted() && request.owns(event)) {
+              wardTimes.note(event);
+              keepIfInReach(event);
             }
           });
     }
+    wardTimes.scanAll(stored, gone, this::keepIfInReach);
     events.finish();
     wards.findThoseOfDischarges(stored, gone);
     long parts = Math.ceilDiv(count, EVENTS_AT_ONCE);

@@ -77,3 +77,12 @@ A model testing the answers, which wrote none of these, compared them by reading
 | `BlurredProbesTest`, for `CommonCodesTest` | As strict about size: the probes may be no larger than exact ones, with 50 comparisons and not 500. The other old test was of the removed second run. |
 | `StrayEventsTest` | Stricter: the old seeds draw the same cases, and the new ones are added to them. |
 | `CertainMembersTest` on clips, and `DerivedTagsTest` on 32 tags | Stricter than the marked tests: the first has four queries with every output, and the second compares the whole event. |
+
+A model testing the loads, which wrote none of these, compared them by reading.
+
+| Test | Verdict |
+| --- | --- |
+| `RowsInTwoLoadsTest`, on the repeat of a dealt delta | Its fault is now a save that is really refused, and a second case shows that a delta which moves nothing is not stopped. **Weaker** in what it demands: the marked test wanted the repeat to move the dates, and this one accepts a stop. So its last check of the dates follows a `--replace`, which would mend them anyway. The contract allows the stop. |
+| `CorrectedRowsTest.whenItComesWhileALoadChangesTheEventsId` | Stricter: the first order is unchanged. The second checks the refusal, but not the events that are left. |
+| `ChangedLaterTest`, on a retracted transfer | As strict: it looks at its own patient, who is the only one that it loads, and no longer at the whole site. |
+| `RetractedByLastReleaseTest` | As strict: a look-up moved into a helper. |

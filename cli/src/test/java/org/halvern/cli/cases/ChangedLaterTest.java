@@ -193,6 +193,45 @@ final class ChangedLaterTest {
   }
 
   @Test
+  void partingAStayWhoseDischargeWasRetractedStops() throws IOException {
+    String second = Fhir.stay("w#", 1, PATIENT, "2024-03-08", "2024-03-12");
+    load(Fhir.stay("v#", 1, PATIENT, "2024-03-06", "2024-03-09"), second).succeeded();
+    sites.write("a", Hospitals.retraction(sites.only(numbered(PATIENT, 0), "ADT:discharge")));
+    load(Fhir.stay("v#", 2, PATIENT, "2024-03-06", "2024-03-10"), second).succeeded();
+
+    String parted = Fhir.stay("v#", 3, PATIENT, "2024-03-06", "2024-03-07");
+    assertThat(load(parted, second).expect(2).err()).contains("joins or parts");
+    sites.load(export(parted, second), "--source", "s" + source, "--yes").succeeded();
+    load(parted, second).succeeded();
+  }
+
+  @Test
+  void soDoesJoiningItToAnEarlierOne() throws IOException {
+    String second = Fhir.stay("w#", 1, PATIENT, "2024-03-08", "2024-03-12");
+    load(second).succeeded();
+    sites.write("a", Hospitals.retraction(sites.only(numbered(PATIENT, 0), "ADT:discharge")));
+    load(second, Fhir.stay("x#", 1, PATIENT, "2024-03-09", "2024-03-10")).succeeded();
+    String earlier = Fhir.stay("v#", 1, PATIENT, "2024-03-06", "2024-03-09");
+    assertThat(
+            load(earlier, second, Fhir.stay("x#", 1, PATIENT, "2024-03-09", "2024-03-10"))
+                .expect(2)
+                .err())
+        .contains("joins or parts");
+  }
+
+  @Test
+  void replacingThePatientsAloneRemovesNoSex() throws IOException {
+    String other = Fhir.patient("q#", 1, "");
+    load(UNBORN, other, result("r#", 1, "2024-03-01", "")).succeeded();
+    assertThat(
+            sites
+                .load(export(UNBORN, other), "--source", "s" + source, "--replace")
+                .expect(2)
+                .err())
+        .contains("all Observation");
+  }
+
+  @Test
   @KnownBug("the sex of a Patient with no birth")
   void aSexWithNoBirthFollowsTheFirstEvent() throws IOException {
     load(UNBORN, result("r#", 1, "2024-03-01", "")).succeeded();

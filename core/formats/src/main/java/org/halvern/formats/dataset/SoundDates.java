@@ -233,9 +233,9 @@ final class SoundDates {
       return When.day(birth.date());
     }
     Optional<Long> first = dated.stream().map(h -> h.start.date()).min(Long::compare);
-    if (entry.table.equals(PersonMemos.TABLE)) {
+    if (entry.version != null || entry.table.equals(PersonMemos.TABLE)) {
       entry.needs(NeededRows.FIRST_EVENT, first.orElse(Times.LATEST));
-      if (first.isEmpty()) {
+      if (first.isEmpty() && entry.version == null) {
         entry.tells(PersonMemos.UNDATED_SEX.of(entry.patient));
       }
     } else if (isOwnRow) {

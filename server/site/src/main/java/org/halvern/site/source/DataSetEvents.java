@@ -177,6 +177,10 @@ final class DataSetEvents {
       stored
           .filter(old -> ids.isFirstOfResource() && changesMeaning(old, event))
           .ifPresent(findings.dependents::noteChanged);
+      if (isOfResource
+          && !stored.map(Memos::meaningOf).equals(Optional.of(Memos.meaningOf(event)))) {
+        findings.joinedDischarges.noteMemo(event, ids.resource(), corrections, batch);
+      }
       compare(stored.map(old -> Memos.after(old, event)).orElse(event), ids);
     } else if (event.deleted() && !isOfResource) {
       takeSuperseded(event);
@@ -319,6 +323,8 @@ final class DataSetEvents {
           .ifPresentOrElse(batch.newEvents::add, () -> dropStaleTags(correction, mark));
     }
     if (!ids.resource().isEmpty()) {
+      findings.joinedDischarges.noteLeftOut(
+          event, correction, resources.rowsOf(ids.resource()), batch);
       // A resource's rows are found by counting up, and keep its version.
       batch.compare(request.placeholder(event, ResourceVersion.of(event)));
     }
@@ -499,6 +505,11 @@ final class DataSetEvents {
   }
 
   private void takeNeed(NeededRows need, Event sent) {
+    if (need == NeededRows.FIRST_EVENT
+        && request.order().kind() == LoadOrder.Kind.RESOURCES
+        && !request.replaces("Patient")) {
+      return; // The stored sex keeps its date.
+    }
     String patient = request.patient(sent.patient());
     findings.omissions.note(need, shared.patients().numberOf(patient), sent.time());
     if ((need == NeededRows.VISITS || need == NeededRows.REPORTS)

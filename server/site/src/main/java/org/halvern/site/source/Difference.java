@@ -364,6 +364,7 @@ public final class Difference implements Closeable {
     findings.dependents.check(request, shared.patients(), rest);
     findings.personRows.check(shared, rest);
     findings.wards.check(request, rest);
+    findings.joinedDischarges.check(shared);
     if (dateMoves != null && request.order().kind() == LoadOrder.Kind.RESOURCES) {
       findings.borrowedDates.reportTo(crosscheck);
       DateMoves.forEachNewBirth(

@@ -46,6 +46,7 @@ final class Differences {
   final OutdatedDates outdatedDates = new OutdatedDates();
   final BorrowedDates borrowedDates = new BorrowedDates();
   final DroppedBirths droppedBirths = new DroppedBirths();
+  final JoinedDischarges joinedDischarges = new JoinedDischarges();
   final UndatedDeaths undatedDeaths = new UndatedDeaths();
 
   final DealtDeaths dealtDeaths = new DealtDeaths();
@@ -130,6 +131,7 @@ final class Differences {
     outdatedDates.add(more.outdatedDates);
     borrowedDates.add(more.borrowedDates);
     droppedBirths.add(more.droppedBirths);
+    joinedDischarges.add(more.joinedDischarges);
     undatedDeaths.add(more.undatedDeaths);
     reliedOn.addAll(more.reliedOn);
     merges.add(more.merges);
@@ -162,6 +164,7 @@ final class Differences {
         + outdatedDates.heapBytes()
         + borrowedDates.heapBytes()
         + droppedBirths.heapBytes()
+        + joinedDischarges.heapBytes()
         + undatedDeaths.heapBytes()
         + dealtDeaths.heapBytes()
         + movedStays.heapBytes()

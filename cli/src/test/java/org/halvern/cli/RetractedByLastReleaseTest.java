@@ -94,12 +94,28 @@ class RetractedByLastReleaseTest {
     String[] rows = {
       "1,2024-03-02,2024-03-05", "2,2024-03-03,2024-03-10", "3,2024-03-07,2024-03-08"
     };
-    load("c", intensiveCare("unchained", rows[0], rows[2]), "beside").succeeded();
+    load("c", intensiveCare("chain", rows[0], rows[2]), "beside").succeeded();
     String id = idAtC(",chain,ADT:icu_transfer,2024-03-07");
     CLUSTER.client().write("a", List.of(Event.retraction(id, 2)));
 
-    load("a", intensiveCare("chained", rows), "beside", "--add").succeeded();
-    load("a", intensiveCare("later", "4,2024-06-01,2024-06-02"), "beside", "--add").succeeded();
+    load("a", intensiveCare("chain", rows), "beside", "--add").succeeded();
+    load("a", intensiveCare("chain", "4,2024-06-01,2024-06-02"), "beside", "--add").succeeded();
+  }
+
+  @Test
+  void aReloadStopsBeforeItRemovesTheTransferThatWasKept() throws IOException {
+    String[] rows = {
+      "5,2023-03-02,2023-03-05", "6,2023-03-03,2023-03-10", "7,2023-03-07,2023-03-08"
+    };
+    for (String site : List.of("c", "a")) {
+      load(site, intensiveCare("twin", rows[0], rows[2]), "beside", "--add", "--yes").succeeded();
+    }
+    String id = idAtC(",twin,ADT:icu_transfer,2023-03-02");
+    CLUSTER.client().write("a", List.of(Event.retraction(id, 2)));
+
+    Path chain = intensiveCare("twin", rows);
+    assertThat(load("a", chain, "beside", "--add").expect(2).err()).contains("given twice", id);
+    load("a", chain, "beside", "--add", "--yes").succeeded();
   }
 
   @Test
@@ -167,15 +183,15 @@ class RetractedByLastReleaseTest {
         .split(",", -1)[0];
   }
 
-  private static Path intensiveCare(String name, String... rows) throws IOException {
-    Path extract = Files.createDirectory(input(name));
+  private static Path intensiveCare(String patient, String... rows) throws IOException {
+    Path extract = Files.createTempDirectory(input(""), patient);
     Files.copy(input("confirmed").resolve("concept.csv"), extract.resolve("concept.csv"));
     String header =
         "person_id,visit_detail_concept_id,visit_detail_id,visit_detail_start_date,visit_detail_end_date\n";
     Files.writeString(
         extract.resolve("visit_detail.csv"),
         Stream.of(rows)
-            .map(row -> "chain,32037," + row + "\n")
+            .map(row -> patient + ",32037," + row + "\n")
             .collect(Collectors.joining("", header, "")));
     return extract;
   }

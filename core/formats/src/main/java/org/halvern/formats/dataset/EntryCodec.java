@@ -37,6 +37,7 @@ final class EntryCodec {
   private static final int HOLDS_EVERY_LATER_WARD = 64;
   private static final int NEWLY_A_STAY = 128;
   private static final int ADMITTED_EARLIER = 256;
+  private static final int STILL_THERE = 512;
 
   private static final ThreadLocal<Encoder> ENCODER = ThreadLocal.withInitial(Encoder::new);
 
@@ -170,6 +171,7 @@ final class EntryCodec {
             | (fact.holdsEveryLaterWard ? HOLDS_EVERY_LATER_WARD : 0)
             | (fact.isNewlyAStay ? NEWLY_A_STAY : 0)
             | (fact.wasAdmittedEarlier ? ADMITTED_EARLIER : 0)
+            | (fact.isStillThere ? STILL_THERE : 0)
             | (fact.former == null ? 0 : HAS_FORMER));
     if (!Double.isNaN(fact.endAge)) {
       out.writeDoubleNoTag(fact.endAge);
@@ -211,6 +213,7 @@ final class EntryCodec {
     fact.holdsEveryLaterWard = (flags & HOLDS_EVERY_LATER_WARD) != 0;
     fact.wasAdmittedEarlier = (flags & ADMITTED_EARLIER) != 0;
     fact.isNewlyAStay = (flags & NEWLY_A_STAY) != 0;
+    fact.isStillThere = (flags & STILL_THERE) != 0;
     fact.open = (flags & OPEN) != 0;
     fact.intensiveCare = (flags & INTENSIVE_CARE) != 0;
     if ((flags & HAS_VALUE) != 0) {

@@ -50,6 +50,7 @@ public final class Fact {
   double age = Double.NaN;
   boolean open;
   boolean intensiveCare;
+  boolean isStillThere;
 
   /** Of an unfinished stay as release 0.2 read it. */
   boolean holdsEveryLaterWard;
@@ -204,6 +205,12 @@ public final class Fact {
   /** Says that the patient came into intensive care at its start. */
   public Fact intensiveCare() {
     intensiveCare = true;
+    return this;
+  }
+
+  /** Says that the patient has not left intensive care, without making the event a span. */
+  public Fact stillThere() {
+    isStillThere = true;
     return this;
   }
 

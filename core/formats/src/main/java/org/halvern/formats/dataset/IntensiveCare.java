@@ -1,8 +1,9 @@
 package org.halvern.formats.dataset;
 
+import static org.halvern.model.Times.SECONDS_PER_DAY;
+
 import java.util.ArrayList;
 import java.util.List;
-import org.halvern.formats.dataset.Fact.Role;
 import org.halvern.formats.source.Awaited;
 import org.halvern.formats.table.When;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,7 @@ final class IntensiveCare {
   private IntensiveCare() {}
 
   /**
-   * Marks the transfers among one patient's happenings, whose stays are settled.
+   * Marks the transfers among one patient's happenings.
    *
    * @param asBefore whether a time there ends as its first row is written to, as in release 0.2
    */
@@ -28,7 +29,7 @@ final class IntensiveCare {
     When until = null;
     List<Entry> rows = new ArrayList<>(0);
     for (Happening next : transfers) {
-      When end = next.open && !asBefore ? lastKnown(next, happenings) : next.end;
+      When end = (next.open || next.fact.isStillThere) && !asBefore ? lastKnown(next) : next.end;
       // From where this row alone shows that the patient is there.
       When from = null;
       if (current == null || !isStillThere(current.start, until, next.start)) {
@@ -51,18 +52,18 @@ final class IntensiveCare {
     }
   }
 
-  /** A row that was never closed is over by the next discharge or admission, or a long silence. */
-  private static When lastKnown(Happening open, List<Happening> happenings) {
-    When written = open.end == null ? open.start : open.end;
-    When end = When.day(written.date() + Stays.LONGEST_SILENCE);
-    for (Happening edge : happenings) {
-      boolean endsIt =
-          edge.fact.role == Role.ADMISSION
-              ? open.start.isBefore(edge.start)
-              : edge.fact.role == Role.DISCHARGE && !edge.start.isBefore(open.start);
-      end = endsIt && edge.start.isBefore(end) ? edge.start : end;
-    }
-    return end.isBefore(written) ? written : end;
+  /**
+   * A row that has not ended holds what starts within a day, such as its bed. Anything later may be
+   * a return, since such a row is often just never closed.
+   */
+  private static When lastKnown(Happening open) {
+    When start = open.start;
+    When end =
+        start.isTimed()
+            ? new When(
+                start.time() + SECONDS_PER_DAY, start.date() + SECONDS_PER_DAY, start.precision())
+            : When.day(start.date() + 2 * SECONDS_PER_DAY);
+    return open.end != null && Stays.endsLater(open.end, end) ? open.end : end;
   }
 
   /** Whether one time in intensive care holds the start of another that is no earlier. */

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Stays {
   /** An unfinished stay is over if no ward of it has begun or ended for so long. */
-  static final long LONGEST_SILENCE = 90 * Times.SECONDS_PER_DAY;
+  private static final long LONGEST_SILENCE = 90 * Times.SECONDS_PER_DAY;
 
   /** Visits that make up one time in hospital. */
   static final class Stay {

@@ -135,7 +135,7 @@ record Encounters(
           if (elsewhere.stream()
               .map(period -> Elements.start(period, notation))
               .noneMatch(later -> later != null && came.isBefore(later))) {
-            care.open();
+            care.stillThere();
           }
         });
   }

@@ -208,8 +208,19 @@ final class CorrectedResource {
       return;
     }
     Optional<Integer> same = best(code, Original.contentOf(stored), ordinal);
+    if (same.filter(place -> isItsRetractedDouble(stored, place)).isPresent()) {
+      return;
+    }
     same.ifPresent(open::remove);
     hasShifted |= same.filter(place -> place != ordinal).isPresent();
+  }
+
+  /** Release 0.2 gave some times in intensive care two transfers, of which the first is left. */
+  private boolean isItsRetractedDouble(Event stored, int place) {
+    return stored.code().equals(Codes.ICU_TRANSFER)
+        && events.get(place).time() < stored.time()
+        && place < StoredIds.ordinalOf(stored.id())
+        && slots.stream().anyMatch(slot -> slot.ordinal == place && slot.code() == null);
   }
 
   private static boolean isKindOfVisit(Event event) {

@@ -215,6 +215,7 @@ final class DataSetEvents {
       batch.compare(event);
       return;
     }
+    findings.doubledTransfers.noteLive(event, shared);
     Row stored = storedAs(event, ids).orElse(null);
     boolean keepsDates = stored != null && !request.replaces();
     if (DatedDeaths.isOne(event)) {
@@ -307,6 +308,7 @@ final class DataSetEvents {
     noteStanding(event);
     findings.outranked++;
     batch.leftOut.add(event);
+    findings.doubledTransfers.noteLeftOut(event, correction, shared);
     Optional<Row> own = batch.findOwnId(event.id()).filter(batch::isOwn);
     own.ifPresent(shared.overtaken()::add);
     if (own.filter(row -> !row.event().deleted()).isPresent()) {

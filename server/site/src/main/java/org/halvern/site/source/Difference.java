@@ -364,6 +364,7 @@ public final class Difference implements Closeable {
     findings.dependents.check(request, shared.patients(), rest);
     findings.personRows.check(shared, rest);
     findings.wards.check(request, rest);
+    findings.doubledTransfers.check(request);
     findings.joinedDischarges.check(shared);
     if (dateMoves != null && request.order().kind() == LoadOrder.Kind.RESOURCES) {
       findings.borrowedDates.reportTo(crosscheck);
@@ -528,6 +529,7 @@ public final class Difference implements Closeable {
       }
     } else if (request.isDataSet()) {
       findings.waits.noteLost(event, shared);
+      findings.doubledTransfers.noteLost(event, shared);
       if (shared.inPlace().contains(row)) {
         findings.noteLost(event, shared);
       } else {

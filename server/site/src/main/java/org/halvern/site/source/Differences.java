@@ -47,6 +47,7 @@ final class Differences {
   final BorrowedDates borrowedDates = new BorrowedDates();
   final DroppedBirths droppedBirths = new DroppedBirths();
   final JoinedDischarges joinedDischarges = new JoinedDischarges();
+  final DoubledTransfers doubledTransfers = new DoubledTransfers();
   final UndatedDeaths undatedDeaths = new UndatedDeaths();
 
   final DealtDeaths dealtDeaths = new DealtDeaths();
@@ -132,6 +133,7 @@ final class Differences {
     borrowedDates.add(more.borrowedDates);
     droppedBirths.add(more.droppedBirths);
     joinedDischarges.add(more.joinedDischarges);
+    doubledTransfers.add(more.doubledTransfers);
     undatedDeaths.add(more.undatedDeaths);
     reliedOn.addAll(more.reliedOn);
     merges.add(more.merges);
@@ -165,6 +167,7 @@ final class Differences {
         + borrowedDates.heapBytes()
         + droppedBirths.heapBytes()
         + joinedDischarges.heapBytes()
+        + doubledTransfers.heapBytes()
         + undatedDeaths.heapBytes()
         + dealtDeaths.heapBytes()
         + movedStays.heapBytes()

@@ -167,6 +167,9 @@ class WholeInputTest {
   void aRandomNameIsNoShard() {
     assertThatCode(() -> Shards.requireAll(List.of(Path.of("tmpbm3of6kq.csv"))))
         .doesNotThrowAnyException();
+    assertThatCode(
+            () -> Shards.requireAll(List.of(Path.of("job_3of7a_aa"), Path.of("job_3of7a_bb"))))
+        .doesNotThrowAnyException();
     assertThatThrownBy(() -> Shards.requireAll(List.of(Path.of("labs3of6_final.csv"))))
         .hasMessageContaining("only 1 of the files");
   }

@@ -44,10 +44,11 @@ public final class Shards {
         }
       }
     }
-    // Numbers inside a word may be a random name's, unless a second file has them too.
+    // Numbers inside a word may be a random name's, unless a second file has another.
     present
         .entrySet()
-        .removeIf(each -> each.getValue().size() == 1 && !plain.contains(each.getKey()));
+        .removeIf(
+            each -> each.getValue().elementSet().size() == 1 && !plain.contains(each.getKey()));
     present.forEach(
         (series, numbers) -> {
           // Whole series, such as one a month, have each number equally often.

@@ -86,3 +86,5 @@ A model testing the loads, which wrote none of these, compared them by reading.
 | `CorrectedRowsTest.whenItComesWhileALoadChangesTheEventsId` | Stricter: the first order is unchanged. The second checks the refusal, but not the events that are left. |
 | `ChangedLaterTest`, on a retracted transfer | As strict: it looks at its own patient, who is the only one that it loads, and no longer at the whole site. |
 | `RetractedByLastReleaseTest` | As strict: a look-up moved into a helper. |
+| `IntensiveCareTest`, on an open row | **Narrower**, as the rule now is: one transfer is demanded for a second row on the next day, no longer two days later. Stricter in demanding two for a return after weeks, which the old rule lost. |
+| `still-in-intensive-care` | Stricter: its expectations are unchanged, and it gains a check that the span is not open. Two of its Encounters changed with the rule, and were not compared. |

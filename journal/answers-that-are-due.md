@@ -47,8 +47,16 @@ The next runs had 8 cores from which other work was kept, though not its use of 
 | 1212 | 5384804c | 40 | Passed |
 | 1213 | f38ed83e | 29 | Passed |
 | 1214 | 6525b36f | 22 | Passed |
+| 1206 | 6626af55 | 27 | Passed |
+| 1207 | 6626af55 | 38 | Passed |
+| 1211 | e4de3e25 | 23 | Passed |
+| 1215 | edd68465 | 23 | Passed |
+| 1216 | 34e46e21 | 25 | Passed |
+| 1217 | 8e0b5a79 | 43 | Passed |
+| 1218 | f7195417 | 29 | Passed |
+| 1219 | c350ad1a | 21 | Passed |
 
-From eeee7e60 to 6525b36f the machine's other 24 cores were mostly overloaded.
+From eeee7e60 on, the machine's other 24 cores were mostly overloaded.
 
 Under the checker a warm-up took 1.5 to 11.3 s, with a median of 5.3 s in the first three seeds and 7.8 s in the second run of 1152. The judge excuses a node until 5 s after it serves, so its excuses are that much longer.
 

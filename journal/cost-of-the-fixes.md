@@ -2,22 +2,21 @@
 
 ## Time
 
-Release 0.2.0 (c98a0e6e) and 630f60b1 ran alternately, three times each, on an otherwise idle machine of 32 AMD EPYC cores.
+Release 0.2.0 (c98a0e6e) and 78400848 ran alternately, three times each, on an otherwise idle machine of 32 AMD EPYC cores.
 Four sites of three replicas held 40,000 synthetic patients. `bench` ran for 20 s after 10 s of warm-up, at 60,000 queries an hour and 5,000 written events a second.
 Each run timed 334 queries and checked 15 answers by brute force; none was refused or wrong. The file had 6,000 synthetic patients, and went to a new cluster of one site.
 
-| | 0.2.0 | 630f60b1 |
+| | 0.2.0 | 78400848 |
 | --- | --- | --- |
-| Query, median, ms | 43.6, 38.4, 38.9 | 42.1, 40.4, 38.8 |
-| Query, p99, ms | 204, 222, 178 | **218, 233, 224** |
-| Query, slowest, ms | 525, 384, 462 | 501, 501, 436 |
-| Write, p99, ms | 86, 77, 80 | 86, 78, 81 |
-| `generate`, s | 9.6, 8.1, 8.1 | 9.5, 9.3, 9.9 |
-| Loading the event file, s | 5.7, 5.9, 5.7 | **7.0, 7.7, 7.2** |
-| `up`, s | 5.3, 5.2, 5.3 | **13.2, 12.5, 12.3** |
+| Query, median, ms | 37.2, 37.5, 38.7 | 39.1, 34.6, 37.8 |
+| Query, p99, ms | 150, 164, 157 | **219, 180, 205** |
+| Write, p99, ms | 85, 78, 80 | 86, 75, 78 |
+| `generate`, s | 9.4, 7.9, 8.1 | 9.5, 8.4, 10.5 |
+| Loading the event file, s | 5.8, 5.6, 6.6 | **7.8, 7.4, 6.7** |
+| `up`, s | 5.4, 5.3, 5.4 | **13.5, 11.6, 13.0** |
 
 `up` now waits for the nodes to warm up. The slower p99 and load were not profiled, and a p99 of 334 queries rests on three or four of them.
-Three earlier comparisons had a slower p99 too: a median of 159 against 115 ms at 8a64f722, 213 against 147 at 73ca4ccb, and 244 against 187 at 7e325a99.
+Four earlier comparisons had a slower p99 too: a median of 159 against 115 ms at 8a64f722, 213 against 147 at 73ca4ccb, 244 against 187 at 7e325a99, and 224 against 204 at 630f60b1.
 Loads of data sets and the full size were not timed.
 
 ## Failovers
@@ -44,5 +43,6 @@ A model that wrote none of the code recorded clients under faults, with TLS, and
 | 73ca4ccb | 9427 | 31 | 2,926; 498 | Every check held. It had no power cut of all nodes, no resizing and no long one-way cut |
 | eeee7e60 | Two runs | 38 | 868,000 events | Nothing lost or wrong; 29 snapshots could not be judged. At over 3 runnable threads a core, 28 of 9,574 replies took over 10 s. One run had rebuilds, and named sites missing 120 times; the six that were read lay within one |
 | 9180abff | One run | 14 | 265,096 events | Nothing lost or wrong; 18 of 121 snapshots were not judged. At nearly 6 threads a core, 6 of 2,225 replies took over 10 s |
+| 6626af55 | Six runs | 146 | 2.08 million events | Nothing lost or wrong; 103 snapshots were not judged. Time limits were missed 44 times at 2 to 3.5 threads a core, 21 of them for [a leader that could not be called](bugs/leader-that-cannot-be-called.md) |
 
 Most of these runs left out restoring, rebuilding the ledger, data sets, upgrades, scale and most of the language.

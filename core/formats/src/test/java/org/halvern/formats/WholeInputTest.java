@@ -120,6 +120,60 @@ class WholeInputTest {
     assertThatThrownBy(this::omop).hasMessageContaining("lacks commit " + lost);
   }
 
+  private void writeDeltaTable(String protocol) throws IOException {
+    write("measurement/0.csv", HEADER + ROW);
+    write(
+        "measurement/_delta_log/%020d.json".formatted(0),
+        "{'protocol':{%s}}\n{'add':{'path':'0.csv'}}".formatted(protocol).replace('\'', '"'));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "_last_checkpoint",
+        "%020d.checkpoint.parquet",
+        "%020d.crc",
+        ".%020d.json.crc",
+        "00000000000000000000.%020d.compacted.json",
+        "_staged_commits/%020d.3a0d65cd.json",
+        "_commits/%020d.3a0d65cd.json"
+      })
+  void aDeltaLogThatShowsALaterCommitThanItHasIsRefused(String sign) throws IOException {
+    writeDeltaTable("'minReaderVersion':1");
+    write("measurement/_delta_log/" + sign.formatted(0), "{\"version\":0}");
+    assertThat(omop().lines()).hasSize(1);
+    write("measurement/_delta_log/" + sign.formatted(1), "{\"version\":1}");
+    assertThatThrownBy(this::omop).hasMessageContaining("lacks commit 1");
+  }
+
+  @Test
+  void anEmptyDeltaCommitIsRefused() throws IOException {
+    writeDeltaTable("'minReaderVersion':1");
+    write("measurement/_delta_log/%020d.json".formatted(1), "");
+    assertThatThrownBy(this::omop).hasMessageContaining("is damaged");
+  }
+
+  @Test
+  void aDeltaTableIsReadOnlyUnderAKnownProtocol() throws IOException {
+    writeDeltaTable("'minReaderVersion':3,'readerFeatures':['timestampNtz','deletionVectors']");
+    assertThat(omop().lines()).hasSize(1);
+    writeDeltaTable("'minReaderVersion':3,'readerFeatures':['timestampNtz','catalogManaged']");
+    assertThatThrownBy(this::omop).hasMessageContaining("the feature catalogManaged");
+    writeDeltaTable("'minReaderVersion':4");
+    assertThatThrownBy(this::omop).hasMessageContaining("reader version 4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"error", "outcome"})
+  void aManifestsErrorsCountThoughTheirFileIsNotHere(String list) throws IOException {
+    write("Patient.ndjson", PATIENT.formatted("p"));
+    write("manifest.json", "{\"output\":[],\"%s\":[{\"url\":\"e.ndjson\"}]}".formatted(list));
+    assertThat(Imported.from(folder).intake().declared().errors())
+        .singleElement()
+        .asString()
+        .contains("reported errors");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"Found:\na, b, c, d", "Takes:\naspirin 81 mg, 2 a day, 10, none"})
   void aQuotedNoteIsNoSwallowedRow(String note) throws IOException {

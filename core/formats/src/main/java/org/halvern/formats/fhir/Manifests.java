@@ -70,7 +70,12 @@ final class Manifests {
   }
 
   boolean listErrors() {
-    return pages.stream().anyMatch(page -> !page.path("error").isEmpty());
+    return pages.stream().anyMatch(Manifests::listsErrors);
+  }
+
+  /** Version 4 of Bulk Data renamed the list. */
+  private static boolean listsErrors(JsonNode page) {
+    return !page.path("error").isEmpty() || !page.path("outcome").isEmpty();
   }
 
   /** Whether the export was asked of this server, as {@link FhirReference} spells it. */
@@ -89,7 +94,7 @@ final class Manifests {
     for (JsonNode page : pages) {
       String request = text(page.path("request"));
       boolean isWhole =
-          !request.isEmpty() && !OF_A_PART.matcher(request).find() && page.path("error").isEmpty();
+          !request.isEmpty() && !OF_A_PART.matcher(request).find() && !listsErrors(page);
       declared.exportedAt(timeOf(page), isWhole);
     }
   }

@@ -3,10 +3,6 @@ package org.halvern.formats.table;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.MappingIterator;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.nio.file.Files;
@@ -16,12 +12,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.halvern.model.Refusal;
 
 /** A table that is a folder: which files are its parts, and which columns its sub-folders give. */
 public final class TableFolder {
-  private static final String DELTA_LOG = "_delta_log";
   private static final String NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__";
 
   private TableFolder() {}
@@ -47,7 +41,7 @@ public final class TableFolder {
         table = table.getParent();
       }
       if (table != null && !logs.containsKey(table)) {
-        logs.put(table, currentDeltaParts(table));
+        logs.put(table, DeltaLog.currentParts(table));
       }
       Map<String, String> partitions =
           table == null
@@ -75,7 +69,7 @@ public final class TableFolder {
   private static List<TablePart> parts(Path table, Path folder) throws IOException {
     List<TablePart> parts = new ArrayList<>();
     if (hasLog(folder)) {
-      currentDeltaParts(folder)
+      DeltaLog.currentParts(folder)
           .forEach(
               (file, logged) -> {
                 Map<String, String> named = partitions(table, file);
@@ -100,7 +94,7 @@ public final class TableFolder {
    * Delta's can be read, and the others are refused.
    */
   private static boolean hasLog(Path folder) throws IOException {
-    if (Files.isDirectory(folder.resolve(DELTA_LOG))) {
+    if (Files.isDirectory(folder.resolve(DeltaLog.FOLDER))) {
       return true;
     } else if (Files.isDirectory(folder.resolve(".hoodie"))) {
       throw unreadable(folder, "a Hudi table");
@@ -132,69 +126,13 @@ public final class TableFolder {
     return columns;
   }
 
-  /** Each file with its partition values. */
-  private static Map<Path, Map<String, String>> currentDeltaParts(Path folder) throws IOException {
-    List<Path> log = Table.list(folder.resolve(DELTA_LOG));
-    List<Path> commits =
-        log.stream().filter(file -> Table.lowerName(file).matches("\\d{20}\\.json")).toList();
-    boolean hasCheckpoint =
-        log.stream().anyMatch(file -> Table.lowerName(file).contains(".checkpoint"));
-    if (commits.isEmpty()
-        || (hasCheckpoint && !Table.lowerName(commits.getFirst()).matches("0+\\.json"))) {
-      throw unreadable(folder, "a Delta table whose log no longer has its first commits");
-    }
-    for (int version = 0; version < commits.size(); version++) {
-      if (!Table.lowerName(commits.get(version)).matches("0*" + version + "\\.json")) {
-        throw unreadable(folder, "a Delta table whose log lacks commit " + version);
-      }
-    }
-    Map<Path, Map<String, String>> parts = new TreeMap<>();
-    for (Path commit : commits) {
-      replay(commit, folder, parts);
-    }
-    for (Path part : parts.keySet()) {
-      if (!part.startsWith(folder.normalize()) || !Files.isRegularFile(part)) {
-        throw new Refusal(
-            Refusal.Kind.BAD_INPUT, folder + " lacks " + part + ", which its Delta log lists");
-      }
-    }
-    return parts;
-  }
-
-  private static void replay(Path commit, Path folder, Map<Path, Map<String, String>> parts)
-      throws IOException {
-    Map<Path, Map<String, String>> added = new HashMap<>();
-    try (MappingIterator<JsonNode> actions =
-        new ObjectMapper().readerFor(JsonNode.class).readValues(commit.toFile())) {
-      while (actions.hasNextValue()) {
-        JsonNode action = actions.nextValue();
-        String mapping = action.at("/metaData/configuration/delta.columnMapping.mode").asText("");
-        if (action.path("add").hasNonNull("deletionVector")
-            || !(mapping.isEmpty() || mapping.equals("none"))) {
-          throw unreadable(folder, "a Delta table with deletion vectors or mapped columns");
-        } else if (action.has("add")) {
-          Map<String, String> values = new LinkedHashMap<>();
-          for (var value : action.at("/add/partitionValues").properties()) {
-            values.put(CellText.columnName(value.getKey()), value.getValue().asText(""));
-          }
-          added.put(folder.resolve(unescape(action.at("/add/path").asText())).normalize(), values);
-        } else if (action.has("remove")) {
-          parts.remove(folder.resolve(unescape(action.at("/remove/path").asText())).normalize());
-        }
-      }
-    } catch (JsonProcessingException e) {
-      throw new Refusal(Refusal.Kind.BAD_INPUT, commit + " is damaged: it is not JSON");
-    }
-    parts.putAll(added);
-  }
-
   /** Unlike in a web form, a plus is itself, and so is a percent sign that starts no escape. */
-  private static String unescape(String text) {
+  static String unescape(String text) {
     return URLDecoder.decode(
         text.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B"), UTF_8);
   }
 
-  private static Refusal unreadable(Path folder, String what) {
+  static Refusal unreadable(Path folder, String what) {
     return new Refusal(
         Refusal.Kind.BAD_INPUT,
         folder

@@ -44,12 +44,14 @@ final class KeptFolder {
     cluster.run("up", SHAPE).succeeded();
     Path root = cluster.directory().root();
     load(cluster);
+    KeptDataSets.load(cluster);
     String old =
         cluster.run("query", "--json", "\"RX:1\"").succeeded().json().at("/snapshot/id").asText();
     cluster.run("snapshots pin", old).succeeded();
     Files.writeString(root.resolve(OLD_SNAPSHOT_FILE), old);
     cluster.run("token create", "ada", "--role", "counts").succeeded();
 
+    KeptDataSets.correct(cluster);
     HalvernClient client = cluster.client();
     client.write("b", List.of(result("b1", 2, "p1", 50)));
     client.write("a", List.of(Event.retraction("a3", 2)));
@@ -61,6 +63,7 @@ final class KeptFolder {
     client.writePart("b", List.of(Event.retraction("b5", 2)), moved);
     client.writePart("a", List.of(result("moved", 1, "p6", 150.5)), moved);
     client.writePart("a", List.of(Event.retraction("a7", 2)), WAITING);
+    KeptDataSets.export(cluster);
     cluster.run("backup", "--site", "b", root.resolve(BACKUP_FILE)).succeeded();
     cluster.kill(cluster.config().nodes());
 
@@ -68,7 +71,9 @@ final class KeptFolder {
     Files.deleteIfExists(archive);
     try (FileSystem zip = FileSystems.newFileSystem(archive, Map.of("create", true))) {
       String kept =
-          "cluster\\.yaml|data/[^/]*/(ledger-seen|replication/.*)|"
+          "cluster\\.yaml|data/[^/]*/(ledger-seen|replication/.*)|sources/.*|"
+              + KeptDataSets.EXPORTS
+              + "/.*|"
               + OLD_SNAPSHOT_FILE
               + "|"
               + BACKUP_FILE;

@@ -13,6 +13,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.halvern.cli.KeptDataSets.Fate;
 import org.halvern.cli.common.ExitCode;
 import org.halvern.client.Correction;
 import org.halvern.model.Event;
@@ -35,6 +36,12 @@ class KeptFolderTest {
     try (Stream<Path> files = Files.list(ARCHIVES)) {
       return files.sorted().toList();
     }
+  }
+
+  static List<Path> archivesWithDataSets() throws IOException {
+    return archives().stream()
+        .filter(archive -> !archive.getFileName().toString().matches("0\\.[12]\\..*"))
+        .toList();
   }
 
   @BeforeEach
@@ -95,6 +102,63 @@ class KeptFolderTest {
     expected.remove("p7");
     expected.add("p8");
     assertThat(members()).isEqualTo(expected);
+  }
+
+  /** The upgrade's whole reload doubles nothing, revives nothing and undoes no correction. */
+  @ParameterizedTest
+  @MethodSource("archivesWithDataSets")
+  void itsDataSetsAreLoadedAgain(Path archive) throws IOException {
+    Path root = cluster.directory().root();
+    KeptFolder.unpack(archive, root);
+    KeptFolder.giveFreePortsAndNewSecrets(cluster);
+    cluster.run("up").succeeded();
+    for (String site : List.of("a", "b")) {
+      Path exported = root.resolve(KeptDataSets.EXPORTS).resolve(site + ".csv");
+      assertThat(cluster.run("export", "--site", site).succeeded().out().lines())
+          .containsExactlyInAnyOrderElementsOf(Files.readAllLines(exported));
+    }
+    String old = Files.readString(root.resolve(KeptFolder.OLD_SNAPSHOT_FILE));
+    List<Event> pinned = events("--snapshot", old);
+    assertThat(Fate.RETRACTED.among(pinned)).hasSameSizeAs(Fate.UNTOUCHED.among(pinned));
+    List<Event> corrections = Fate.CORRECTED.among(events());
+    assertThat(corrections).isNotEmpty().hasSameSizeAs(Fate.UNTOUCHED.among(pinned));
+
+    for (String format : KeptDataSets.SITES.keySet()) {
+      KeptDataSets.load(cluster, format, "--replace").succeeded();
+    }
+    List<Event> reloaded = events();
+    assertThat(described(Fate.RETRACTED.among(reloaded))).as("revived").isEmpty();
+    assertThat(described(Fate.CORRECTED.among(reloaded)))
+        .as("the corrected patients' events")
+        .isEqualTo(described(corrections));
+    for (String format : KeptDataSets.SITES.keySet()) {
+      KeptDataSets.load(cluster, format, "--add").succeeded();
+    }
+    assertThat(events()).containsExactlyInAnyOrderElementsOf(reloaded);
+    assertThat(events("--snapshot", old)).containsExactlyInAnyOrderElementsOf(pinned);
+
+    KeptDataSets.SITES.forEach(
+        (format, site) -> {
+          cluster.run("unload", "--site", site, "--source", format).succeeded();
+          KeptDataSets.load(cluster, format).succeeded();
+        });
+    assertThat(described(Fate.UNTOUCHED.among(reloaded)))
+        .as("what a first load gives")
+        .isEqualTo(described(Fate.UNTOUCHED.among(events())));
+  }
+
+  private List<Event> events(Object... options) {
+    return Stream.of("a", "b")
+        .map(site -> Stream.concat(Stream.of("--site", site), Stream.of(options)).toArray())
+        .flatMap(words -> cluster.run("export", words).succeeded().events().stream())
+        .toList();
+  }
+
+  private static List<String> described(List<Event> events) {
+    return events.stream()
+        .map(it -> "%s %s %d %s".formatted(it.patient(), it.code(), it.time(), it.value()))
+        .sorted()
+        .toList();
   }
 
   /** The first release's folders have no label, so their histories must show whose they are. */

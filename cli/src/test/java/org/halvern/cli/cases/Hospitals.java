@@ -1,10 +1,7 @@
 package org.halvern.cli.cases;
 
 import com.google.common.collect.MoreCollectors;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
@@ -13,9 +10,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import org.halvern.cli.Run;
 import org.halvern.client.HalvernClient;
-import org.halvern.formats.EventFileReader;
 import org.halvern.formats.EventTimes;
-import org.halvern.formats.Notation;
 import org.halvern.model.Event;
 
 /** The sites a and b of an empty cluster, and the files that are loaded at them. */
@@ -62,14 +57,7 @@ final class Hospitals implements AutoCloseable {
   }
 
   List<Event> events(String site) {
-    byte[] csv = run("export", "--site", site).succeeded().out().getBytes(StandardCharsets.UTF_8);
-    List<Event> events = new ArrayList<>();
-    try (var rows = new EventFileReader(new ByteArrayInputStream(csv), site, Notation.DEFAULT)) {
-      rows.transferTo(events::add);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return events;
+    return run("export", "--site", site).succeeded().events();
   }
 
   /** Those of all sites. */

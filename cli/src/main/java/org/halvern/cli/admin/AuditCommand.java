@@ -42,7 +42,10 @@ public final class AuditCommand extends HalvernCommand {
   @Option(names = "--who", paramLabel = "NAME", description = "Only this token's acts.")
   private String who = "";
 
-  @Option(names = "--act", paramLabel = "ACT", description = "Only query, export, backup, ...")
+  @Option(
+      names = "--act",
+      paramLabel = "ACT",
+      description = "Only this act or option: query, export, backup, members, ...")
   private String act = "";
 
   @Option(

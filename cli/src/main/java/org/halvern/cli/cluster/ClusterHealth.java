@@ -69,7 +69,16 @@ public record ClusterHealth(List<NodeReport> reports) {
           .latestEventTime()
           .ifPresent(time -> latestTimes.merge(report.node().requireSite(), time, Math::max));
     }
-    return LaggingSites.notes(latestTimes);
+    List<String> notes = new ArrayList<>(LaggingSites.notes(latestTimes));
+    List<String> apart =
+        reports.stream().flatMap(NodeReport::sitesInOtherLetterCase).distinct().sorted().toList();
+    if (!apart.isEmpty()) {
+      notes.add(
+          "Ten or more patient ids of %s %s are known at another site only in another letter case. Ids are case-sensitive, so those patients' events are not joined."
+              .formatted(
+                  apart.size() == 1 ? "site" : "each of the sites", String.join(", ", apart)));
+    }
+    return notes;
   }
 
   boolean refusesToken() {

@@ -66,6 +66,11 @@ public record NodeReport(
         .map(date -> LocalDate.parse(date).toEpochDay() * Times.SECONDS_PER_DAY);
   }
 
+  /** Only gateways name any. */
+  Stream<String> sitesInOtherLetterCase() {
+    return said.path("sitesInOtherLetterCase").valueStream().map(JsonNode::asText);
+  }
+
   /** Only the ledger's leader names any. */
   Stream<String> retiredSites() {
     return said.path("retiredSites").valueStream().map(JsonNode::asText);

@@ -3,6 +3,7 @@ package org.halvern.cli.common;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.halvern.cli.cluster.Inspector;
 import org.halvern.cli.cluster.NodeProcesses;
 import org.halvern.cli.install.HostBundles;
@@ -43,6 +44,11 @@ public final class ClusterOptions {
 
   /** A client, to be closed. Refused at once for a one-machine cluster that is stopped. */
   public HalvernClient client() throws IOException {
+    return client(HalvernClient.DEFAULT_PATIENCE);
+  }
+
+  /** Likewise, with another time for which failed requests are retried. */
+  public HalvernClient client(Duration retryTime) throws IOException {
     ClusterConfig config = config();
     var processes = new NodeProcesses(directory(), config);
     if (!config.tls() && config.nodes().stream().noneMatch(processes::isRunning)) {
@@ -50,7 +56,7 @@ public final class ClusterOptions {
           Refusal.Kind.UNAVAILABLE,
           "the cluster is stopped; start it with: halvern up --dir " + root);
     }
-    return HalvernClient.forCluster(directory(), config, token());
+    return HalvernClient.forCluster(directory(), config, token(), retryTime);
   }
 
   /** An inspector, to be closed. */

@@ -27,13 +27,19 @@ import org.halvern.client.SiteSource;
 import org.halvern.formats.EventFileReader;
 import org.halvern.formats.EventStreamWriter;
 import org.halvern.formats.Notation;
+import org.halvern.formats.source.LoadOrder.PatientIds;
 import org.halvern.formats.source.LoadReport;
 import org.halvern.model.Details;
 import org.halvern.model.Refusal;
 
-/** Saves event files at a site, together whole or not at all. */
+/**
+ * Saves event files at a site, together whole or not at all.
+ *
+ * @param gateways is asked only about the files' patient ids
+ */
 record EventFileLoad(
     HalvernClient client,
+    HalvernClient gateways,
     String site,
     SourceOptions options,
     Notation notation,
@@ -92,19 +98,26 @@ record EventFileLoad(
       size += Files.size(file.path);
     }
     var shown = new AtomicLong();
+    PatientIds ids =
+        options.source() == null
+            ? PatientIds.UNSAID
+            : options.idsOf(new SiteSource(client, site, source));
     try (var progress = ProgressDisplay.ofBytes(err, "Loading", size)) {
       BodyWriter body =
           stream -> {
             progress.add(-shown.getAndSet(0)); // A retry starts again.
-            send(
-                files,
-                source,
-                stream,
-                bytes -> {
-                  shown.addAndGet(bytes);
-                  progress.add(bytes);
-                },
-                remarks);
+            remarks.clear();
+            try (var checks = new EventFileChecks(gateways, site, ids, remarks)) {
+              send(
+                  files,
+                  source,
+                  stream,
+                  bytes -> {
+                    shown.addAndGet(bytes);
+                    progress.add(bytes);
+                  },
+                  checks);
+            }
           };
       if (options.source() != null) {
         return new SiteSource(client, site, source).load(options.orderForEventFiles(), body);
@@ -129,7 +142,7 @@ record EventFileLoad(
       String source,
       OutputStream body,
       LongConsumer bytesRead,
-      Set<String> remarks)
+      EventFileChecks checks)
       throws IOException {
     var stream = new EventStreamWriter(body);
     Details onlySource = Details.NONE.withSource(source);
@@ -139,15 +152,15 @@ record EventFileLoad(
               reporting(Files.newInputStream(file.path), bytesRead), file.name, notation)) {
         rows.transferTo(
             event -> {
+              checks.note(event);
               Details details = event.details();
               stream.write(event.with(details.isNone() ? onlySource : details.withSource(source)));
             },
             stream);
-        if (!rows.ignoredColumns().isEmpty()) {
-          remarks.add(file.name + ": ignored columns: " + String.join(", ", rows.ignoredColumns()));
-        }
+        checks.endFile(file.name, rows.ignoredColumns());
       }
     }
+    checks.finish();
     stream.finish();
   }
 

@@ -68,11 +68,13 @@ public final class LoadCommand extends HalvernCommand {
   @Override
   public Integer call() throws IOException {
     List<Input> inputs = checkedInputs();
-    try (HalvernClient client = cluster.client()) {
+    try (HalvernClient client = cluster.client();
+        HalvernClient hasty = cluster.client(EventFileChecks.WAIT_FOR_GATEWAY)) {
       List<String> sites =
           deal ? cluster.config().sites().stream().sorted().toList() : List.of(site);
       var dataSets = new DataSetLoad(client, sites, deal, seed, source, out(), err());
-      var eventFiles = new EventFileLoad(client, site, source, written.notation(), out(), err());
+      var eventFiles =
+          new EventFileLoad(client, hasty, site, source, written.notation(), out(), err());
       for (Input input : source.isOneVersion() ? inputs.subList(0, 1) : inputs) {
         switch (input) {
           case DataSet data -> dataSets.run(data, written.notation(), visitFile);

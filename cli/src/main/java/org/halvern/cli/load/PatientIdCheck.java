@@ -2,7 +2,10 @@ package org.halvern.cli.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.carrotsearch.hppc.LongHashSet;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
 import com.google.common.io.FileBackedOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
@@ -18,8 +21,8 @@ import org.halvern.formats.source.LoadOrder.PatientIds;
 import org.halvern.model.Refusal;
 
 /**
- * Stops a data set whose ids would join its patients with another site's by accident, or fail to
- * join them for their letter case.
+ * Stops a load whose ids would join its patients with another site's by accident, or fail to join
+ * them for their letter case.
  *
  * <p>It asks before the site is given any patient, so that a refusal leaves no trace. It asks again
  * once the ledger knows them, so that of two sites that load at once at least one sees the other.
@@ -31,11 +34,15 @@ final class PatientIdCheck implements Closeable {
   private static final int MOST_IDS = 1 << 20;
   private static final int MOST_BYTES = 30 << 20;
 
+  private static final HashFunction HASH = Hashing.farmHashFingerprint64();
+
   private final HalvernClient client;
   private final String site;
   private final PatientIds choice;
   private final ByteArrayOutputStream lines = new ByteArrayOutputStream();
-  private int count;
+
+  /** Hashes of the ids in those lines. */
+  private final LongHashSet noted = new LongHashSet();
 
   /** The bodies of the questions so far, end to end, and the size of each. */
   private final FileBackedOutputStream asked = new FileBackedOutputStream(1 << 20);
@@ -58,9 +65,7 @@ final class PatientIdCheck implements Closeable {
         .<EventSink>map(
             sink ->
                 event -> {
-                  if (choice != PatientIds.LOCAL
-                      && !event.deleted()
-                      && !event.patient().equals(last.get())) {
+                  if (!event.deleted() && !event.patient().equals(last.get())) {
                     last.set(event.patient());
                     note(event.patient());
                   }
@@ -69,16 +74,19 @@ final class PatientIdCheck implements Closeable {
         .toList();
   }
 
-  private synchronized void note(String patient) {
+  synchronized void note(String patient) {
+    if (choice == PatientIds.LOCAL || !noted.add(HASH.hashUnencodedChars(patient).asLong())) {
+      return;
+    }
     lines.writeBytes((patient + "\n").getBytes(UTF_8));
-    if (++count == MOST_IDS || lines.size() >= MOST_BYTES) {
+    if (noted.size() == MOST_IDS || lines.size() >= MOST_BYTES) {
       ask();
     }
   }
 
   /** Asks about the ids noted since it last did, and refuses as the answer demands. */
   synchronized void ask() {
-    if (count < FEWEST_IDS) {
+    if (noted.size() < FEWEST_IDS) {
       return;
     }
     ask(lines::writeTo);
@@ -89,7 +97,7 @@ final class PatientIdCheck implements Closeable {
     }
     askedSizes.add(lines.size());
     lines.reset();
-    count = 0;
+    noted.clear();
   }
 
   /** Repeats every question. */

@@ -2,6 +2,7 @@ package org.halvern.cli.load;
 
 import java.util.List;
 import java.util.Locale;
+import org.halvern.client.SiteSource;
 import org.halvern.formats.DataSet;
 import org.halvern.formats.Input;
 import org.halvern.formats.dataset.KnownCorrections;
@@ -140,6 +141,14 @@ final class SourceOptions {
         declared.earlierExports(),
         declared.wholeAt(),
         Crosscheck.NONE);
+  }
+
+  /** What the user has said, now or in an earlier load of the source or of the one it replaces. */
+  PatientIds idsOf(SiteSource loaded) {
+    PatientIds said = patientIds() == PatientIds.UNSAID ? loaded.state().ids() : patientIds();
+    return said == PatientIds.UNSAID && insteadOf != null
+        ? new SiteSource(loaded.client(), loaded.site(), insteadOf).state().ids()
+        : said;
   }
 
   PatientIds patientIds() {

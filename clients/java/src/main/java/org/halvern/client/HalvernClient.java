@@ -101,9 +101,15 @@ public final class HalvernClient implements AutoCloseable {
   /** A client of the cluster in this folder, which trusts that cluster's authority alone. */
   public static HalvernClient forCluster(
       ClusterDirectory directory, ClusterConfig config, String token) {
+    return forCluster(directory, config, token, DEFAULT_PATIENCE);
+  }
+
+  /** Likewise, and anything but a query is retried for this long after its first failure. */
+  public static HalvernClient forCluster(
+      ClusterDirectory directory, ClusterConfig config, String token, Duration retryTime) {
     Supplier<@Nullable SSLContext> tls =
         config.tls() ? new ClusterTrust(directory)::context : () -> null;
-    return new HalvernClient(Endpoints.of(config), new HttpCalls(token, tls, DEFAULT_PATIENCE));
+    return new HalvernClient(Endpoints.of(config), new HttpCalls(token, tls, retryTime));
   }
 
   /** Runs a query. It is retried for as long as its own timeout. */

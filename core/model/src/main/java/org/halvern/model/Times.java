@@ -19,6 +19,11 @@ public final class Times {
     return time - Math.floorMod(time, SECONDS_PER_DAY);
   }
 
+  /** The first instant after today. Tomorrow is today in some zone, and so is not the future. */
+  public static long startOfFuture(long now) {
+    return startOfDay(now) + 2 * SECONDS_PER_DAY;
+  }
+
   /** The date, as its 00:00 UTC, that lies {@code dayShift} days from the time's UTC date. */
   public static long localDate(long time, int dayShift) {
     return startOfDay(time) + dayShift * SECONDS_PER_DAY;

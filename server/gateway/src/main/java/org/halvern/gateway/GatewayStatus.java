@@ -10,6 +10,7 @@ import org.halvern.gateway.codes.Vocabularies;
 import org.halvern.gateway.flow.Health;
 import org.halvern.ledger.Directories;
 import org.halvern.ledger.Snapshots;
+import org.halvern.model.Directory;
 import org.halvern.model.Snapshot;
 import org.halvern.node.Deadline;
 import org.halvern.node.NodeContext;
@@ -26,7 +27,9 @@ final class GatewayStatus {
   private final Vocabularies vocabularies;
   private final Health health;
   private final Probe probe = new Probe(this::beginQuery);
+  private final LetterCases letterCases = new LetterCases();
   private volatile @Nullable Snapshot newest;
+  private volatile @Nullable Directory directory;
 
   GatewayStatus(
       NodeContext node,
@@ -47,13 +50,28 @@ final class GatewayStatus {
   }
 
   private NodeStatus get() {
+    List<Problem> problems = problems();
+    Directory names = directory;
+    directory = null;
+    if (names != null) {
+      letterCases.renew(names);
+    }
+    List<String> apart = letterCases.sites();
+    return new NodeStatus(
+        NodeStatus.State.SERVING,
+        false,
+        problems,
+        apart.isEmpty() ? Map.of() : Map.of("sitesInOtherLetterCase", apart));
+  }
+
+  private List<Problem> problems() {
     List<Problem> problems = new ArrayList<>(probe.problem().stream().toList());
     downSites().forEach(site -> problems.add(whyMissing(site)));
-    return new NodeStatus(NodeStatus.State.SERVING, false, problems, Map.of());
+    return problems;
   }
 
   private long countDownSites() {
-    return get().problems().stream()
+    return problems().stream()
         .filter(problem -> problem.effect() == Problem.Effect.STOPS_QUERIES)
         .count();
   }
@@ -62,7 +80,7 @@ final class GatewayStatus {
     health.recheckDown();
     Snapshot snapshot = Probe.fromLedger(snapshots.newest(deadline.left()), deadline);
     newest = snapshot;
-    directories.covering(snapshot, deadline.left()).join();
+    directory = directories.covering(snapshot, deadline.left()).join();
     vocabularies.awaitFor(snapshot, deadline);
   }
 

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.halvern.formats.atlas.AtlasDefinition;
+import org.halvern.ledger.Act;
 import org.halvern.model.Refusal;
 import org.halvern.node.http.Json;
 
@@ -27,6 +28,7 @@ record QueryBody(
     boolean index,
     boolean breakdown,
     boolean explain,
+    boolean export,
     Optional<String> snapshot,
     Duration timeout,
     Duration siteWait) {
@@ -71,6 +73,7 @@ record QueryBody(
         flag(body, "index"),
         flag(body, "breakdown"),
         flag(body, "explain"),
+        /* export= */ false,
         text(body, "snapshot"),
         timeout(body),
         millis(body, "waitMs", 0).orElse(Duration.ZERO));
@@ -79,7 +82,7 @@ record QueryBody(
   /** With all that an exported cohort's table and record need. */
   QueryBody forExport() {
     return new QueryBody(
-        text, atlas, false, true, true, breakdown, explain, snapshot, timeout, siteWait);
+        text, atlas, false, true, true, breakdown, explain, true, snapshot, timeout, siteWait);
   }
 
   QueryBody at(String snapshotId) {
@@ -91,6 +94,7 @@ record QueryBody(
         index,
         breakdown,
         explain,
+        export,
         Optional.of(snapshotId),
         timeout,
         siteWait);
@@ -119,7 +123,10 @@ record QueryBody(
   /** What it asks for besides the count. */
   List<String> options() {
     List<String> options = new ArrayList<>();
-    if (members) {
+    if (export) {
+      options.add(Act.EXPORT);
+    }
+    if (members || export) {
       options.add("members");
     }
     if (index) {

@@ -1,11 +1,13 @@
 package org.halvern.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.halvern.gateway.LetterCases.SUSPICIOUS;
+import static org.halvern.gateway.LetterCases.hash;
+import static org.halvern.gateway.LetterCases.hashInAnyCase;
 
 import com.carrotsearch.hppc.LongHashSet;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableMap;
-import com.google.common.hash.Hashing;
 import io.javalin.http.Context;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -13,7 +15,6 @@ import java.io.InputStreamReader;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -42,9 +43,6 @@ final class SharedIdsRoute {
   private static final int MAX_IDS = 1 << 20;
   private static final long MAX_BYTES = 32 << 20;
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
-
-  /** Fewer may well be the same people. */
-  private static final int SUSPICIOUS = 10;
 
   /** Its two hashes, in sets that double as they grow. */
   private static final int HEAP_PER_ID = 48;
@@ -148,13 +146,5 @@ final class SharedIdsRoute {
 
   private static boolean isPlainNumber(String id) {
     return id.length() <= MAX_PLAIN_DIGITS && DIGIT.matchesAllOf(id);
-  }
-
-  private static long hashInAnyCase(String id) {
-    return hash(id.toLowerCase(Locale.ROOT));
-  }
-
-  private static long hash(String id) {
-    return Hashing.farmHashFingerprint64().hashBytes(id.getBytes(UTF_8)).asLong();
   }
 }

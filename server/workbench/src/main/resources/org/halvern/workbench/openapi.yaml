@@ -518,7 +518,7 @@ paths:
         - {name: before, in: query, description: An earlier page's nextBefore., schema: {type: integer, minimum: 1}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - {name: who, in: query, schema: {type: string}}
-        - {name: act, in: query, schema: {type: string}}
+        - {name: act, in: query, description: "An act, or an option of a query such as members or export.", schema: {type: string}}
         - {name: since, in: query, description: "Passes over entries before this UTC date. Times are not in order, so read every page.", schema: {type: string, format: date}}
         - {name: site, in: query, description: On the ledger only., schema: {type: string}}
       responses:

@@ -172,7 +172,7 @@ public final class Intake {
       piles.add(row.entry.patient, tally.number, line, row.bytes);
     } else {
       row.entry.line = line;
-      tally.count(row.entry, 0);
+      tally.count(row.entry, List.of());
       outlets.getFirst().takeBack(row.entry);
     }
   }
@@ -246,10 +246,7 @@ public final class Intake {
           terms.corrections().keepAtTheirSites(outcomes);
           outlet.write(outcomes);
           for (Outcome outcome : outcomes) {
-            accounts
-                .files
-                .get(outcome.entry().file)
-                .count(outcome.entry(), outcome.events().size());
+            accounts.files.get(outcome.entry().file).count(outcome.entry(), outcome.events());
             accounts.rowsDealtByHash += outcome.byHash() && !outcome.events().isEmpty() ? 1 : 0;
           }
         };

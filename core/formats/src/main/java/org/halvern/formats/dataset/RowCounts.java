@@ -1,9 +1,13 @@
 package org.halvern.formats.dataset;
 
 import com.google.common.collect.ImmutableMap;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import org.halvern.model.Event;
+import org.halvern.model.Times;
 
 /** What became of one file's rows. Each was either saved or skipped for one reason. */
 public final class RowCounts {
@@ -16,6 +20,7 @@ public final class RowCounts {
 
   private final Map<String, Rows> skipped = new LinkedHashMap<>();
   private final Map<String, Rows> notes = new LinkedHashMap<>();
+  private final long future = Times.startOfFuture(Instant.now().getEpochSecond());
   final int number;
   private long read;
   private long saved;
@@ -25,7 +30,7 @@ public final class RowCounts {
     this.number = number;
   }
 
-  void count(Entry entry, int eventCount) {
+  void count(Entry entry, List<Event> given) {
     long line = entry.line;
     read++;
     if (!entry.skipped.isEmpty()) {
@@ -33,7 +38,13 @@ public final class RowCounts {
       return;
     }
     saved++;
-    events += eventCount;
+    events += given.size();
+    for (Event event : given) {
+      if (!event.deleted() && event.time() >= future) {
+        notes.merge("it is dated after today", new Rows(1, line), Rows::plus);
+        break;
+      }
+    }
     for (String note : entry.notes) {
       notes.merge(note, new Rows(1, line), Rows::plus);
     }

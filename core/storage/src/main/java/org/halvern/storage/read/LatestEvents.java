@@ -31,11 +31,9 @@ public final class LatestEvents {
   private final Cache<Segment, Kept> kept =
       Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
-  /**
-   * Minus {@link Times#FOREVER} if there is none. Tomorrow is today in some zone, and so counts.
-   */
+  /** Minus {@link Times#FOREVER} if there is none. */
   public long latestTime(VersionLayers layers, long now) {
-    long until = Times.startOfDay(now) + 2 * Times.SECONDS_PER_DAY;
+    long until = Times.startOfFuture(now);
     long[] latest = {-FOREVER};
     for (SegmentView view :
         layers.segments.stream()

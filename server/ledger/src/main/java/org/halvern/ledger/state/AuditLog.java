@@ -154,7 +154,9 @@ final class AuditLog {
       if ((site.isEmpty() || entry.getSitesList().contains(site))
           && (read.getSinceMillis() == 0 || entry.getTimeMillis() >= read.getSinceMillis())
           && (read.getWho().isEmpty() || read.getWho().equals(entry.getWho()))
-          && (read.getAct().isEmpty() || read.getAct().equals(entry.getAct()))) {
+          && (read.getAct().isEmpty()
+              || read.getAct().equals(entry.getAct())
+              || entry.getOptionsList().contains(read.getAct()))) {
         page.addEntries(entry);
       }
     }

@@ -40,3 +40,25 @@ A near miss respells a word by one edit, or two from seven letters on, and never
 
 At full size, with a site of 3% of the events down, `maxCount` exceeded `certainCount` by a median of 1,270,407: the site's whole population. Every segment has its own series for the same 46,000 codes,
 so ordinary data passed a million series at about 100 million events, and its listing counted as partial. No test was that large. The limit now grows with the rows, and a list is reused for longer the more events it covers.
+
+## Both limits were below a real hospital
+
+On generated OMOP of 20,000 patients at four sites, every search was refused. A hospital has about 276,000 concepts, and their source codes too. There were two causes.
+
+- A code was reckoned at about 330 bytes, and the room stopped at 256 MiB whatever the heap. The reckoning was honest: a code was a map entry, a string, a record, a map of units, and again an entry and two strings for its name. Each site's list was also parsed whole, twice for each sum.
+- The limit on series came back. Varied tags end a segment at about 90,000 events, so a site has a series for every few rows, and not for every 16. The largest site was cut short by this alone, with room to spare.
+
+| Option | Outcome |
+| --- | --- |
+| Raise the two constants | A gateway of 512 MB would run out of heap, and the limit on series would fail at the next shape of data, as it had twice. |
+| A sorted, front-coded list on the wire and on disk, summed by merging | A third of the bytes to send, by estimate, and no hashing. It changes two formats, and loses the order that lets common codes go first. Not built; it is the next step if fetching shows in a profile. |
+| Keep no names, and scan the vocabulary for each search | No memory, but every key stroke reads 770 MB, and a short word decodes millions of records. Not built. |
+| **Columns in place of objects, and no limit on series** | Chosen. |
+
+The sum is now sorted columns (`CodeTable`), 24 bytes a code beside its text. Lists are parsed one row at a time. A code is reckoned at 56 bytes and twice its length, which covers the sum being built beside the one in use.
+Names are packed in slices that give way when the heap is short. They are found by one narrowing search for each slice, and not by a search of six million records for each code. Suggesting a spelling no longer builds a tree and a map of all codes for each request.
+
+The limit on series existed only to answer within 6 s. A replica finishes its list even when the call has timed out, and the gateway asks again, so it now lists everything.
+That exposed a fault of scale: searches waited for any site that was renewing its list, and with hundreds of sites one always is. A list or a sum that has merely aged now serves while the next is made.
+
+My wrong guess was that the new build would answer at once on the old cluster. The gateway kept the list that had been cut short, since its site had not changed. A raised heap would have had no effect either. Such a list is now fetched again at each start.

@@ -19,6 +19,9 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class CodeSearchTest {
   private static final int MANY = Integer.getInteger("halvern.test.codes", 600_000);
 
+  /** What fills these nodes' heaps as 280,000 codes fill 512 MB. */
+  private static final int HOSPITAL_CODES = 70_000;
+
   @RegisterExtension
   static final TestCluster CLUSTER =
       new TestCluster("--sites=a,b", "--replicas=1", "--ledgers=1", "--gateways=1");
@@ -40,6 +43,7 @@ class CodeSearchTest {
     write(30, i -> event("lab" + i, 1, "p" + i, "LAB:1", i == 0 ? "ask Dr Ruiz" : "mg"));
     save("a", 22, i -> event("moved" + i, 1, "p" + i, "TEXT:joined", ""));
     write(22, i -> event("moved" + i, 2, "p", "TEXT:joined", ""));
+    save("a", HOSPITAL_CODES, i -> event("real" + i, 1, "p" + i % 500, "NDC:" + i, ""));
     save("b", MANY, i -> event("code" + i, 1, "p" + i % 500, "NOTE:" + i, ""));
     save("b", MANY, i -> event("unit" + i, 1, "p" + i % 500, "DOSE:1", "u" + i));
 
@@ -102,6 +106,7 @@ class CodeSearchTest {
     assertThat(found.path("codes")).hasSize(1000);
     assertThat(found.at("/codes/0/code").asText()).isEqualTo("DOSE:1");
     assertThat(found.at("/codes/0/units")).hasSize(16);
+    assertThat(search("--limit=1", "NDC:69999")).containsExactly("NDC:69999 1 []");
     CLUSTER.run("status", "--wait=20").succeeded();
   }
 

@@ -141,7 +141,8 @@ class MaxCountTest {
     SiteTotals totals =
         new SiteTotals(
             version.apply(1000),
-            new CodeCounts(holders.entrySet(), Map.Entry::getKey, code -> code.getValue().size()),
+            CodeCounts.of(
+                holders.entrySet().iterator(), Map.Entry::getKey, code -> code.getValue().size()),
             unlisted == null ? 0 : unlisted.size(),
             waiting);
     SiteVersion wanted =

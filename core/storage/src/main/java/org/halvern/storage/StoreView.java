@@ -35,8 +35,6 @@ import org.halvern.storage.state.Visibility;
  * it nor its selections may be used.
  */
 public final class StoreView implements Timelines, AutoCloseable {
-  private static final int SERIES_ALWAYS_LISTED = 1_000_000;
-
   private final StoreHead.Pin pin;
   private final Visibility visibility;
   private final PatientTable patients;
@@ -109,13 +107,9 @@ public final class StoreView implements Timelines, AutoCloseable {
     return new CommonSeries(layers, filterOf(selector), threshold).units();
   }
 
-  /** Passes on each code that has a live event, once. Returns false if rare ones were skipped. */
-  public boolean forEachCode(Consumer<CodeUsage> action) {
-    return forEachCode(action, SERIES_ALWAYS_LISTED);
-  }
-
-  boolean forEachCode(Consumer<CodeUsage> action, int alwaysListed) {
-    return new CodeListing(layers.segments, layers.tails, alwaysListed).forEach(action);
+  /** Passes on each code that has a live event, once. */
+  public void forEachCode(Consumer<CodeUsage> action) {
+    new CodeListing(layers.segments, layers.tails).forEach(action);
   }
 
   /** The same instance for every view of one store. */

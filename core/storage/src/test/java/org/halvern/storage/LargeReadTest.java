@@ -81,22 +81,6 @@ final class LargeReadTest {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({"20, true", "8000, false"})
-  void codesThatRecurInEverySegmentAreAllListedButFreeTextIsNot(int codes, boolean isWhole) {
-    var small = new StoreOptions(700, 1000, 8 << 20, false);
-    List<Event> events =
-        IntStream.range(0, 8000)
-            .mapToObj(i -> Fixtures.event("e" + i, 1, i / 10, "X:" + i % codes, i))
-            .toList();
-    try (EventStore store = EventStore.create(folder.resolve("work"), small)) {
-      Fixtures.load(store, 1, Fixtures.bulk(folder.resolve("bulk"), events, small));
-      try (StoreView view = store.view(1, List.of())) {
-        assertThat(view.forEachCode(_ -> {}, /* alwaysListed= */ 50)).isEqualTo(isWhole);
-      }
-    }
-  }
-
   private static void check(EventStore store, long stamp, List<Event> live, RandomData data) {
     try (StoreView view = store.view(stamp, List.of())) {
       ViewCheck.checkSelector(view, live, new Selector.Prefix(""), data);

@@ -4,16 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ImmutableSortedMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import org.halvern.gateway.codes.CodeCensus;
 import org.halvern.gateway.flow.FlowSettings;
 import org.halvern.model.Event;
 import org.halvern.model.SiteVersion;
+import org.halvern.model.Snapshot;
 import org.halvern.node.auth.Principal;
 import org.halvern.node.auth.TokenRole;
 import org.halvern.node.summaries.SiteCalls;
@@ -125,6 +130,45 @@ class LaggingTotalsTest {
     GatewayTest.await(() -> !cluster.calls.isEmpty());
     cluster.startSite("b");
     assertThat(reply.join().body().path("code").asText()).isEqualTo("bad_input");
+  }
+
+  @Test
+  void aLargeListThatHasMerelyAgedServesWhileItIsRenewed() {
+    cluster.totals.put("b", largeList().build());
+    assertThat(missingFromSearch(1000)).isEmpty();
+    cluster.totals.remove("b");
+    assertThat(missingFromSearch(1001)).isEmpty();
+    assertThat(missingFromSearch(9_000_000)).containsExactly("b");
+  }
+
+  @Test
+  void aListThatWasCutShortIsFetchedAgainAtTheNextStart() throws Exception {
+    var version = SiteCalls.encode(data.snapshot().sites().get("b"));
+    cluster.totals.put("b", largeList().setVersion(version).setUnlistedPatients(7).build());
+    GatewayTest.await(() -> cluster.censuses.getFirst().of("b").isPresent());
+    cluster.totals.put("b", largeList().setVersion(version).build());
+    cluster.censuses.getFirst().close();
+    try (var next = new CodeCensus(cluster.gateway("gateway-1"), cluster, _ -> {})) {
+      GatewayTest.await(() -> next.of("b").orElseThrow().unlisted() == 0);
+    }
+  }
+
+  private static Totals.Builder largeList() {
+    return Totals.newBuilder()
+        .setVersion(SiteCalls.encode(onlySiteBAfter(1000).sites().get("b")))
+        .setEvents(50_000_000);
+  }
+
+  private static Snapshot onlySiteBAfter(long rows) {
+    var version = new SiteVersion(rows, rows, 0, List.of(), List.of(), PATIENTS, rows, 0, false);
+    return new Snapshot("later", rows, ImmutableSortedMap.of("b", version), 0);
+  }
+
+  /** The first call may join a fetch from before the test began. */
+  private Set<String> missingFromSearch(long rows) {
+    CodeCensus census = cluster.censuses.getFirst();
+    census.at(onlySiteBAfter(rows), Duration.ofSeconds(5));
+    return census.at(onlySiteBAfter(rows), Duration.ofSeconds(5)).missingSites();
   }
 
   @Test

@@ -22,7 +22,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -215,6 +217,25 @@ public final class VocabularyFile implements Vocabulary {
     return place < 0 ? Optional.empty() : Optional.of(concept(place));
   }
 
+  /** Those of some sorted codes that it has. Each search narrows those for its neighbours. */
+  public Map<String, Concept> findAll(List<String> sortedCodes) {
+    Map<String, Concept> found = new HashMap<>();
+    findAll(sortedCodes, 0, size, found);
+    return found;
+  }
+
+  private void findAll(List<String> codes, int from, int to, Map<String, Concept> found) {
+    if (!codes.isEmpty() && from < to) {
+      int middle = codes.size() / 2;
+      int place = search(codes.get(middle), from, to);
+      if (place >= 0) {
+        found.put(codes.get(middle), concept(place));
+      }
+      findAll(codes.subList(0, middle), from, place < 0 ? ~place : place, found);
+      findAll(codes.subList(middle + 1, codes.size()), place < 0 ? ~place : place + 1, to, found);
+    }
+  }
+
   /**
    * Also the codes that map to those, and those below by "Is a" where no descendant is listed. They
    * are decoded as they are read.
@@ -324,12 +345,13 @@ public final class VocabularyFile implements Vocabulary {
 
   private int placeOf(String code) {
     int known = recent.placeOf(code);
-    return known == RecentPlaces.UNKNOWN ? search(code) : known;
+    return known == RecentPlaces.UNKNOWN ? Math.max(-1, search(code, 0, size)) : known;
   }
 
-  private int search(String code) {
-    int low = 0;
-    int high = size - 1;
+  /** Its place in [from, to), or the complement of where it would be. */
+  private int search(String code, int from, int to) {
+    int low = from;
+    int high = to - 1;
     while (low <= high) {
       int middle = (low + high) >>> 1;
       int order = code(middle).compareTo(code);
@@ -341,7 +363,7 @@ public final class VocabularyFile implements Vocabulary {
         high = middle - 1;
       }
     }
-    return -1;
+    return ~low;
   }
 
   private String code(int place) {

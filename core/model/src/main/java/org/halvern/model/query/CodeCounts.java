@@ -1,29 +1,48 @@
 package org.halvern.model.query;
 
+import com.carrotsearch.hppc.LongArrayList;
 import com.google.common.collect.Sets;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collection;
-import java.util.Comparator;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
+import org.halvern.model.PackedStrings;
 
 /** A number for each code, to be summed over the codes that selectors name. Immutable. */
 public final class CodeCounts {
-  private final String[] codes;
+  private final PackedStrings codes;
 
   /** The sum over the codes before each place. */
   private final long[] sums;
 
-  public <T> CodeCounts(Collection<T> rows, Function<T, String> code, ToLongFunction<T> count) {
-    List<T> sorted = rows.stream().sorted(Comparator.comparing(code)).toList();
-    codes = sorted.stream().map(code).toArray(String[]::new);
-    sums = new long[codes.length + 1];
-    for (int place = 0; place < codes.length; place++) {
-      sums[place + 1] = sums[place] + count.applyAsLong(sorted.get(place));
+  public CodeCounts(PackedStrings sortedCodes, IntToLongFunction countAt) {
+    codes = sortedCodes;
+    sums = new long[codes.size() + 1];
+    for (int place = 0; place < codes.size(); place++) {
+      sums[place + 1] = sums[place] + countAt.applyAsLong(place);
     }
+  }
+
+  /** Of distinct codes in any order. It holds one row at a time. */
+  public static <T> CodeCounts of(
+      Iterator<T> rows, Function<T, String> code, ToLongFunction<T> count) {
+    var codes = new PackedStrings();
+    var counts = new LongArrayList();
+    rows.forEachRemaining(
+        row -> {
+          codes.add(code.apply(row));
+          counts.add(count.applyAsLong(row));
+        });
+    int[] order = codes.order();
+    return new CodeCounts(codes.select(order), place -> counts.get(order[place]));
+  }
+
+  public long at(int place) {
+    return sums[place + 1] - sums[place];
   }
 
   /** Over every code of which one of the selectors may accept an event, each code once. */
@@ -48,7 +67,7 @@ public final class CodeCounts {
   private void mark(Selector selector, Set<Selector> seen, BitSet places) {
     switch (selector) {
       case Selector.Named named -> {
-        int found = Arrays.binarySearch(codes, named.text());
+        int found = codes.search(named.text());
         int from = found < 0 ? ~found : found;
         places.set(
             from,
@@ -67,7 +86,8 @@ public final class CodeCounts {
   }
 
   private int endOfPrefix(String prefix, int from) {
-    return ~Arrays.binarySearch(
-        codes, from, codes.length, prefix, (code, _) -> code.startsWith(prefix) ? -1 : 1);
+    List<String> rest = codes.subList(from, codes.size());
+    return from
+        + ~Collections.binarySearch(rest, prefix, (code, _) -> code.startsWith(prefix) ? -1 : 1);
   }
 }

@@ -2,7 +2,6 @@ package org.halvern.storage.read;
 
 import com.google.common.collect.Iterators;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,13 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists a view's codes by merging its sorted series, so that it holds one code at a time. */
 public final class CodeListing {
-  private static final int ROWS_PER_SERIES = 16;
-
-  /** Of those skipped, so that a code with countless units still shows. */
-  private static final int SAMPLED_SERIES = 100_000;
-
-  private static final int ENOUGH_ROWS = 1024;
-
   /** The rows of one code and unit in one segment, or in the tails. */
   private record Part(Key key, long events, long patients, LivePatients live) {}
 
@@ -55,26 +47,13 @@ public final class CodeListing {
   }
 
   private final Iterator<Part> parts;
-  private final int leastRows;
   private @Nullable Part next;
 
-  /**
-   * Past {@code alwaysListed} series the shortest are skipped, lest free text make a listing
-   * endless. That limit grows with the store, since every segment has series of its own for the
-   * same ordinary codes.
-   */
-  public CodeListing(List<SegmentView> segments, List<TailView> tails, int alwaysListed) {
+  public CodeListing(List<SegmentView> segments, List<TailView> tails) {
     List<Iterator<Part>> sources = new ArrayList<>(List.of(partsOf(tails)));
-    long rows = segments.stream().mapToLong(view -> view.segment.rows).sum();
-    leastRows = leastRowsListed(segments, Math.max(alwaysListed, rows / ROWS_PER_SERIES));
-    int stride =
-        Math.ceilDiv(
-            segments.stream().mapToInt(view -> view.segment.series.size()).sum(), SAMPLED_SERIES);
     for (SegmentView view : segments) {
-      SeriesTable table = view.segment.series;
       sources.add(
-          IntStream.range(0, table.size())
-              .filter(series -> rowsOf(table, series) >= leastRows || series % stride == 0)
+          IntStream.range(0, view.segment.series.size())
               .mapToObj(series -> part(view, series))
               .filter(part -> !part.key.code.isEmpty())
               .iterator());
@@ -83,35 +62,14 @@ public final class CodeListing {
     next = Iterators.getNext(parts, null);
   }
 
-  /** Passes on each code that has a live event, once. Returns false if rare ones were skipped. */
-  public boolean forEach(Consumer<CodeUsage> action) {
+  /** Passes on each code that has a live event, once. */
+  public void forEach(Consumer<CodeUsage> action) {
     while (next != null) {
       CodeUsage usage = nextCode(next.key.code);
       if (usage.patients() > 0) {
         action.accept(usage);
       }
     }
-    return leastRows == 0;
-  }
-
-  private static int leastRowsListed(List<SegmentView> segments, long most) {
-    int[] seriesByRows = new int[ENOUGH_ROWS + 1];
-    for (SegmentView view : segments) {
-      for (int series = 0; series < view.segment.series.size(); series++) {
-        seriesByRows[Math.min(rowsOf(view.segment.series, series), ENOUGH_ROWS)]++;
-      }
-    }
-    int least = 0;
-    for (int left = Arrays.stream(seriesByRows).sum();
-        left > most && least < ENOUGH_ROWS;
-        least++) {
-      left -= seriesByRows[least];
-    }
-    return least;
-  }
-
-  private static int rowsOf(SeriesTable table, int series) {
-    return table.firstRow(series + 1) - table.firstRow(series);
   }
 
   private CodeUsage nextCode(String code) {

@@ -1,21 +1,28 @@
 package org.halvern.gateway.codes;
 
-import java.util.Collection;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.halvern.formats.vocabulary.VocabularyFile;
 import org.halvern.formats.vocabulary.VocabularyFile.Concept;
 import org.halvern.gateway.privacy.Disclosure;
 import org.halvern.gateway.privacy.Tally;
+import org.halvern.node.work.Scheduler;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The codes of the sites and of the vocabulary, as one token may see them.
- *
- * @param stored if counts are blurred, only the common ones and their common units, so that nothing
- *     tells a rare code from one that nobody has
+ * The codes of the sites and of the vocabulary, as one token may see them. If counts are blurred,
+ * only the common codes and their common units count as stored, so that nothing tells a rare code
+ * from one that nobody has.
  */
-record Catalogue(Map<String, StoredCode> stored, StoredNames names, Disclosure disclosure) {
+final class Catalogue {
   /** A row of a search's result. Its counts are as {@link Disclosure} gives them. */
   record Hit(
       String code,
@@ -23,39 +30,89 @@ record Catalogue(Map<String, StoredCode> stored, StoredNames names, Disclosure d
       Set<String> units,
       Object patients,
       Object events,
-      int descendants) {
-    /** Hidden counts rank alike, or their order would tell them apart. */
-    long rank() {
-      return patients instanceof Long shown ? shown : 1;
+      int descendants) {}
+
+  final @Nullable VocabularyFile vocabulary;
+  private final CodeTable table;
+  private final SearchTexts texts;
+  private final Disclosure disclosure;
+  private final BitSet shown;
+
+  Catalogue(NetworkCodes codes, @Nullable VocabularyFile vocabulary, Disclosure disclosure) {
+    this.vocabulary = vocabulary;
+    this.disclosure = disclosure;
+    table = codes.table;
+    texts = codes.textsIn(vocabulary);
+    shown = disclosure.blurs() ? codes.common(disclosure.threshold()) : new BitSet();
+    if (!disclosure.blurs()) {
+      shown.set(0, table.codes.size());
     }
   }
 
-  /** Of stored codes. */
-  List<Concept> named(Collection<String> codes) {
-    return codes.stream()
-        .map(code -> names.find(code).orElseGet(() -> new Concept(code, "", 0)))
-        .toList();
+  /** The best of each slice of the stored codes, in a list that many threads may add to. */
+  <T> List<T> inEachSlice(Scheduler.Job job, Function<Stream<SearchTexts.Entry>, List<T>> best) {
+    List<T> found = Collections.synchronizedList(new ArrayList<>());
+    job.run(texts.sliceCount(), slice -> found.addAll(best.apply(texts.entries(slice, shown))));
+    return found;
   }
 
-  Hit hit(Concept concept) {
-    StoredCode usage = usageOf(concept.code());
-    Object patients = count(concept, "patients", usage.patients());
+  String codeOf(SearchTexts.Entry entry) {
+    return table.codes.get(entry.place());
+  }
+
+  /** In order, from the first that is not below this text. */
+  Stream<String> storedFrom(String least) {
+    int found = table.codes.search(least);
+    return IntStream.iterate(
+            shown.nextSetBit(found < 0 ? ~found : found),
+            place -> place >= 0,
+            place -> shown.nextSetBit(place + 1))
+        .mapToObj(table.codes::get);
+  }
+
+  /** Negative unless the code counts as stored. */
+  int placeOf(String code) {
+    int place = table.codes.search(code);
+    return place >= 0 && shown.get(place) ? place : -1;
+  }
+
+  /** One that the vocabulary lacks has an empty name. */
+  Concept concept(String code) {
+    return Optional.ofNullable(vocabulary)
+        .flatMap(all -> all.find(code))
+        .orElseGet(() -> new Concept(code, "", 0));
+  }
+
+  /**
+   * Its patients as they are shown. Hidden counts rank alike, or their order would tell them apart.
+   */
+  long rank(String code, int place) {
+    return count(code, "patients", usageAt(place).patients()) instanceof Long count ? count : 1;
+  }
+
+  Hit hit(String code) {
+    Concept concept = concept(code);
+    StoredCode usage = usageAt(placeOf(code));
+    if (disclosure.blurs()) {
+      usage = usage.withUnitsOf(disclosure.threshold().of(code));
+    }
+    Object patients = count(code, "patients", usage.patients());
     return new Hit(
-        concept.code(),
+        code,
         concept.name(),
         new TreeSet<>(usage.units().keySet()),
         patients,
-        patients instanceof Long ? count(concept, "events", usage.events()) : "withheld",
+        patients instanceof Long ? count(code, "events", usage.events()) : "withheld",
         concept.descendants());
   }
 
   /** Totals list no patients, so the code alone fixes the noise. */
-  private Object count(Concept concept, String kind, long count) {
-    long code = 31L * concept.code().hashCode() + kind.hashCode();
-    return disclosure.count(new Tally(count, code, code));
+  private Object count(String code, String kind, long count) {
+    long hash = 31L * code.hashCode() + kind.hashCode();
+    return disclosure.count(new Tally(count, hash, hash));
   }
 
-  private StoredCode usageOf(String code) {
-    return stored.getOrDefault(code, StoredCode.NOWHERE);
+  private StoredCode usageAt(int place) {
+    return place < 0 ? StoredCode.NOWHERE : table.usage(place);
   }
 }

@@ -1,5 +1,6 @@
 package org.halvern.gateway.codes;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import org.halvern.model.SiteVersion;
 import org.halvern.model.Snapshot;
 import org.halvern.node.Deadline;
 import org.halvern.node.NodeContext;
+import org.halvern.node.summaries.TotalsCall;
 import org.halvern.node.work.NodeThreads;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,27 +35,29 @@ public final class CodeCensus implements KnownTotals, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CodeCensus.class);
   private static final Duration POLL = Duration.ofSeconds(3);
   private static final Duration REUSE_PER_CODE = Duration.ofNanos(100_000);
+  private static final Duration LONGEST_REUSE = Duration.ofMinutes(10);
 
   /** A sum is renewed early once the rows that sites have changed have grown by this factor. */
   private static final double GROWTH = 1.1;
 
   /** One site may fill half of it, so that its free text does not crowd the others' codes out. */
-  private static final long HEAP_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 8, 256 << 20);
+  private static final long HEAP_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 8, 1 << 30);
 
   /** A sum, and the sites whose part in it is absent or out of date. */
-  record Count(NetworkCodes codes, Set<String> missingSites) {}
+  public record Count(NetworkCodes codes, Set<String> missingSites) {}
 
-  private record Sum(NetworkCodes codes, Map<String, SiteVersion> versions, Deadline reuse) {}
+  private record Sum(
+      NetworkCodes codes, Map<String, SiteVersion> versions, long listedCodes, Deadline reuse) {}
 
   private final PublishedTotals published;
   private final Thread follower;
-  private volatile Sum sum = new Sum(NetworkCodes.NONE, Map.of(), Deadline.now());
+  private volatile Sum sum = new Sum(NetworkCodes.NONE, Map.of(), 0, Deadline.now());
   private CompletableFuture<?> summing = CompletableFuture.completedFuture(true);
 
   /** {@code onNewest} is given the newest snapshot every few seconds, and must not block. */
   public CodeCensus(NodeContext node, Snapshots snapshots, Consumer<Snapshot> onNewest)
       throws IOException {
-    published = new PublishedTotals(node, HEAP_BYTES / 2);
+    published = new PublishedTotals(node, Math.min(HEAP_BYTES / 2, TotalsCall.MOST_HEAP_BYTES));
     follower = Thread.ofVirtual().start(NodeThreads.vital(() -> follow(snapshots, onNewest)));
   }
 
@@ -88,12 +92,15 @@ public final class CodeCensus implements KnownTotals, AutoCloseable {
   }
 
   /** Waits this long for the sites and as long again for the sum, then returns what it has. */
-  Count at(Snapshot snapshot, Duration mostWait) {
+  public Count at(Snapshot snapshot, Duration mostWait) {
     Set<String> missing = new TreeSet<>(published.renew(snapshot, mostWait));
     Deadline deadline = Deadline.after(mostWait);
     while (isOutdated(snapshot) && !deadline.passed()) {
-      sumAgain()
-          .thenApply(_ -> true)
+      CompletableFuture<?> next = sumAgain();
+      if (!isFarBehind(snapshot) && reuse().compareTo(PublishedTotals.MOST_WAIT_FOR_SITE) > 0) {
+        break; // A large sum that has merely aged will do meanwhile.
+      }
+      next.thenApply(_ -> true)
           .completeOnTimeout(false, deadline.left().toNanos(), TimeUnit.NANOSECONDS)
           .join();
     }
@@ -103,8 +110,11 @@ public final class CodeCensus implements KnownTotals, AutoCloseable {
   }
 
   private Duration reuse() {
-    return REUSE_PER_CODE.multipliedBy(
-        published.held().values().stream().mapToLong(PublishedTotals.Held::codeCount).sum());
+    return Comparators.min(LONGEST_REUSE, REUSE_PER_CODE.multipliedBy(listedCodes()));
+  }
+
+  private long listedCodes() {
+    return published.held().values().stream().mapToLong(PublishedTotals.Held::codeCount).sum();
   }
 
   private Map<String, SiteVersion> heldVersions() {
@@ -113,13 +123,18 @@ public final class CodeCensus implements KnownTotals, AutoCloseable {
 
   private boolean isOutdated(Snapshot snapshot) {
     Sum last = sum;
+    return (!heldVersions().equals(last.versions) || listedCodes() != last.listedCodes)
+        && (last.reuse.passed() || isFarBehind(snapshot));
+  }
+
+  private boolean isFarBehind(Snapshot snapshot) {
+    Sum last = sum;
     Map<String, SiteVersion> versions = heldVersions();
-    return !versions.equals(last.versions)
-        && (last.reuse.passed()
-            || !versions.keySet().equals(last.versions.keySet())
-            || rowsChanged(versions) > GROWTH * rowsChanged(last.versions)
-            || last.codes.lacking(snapshot).stream()
-                .anyMatch(site -> !Objects.equals(versions.get(site), last.versions.get(site))));
+    return !versions.keySet().equals(last.versions.keySet())
+        || (!last.codes.partialSites.isEmpty() && listedCodes() > last.listedCodes)
+        || rowsChanged(versions) > GROWTH * rowsChanged(last.versions)
+        || last.codes.lacking(snapshot).stream()
+            .anyMatch(site -> !Objects.equals(versions.get(site), last.versions.get(site)));
   }
 
   private static long rowsChanged(Map<String, SiteVersion> versions) {
@@ -138,9 +153,10 @@ public final class CodeCensus implements KnownTotals, AutoCloseable {
   }
 
   private void sumHeld() {
+    long listedCodes = listedCodes();
     CodeTotals totals = new CodeTotals(HEAP_BYTES);
     totals.addAll(published.held().keySet(), published::read);
-    sum = new Sum(totals.sum(), totals.versions(), Deadline.after(reuse()));
+    sum = new Sum(totals.sum(), totals.versions(), listedCodes, Deadline.after(reuse()));
   }
 
   @Override

@@ -1,15 +1,17 @@
 package org.halvern.gateway.codes;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Suppliers;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.TreeSet;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.halvern.formats.vocabulary.VocabularyFile;
@@ -29,35 +31,38 @@ final class CodeLookup {
 
   private final Catalogue catalogue;
 
-  // Only a prefix or an unknown code needs these.
-  private final Supplier<NavigableSet<String>> sorted = Suppliers.memoize(this::sortShown);
-  private final Supplier<Map<String, String>> byLetters = Suppliers.memoize(this::keyByLetters);
-
   CodeLookup(Catalogue catalogue) {
     this.catalogue = catalogue;
   }
 
-  Entry of(String code) {
-    Optional<String> name = nameOf(code);
-    return new Entry(
-        code, name.orElse(""), name.isPresent(), name.isPresent() ? null : suggestion(code));
+  List<Entry> of(List<String> codes) {
+    Supplier<Map<String, String>> byLetters = Suppliers.memoize(() -> storedWithLettersOf(codes));
+    List<Entry> entries = new ArrayList<>();
+    for (String code : codes) {
+      Optional<String> name = nameOf(code);
+      String suggestion = name.isPresent() ? null : suggestion(code, byLetters);
+      entries.add(new Entry(code, name.orElse(""), name.isPresent(), suggestion));
+    }
+    return entries;
   }
 
   /** Empty if the code is not known. One that is known may have an empty name. */
   private Optional<String> nameOf(String code) {
     if (code.endsWith("*")) {
       String prefix = code.substring(0, code.length() - 1);
-      return Optional.ofNullable(sorted.get().ceiling(prefix))
+      return catalogue
+          .storedFrom(prefix)
+          .findFirst()
           .filter(next -> next.startsWith(prefix))
           .map(_ -> inVocabulary(prefix).orElse(""));
     }
-    return catalogue.stored().containsKey(code)
-        ? catalogue.named(List.of(code)).stream().findAny().map(Concept::name)
+    return catalogue.placeOf(code) >= 0
+        ? Optional.of(catalogue.concept(code).name())
         : inVocabulary(code);
   }
 
   private Optional<String> inVocabulary(String code) {
-    VocabularyFile all = catalogue.names().vocabulary();
+    VocabularyFile all = catalogue.vocabulary;
     return all == null
         ? Optional.empty()
         : Stream.concat(Stream.of(code), all.synonyms(code).stream())
@@ -66,7 +71,7 @@ final class CodeLookup {
             .findFirst();
   }
 
-  private @Nullable String suggestion(String code) {
+  private @Nullable String suggestion(String code, Supplier<Map<String, String>> byLetters) {
     String plain = CharMatcher.whitespace().removeFrom(Words.withPlainDashes(code));
     for (String respelt : List.of(plain, plain.toUpperCase(Locale.ROOT))) {
       if (nameOf(respelt).isPresent()) {
@@ -76,19 +81,23 @@ final class CodeLookup {
     return code.endsWith("*") ? null : byLetters.get().get(letters(code));
   }
 
-  private NavigableSet<String> sortShown() {
-    NavigableSet<String> codes = new TreeSet<>();
-    catalogue.named(catalogue.stored().keySet()).forEach(one -> codes.add(one.code()));
-    return codes;
-  }
-
   /** Each code is found with its system, and without. */
-  private Map<String, String> keyByLetters() {
+  private Map<String, String> storedWithLettersOf(List<String> typed) {
+    Set<String> wanted = typed.stream().map(CodeLookup::letters).collect(toSet());
     Map<String, String> codes = new HashMap<>();
-    for (String code : sorted.get()) {
-      codes.put(letters(code), code);
-      codes.putIfAbsent(letters(code.substring(code.indexOf(':') + 1)), code);
-    }
+    catalogue
+        .storedFrom("")
+        .forEach(
+            code -> {
+              String whole = letters(code);
+              String withoutSystem = letters(code.substring(code.indexOf(':') + 1));
+              if (wanted.contains(whole)) {
+                codes.put(whole, code);
+              }
+              if (wanted.contains(withoutSystem)) {
+                codes.putIfAbsent(withoutSystem, code);
+              }
+            });
     codes.remove("");
     return codes;
   }

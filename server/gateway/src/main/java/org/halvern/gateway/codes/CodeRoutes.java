@@ -70,7 +70,6 @@ public final class CodeRoutes {
   private final Scheduler scheduler;
   private final Semaphore searching = new Semaphore(SEARCHES_AT_ONCE, true);
   private final Semaphore loading = new Semaphore(1);
-  private StoredNames lastNames = new StoredNames(null);
 
   public CodeRoutes(
       Snapshots snapshots,
@@ -137,9 +136,9 @@ public final class CodeRoutes {
         principal,
         /* allowsPartial= */ true,
         (catalogue, job) -> {
-          CodeLookup lookup = new CodeLookup(catalogue);
+          List<String> typed = codes.valueStream().map(JsonNode::asText).toList();
           List<CodeLookup.Entry> entries = new ArrayList<>();
-          job.run(1, _ -> codes.forEach(code -> entries.add(lookup.of(code.asText()))));
+          job.run(1, _ -> entries.addAll(new CodeLookup(catalogue).of(typed)));
           return new Named(entries);
         });
   }
@@ -165,19 +164,13 @@ public final class CodeRoutes {
             "there are more codes than a search can hold, at %s. To search without their rarest, add partial=true, or --partial to the command"
                 .formatted(String.join(", ", count.codes().partialSites)));
       }
-      StoredNames names = namesIn(version == 0 ? null : vocabularies.at(version, deadline), count);
+      VocabularyFile vocabulary = version == 0 ? null : vocabularies.at(version, deadline);
       Disclosure disclosure =
           Disclosure.blursFor(principal)
               ? Disclosure.blurred(
                   BlurKeys.await(keys.spendQuery("", 0, 1), deadline).key().toByteArray())
               : Disclosure.EXACT;
-      Catalogue catalogue =
-          new Catalogue(
-              disclosure.blurs()
-                  ? count.codes().common(disclosure.threshold())
-                  : count.codes().byCode,
-              names,
-              disclosure);
+      Catalogue catalogue = new Catalogue(count.codes(), vocabulary, disclosure);
       Object found = work.apply(catalogue, scheduler.job(Priority.fresh(), deadline::passed));
       Json.send(
           request,
@@ -192,16 +185,6 @@ public final class CodeRoutes {
     } finally {
       searching.release();
     }
-  }
-
-  private synchronized StoredNames namesIn(
-      @Nullable VocabularyFile vocabulary, CodeCensus.Count count) {
-    // Codes that are no longer counted must not pile up.
-    if (lastNames.size() > count.codes().byCode.size()
-        || !Objects.equals(lastNames.vocabulary(), vocabulary)) {
-      lastNames = new StoredNames(vocabulary);
-    }
-    return lastNames;
   }
 
   private void load(Context request, Principal who) throws IOException {

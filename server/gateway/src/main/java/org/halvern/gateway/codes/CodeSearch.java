@@ -1,9 +1,9 @@
 package org.halvern.gateway.codes;
 
+import static org.halvern.gateway.codes.SearchTexts.SLICE_CODES;
+
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Comparators;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -21,9 +21,7 @@ import org.halvern.node.work.Scheduler;
  * Within each of the two, those that have the whole words come before those that have only stems.
  */
 final class CodeSearch {
-  static final int SLICE_CODES = 20_000;
-
-  private record Match(Hit hit, boolean hasWholeWords) {}
+  private record Match(String code, long rank, int descendants, boolean hasWholeWords) {}
 
   private final String text;
 
@@ -43,68 +41,61 @@ final class CodeSearch {
     this.limit = limit;
     this.catalogue = catalogue;
     exact.add(this.text);
-    VocabularyFile all = catalogue.names().vocabulary();
+    VocabularyFile all = catalogue.vocabulary;
     if (all != null) {
       exact.addAll(all.synonyms(this.text));
     }
     this.bestFirst =
-        Comparator.comparing((Match match) -> !exact.contains(match.hit.code()))
-            .thenComparing(match -> match.hit.rank() == 0)
+        Comparator.comparing((Match match) -> !exact.contains(match.code()))
+            .thenComparing(match -> match.rank() == 0)
             .thenComparing(match -> !match.hasWholeWords)
-            .thenComparingLong(match -> -match.hit.rank())
-            .thenComparingInt(match -> -match.hit.descendants())
-            .thenComparing(match -> match.hit.code());
+            .thenComparingLong(match -> -match.rank())
+            .thenComparingInt(match -> -match.descendants())
+            .thenComparing(match -> match.code());
   }
 
   List<Hit> run(Scheduler.Job job) {
-    List<String> codes = new ArrayList<>(catalogue.stored().keySet());
     List<Match> found =
-        scan(job, codes.size(), (from, to) -> catalogue.named(codes.subList(from, to)));
-    VocabularyFile all = catalogue.names().vocabulary();
-    if (all != null) {
-      Stream<Match> others =
-          exact.stream().flatMap(code -> all.find(code).stream()).map(this::match);
-      // With enough stored codes, only an exact match could still get in.
-      if (found.size() < limit) {
-        others =
-            Stream.concat(
-                others,
-                scan(job, all.size(), (from, to) -> all.concepts(from, to, stems)).stream());
-      }
-      found = best(Stream.concat(found.stream(), others).distinct());
+        catalogue.inEachSlice(
+            job, stored -> best(stored.filter(one -> has(one.text(), stems)).map(this::match)));
+    VocabularyFile all = catalogue.vocabulary;
+    // With enough stored codes, only an exact match could still get in.
+    if (all != null && found.size() < limit) {
+      job.run(
+          Math.ceilDiv(all.size(), SLICE_CODES),
+          slice -> {
+            int from = slice * SLICE_CODES;
+            found.addAll(
+                best(
+                    all.concepts(from, Math.min(all.size(), from + SLICE_CODES), stems).stream()
+                        .filter(one -> has(Words.textOf(one), stems))
+                        .map(this::match)));
+          });
     }
-    return found.stream().map(Match::hit).toList();
+    exact.stream()
+        .filter(code -> catalogue.placeOf(code) >= 0 || (all != null && all.find(code).isPresent()))
+        .forEach(code -> found.add(match(catalogue.concept(code))));
+    return best(found.stream().distinct()).stream().map(one -> catalogue.hit(one.code)).toList();
   }
 
-  private interface Candidates {
-    List<Concept> between(int from, int to);
-  }
-
-  private List<Match> scan(Scheduler.Job job, int count, Candidates candidates) {
-    List<Match> found = Collections.synchronizedList(new ArrayList<>());
-    job.run(
-        Math.ceilDiv(count, SLICE_CODES),
-        slice -> {
-          int from = slice * SLICE_CODES;
-          List<Concept> concepts = candidates.between(from, Math.min(count, from + SLICE_CODES));
-          found.addAll(
-              best(
-                  concepts.stream()
-                      .filter(one -> has(one, stems) || exact.contains(one.code()))
-                      .map(this::match)));
-        });
-    return best(found.stream());
+  private Match match(SearchTexts.Entry stored) {
+    return match(catalogue.codeOf(stored), stored);
   }
 
   private Match match(Concept concept) {
-    return new Match(catalogue.hit(concept), has(concept, words));
+    int place = catalogue.placeOf(concept.code());
+    return match(
+        concept.code(), new SearchTexts.Entry(place, Words.textOf(concept), concept.descendants()));
   }
 
-  private static boolean has(Concept concept, List<String> words) {
-    String code = Words.lower(concept.code());
-    String name = Words.lower(concept.name());
+  private Match match(String code, SearchTexts.Entry entry) {
+    return new Match(
+        code, catalogue.rank(code, entry.place()), entry.descendants(), has(entry.text(), words));
+  }
+
+  private static boolean has(String text, List<String> words) {
     for (String word : words) {
-      if (!code.contains(word) && !name.contains(word)) {
+      if (!text.contains(word)) {
         return false;
       }
     }

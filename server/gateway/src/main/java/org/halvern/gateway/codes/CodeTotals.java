@@ -1,7 +1,9 @@
 package org.halvern.gateway.codes;
 
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import java.util.HashMap;
-import java.util.List;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -16,17 +18,15 @@ import org.halvern.node.summaries.TotalsReuse;
 
 /** Sums the sites' lists of codes in bounded memory. Once that is spent it takes nothing new. */
 final class CodeTotals {
-  private final Map<String, StoredCode> codes = new HashMap<>();
+  private final CodeTable.Sum codes;
   private final Set<String> partialSites = new TreeSet<>();
   private final Map<String, SiteVersion> versions = new HashMap<>();
 
   /** Only the sites whose common codes all had room. */
   private final Map<String, TotalsReuse> summed = new HashMap<>();
 
-  private long freeBytes;
-
   CodeTotals(long heapBytes) {
-    this.freeBytes = heapBytes;
+    codes = new CodeTable.Sum(heapBytes);
   }
 
   /**
@@ -39,19 +39,21 @@ final class CodeTotals {
       read.apply(site).ifPresent(totals -> addCommon(site, totals));
     }
     for (String site : versions.keySet()) {
-      List<StoredCodes.Code> rows = read.apply(site).map(PublishedTotals::codesIn).orElse(null);
-      if (rows == null || !add(rows.stream().filter(row -> !mayBeCommon(row)).toList())) {
+      if (!read.apply(site).map(this::addRare).orElse(false)) {
         partialSites.add(site);
       }
     }
   }
 
   private void addCommon(String site, Totals totals) {
-    List<StoredCodes.Code> rows = PublishedTotals.codesIn(totals);
-    List<StoredCodes.Code> common = rows.stream().filter(CodeTotals::mayBeCommon).toList();
+    PeekingIterator<StoredCodes.Code> rows = Iterators.peekingIterator(TotalsCall.codesIn(totals));
+    boolean isWhole = true;
+    while (rows.hasNext() && mayBeCommon(rows.peek())) {
+      isWhole &= codes.add(rows.next());
+    }
     // A site leaves out its rarest codes.
     boolean hasUnlisted = totals.getUnlistedPatients() > 0;
-    boolean isWhole = add(common) && !(hasUnlisted && common.size() == rows.size());
+    isWhole &= rows.hasNext() || !hasUnlisted;
     TotalsReuse reuse = TotalsReuse.ofNew(totals);
     versions.put(site, reuse.listed());
     if (isWhole) {
@@ -67,24 +69,13 @@ final class CodeTotals {
   }
 
   /** Whether all had room. */
-  private boolean add(List<StoredCodes.Code> rows) {
-    boolean partial = false;
-    for (StoredCodes.Code row : rows) {
-      StoredCode known = codes.get(row.getCode());
-      StoredCode sum =
-          known == null ? StoredCode.atOneSite(row) : known.plus(StoredCode.atOneSite(row));
-      long bytes =
-          known != null && known.units().keySet().equals(sum.units().keySet())
-              ? 0
-              : TotalsCall.heapBytes(row);
-      if (bytes <= freeBytes) {
-        freeBytes -= bytes;
-        codes.put(row.getCode(), sum);
-      } else {
-        partial = true;
-      }
+  private boolean addRare(Totals totals) {
+    boolean isWhole = true;
+    for (Iterator<StoredCodes.Code> rows = TotalsCall.codesIn(totals); rows.hasNext(); ) {
+      StoredCodes.Code row = rows.next();
+      isWhole &= mayBeCommon(row) || codes.add(row);
     }
-    return !partial;
+    return isWhole;
   }
 
   /** Of the totals that were read. */
@@ -93,6 +84,6 @@ final class CodeTotals {
   }
 
   NetworkCodes sum() {
-    return new NetworkCodes(codes, partialSites, summed);
+    return new NetworkCodes(codes.table(), partialSites, summed);
   }
 }

@@ -1,13 +1,14 @@
 package org.halvern.gateway.codes;
 
 import com.google.common.collect.Maps;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import org.halvern.formats.vocabulary.VocabularyFile;
 import org.halvern.match.plan.Planner;
 import org.halvern.model.Snapshot;
-import org.halvern.model.query.CodeCounts;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Threshold;
 import org.halvern.node.summaries.TotalsReuse;
@@ -15,9 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The codes that sites store, summed over the network. Immutable. */
 public final class NetworkCodes {
-  static final NetworkCodes NONE = new NetworkCodes(Map.of(), Set.of(), Map.of());
+  static final NetworkCodes NONE =
+      new NetworkCodes(new CodeTable.Sum(0).table(), Set.of(), Map.of());
 
-  final Map<String, StoredCode> byCode;
+  final CodeTable table;
 
   /** The sites that have codes which are not counted. */
   final Set<String> partialSites;
@@ -27,18 +29,16 @@ public final class NetworkCodes {
   /** Each counted once at every site that knows them. */
   private final long patients;
 
-  private final CodeCounts events;
   private @Nullable Common common;
+  private @Nullable SearchTexts texts;
 
-  private record Common(Threshold threshold, Map<String, StoredCode> byCode) {}
+  private record Common(Threshold threshold, BitSet places) {}
 
-  NetworkCodes(
-      Map<String, StoredCode> byCode, Set<String> partialSites, Map<String, TotalsReuse> summed) {
-    this.byCode = byCode;
+  NetworkCodes(CodeTable table, Set<String> partialSites, Map<String, TotalsReuse> summed) {
+    this.table = table;
     this.partialSites = partialSites;
     this.summed = summed;
     patients = summed.values().stream().mapToLong(each -> each.listed().patientCount()).sum();
-    events = new CodeCounts(byCode.entrySet(), Map.Entry::getKey, code -> code.getValue().events());
   }
 
   /** The sites of a snapshot whose codes these say nothing of, or too little to go by. */
@@ -53,21 +53,26 @@ public final class NetworkCodes {
         .keySet();
   }
 
-  /** The common codes, with their common units. The threshold changes only at a rebuild. */
-  synchronized Map<String, StoredCode> common(Threshold threshold) {
+  /** The places of the common codes, not to be changed. The threshold changes only at a rebuild. */
+  synchronized BitSet common(Threshold threshold) {
     if (common == null || !common.threshold.equals(threshold)) {
-      Map<String, StoredCode> kept = new HashMap<>();
-      byCode.forEach(
-          (code, usage) -> {
-            int least = threshold.of(code);
-            // Not by the sum, which at 12 sites may be one patient.
-            if (usage.mostPatientsAtOneSite() >= least) {
-              kept.put(code, usage.withUnitsOf(least));
-            }
-          });
-      common = new Common(threshold, kept);
+      var places = new BitSet();
+      for (int place = 0; place < table.codes.size(); place++) {
+        // Not by the sum, which at 12 sites may be one patient.
+        if (table.usage(place).mostPatientsAtOneSite() >= threshold.of(table.codes.get(place))) {
+          places.set(place);
+        }
+      }
+      common = new Common(threshold, places);
     }
-    return common.byCode;
+    return common.places;
+  }
+
+  synchronized SearchTexts textsIn(@Nullable VocabularyFile vocabulary) {
+    if (texts == null || !Objects.equals(texts.vocabulary, vocabulary)) {
+      texts = new SearchTexts(table, vocabulary);
+    }
+    return texts;
   }
 
   /**
@@ -80,7 +85,7 @@ public final class NetworkCodes {
     return switch (selector) {
       case Selector.Filtered filtered -> eventsPerPatient(filtered.of()) / 2;
       // A code may have come since the totals, so none counts as absent.
-      default -> (1.0 + events.sum(List.of(selector))) / patients;
+      default -> (1.0 + table.events.sum(List.of(selector))) / patients;
     };
   }
 }

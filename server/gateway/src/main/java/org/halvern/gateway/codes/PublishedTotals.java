@@ -21,9 +21,9 @@ import org.halvern.match.merge.SiteTotals;
 import org.halvern.model.SiteVersion;
 import org.halvern.model.Snapshot;
 import org.halvern.model.query.CodeCounts;
+import org.halvern.node.Deadline;
 import org.halvern.node.NodeContext;
 import org.halvern.node.config.NodeConfig;
-import org.halvern.node.rpc.Codec;
 import org.halvern.node.summaries.SiteCalls;
 import org.halvern.node.summaries.StoredCodes;
 import org.halvern.node.summaries.Totals;
@@ -63,6 +63,13 @@ final class PublishedTotals {
   private final long heapBytesPerSite;
   private final Map<String, Held> held = new ConcurrentHashMap<>();
   private final Map<String, Fetch> fetches = new HashMap<>();
+
+  /** For each site whose list is being renewed, until when the old one will do. */
+  private final Map<String, Deadline> graces = new ConcurrentHashMap<>();
+
+  /** Saved lists that lack codes for which there may now be room. They are fetched again. */
+  private final Set<String> cutShort = ConcurrentHashMap.newKeySet();
+
   private final Semaphore places = new Semaphore(SITES_AT_ONCE);
   private final Cache<String, Optional<SiteTotals>> opened =
       CacheBuilder.newBuilder().softValues().build();
@@ -77,7 +84,9 @@ final class PublishedTotals {
     this.heapBytesPerSite = heapBytesPerSite;
     folder = new TotalsFolder(node.dataDir().resolve("totals"));
     for (String site : folder.sites()) {
-      folder.read(site).ifPresentOrElse(totals -> note(site, totals), () -> folder.delete(site));
+      Optional<Totals> saved = folder.read(site);
+      saved.ifPresentOrElse(totals -> note(site, totals), () -> folder.delete(site));
+      saved.filter(totals -> totals.getUnlistedPatients() > 0).ifPresent(_ -> cutShort.add(site));
     }
   }
 
@@ -99,10 +108,6 @@ final class PublishedTotals {
     return totals;
   }
 
-  static List<StoredCodes.Code> codesIn(Totals totals) {
-    return Codec.parseSharing(StoredCodes.parser(), totals.getCodes()).getCodesList();
-  }
-
   Optional<SiteTotals> of(String site) {
     return opened.asMap().computeIfAbsent(site, _ -> read(site).map(PublishedTotals::open));
   }
@@ -110,14 +115,15 @@ final class PublishedTotals {
   private static SiteTotals open(Totals totals) {
     return new SiteTotals(
         SiteCalls.decode(totals.getVersion()),
-        new CodeCounts(codesIn(totals), StoredCodes.Code::getCode, StoredCodes.Code::getPatients),
+        CodeCounts.of(
+            TotalsCall.codesIn(totals), StoredCodes.Code::getCode, StoredCodes.Code::getPatients),
         totals.getUnlistedPatients(),
         totals.getWaitingRows());
   }
 
   /**
    * Asks the sites that have changed by the newest snapshot seen, and returns those that have not
-   * answered.
+   * answered and whose last lists will not do.
    *
    * @param mostWait counted from when a site was asked, which may be before this call
    */
@@ -143,6 +149,7 @@ final class PublishedTotals {
       newest = snapshot;
       for (String retired : Sets.difference(held().keySet(), snapshot.sites().keySet())) {
         held.remove(retired);
+        graces.remove(retired);
         unsaved.invalidate(retired);
         folder.delete(retired);
       }
@@ -154,11 +161,24 @@ final class PublishedTotals {
         .forEach(
             (site, version) -> {
               Held known = held.get(site);
-              if (known == null || !known.reuse.covers(version)) {
-                due.put(site, fetches.computeIfAbsent(site, _ -> start(site, version)));
+              if (known == null || !known.reuse.covers(version) || cutShort.contains(site)) {
+                Fetch fetch = fetches.computeIfAbsent(site, _ -> start(site, version));
+                if (known == null || !willDoMeanwhile(site, known.reuse, version)) {
+                  due.put(site, fetch);
+                }
               }
             });
     return due;
+  }
+
+  /**
+   * A large site takes long to list its codes, and among hundreds one is always doing so. So a list
+   * that has merely aged is renewed without a wait, for as long again as it was reused.
+   */
+  private boolean willDoMeanwhile(String site, TotalsReuse known, SiteVersion version) {
+    Deadline grace =
+        graces.computeIfAbsent(site, _ -> Deadline.after(known.span().minus(MOST_WAIT_FOR_SITE)));
+    return known.isNear(version) && !grace.passed();
   }
 
   private static long epochOf(Snapshot snapshot) {
@@ -224,6 +244,8 @@ final class PublishedTotals {
 
   private void note(String site, Totals totals) {
     opened.invalidate(site);
+    graces.remove(site);
+    cutShort.remove(site);
     held.put(
         site,
         new Held(

@@ -2,14 +2,12 @@ package org.halvern.gateway.codes;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
-import com.google.common.collect.Lists;
+import com.google.common.collect.Comparators;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.apache.commons.text.similarity.LevenshteinDistance;
-import org.halvern.formats.vocabulary.VocabularyFile.Concept;
 import org.halvern.node.work.Scheduler;
 
 /**
@@ -44,22 +42,20 @@ final class Respelling {
   }
 
   Optional<String> among(Catalogue catalogue, Scheduler.Job job) {
-    List<List<String>> slices =
-        Lists.partition(new ArrayList<>(catalogue.stored().keySet()), CodeSearch.SLICE_CODES);
-    List<Candidate> best = Collections.synchronizedList(new ArrayList<>());
-    job.run(
-        slices.size(),
-        slice ->
-            catalogue.named(slices.get(slice)).stream()
-                .map(this::asIn)
-                .filter(candidate -> candidate.letters > 0)
-                .min(BEST_FIRST)
-                .ifPresent(best::add));
-    return best.stream().min(BEST_FIRST).map(Candidate::search);
+    return catalogue
+        .inEachSlice(
+            job,
+            stored ->
+                stored
+                    .map(one -> asIn(one.text()))
+                    .filter(candidate -> candidate.letters > 0)
+                    .collect(Comparators.least(1, BEST_FIRST)))
+        .stream()
+        .min(BEST_FIRST)
+        .map(Candidate::search);
   }
 
-  private Candidate asIn(Concept concept) {
-    String text = Words.lower(concept.code() + " " + concept.name());
+  private Candidate asIn(String text) {
     List<String> kept = new ArrayList<>();
     int letters = 0;
     int respelt = 0;

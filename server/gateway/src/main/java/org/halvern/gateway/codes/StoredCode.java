@@ -1,13 +1,10 @@
 package org.halvern.gateway.codes;
 
-import static com.google.common.collect.ImmutableMap.toImmutableMap;
-
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.stream.Stream;
-import org.halvern.node.summaries.StoredCodes;
 
 /**
  * A code at one or more sites. The counts are rough: a patient counts once at each site.
@@ -20,14 +17,6 @@ record StoredCode(
 
   private static final int MOST_UNITS = 16;
 
-  static StoredCode atOneSite(StoredCodes.Code row) {
-    return new StoredCode(
-        ImmutableMap.copyOf(row.getPatientsByUnitMap()),
-        row.getPatients(),
-        row.getEvents(),
-        row.getPatients());
-  }
-
   /** Without the units that fewer patients have. */
   StoredCode withUnitsOf(long least) {
     Map<String, Long> kept = Maps.filterValues(units, holders -> holders >= least);
@@ -36,22 +25,21 @@ record StoredCode(
         : new StoredCode(ImmutableMap.copyOf(kept), patients, events, mostPatientsAtOneSite);
   }
 
-  StoredCode plus(StoredCode other) {
-    ImmutableMap<String, Long> both =
-        Stream.concat(units.entrySet().stream(), other.units.entrySet().stream())
-            .collect(toImmutableMap(Map.Entry::getKey, Map.Entry::getValue, Math::max));
-    if (both.size() > MOST_UNITS) {
-      both =
-          ImmutableMap.copyOf(
-              both.entrySet().stream()
-                  .collect(
-                      Comparators.greatest(
-                          MOST_UNITS, Map.Entry.<String, Long>comparingByValue())));
+  /** The commonest units of two sites, each with its greater number of patients. */
+  static ImmutableMap<String, Long> unitsOfBoth(
+      ImmutableMap<String, Long> known, Map<String, Long> more) {
+    boolean addsNothing = true;
+    for (var unit : more.entrySet()) {
+      Long most = known.get(unit.getKey());
+      addsNothing &= most != null && most >= unit.getValue();
     }
-    return new StoredCode(
-        both,
-        patients + other.patients,
-        events + other.events,
-        Math.max(mostPatientsAtOneSite, other.mostPatientsAtOneSite));
+    if (addsNothing) {
+      return known;
+    }
+    Map<String, Long> both = new HashMap<>(known);
+    more.forEach((unit, patients) -> both.merge(unit, patients, Math::max));
+    return ImmutableMap.copyOf(
+        both.entrySet().stream()
+            .collect(Comparators.greatest(MOST_UNITS, Map.Entry.<String, Long>comparingByValue())));
   }
 }

@@ -3,7 +3,6 @@ package org.halvern.gateway.codes;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
-import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -11,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import org.halvern.model.Draft;
 import org.halvern.model.Envelope;
 import org.halvern.model.Fsync;
@@ -40,10 +41,15 @@ record TotalsFolder(Path folder) {
   }
 
   void write(String site, Totals totals) throws IOException {
-    byte[] body = Bytes.concat(Ints.toByteArray(FORMAT), totals.toByteArray());
     try (var draft =
         new Draft(ClusterDirectory.createPrivateFolder(folder).resolve(site + ".draft"))) {
-      Files.write(draft.path(), Envelope.seal(body));
+      // Streamed, since several lists of megabytes may be saved at once.
+      try (var checked =
+          new CheckedOutputStream(Files.newOutputStream(draft.path()), new CRC32C())) {
+        checked.write(Ints.toByteArray(FORMAT));
+        totals.writeTo(checked);
+        checked.write(Ints.toByteArray((int) checked.getChecksum().getValue()));
+      }
       // They cannot be fetched again while the site is down, as it may be after the same power cut.
       draft.saveAs(folder.resolve(site));
       Fsync.of(requireNonNull(folder.toAbsolutePath().getParent()));

@@ -5,6 +5,7 @@ import com.google.common.base.Splitter;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import org.halvern.formats.vocabulary.VocabularyFile.Concept;
 
 /** What people type, made comparable with codes and names. */
 final class Words {
@@ -22,6 +23,11 @@ final class Words {
 
   static String lower(String text) {
     return text.toLowerCase(Locale.ROOT);
+  }
+
+  /** What a search looks through. */
+  static String textOf(Concept concept) {
+    return lower(concept.code() + " " + concept.name());
   }
 
   static List<String> of(String text) {

@@ -2,8 +2,11 @@ package org.halvern.gateway.codes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSortedMap;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.halvern.model.SiteVersion;
@@ -37,7 +40,7 @@ class CodeTotalsTest {
   }
 
   private static CodeTotals summed(int roomForCodes, Function<String, Optional<Totals>> read) {
-    CodeTotals totals = new CodeTotals(roomForCodes * TotalsCall.heapBytes(code("a0", 50)));
+    CodeTotals totals = new CodeTotals(roomForCodes * TotalsCall.heapBytes("a0", Map.of()));
     totals.addAll(SNAPSHOT.sites().keySet(), read);
     return totals;
   }
@@ -45,7 +48,7 @@ class CodeTotalsTest {
   @Test
   void oneSitesRareCodesDoNotCrowdOutAnothersCommonOnes() {
     NetworkCodes codes = summed(5, CodeTotalsTest::totalsOf).sum();
-    assertThat(codes.byCode).containsKeys("a0", "b0").hasSize(5);
+    assertThat(codes.table.codes).contains("a0", "b0").hasSize(5);
     assertThat(codes.partialSites).containsExactly("a", "b");
     assertThat(codes.lacking(SNAPSHOT)).isEmpty();
   }
@@ -53,6 +56,40 @@ class CodeTotalsTest {
   @Test
   void aSiteWhoseCommonCodesHaveNoRoomIsLacking() {
     assertThat(summed(1, CodeTotalsTest::totalsOf).sum().lacking(SNAPSHOT)).containsExactly("b");
+  }
+
+  @Test
+  void hospitalsThatShareMostOfTheirCodesFitASmallGateway() {
+    int shared = 276_000;
+    int own = 20_000;
+    Map<String, Totals> sites = new HashMap<>();
+    for (String site : List.of("a", "b", "c")) {
+      StoredCodes.Builder codes = StoredCodes.newBuilder();
+      for (int i = 0; i < shared + own; i++) {
+        var code =
+            code((i < shared ? "SNOMED:" : site + ":") + (10_000_000 + i), i < 9000 ? 90 : 2);
+        codes.addCodes(
+            i % 50 > 0
+                ? code
+                : code.toBuilder()
+                    .putPatientsByUnit(site, 2)
+                    .putPatientsByUnit("mg", site.charAt(0))
+                    .setEvents(i)
+                    .build());
+      }
+      sites.put(site, Totals.newBuilder().setCodes(codes.build().toByteString()).build());
+    }
+    CodeTotals totals = new CodeTotals((512 << 20) / 8);
+    totals.addAll(sites.keySet(), site -> Optional.ofNullable(sites.get(site)));
+
+    NetworkCodes sum = totals.sum();
+    assertThat(sum.partialSites).isEmpty();
+    assertThat(sum.table.codes.size()).isEqualTo(shared + 3 * own);
+    assertThat(sum.table.usage(sum.table.codes.search("SNOMED:10000050")))
+        .isEqualTo(
+            new StoredCode(ImmutableMap.of("a", 2L, "b", 2L, "c", 2L, "mg", 99L), 270, 150, 90));
+    assertThat(sum.table.usage(sum.table.codes.search("c:10295999")))
+        .isEqualTo(new StoredCode(ImmutableMap.of(), 2, 0, 2));
   }
 
   /** Or the same version, fetched again, would seem to be in the sum already. */

@@ -1,17 +1,53 @@
 package org.halvern.node.summaries;
 
+import com.google.common.base.Utf8;
+import com.google.common.collect.AbstractIterator;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.ExtensionRegistryLite;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Iterator;
+import java.util.Map;
 import org.halvern.node.config.Role;
 import org.halvern.node.rpc.RpcMethod;
+import org.jspecify.annotations.Nullable;
 
 /** How a gateway gets a site's per-code totals from any of its replicas. */
 public final class TotalsCall {
   public static final RpcMethod<TotalsWanted, Totals> METHOD =
       RpcMethod.unary("summaries.v2/Totals", TotalsWanted.parser(), Totals.parser(), Role.GATEWAY);
 
+  /** A list that is reckoned at this fits in a message, with room for the other totals. */
+  public static final long MOST_HEAP_BYTES = 2L * (RpcMethod.MAX_MESSAGE_BYTES - (8 << 20));
+
   private TotalsCall() {}
 
-  /** What a listed code is reckoned to cost, over all the copies that are made of it on its way. */
-  public static long heapBytes(StoredCodes.Code code) {
-    return 128 + 64L * code.getPatientsByUnitCount() + 8L * code.getSerializedSize();
+  /**
+   * What a listed code is reckoned to cost a node, while it lists or sums them. It is at least
+   * twice its size in a message.
+   */
+  public static long heapBytes(String code, Map<String, Long> patientsByUnit) {
+    long bytes = 56 + 2L * Utf8.encodedLength(code);
+    for (String unit : patientsByUnit.keySet()) {
+      bytes += 128 + 2L * Utf8.encodedLength(unit);
+    }
+    return bytes;
+  }
+
+  /** The codes of a list, commonest first. Each is parsed only when it is reached. */
+  public static Iterator<StoredCodes.Code> codesIn(Totals totals) {
+    CodedInputStream in = totals.getCodes().newCodedInput();
+    return new AbstractIterator<StoredCodes.Code>() {
+      @Override
+      protected StoredCodes.@Nullable Code computeNext() {
+        try {
+          return in.readTag() == 0
+              ? endOfData()
+              : in.readMessage(StoredCodes.Code.parser(), ExtensionRegistryLite.getEmptyRegistry());
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+    };
   }
 }

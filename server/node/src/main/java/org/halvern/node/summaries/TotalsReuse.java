@@ -9,7 +9,7 @@ import org.halvern.node.Deadline;
  * For how long a site's totals stand in for those of its later versions. The site and the gateways
  * go by the same rule, so a gateway asks again only when it will get a new list.
  */
-public record TotalsReuse(SiteVersion listed, long events, Deadline end) {
+public record TotalsReuse(SiteVersion listed, long events, Duration span, Deadline end) {
   private static final Duration PER_CODE = Duration.ofMillis(1);
   private static final Duration PER_EVENT = Duration.ofNanos(8000);
 
@@ -18,20 +18,25 @@ public record TotalsReuse(SiteVersion listed, long events, Deadline end) {
 
   private static final int EVENTS_PER_CHANGE = 10;
 
-  /** The time grows with the cost, which is some seconds of a core for 50 million events. */
   public static TotalsReuse ofNew(Totals totals) {
-    return of(
-        totals,
-        Comparators.min(
-            LONGEST,
-            PER_CODE
-                .multipliedBy(totals.getCodeCount())
-                .plus(PER_EVENT.multipliedBy(totals.getEvents()))));
+    return of(totals, spanOf(totals));
   }
 
   public static TotalsReuse of(Totals totals, Duration left) {
     return new TotalsReuse(
-        SiteCalls.decode(totals.getVersion()), totals.getEvents(), Deadline.after(left));
+        SiteCalls.decode(totals.getVersion()),
+        totals.getEvents(),
+        spanOf(totals),
+        Deadline.after(left));
+  }
+
+  /** The time grows with the cost, which is some seconds of a core for 50 million events. */
+  private static Duration spanOf(Totals totals) {
+    return Comparators.min(
+        LONGEST,
+        PER_CODE
+            .multipliedBy(totals.getCodeCount())
+            .plus(PER_EVENT.multipliedBy(totals.getEvents())));
   }
 
   /** The reuse ends early if much has changed, as in a load. */
@@ -44,7 +49,8 @@ public record TotalsReuse(SiteVersion listed, long events, Deadline end) {
     return listed.version() < version.version() && !isNear(version);
   }
 
-  private boolean isNear(SiteVersion version) {
+  /** Whether little has changed between the list and this version. */
+  public boolean isNear(SiteVersion version) {
     return version.rowsChangedSince(listed).orElse(Long.MAX_VALUE) <= events / EVENTS_PER_CHANGE;
   }
 }

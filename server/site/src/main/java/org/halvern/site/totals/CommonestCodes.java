@@ -1,6 +1,6 @@
 package org.halvern.site.totals;
 
-import com.google.protobuf.ByteString;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
@@ -15,10 +15,11 @@ import org.halvern.storage.StoreView;
 /** Keeps as many codes as fit in some memory, giving up those with the fewest patients. */
 final class CommonestCodes {
   /** Encoded, since as a message it would take more than it is reckoned at. */
-  private record Kept(long patients, long events, long heapBytes, ByteString code) {}
+  @SuppressWarnings("ArrayRecordComponent") // They are never compared for equality.
+  private record Kept(int patients, long events, int heapBytes, byte[] code) {}
 
   private static final Comparator<Kept> RAREST_FIRST =
-      Comparator.comparingLong(Kept::patients).thenComparingLong(Kept::events);
+      Comparator.comparingInt(Kept::patients).thenComparingLong(Kept::events);
 
   private final Queue<Kept> kept = new PriorityQueue<>(RAREST_FIRST);
   private long freeBytes;
@@ -30,9 +31,7 @@ final class CommonestCodes {
   }
 
   void addAll(StoreView view) {
-    if (!view.forEachCode(this::add)) {
-      unlistedPatients = Integer.MAX_VALUE;
-    }
+    view.forEachCode(this::add);
   }
 
   private void add(CodeUsage usage) {
@@ -48,10 +47,10 @@ final class CommonestCodes {
     // Lists of one, which join into one list.
     var next =
         new Kept(
-            usage.patients(),
+            Ints.saturatedCast(usage.patients()),
             usage.events(),
-            TotalsCall.heapBytes(code),
-            StoredCodes.newBuilder().addCodes(code).build().toByteString());
+            Math.toIntExact(TotalsCall.heapBytes(usage.code(), usage.patientsByUnit())),
+            StoredCodes.newBuilder().addCodes(code).build().toByteArray());
     if (unlistedPatients > 0
         && !kept.isEmpty()
         && RAREST_FIRST.compare(next, kept.element()) <= 0) {
@@ -68,8 +67,8 @@ final class CommonestCodes {
   }
 
   Totals.Builder totals() {
-    ByteBuffer codes = ByteBuffer.allocate(kept.stream().mapToInt(one -> one.code.size()).sum());
-    kept.stream().sorted(RAREST_FIRST.reversed()).forEachOrdered(one -> one.code.copyTo(codes));
+    ByteBuffer codes = ByteBuffer.allocate(kept.stream().mapToInt(one -> one.code.length).sum());
+    kept.stream().sorted(RAREST_FIRST.reversed()).forEachOrdered(one -> codes.put(one.code));
     return Totals.newBuilder()
         .setCodes(UnsafeByteOperations.unsafeWrap(codes.array()))
         .setEvents(events)

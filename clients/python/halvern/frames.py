@@ -26,6 +26,7 @@ class Counts:
     reading: str
     notes: list[str]
     unmatched: list[str]
+    unmatched_tags: list[str]
 
 
 def counts(answer: dict[str, Any]) -> Counts:
@@ -41,6 +42,7 @@ def counts(answer: dict[str, Any]) -> Counts:
         reading=answer["reading"],
         notes=answer["notes"],
         unmatched=answer["unmatchedCodes"],
+        unmatched_tags=answer["unmatchedTags"],
     )
 
 

@@ -67,7 +67,7 @@ class Gateway:
         If a site is missing it waits `wait` seconds for it, on the same snapshot, and then raises IncompleteAnswer.
         """
         frame = frames.cohort(self._ask("/v1/cohorts", _question(query, atlas, snapshot) | {"format": format}, wait))
-        _warn(frame.attrs["unmatchedCodes"], frame.attrs["notes"])
+        _warn(frame.attrs["unmatchedCodes"], frame.attrs["unmatchedTags"], frame.attrs["notes"])
         return frame
 
     def count(
@@ -82,7 +82,7 @@ class Gateway:
         """The cohort's size and attrition, which a token without the role `members` may ask for too."""
         request = _question(query, atlas, snapshot) | {"attrition": True, "breakdown": breakdown}
         counts = frames.counts(json.loads(self._ask("/v1/queries", request, wait)))
-        _warn(counts.unmatched, counts.notes)
+        _warn(counts.unmatched, counts.unmatched_tags, counts.notes)
         return counts
 
     def _ask(self, path: str, request: dict[str, Any], wait: float) -> bytes:
@@ -167,7 +167,11 @@ def _parsed(atlas: Atlas) -> Any:
     return json.loads(Path(atlas).read_bytes())
 
 
-def _warn(unmatched: list[str], notes: list[str]) -> None:
-    codes = [f"these codes matched few or no patients: {', '.join(unmatched)}"] if unmatched else []
-    for text in codes + notes:
+def _warn(codes: list[str], tags: list[str], notes: list[str]) -> None:
+    unmatched = [
+        f"these {kind} matched few or no patients: {', '.join(texts)}"
+        for kind, texts in (("codes", codes), ("tags", tags))
+        if texts
+    ]
+    for text in unmatched + notes:
         warnings.warn(text, HalvernWarning, stacklevel=3)

@@ -54,6 +54,10 @@ class AllSitesUp(unittest.TestCase):
             frame = GATEWAY.cohort('"typo"')
         self.assertEqual((len(frame), list(frame)), (0, ["patient", "index_date", "index_time"]))
 
+    def test_a_mistyped_tag_warns(self):
+        with self.assertWarnsRegex(halvern.HalvernWarning, "tags .*k=typo"):
+            self.assertEqual(GATEWAY.count('"odd" WITH "k=typo"').unmatched_tags, ["k=typo"])
+
     def test_counts(self):
         counts = GATEWAY.count(BLEEDS)
         self.assertEqual((counts.count, counts.blurred, list(counts.attrition["count"])), (2, False, [3, 2]))

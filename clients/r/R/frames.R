@@ -28,7 +28,8 @@ count_cohort <- function(gateway, query = NULL, atlas = NULL, snapshot = NULL, w
     snapshot = answer$snapshot$id,
     reading = answer$reading,
     notes = as.character(answer$notes),
-    unmatched = as.character(answer$unmatchedCodes)
+    unmatched = as.character(answer$unmatchedCodes),
+    unmatched_tags = as.character(answer$unmatchedTags)
   )
 }
 
@@ -67,7 +68,9 @@ counted <- function(rows, label) {
 number <- function(count) if (is.numeric(count)) as.numeric(count) else NA_real_
 
 warn_of <- function(answer) {
-  codes <- as.character(answer$unmatchedCodes)
-  unmatched <- if (length(codes) > 0) paste("these codes matched few or no patients:", toString(codes))
+  listed <- function(kind, texts) {
+    if (length(texts) > 0) paste("these", kind, "matched few or no patients:", toString(as.character(texts)))
+  }
+  unmatched <- c(listed("codes", answer$unmatchedCodes), listed("tags", answer$unmatchedTags))
   for (text in c(unmatched, answer$notes)) warning(warningCondition(text, class = "halvern_warning"))
 }

@@ -31,12 +31,12 @@ count_cohort(gateway, query = NULL, atlas = NULL, snapshot = NULL, wait = 0,
 says how it was made, and \code{attr(frame, "snapshot")$id} gives it again.
 
 \code{count_cohort} gives a list of \code{count}, \code{blurred}, the data frames \code{attrition} and \code{breakdown},
-\code{person_years}, \code{snapshot}, \code{reading}, \code{notes} and \code{unmatched}. A blurred "fewer than 11" is \code{NA}.
+\code{person_years}, \code{snapshot}, \code{reading}, \code{notes}, \code{unmatched} and \code{unmatched_tags}. A blurred "fewer than 11" is \code{NA}.
 }
 \section{Conditions}{
 A refusal is an error of class \code{halvern_error}, with a stable \code{code}. If a site is missing, the error also has the
 class \code{halvern_incomplete}, and \code{missing_sites}, \code{snapshot}, \code{at_least} and \code{at_most}.
-Unmatched codes and notes on the data are warnings of class \code{halvern_warning}.
+Unmatched codes and tags, and notes on the data, are warnings of class \code{halvern_warning}.
 }
 \examples{\dontrun{
 network <- gateway("http://127.0.0.1:20410")

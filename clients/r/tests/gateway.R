@@ -19,6 +19,7 @@ all_sites_up <- function(network) {
     setequal(cohort(network, bleeds, format = "omop")$subject_id, c("-42", "7")),
     setequal(cohort(network, '"odd"')$patient, c("007", "1e3", "=1+1", "y,\u00e9", "a\rb", "a\nb", "a\r\nb", "a%0Db")),
     inherits(caught(cohort(network, '"typo"')), "halvern_warning"),
+    grepl("tags .*k=typo", conditionMessage(caught(count_cohort(network, '"odd" WITH "k=typo"')))),
     identical(names(empty), c("patient", "index_date", "index_time")), nrow(empty) == 0,
     identical(counts$count, 2), !counts$blurred, identical(counts$attrition$count, c(3, 2)),
     blurred$blurred, blurred$count %in% c(NA, 15),

@@ -18,7 +18,8 @@ import java.util.concurrent.ConcurrentHashMap;
 final class FailingGateways implements AutoCloseable {
   private static final String COMPLETE =
       """
-      {"count": 2, "attrition": [], "snapshot": {"id": "s"}, "reading": "", "notes": [], "unmatchedCodes": []}""";
+      {"count": 2, "attrition": [], "snapshot": {"id": "s"}, "reading": "", "notes": [], "unmatchedCodes": [],
+       "unmatchedTags": []}""";
   private static final String INCOMPLETE =
       """
       {"status": "incomplete", "missingSites": ["b"], %s "certainCount": 0, "maxCount": 5, "snapshot": {"id": "s"}}""";

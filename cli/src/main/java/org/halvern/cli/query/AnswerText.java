@@ -21,6 +21,12 @@ final class AnswerText {
           (answer.isBlurred() ? "Few or no patients have: " : "No site has: ")
               + printable(String.join(", ", answer.unmatchedCodes())));
     }
+    if (!answer.unmatchedTags().isEmpty()) {
+      out.println(
+          (answer.isBlurred() ? "Few or no patients" : "No events")
+              + " with those codes have the tags: "
+              + printable(String.join(", ", answer.unmatchedTags())));
+    }
     if (body.has("reading")) {
       out.println("Reading:");
       body.path("reading").asText().lines().forEach(line -> out.println("  " + printable(line)));

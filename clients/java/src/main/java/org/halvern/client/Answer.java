@@ -119,6 +119,11 @@ public sealed interface Answer {
     return ClientJson.strings(body().path("unmatchedCodes"));
   }
 
+  /** Each {@code key=value}, or key of a number, that no event of its codes has. */
+  default List<String> unmatchedTags() {
+    return ClientJson.strings(body().path("unmatchedTags"));
+  }
+
   /** {@code millis}, {@code rounds}, {@code summaryBytes}; empty where the answer has none. */
   default JsonNode stats() {
     return body().path("stats");

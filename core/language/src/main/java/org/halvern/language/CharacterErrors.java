@@ -6,6 +6,7 @@ import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.TokenSource;
 import org.halvern.language.grammar.QueryLexer;
 import org.halvern.model.Refusal;
+import org.halvern.model.query.Selectors;
 
 /** Names the cause of characters that belong to no token, most of which arrive by pasting. */
 final class CharacterErrors {
@@ -50,6 +51,16 @@ final class CharacterErrors {
         Refusal.Kind.BAD_INPUT,
         explain(text.substring(offset, offset + 1)),
         new Refusal.Place(start.line(), start.column() + text.codePointCount(0, offset)));
+  }
+
+  static boolean hasCurlyQuote(String text) {
+    return text.chars().anyMatch(each -> CURLY_QUOTES.indexOf(each) >= 0);
+  }
+
+  /** For quoted text that matches nothing. It is no error, since a stored code may be so. */
+  static String readAsOneText(String text) {
+    return QueryTokens.shorten(Selectors.quote(text))
+        + " was read as one text, since curly (smart) quotes open and close nothing. Write straight double quotes.";
   }
 
   private static int curlyQuoteIn(Token token) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.halvern.model.AsWritten;
 import org.halvern.model.Refusal;
 import org.halvern.model.query.Census;
@@ -38,6 +39,7 @@ public final class DataChecks {
   private final List<Selector> eventProbes = new ArrayList<>();
   private final List<Selector> unitProbes = new ArrayList<>();
   private final Map<String, Integer> probesByCode = new LinkedHashMap<>();
+  private final Map<String, Integer> probesByTag = new LinkedHashMap<>();
   private final List<Compared> comparisons = new ArrayList<>();
 
   /** By probe: the comparison, in words, that some bounds may not decide. */
@@ -57,15 +59,18 @@ public final class DataChecks {
 
   /**
    * @param writtenCodes each code and prefix as written, and what it stands for
+   * @param writtenTags each tag as written, and the events that would have it
    * @param askedOfTables the codes that are looked for AS WRITTEN in one OMOP table
    */
   DataChecks(
       Query query,
       Map<String, Selector> writtenCodes,
+      Map<String, Selector> writtenTags,
       List<Selector> askedOfTables,
       BiFunction<Selector.Valued, String, Refusal> refuse) {
     this.refuse = refuse;
     writtenCodes.forEach((text, codes) -> probesByCode.put(text, probe(codes)));
+    writtenTags.forEach((text, holders) -> probesByTag.put(text, probe(holders)));
     addComparisons(query);
     Sensitivity sensitivity = new Sensitivity(query.cohort());
     readsAbsence = sensitivity.toAbsence();
@@ -146,10 +151,7 @@ public final class DataChecks {
           SelectorWords.compared(valued.comparison(), valued.threshold()));
     } else if (part instanceof Selector.Measured(Selector of, Measure.Value value)
         && !value.asWritten()) {
-      Selector tagged =
-          new Selector.Measured(
-              of,
-              new Measure.TagNumber(value.times(), Comparison.GREATER_OR_EQUAL, -Double.MAX_VALUE));
+      Selector tagged = new Selector.Measured(of, Measure.TagNumber.any(value.times()));
       boundSearches.put(
           probe(
               undecidedBounds(
@@ -190,8 +192,17 @@ public final class DataChecks {
 
   /** The codes and prefixes, as written, that no site which answered has. */
   public List<String> unmatchedCodes(Census census) {
-    return probesByCode.entrySet().stream()
-        .filter(code -> !census.hasEvents(code.getValue()))
+    return unmatched(probesByCode, census);
+  }
+
+  /** The tags, as {@code key=value} or a number's key, that no event of their codes has. */
+  public List<String> unmatchedTags(Census census) {
+    return unmatched(probesByTag, census);
+  }
+
+  private static List<String> unmatched(Map<String, Integer> probesByText, Census census) {
+    return probesByText.entrySet().stream()
+        .filter(text -> !census.hasEvents(text.getValue()))
         .map(Map.Entry::getKey)
         .toList();
   }
@@ -224,6 +235,10 @@ public final class DataChecks {
   /** Sentences on what in the data could surprise this query. */
   public List<String> notes(Census census) {
     Set<String> notes = new LinkedHashSet<>();
+    Stream.concat(unmatchedCodes(census).stream(), unmatchedTags(census).stream())
+        .filter(CharacterErrors::hasCurlyQuote)
+        .findFirst()
+        .ifPresent(text -> notes.add(CharacterErrors.readAsOneText(text)));
     if (has(census, Trait.MOVED_DATE)) {
       notes.add(
           "Some of these events have a date alone, and were moved by hours to keep a known order. That can matter at a window's edge: start the query with BY DAY; to compare dates.");

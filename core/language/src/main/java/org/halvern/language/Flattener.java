@@ -39,11 +39,13 @@ final class Flattener {
   private final Map<String, Selector.Code> codes = new HashMap<>();
   private final IdentityHashMap<Selector, Set<String>> qualifiersSeen = new IdentityHashMap<>();
   private final List<Selector> ofTables = new ArrayList<>();
+  private final WrittenTags tags;
 
   Flattener(@Nullable Vocabulary vocabulary, boolean asWritten, Rules rules) {
     this.rules = rules;
     this.vocabulary = vocabulary;
     this.asWritten = asWritten;
+    this.tags = new WrittenTags(asWritten);
   }
 
   /** The selector of a step or a guard. */
@@ -68,6 +70,10 @@ final class Flattener {
     return ofTables;
   }
 
+  WrittenTags tags() {
+    return tags;
+  }
+
   /**
    * @param qualifiers each code stands for itself after each of these
    */
@@ -78,6 +84,9 @@ final class Flattener {
     if (flat == null) {
       flat = rebuild(written, qualifiers);
       known.put(written, flat);
+      if (flat instanceof Selector.Filtered filtered) {
+        noteTags(written, filtered.of());
+      }
     }
     return flat;
   }
@@ -124,6 +133,32 @@ final class Flattener {
         yield flat;
       }
     };
+  }
+
+  private void noteTags(Selector written, Selector of) {
+    switch (written) {
+      case Selector.Tagged(Selector _, String key, Set<String> values) ->
+          values.forEach(
+              value ->
+                  tags.addValue(
+                      of, key, value, rules.spellings(value).collect(toUnmodifiableSet())));
+      case Selector.TagIn in -> noteValues(in.codes(), in.key(), of);
+      case Selector.Measured measured -> tags.addNumber(of, measured.measure());
+      default -> {}
+    }
+  }
+
+  private void noteValues(Selector set, String key, Selector of) {
+    switch (set) {
+      case Selector.AnyOf any -> any.branches().forEach(each -> noteValues(each, key, of));
+      case Selector.Except except -> noteValues(except.accepted(), key, of);
+      case Selector.Code(String text) -> tags.addValue(of, key, text, Set.copyOf(textsOf(set)));
+      // A code with descendants is no slip of the hand.
+      case Selector.Under under
+          when Set.copyOf(textsOf(new Selector.Code(under.code()))).containsAll(textsOf(under)) ->
+          noteValues(new Selector.Code(under.code()), key, of);
+      default -> {}
+    }
   }
 
   /** As written, a row is not removed for its other codes, so the difference can be taken here. */

@@ -2,9 +2,12 @@ package org.halvern.language;
 
 import com.google.common.base.Suppliers;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.halvern.language.Analyzer.Analysis;
 import org.halvern.model.Snapshot;
 import org.halvern.model.Vocabulary;
@@ -19,6 +22,7 @@ public final class ParsedQuery {
   private final Analysis analysis;
   private final List<Stage> stages;
   private final Map<String, Selector> writtenCodes = new LinkedHashMap<>();
+  private final Set<String> tagValues = new LinkedHashSet<>();
   private final boolean usesVocabulary;
   private final Supplier<DataChecks> dataChecks;
 
@@ -42,12 +46,14 @@ public final class ParsedQuery {
     for (Selector part : parts) {
       flattener.readingsOf(part).ifPresent(codes -> noteWritten(part, codes));
     }
+    Selectors.partsOf(setsOfTagValues(parts)).forEach(this::noteTagValue);
     this.dataChecks =
         Suppliers.memoize(
             () ->
                 new DataChecks(
                     query(),
                     writtenCodes,
+                    flattener.tags().holders(),
                     flattener.askedOfTables(),
                     (flat, message) -> analysis.origins().error(flattener.written(flat), message)));
   }
@@ -62,6 +68,29 @@ public final class ParsedQuery {
           writtenCodes.putIfAbsent(code, codes);
       default -> {}
     }
+  }
+
+  private static List<Selector> setsOfTagValues(List<Selector> parts) {
+    return parts.stream()
+        .flatMap(part -> part instanceof Selector.TagIn in ? Stream.of(in.codes()) : Stream.empty())
+        .toList();
+  }
+
+  private void noteTagValue(Selector part) {
+    String text =
+        switch (part) {
+          case Selector.Code code -> code.text();
+          case Selector.Under under -> under.code();
+          default -> "";
+        };
+    if (!text.isEmpty() && !writtenCodes.containsKey(text)) {
+      tagValues.add(text);
+    }
+  }
+
+  /** What is written like a code, but is only ever compared with a tag. */
+  public List<String> tagValues() {
+    return List.copyOf(tagValues);
   }
 
   public String text() {

@@ -73,7 +73,25 @@ public final class AsWritten {
   private static final Set<String> WITH_DEFAULT_END =
       Set.of("condition_occurrence", "drug_exposure", "device_exposure");
 
+  /** The tags for a row's cells, besides those of its concepts. */
+  private static final Set<String> OTHER_CELLS =
+      Set.of("source", "range_low", "range_high", DAYS_SUPPLY, "era_count");
+
   private AsWritten() {}
+
+  /** Whether the tag holds a cell of an OMOP row that ATLAS can test. */
+  public static boolean isOfACell(String key) {
+    return CONCEPT_TAGS.contains(key) || NewerTags.KEYS.contains(key) || OTHER_CELLS.contains(key);
+  }
+
+  /** Whether some OMOP data set could have this tag. */
+  public static boolean mayBeInARow(String key, String value) {
+    return switch (key) {
+      case TABLE -> isOfOmop(value);
+      case COLUMN -> value.equals("standard") || value.equals("source");
+      default -> isOfACell(key);
+    };
+  }
 
   /** Whether the loader of OMOP gives events this table. */
   public static boolean isOfOmop(String table) {

@@ -28,6 +28,7 @@ record AnswerWriter(QueryBody request, QueryResult answer, Asker asker, JsonGene
     json.writeStringField("status", "complete");
     count("count", disclosure().count(new Tallies(answer).cohort()));
     strings("unmatchedCodes", answer.query().dataChecks().unmatchedCodes(answer.census()));
+    strings("unmatchedTags", answer.query().dataChecks().unmatchedTags(answer.census()));
     if (request.attrition()) {
       attrition();
     }

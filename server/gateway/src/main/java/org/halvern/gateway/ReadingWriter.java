@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
+import java.util.List;
 import org.halvern.language.Outline;
 import org.halvern.language.ParsedQuery;
 import org.jspecify.annotations.Nullable;
@@ -27,12 +28,14 @@ final class ReadingWriter {
   record Body(
       String reading,
       Outline outline,
+      List<String> tagValues,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String query) {}
 
   private ReadingWriter() {}
 
   static byte[] json(ParsedQuery query, boolean withText) throws IOException {
     return MAPPER.writeValueAsBytes(
-        new Body(query.reading(), query.outline(), withText ? query.text() : null));
+        new Body(
+            query.reading(), query.outline(), query.tagValues(), withText ? query.text() : null));
   }
 }

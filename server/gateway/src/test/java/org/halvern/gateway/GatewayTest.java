@@ -163,7 +163,14 @@ class GatewayTest {
     assertThat(body.fieldNames())
         .toIterable()
         .containsExactly(
-            "status", "count", "unmatchedCodes", "notes", "reading", "snapshot", "stats");
+            "status",
+            "count",
+            "unmatchedCodes",
+            "unmatchedTags",
+            "notes",
+            "reading",
+            "snapshot",
+            "stats");
     assertThat(strings(body.get("unmatchedCodes"))).containsExactly("typo", "x:*");
     assertThat(body.at("/snapshot/versions").fieldNames())
         .toIterable()

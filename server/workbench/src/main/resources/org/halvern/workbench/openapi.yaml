@@ -99,10 +99,11 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [reading, outline]
+                required: [reading, outline, tagValues]
                 properties:
                   reading: {type: string}
                   outline: {$ref: "#/components/schemas/Outline"}
+                  tagValues: {$ref: "#/components/schemas/Texts", description: "What is written like a code, but only compared with a tag."}
                   query: {type: string, description: What an ATLAS definition becomes.}
         default: {$ref: "#/components/responses/Error"}
   /v1/codes:
@@ -994,11 +995,12 @@ components:
         column: {type: integer, minimum: 1}
     Complete:
       type: object
-      required: [status, count, unmatchedCodes, notes, reading, snapshot, stats]
+      required: [status, count, unmatchedCodes, unmatchedTags, notes, reading, snapshot, stats]
       properties:
         status: {const: complete}
         count: {$ref: "#/components/schemas/Count"}
         unmatchedCodes: {$ref: "#/components/schemas/Texts"}
+        unmatchedTags: {$ref: "#/components/schemas/Texts"}
         breakdown:
           type: object
           required: [sex, age, year]

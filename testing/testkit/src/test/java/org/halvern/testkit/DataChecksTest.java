@@ -141,6 +141,33 @@ class DataChecksTest {
     assertThat(notes("\"A\" AND \"B\"", sites)).isEmpty();
   }
 
+  @Test
+  void aTagThatNoEventOfItsCodesHasIsUnmatched() {
+    assertThat(unmatchedTags("'A' WITH 'table=measurement' WHERE 'n' > 9 SINCE '2020-01-01'"))
+        .isEmpty();
+    assertThat(unmatchedTags("'A' AND NOT ('A' WITH 'table=measurment') AND 'A' WHERE 'm' > 0"))
+        .containsExactly("table=measurment", "m");
+    assertThat(unmatchedTags("'A' WHERE 'type' NOT IN ('T' OR 'U') > 1 TIMES 'type'"))
+        .containsExactly("type=U", "type");
+    assertThat(unmatchedTags("'B' WITH 'type=T'")).containsExactly("type=T");
+    assertThat(unmatchedTags("'B' WITH 'type=T' OR 'A' WITH 'type=T'")).isEmpty();
+  }
+
+  @Test
+  void asWrittenOnlyATagThatOmopCannotHaveIsUnmatched() {
+    assertThat(unmatchedTags("AS WRITTEN; 'A' WITH 'table=death' WHERE 'type_id' IN 'U'"))
+        .isEmpty();
+    assertThat(unmatchedTags("AS WRITTEN; 'A' WITH 'table=deth' WHERE 'days_suply' > 1"))
+        .containsExactly("table=deth", "days_suply");
+  }
+
+  private static List<String> unmatchedTags(String query) {
+    var tags = ImmutableSortedMap.of("table", "measurement", "type", "T", "n", "1");
+    var stored = List.of(at("A", 0).with(Details.NONE.withTags(tags)), at("B", 0));
+    DataChecks checks = ParsedQuery.parse(query.replace('\'', '"')).dataChecks();
+    return checks.unmatchedTags(census(checks, Map.of("a", stored)));
+  }
+
   private static void checkUnits(String query, boolean ofAllSites, List<Event> events) {
     DataChecks checks = ParsedQuery.parse(query).dataChecks();
     checks.checkUnits(census(checks, Map.of("a", events)), ofAllSites);

@@ -26,6 +26,11 @@ public sealed interface Measure {
 
   /** The tag is a number that passes the comparison. */
   record TagNumber(String key, Comparison comparison, double threshold) implements OfTags {
+    /** The tag is a number. */
+    public static TagNumber any(String key) {
+      return new TagNumber(key, Comparison.GREATER_OR_EQUAL, -Double.MAX_VALUE);
+    }
+
     @Override
     public boolean holds(Map<String, String> tags) {
       return comparison.holds(numberIn(tags, key), threshold);

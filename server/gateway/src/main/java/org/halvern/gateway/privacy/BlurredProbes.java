@@ -1,10 +1,8 @@
 package org.halvern.gateway.privacy;
 
-import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.halvern.model.AsWritten;
+import org.halvern.model.query.BareCodes;
 import org.halvern.model.query.Measure;
 import org.halvern.model.query.Probes;
 import org.halvern.model.query.Selector;
@@ -15,8 +13,7 @@ import org.halvern.model.query.Threshold;
  * unmatched codes, notes and unit errors would each tell whether one patient has some text.
  */
 public final class BlurredProbes {
-  /** A list that probes share stays one object, and so is sent and resolved once. */
-  private final IdentityHashMap<Selector, Selector> bare = new IdentityHashMap<>();
+  private final BareCodes bare = new BareCodes();
 
   private BlurredProbes() {}
 
@@ -29,14 +26,14 @@ public final class BlurredProbes {
     var blurred = new BlurredProbes();
     return new Probes(
         probes.events().stream().map(blurred::events).toList(),
-        probes.units().stream().map(blurred::codesOf).toList(),
+        probes.units().stream().map(blurred.bare::of).toList(),
         threshold);
   }
 
   private Selector events(Selector probe) {
     return filterOf(probe)
-        .<Selector>map(filter -> filter.on(codesOf(filter.of())))
-        .orElseGet(() -> codesOf(probe));
+        .<Selector>map(filter -> filter.on(bare.of(filter.of())))
+        .orElseGet(() -> bare.of(probe));
   }
 
   /** The part of a probe that asks how events were recorded. */
@@ -49,31 +46,14 @@ public final class BlurredProbes {
           Optional.of(measured);
       case Selector.Measured measured when measured.measure() instanceof Measure.StandardConcept ->
           Optional.of(measured);
+      // One value of a tag, or any number in it, is common or not as a unit is.
+      case Selector.Tagged tagged -> Optional.of(tagged);
+      case Selector.Measured measured
+          when measured.measure() instanceof Measure.TagNumber number
+              && number.equals(Measure.TagNumber.any(number.key())) ->
+          Optional.of(measured);
       case Selector.Except(Selector.Filtered accepted, Selector _) -> filterOf(accepted);
       default -> Optional.empty();
     };
-  }
-
-  /** Every event of the codes of which the selector may accept one. */
-  private Selector codesOf(Selector selector) {
-    return switch (selector) {
-      case Selector.Named _, Selector.Under _ -> selector;
-      case Selector.Except except -> codesOf(except.accepted());
-      case Selector.Filtered filtered -> codesOf(filtered.of());
-      case Selector.AnyOf any -> {
-        Selector known = bare.get(any);
-        if (known == null) {
-          List<Selector> codes = any.branches().stream().map(this::codesOf).toList();
-          known = isSame(codes, any.branches()) ? any : new Selector.AnyOf(codes);
-          bare.put(any, known);
-        }
-        yield known;
-      }
-    };
-  }
-
-  @SuppressWarnings("ReferenceEquality") // Equality would read nested lists again at every level.
-  private static boolean isSame(List<Selector> some, List<Selector> others) {
-    return IntStream.range(0, some.size()).allMatch(at -> some.get(at) == others.get(at));
   }
 }

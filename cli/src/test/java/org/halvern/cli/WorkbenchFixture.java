@@ -68,6 +68,15 @@ abstract class WorkbenchFixture {
     browser.signIn(token);
   }
 
+  /** In the open dialog, goes on as the same person. */
+  static void takeOverWith(String token) {
+    browser.sees("#token-dialog", "Your token");
+    browser.press(token);
+    browser.click("keep my query");
+    Browser.eventually(() -> assertThat(browser.all("dialog[open]")).isEmpty());
+    browser.sees("#show-token", "Signed in as");
+  }
+
   static String rows(int patients, String event) {
     return IntStream.rangeClosed(1, patients)
         .mapToObj(patient -> patient + "," + event + "\n")

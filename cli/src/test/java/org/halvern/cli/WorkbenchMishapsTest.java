@@ -5,12 +5,10 @@ import static org.halvern.cli.Browser.eventually;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.util.List;
 import org.halvern.node.http.Json;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.openqa.selenium.Keys;
-import org.openqa.selenium.WebElement;
 
 /** Slow and failing replies, and slips of the hand: the page stays true, and loses no text. */
 @EnabledIf(
@@ -199,19 +197,6 @@ class WorkbenchMishapsTest extends WorkbenchFixture {
     browser.sees("#result", "Asking the sites");
     browser.press(Keys.chord(Keys.CONTROL, "a"), Keys.ESCAPE);
     assertThat(browser.text("#result")).isEqualTo("Cancelled.");
-  }
-
-  @Test
-  void onAPhoneTheAgesLabelsDoNotOverlap() {
-    browser.resize(320, 700);
-    browser.run("\"RXNORM:1\"");
-    browser.sees("#breakdown", "Age at the index");
-    List<WebElement> labels = browser.all("#breakdown figure:nth-child(2) .label");
-    assertThat(labels).hasSizeGreaterThan(8);
-    for (int i = 1; i < labels.size(); i++) {
-      var before = labels.get(i - 1).getRect();
-      assertThat(before.x + before.width).isLessThanOrEqualTo(labels.get(i).getRect().x);
-    }
   }
 
   private static String editorText() {

@@ -57,8 +57,8 @@ class WorkbenchOutageTest extends WorkbenchFixture {
       snapshot = browser.text(".snapshot code");
       load("a", "39,OTHER:1,2024-01-02,,\n");
       browser.click("Signed in as");
+      takeOverWith(newToken("renewed", "members"));
       browser.intercept("/v1/queries", "");
-      browser.press(newToken("renewed", "members"), Keys.ENTER);
       eventually(() -> assertThat(browser.sent()).contains(snapshot, "waitMs"));
       browser.intercept("/v1/queries", "{\"http\": 503, \"error\": \"no ledger\"}");
       browser.sees(".incomplete", "No ledger", "at most", "once they are back");

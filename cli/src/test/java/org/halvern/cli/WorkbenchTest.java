@@ -173,7 +173,7 @@ class WorkbenchTest extends WorkbenchFixture {
     CLUSTER.run("token revoke", "cy-2").succeeded();
     browser.sees("#show-token", "stopped working");
     browser.click("Run");
-    browser.signIn(newToken("cyrus", "counts"));
+    takeOverWith(newToken("cyrus", "counts"));
     browser.sees("#history strong", "≈");
     assertThat(browser.all("#history button")).hasSize(1);
   }
@@ -255,7 +255,7 @@ class WorkbenchTest extends WorkbenchFixture {
     browser.click("Run");
     browser.sees(".count", "1");
     browser.sees(".person-time", "0.1 person-years in 1 period");
-    browser.sees("#breakdown", "Sex", "1", "female", "Age", "Year", "2020");
+    browser.sees("#breakdown", "Sex", "female", "1", "Age", "Year", "2020");
     assertThat(browser.text("#unknown-codes, .unmatched")).isEmpty();
   }
 

@@ -113,7 +113,7 @@ export async function identify(secret, signal) {
 /**
  * @param {{query: string} | {atlas: unknown}} body
  * @param {AbortSignal} signal
- * @returns {Promise<{reading: string, outline: Outline, query?: string}>}
+ * @returns {Promise<{reading: string, outline: Outline, tagValues: string[], query?: string}>}
  */
 export function read(body, signal) {
   return call("/v1/readings", { body, signal });

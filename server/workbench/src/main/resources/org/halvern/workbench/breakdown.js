@@ -1,14 +1,20 @@
 // Draws a cohort by sex, age and year at the index, as charts that are also lists.
 
-import { element } from "./dom.js";
+import { element, shown } from "./dom.js";
 import { countIn } from "./result.js";
 
 /** @import { Cell, Complete } from "./types.js" */
 
-/** With more columns than this, their counts do not fit above them. */
-const MOST_LABELLED = 12;
+/** More years than this are drawn as columns, which have no room for their counts. */
+const MOST_ROWS = 12;
 const MOST_YEARS_FILLED = 200;
+const LABELLED_COLUMNS = 6;
 const FEW = "fewer than 11";
+
+/** Blurring moves a count by at most this. */
+const MOST_NOISE = 12;
+/** A blurred count up to this may be one of fewer than 11. */
+const MOST_FROM_FEW = 10 + MOST_NOISE;
 
 /**
  * @param {Complete} answer
@@ -18,13 +24,9 @@ export function drawBreakdown(answer) {
   const { breakdown } = answer;
   if (!breakdown || answer.count === 0) return [];
   return [
-    chart("Sex", breakdown.sex.filter(isWorthShowing), answer),
-    chart("Age at the index", breakdown.age.filter(isWorthShowing), answer),
-    chart(
-      answer.blurred ? "Year of the index, less years with few patients" : "Year of the index",
-      withEmptyYears(breakdown.year, answer.blurred ? FEW : 0),
-      answer,
-    ),
+    figure("Sex", rows(breakdown.sex.filter(isWorthShowing), answer)),
+    figure("Age at the index", rows(breakdown.age.filter(isWorthShowing), answer)),
+    years(breakdown.year, answer),
   ];
 }
 
@@ -34,49 +36,112 @@ function isWorthShowing({ label, count }) {
 }
 
 /**
+ * Undefined where noise alone could make it, which must not be drawn as a peak.
+ * @param {Cell} cell
+ * @param {Complete} answer
+ */
+function sizeOf({ count }, { blurred }) {
+  return typeof count === "number" && !(blurred && count <= MOST_FROM_FEW) ? count : undefined;
+}
+
+/**
+ * @param {Cell[]} listed
+ * @param {Complete} answer
+ */
+function years(listed, answer) {
+  const title = `Year of the index${answer.blurred ? ", less years with few patients" : ""}`;
+  if (listed.every((cell) => sizeOf(cell, answer) === undefined)) {
+    return figure(title, element("p", "hint", "No year has enough patients to tell from noise."));
+  }
+  const cells = withEmptyYears(listed, answer.blurred ? FEW : 0);
+  if (cells.length <= MOST_ROWS) return figure(title, rows(cells, answer));
+  const counts = element("details", "", element("summary", "", "Each year"), rows(cells, answer));
+  return figure(title, columns(cells, answer), counts);
+}
+
+/**
  * Years that are left out would make distant ones look like neighbours.
  * @param {Cell[]} cells
  * @param {Cell["count"]} count of a year that is not listed
  * @returns {Cell[]}
  */
 function withEmptyYears(cells, count) {
-  const years = cells.map(({ label }) => Number(label));
-  const first = Math.min(...years);
-  const length = Math.max(...years) - first + 1;
-  if (!(length > 0 && length <= MOST_YEARS_FILLED)) return cells;
+  const numbers = cells.map(({ label }) => Number(label));
+  const first = Math.min(...numbers);
+  const length = Math.max(...numbers) - first + 1;
+  if (length > MOST_YEARS_FILLED) return cells;
   return Array.from(
     { length },
-    (_, i) => cells[years.indexOf(first + i)] ?? { label: `${first + i}`, count },
+    (_, i) => cells[numbers.indexOf(first + i)] ?? { label: `${first + i}`, count },
   );
 }
 
 /**
  * @param {string} title
+ * @param {HTMLElement[]} parts
+ */
+function figure(title, ...parts) {
+  return element("figure", "", element("figcaption", "", title), ...parts);
+}
+
+/**
  * @param {Cell[]} cells
  * @param {Complete} answer
  */
-function chart(title, cells, answer) {
-  const numbers = cells.map(({ count }) => count).filter((count) => typeof count === "number");
-  const largest = Math.max(1, ...numbers);
-  const labelEvery = Math.ceil(cells.length / (cells.length > MOST_LABELLED ? 6 : MOST_LABELLED));
-  const columns = cells.map(({ label, count }, i) => {
-    const bar = element("div", typeof count === "string" ? "bar unknown" : "bar");
-    if (typeof count === "number") bar.style.height = `${(100 * count) / largest}%`;
-    const brief = countIn(answer, count).replace("fewer than ", "<");
-    const column = element(
+function bars(cells, answer) {
+  const sizes = cells.map((cell) => sizeOf(cell, answer));
+  const largest = Math.max(1, ...sizes.map((size) => size ?? 0));
+  return sizes.map((size) => {
+    const bar = element("div", size === undefined ? "bar unknown" : "bar");
+    if (size !== undefined) bar.style.setProperty("--share", `${(100 * size) / largest}%`);
+    return bar;
+  });
+}
+
+/**
+ * @param {Cell} cell
+ * @param {Complete} answer
+ */
+function words(cell, answer) {
+  const { count } = cell;
+  if (typeof count === "string") return count.replace("fewer than ", "<");
+  return sizeOf(cell, answer) === undefined
+    ? `≤${shown(count + MOST_NOISE)}`
+    : countIn(answer, count);
+}
+
+/**
+ * Each count has a line of its own, so that no screen hides a digit.
+ * @param {Cell[]} cells
+ * @param {Complete} answer
+ */
+function rows(cells, answer) {
+  const items = bars(cells, answer).map((bar, i) =>
+    element(
       "li",
       "",
-      element("div", "plot", labelEvery === 1 && element("span", "", brief), bar),
-      element("span", "label", i % labelEvery === 0 && label),
-    );
-    column.title = column.ariaLabel = `${label}: ${countIn(answer, count)}`;
+      element("span", "label", cells[i].label),
+      element("span", "size", words(cells[i], answer)),
+      bar,
+    ),
+  );
+  return element("ul", "rows", ...items);
+}
+
+/**
+ * @param {Cell[]} cells
+ * @param {Complete} answer
+ */
+function columns(cells, answer) {
+  const labelEvery = Math.ceil(cells.length / LABELLED_COLUMNS);
+  const items = bars(cells, answer).map((bar, i) => {
+    const label = element("span", "label", i % labelEvery === 0 && cells[i].label);
+    const column = element("li", "", element("div", "plot", bar), label);
+    column.title = `${cells[i].label}: ${words(cells[i], answer)}`;
     return column;
   });
-  const peak = labelEvery > 1 && numbers.length > 0 && `at most ${countIn(answer, largest)}`;
-  return element(
-    "figure",
-    "",
-    element("figcaption", "", title, element("span", "hint", peak)),
-    element("ul", labelEvery > 1 ? "columns dense" : "columns", ...columns),
-  );
+  const chart = element("ul", "columns", ...items);
+  // The rows below it say the same.
+  chart.ariaHidden = "true";
+  return chart;
 }

@@ -5,7 +5,7 @@ import { StateEffect, StateField } from "@codemirror/state";
 import { Decoration, EditorView, WidgetType } from "@codemirror/view";
 import { element } from "./dom.js";
 import { nameOf } from "./names.js";
-import { codesIn, quote } from "./quoted.js";
+import { codesIn, placesOfTag, quote } from "./quoted.js";
 
 /** @import { DecorationSet } from "@codemirror/view" */
 /** @import { Unmatched } from "./types.js" */
@@ -57,8 +57,15 @@ export function namesFor(doc) {
  * @returns {import("@codemirror/lint").Diagnostic[]}
  */
 export function underlines(query, unmatched) {
-  const byCode = new Map(unmatched.map((one) => [one.code, one]));
-  return [...codesIn(query)].flatMap(({ from, to, code }) => {
+  const byCode = new Map(unmatched.filter(({ isTag }) => !isTag).map((one) => [one.code, one]));
+  /** @type {ReturnType<typeof underlines>} */
+  const ofTags = unmatched
+    .filter(({ isTag }) => isTag)
+    .flatMap(({ code, why: message }) =>
+      placesOfTag(query, code).map(({ from, to }) => ({ from, to, severity: "warning", message })),
+    );
+  /** @type {ReturnType<typeof underlines>} */
+  const ofCodes = [...codesIn(query)].flatMap(({ from, to, code }) => {
     const one = byCode.get(code);
     if (!one) return [];
     const action = {
@@ -67,6 +74,7 @@ export function underlines(query, unmatched) {
     };
     return [{ from, to, severity: "warning", message: one.why, actions: [action] }];
   });
+  return [...ofCodes, ...ofTags];
 }
 
 /** @param {Unmatched} unmatched */

@@ -37,6 +37,11 @@ export class History {
     lookUp(this.#list.textContent ?? "").catch(() => {});
   }
 
+  hide() {
+    this.#key = "";
+    this.#draw();
+  }
+
   /**
    * A question that is listed keeps its place, and its count: that holds for its snapshot for good.
    * @param {Question} question

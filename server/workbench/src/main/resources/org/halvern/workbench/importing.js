@@ -35,6 +35,15 @@ export class Importer {
     this.#remark.hidden = true;
   }
 
+  /** @param {ReturnType<typeof import("./link.js").readLink>["state"]} state */
+  tellOfLink(state) {
+    if (state === "damaged") {
+      this.#say("This link was cut short or changed, so it was not run. Ask for it again.", "bad");
+    } else if (state === "unchecked") {
+      this.#say("This older link cannot show whether it was cut short. Check its query.", "");
+    }
+  }
+
   noteKept() {
     this.#kept = this.#editor.text;
   }
@@ -115,7 +124,7 @@ export class Importer {
 
   /**
    * @param {string} text
-   * @param {"good" | "bad"} tone
+   * @param {"good" | "bad" | ""} tone
    */
   #say(text, tone) {
     this.#remark.textContent = text;

@@ -1,5 +1,7 @@
 // A question as a link. It is all in the fragment, which browsers send to no server.
 
+import { digest } from "./digest.js";
+
 /** Browsers refuse an address not much longer than this. */
 const MOST_CHARACTERS = 500_000;
 
@@ -11,9 +13,16 @@ const VISIT_KEY = "halvern.visit";
  * @param {import("./types.js").Question} question
  */
 export function linkTo({ query, snapshot }) {
-  const fields = new URLSearchParams(snapshot ? { snapshot, query } : { query });
+  // The check comes first, so that a link which is cut short still has it.
+  const check = checkOf({ query, snapshot });
+  const fields = new URLSearchParams(snapshot ? { check, snapshot, query } : { check, query });
   const link = `${location.origin}${location.pathname}#${fields}`;
   return link.length <= MOST_CHARACTERS ? link : undefined;
+}
+
+/** @param {import("./types.js").Question} question */
+function checkOf({ query, snapshot = "" }) {
+  return digest(`${snapshot} ${query}`);
 }
 
 /** @param {string} [link] */
@@ -31,10 +40,17 @@ function visit() {
   return Number(sessionStorage.getItem(VISIT_KEY));
 }
 
-/** @returns {import("./types.js").Question | undefined} */
-export function linkedQuestion() {
+/**
+ * A link that someone wrote, or that release 0.3 made, has no check.
+ * @returns {{question?: import("./types.js").Question, state: "whole" | "unchecked" | "damaged"}}
+ */
+export function readLink() {
   showInAddressBar((history.state?.visit ?? visit()) === visit() ? location.href : undefined);
   const fields = new URLSearchParams(location.hash.slice(1));
-  const query = fields.get("query");
-  return query ? { query, snapshot: fields.get("snapshot") ?? undefined } : undefined;
+  const [query, check] = [fields.get("query"), fields.get("check")];
+  const question = query ? { query, snapshot: fields.get("snapshot") ?? undefined } : undefined;
+  if (check === null) return { question, state: question?.snapshot ? "unchecked" : "whole" };
+  return question && check === checkOf(question)
+    ? { question, state: "whole" }
+    : { state: "damaged" };
 }

@@ -7,7 +7,7 @@ import { Editor } from "./editor.js";
 import { EXAMPLES } from "./examples.js";
 import { History } from "./history.js";
 import { Importer } from "./importing.js";
-import { linkedQuestion } from "./link.js";
+import { forgetLinks, linkTo, readLink, showInAddressBar } from "./link.js";
 import { Meaning } from "./meaning.js";
 import { Runner } from "./runner.js";
 import { Session } from "./session.js";
@@ -42,10 +42,18 @@ const session = new Session({
     if (waiting) run(waiting);
   },
   rejected() {
+    waiting ??= runner.unfinished;
     health.watch(false);
     meaning.refresh();
+    past.hide();
+    runner.reset("Your token has stopped working. Enter another to go on.");
   },
-  signingOut: (name) => drafts.putAway(name),
+  leaving(heir) {
+    const unfinished = waiting ?? runner.unfinished;
+    drafts.putAway(heir.name);
+    forgetLinks();
+    if (heir.takesOver && unfinished) showInAddressBar(linkTo(unfinished));
+  },
 });
 const runner = new Runner({ editor, meaning, past, session, run });
 
@@ -82,8 +90,10 @@ addEventListener("keydown", (event) => {
 // A page that the browser kept in memory may be that of someone who has signed out since.
 addEventListener("pageshow", (event) => event.persisted && location.reload());
 addEventListener("hashchange", () => {
-  const linked = linkedQuestion();
-  if (linked) open(linked);
+  const { question, state } = readLink();
+  if (question) open(question);
+  else if (state === "damaged") runner.reset();
+  importer.tellOfLink(state);
 });
 
 byId("examples", HTMLElement).append(
@@ -99,10 +109,12 @@ byId("examples", HTMLElement).append(
   ),
 );
 
-waiting = linkedQuestion();
-editor.text = waiting?.query ?? EXAMPLES[0].query;
+const link = readLink();
+waiting = link.question;
+editor.text = waiting?.query ?? (link.state === "damaged" ? "" : EXAMPLES[0].query);
 if (waiting) waiting.query = editor.text;
 importer.noteKept();
 drafts.restoreAfterReload();
+importer.tellOfLink(link.state);
 runner.reset();
 session.resume();

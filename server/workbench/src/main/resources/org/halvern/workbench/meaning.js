@@ -12,6 +12,7 @@ import { drawTimeline } from "./timeline.js";
 
 const PAUSE_MILLIS = 300;
 const MOST_UNMATCHED_LISTED = 3;
+const CURLY_QUOTE = /[“”„‟«»″＂]/;
 
 export class Meaning {
   #editor;
@@ -21,6 +22,10 @@ export class Meaning {
   #errorOfRun;
   /** Whether each code matched, in an answer to the editor's text. @type {Map<string, boolean>} */
   #matched = new Map();
+  /** @type {Unmatched[]} */
+  #unmatchedTags = [];
+  /** What looks like a code in the editor's text, but is none. @type {Promise<string[]>} */
+  #tagValues = Promise.resolve([]);
   #card = byId("meaning", HTMLElement);
   #problem = byId("problem", HTMLElement);
 
@@ -33,11 +38,12 @@ export class Meaning {
   refresh() {
     clearTimeout(this.#timer);
     this.#matched = new Map();
+    this.#unmatchedTags = [];
     this.#reading.abort();
     this.#reading = new AbortController();
     this.#card.classList.add("stale");
     this.#timer = setTimeout(() => {
-      this.#read(this.#reading.signal);
+      this.#tagValues = this.#read(this.#reading.signal);
       this.#checkCodes(this.#reading.signal);
     }, PAUSE_MILLIS);
   }
@@ -55,12 +61,16 @@ export class Meaning {
   /**
    * An answer knows better than a search which codes match: it is newer, and sees under UNDER.
    * @param {string} query
-   * @param {string[]} unmatchedCodes
+   * @param {import("./types.js").Complete} answer
    */
-  learnFromAnswer(query, unmatchedCodes) {
+  learnFromAnswer(query, { unmatchedCodes, unmatchedTags, blurred }) {
     if (query !== this.#editor.text) return;
     const unmatched = new Set(unmatchedCodes);
     this.#matched = new Map([...codesIn(query)].map(({ code }) => [code, !unmatched.has(code)]));
+    const who = blurred ? "Few or no patients with its codes have" : "No event of its codes has";
+    this.#unmatchedTags = unmatchedTags.map((code) => {
+      return { code, isTag: true, why: `${who} the tag ${quote(code)}. It may be misspelt.` };
+    });
     if (this.#errorOfRun) this.#showError();
     this.#errorOfRun = undefined;
     this.#checkCodes(this.#reading.signal);
@@ -82,24 +92,29 @@ export class Meaning {
     this.#problem.replaceChildren(jump, element("div", "verbatim", message));
   }
 
-  /** @param {AbortSignal} signal */
+  /**
+   * @param {AbortSignal} signal
+   * @returns {Promise<string[]>} the tags' values that the reading found
+   */
   async #read(signal) {
     const query = this.#editor.text;
     if (!query.trim() || !token.get()) {
       this.#showError();
       this.#show("", token.get() ? "" : "Enter a token to see what the query means.");
-      return;
+      return [];
     }
     try {
-      const { reading, outline } = await persist(
+      const { reading, outline, tagValues } = await persist(
         () => read({ query }, signal),
         signal,
         (refusal) => this.#showError(refusal),
       );
       this.#showError(this.#errorOfRun?.query === query ? this.#errorOfRun.refusal : undefined);
       this.#show(drawTimeline(outline), reading);
+      return tagValues;
     } catch (thrown) {
       if (!signal.aborted) this.#showError(asRefusal(thrown));
+      return [];
     }
   }
 
@@ -108,17 +123,21 @@ export class Meaning {
     const query = token.get() ? this.#editor.text : "";
     // If this fails, so does the reading, which says why.
     const entries = await persist(() => lookUp(query, signal), signal).catch(() => []);
+    const tagValues = new Set(await this.#tagValues);
     if (signal.aborted) return;
-    this.#showUnmatched(
-      entries
-        .filter(({ code, known }) => !(this.#matched.get(code) ?? known))
-        .map(({ code, known, suggestion, searchedAll, blurred }) => {
-          const sure = searchedAll || this.#matched.has(code);
-          const who = sure ? "no patient" : "none of the patients counted so far";
-          const why = `${quote(code)} matches ${blurred ? "few or no patients" : who}.`;
-          return { code, suggestion, why: known ? why : `${why} It may be misspelt.` };
-        }),
-    );
+    /** @type {Unmatched[]} */
+    const codes = entries
+      .filter(({ code, known }) => !tagValues.has(code) && !(this.#matched.get(code) ?? known))
+      .map(({ code, known, suggestion, searchedAll, blurred }) => {
+        const sure = searchedAll || this.#matched.has(code);
+        const who = sure ? "no patient" : "none of the patients counted so far";
+        const why = `${quote(code)} matches ${blurred ? "few or no patients" : who}.`;
+        const cause = CURLY_QUOTE.test(code)
+          ? "Its curly quotes open and close nothing: write straight ones."
+          : "It may be misspelt.";
+        return { code, suggestion, why: known ? why : `${why} ${cause}` };
+      });
+    this.#showUnmatched([...codes, ...this.#unmatchedTags]);
   }
 
   /** @param {Unmatched[]} unmatched */
@@ -126,7 +145,7 @@ export class Meaning {
     this.#editor.markCodes(unmatched);
     const rows = unmatched.slice(0, MOST_UNMATCHED_LISTED).map((one) => {
       const repair = button([repairLabel(one)], () => this.#editor.repair(one), "quiet");
-      return element("div", "", `${one.why} `, repair);
+      return element("div", "", `${one.why} `, !one.isTag && repair);
     });
     const more = unmatched.length - rows.length;
     const list = byId("unknown-codes", HTMLElement);

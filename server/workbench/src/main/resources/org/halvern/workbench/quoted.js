@@ -8,11 +8,13 @@ import { QUOTED } from "./highlighting.js";
  * @property {number} to
  * @property {boolean} closed
  * @property {string} [code] unless it is a comment, a time, a unit, a tag or a title
+ * @property {string} [tag] its text, if it may be a tag, a tag's key or a tag's value
  */
 
 const COMMENT_OR_QUOTED = new RegExp(`--.*|${QUOTED.source}`, "g");
 const BEFORE_NO_CODE =
   /(\b(SINCE|UNTIL|WITH|WHERE|TIMES|CALLED|FROM|(?<!MAPPED\s+)TO)|[<=>]\s*[-+]?[.\d][-+.\de]*)$/i;
+const BEFORE_TAG = /\b(WITH|WHERE|TIMES)$/i;
 const LOOK_BACK = 200;
 
 /**
@@ -22,15 +24,18 @@ const LOOK_BACK = 200;
 export function* quotedIn(query) {
   let before = "";
   let end = 0;
-  let inTagValues = false;
+  let inListOfValues = false;
   for (const { 0: text, index: from } of query.matchAll(COMMENT_OR_QUOTED)) {
     before = (before + query.slice(end, from)).trimEnd().slice(-LOOK_BACK);
     end = from + text.length;
     const closed = /^"(?:[^"]|"")*"$/.test(text);
-    inTagValues = /\bIN\s*\(?$/i.test(before) || (inTagValues && /^\s*OR$/i.test(before));
+    inListOfValues = /\bIN\s*\($/i.test(before) || (inListOfValues && /^\s*OR$/i.test(before));
+    const inTagValues = inListOfValues || /\bIN$/i.test(before);
     const isCode =
       text[0] === '"' && !BEFORE_NO_CODE.test(before) && (!inTagValues || text.includes(":"));
-    yield { from, to: end, closed, code: isCode ? unquote(text) : undefined };
+    const mayBeTag = text[0] === '"' && (isCode || inTagValues || BEFORE_TAG.test(before));
+    const [code, tag] = [isCode, mayBeTag].map((is) => (is ? unquote(text) : undefined));
+    yield { from, to: end, closed, code, tag };
     if (text[0] === '"') before = "";
   }
 }
@@ -40,6 +45,18 @@ export function* codesIn(query) {
   for (const { from, to, closed, code } of quotedIn(query)) {
     if (closed && code) yield { from, to, code };
   }
+}
+
+/**
+ * Where an answer's unmatched tag stands: whole, or as a value after IN.
+ * @param {string} query
+ * @param {string} unmatched
+ */
+export function placesOfTag(query, unmatched) {
+  const texts = [unmatched, unmatched.slice(unmatched.indexOf("=") + 1)];
+  return [...quotedIn(query)].filter(
+    ({ tag }) => tag && texts.includes(tag.replace(/\s*=\s*/, "=")),
+  );
 }
 
 /** @param {string} code */

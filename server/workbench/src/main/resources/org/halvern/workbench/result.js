@@ -1,6 +1,7 @@
 // Draws an answer. An incomplete one shares no element with a count, and has no export.
 
-import { asRefusal, exportCohort } from "./api.js";
+import { asRefusal, exportCohort, token } from "./api.js";
+import { digest } from "./digest.js";
 import { button, byId, counted, element, shown } from "./dom.js";
 import { linkTo } from "./link.js";
 
@@ -32,13 +33,14 @@ export function countIn(answer, count) {
  */
 export function drawComplete(answer, setting) {
   const sites = counted(Object.keys(answer.snapshot.versions).length, "site");
-  const doubtful = answer.unmatchedCodes.length > 0;
+  const doubtful = answer.unmatchedCodes.length + answer.unmatchedTags.length > 0;
   const facts = `Complete · ${sites} · ${shown(answer.stats.millis)} ms`;
   return element(
     "div",
     "complete",
     // Above the count, so that no screen shows the count without it.
-    doubtful && unmatched(answer),
+    unmatched(answer.unmatchedCodes, "code", answer),
+    unmatched(answer.unmatchedTags, "tag", answer),
     element(
       "p",
       "headline",
@@ -151,19 +153,24 @@ export function drawRefusal(refusal, question, run) {
   );
 }
 
-/** @param {Complete} answer */
-function unmatched({ unmatchedCodes: codes, blurred }) {
-  const more = codes.length - MOST_CODES_SHOWN;
+/**
+ * @param {string[]} texts
+ * @param {"code" | "tag"} kind
+ * @param {Complete} answer
+ */
+function unmatched(texts, kind, { blurred }) {
+  if (texts.length === 0) return undefined;
+  const more = texts.length - MOST_CODES_SHOWN;
   const matched = blurred ? "few or no patients" : "nothing at any site";
   return element(
     "div",
     "notice unmatched",
-    element("strong", "", `${counted(codes.length, "code")} matched ${matched}. `),
+    element("strong", "", `${counted(texts.length, kind)} matched ${matched}. `),
     "Check for a typo:",
     element(
       "ul",
       "chips has-codes",
-      ...codes.slice(0, MOST_CODES_SHOWN).map((code) => element("li", "", code)),
+      ...texts.slice(0, MOST_CODES_SHOWN).map((text) => element("li", "", text)),
     ),
     more > 0 && `and ${shown(more)} more.`,
   );
@@ -247,7 +254,7 @@ function actions(answer, { question, mayExport, timeoutMs }) {
         );
       }
       control.ariaDisabled = null;
-      if (!remark.isConnected) {
+      if (!remark.isConnected && token.get()) {
         remark.prepend(`Of an earlier result, with ${counted(answer.count, "patient")}: `);
         byId("earlier-exports", HTMLElement).append(remark);
       }
@@ -283,14 +290,4 @@ function save(content, name) {
   anchor.download = name;
   anchor.click();
   setTimeout(() => URL.revokeObjectURL(anchor.href), 60_000);
-}
-
-/**
- * Tells the files of two queries apart. It is FNV-1a, since plain HTTP has no `crypto.subtle`.
- * @param {string} text
- */
-function digest(text) {
-  const bytes = new TextEncoder().encode(text);
-  const hash = bytes.reduce((sum, byte) => Math.imul(sum ^ byte, 0x01000193), 0x811c9dc5);
-  return (hash >>> 0).toString(16).padStart(8, "0");
 }

@@ -22,7 +22,7 @@ import { canBeFinished, drawComplete, drawIncomplete, drawRefusal } from "./resu
 const WAIT_MILLIS = 10_000;
 
 export class Runner {
-  /** The question that is being finished, with its snapshot. @type {Question | undefined} */
+  /** What is being asked, or finished on its snapshot. @type {Question | undefined} */
   unfinished;
   #page;
   #running = new AbortController();
@@ -42,6 +42,7 @@ export class Runner {
   reset(remark = "Run the query to see its cohort.") {
     this.#stop();
     this.#show(element("p", "idle", remark));
+    byId("earlier-exports", HTMLElement).replaceChildren();
   }
 
   cancel() {
@@ -76,6 +77,7 @@ export class Runner {
     // The editor's own query is looked up as it is typed.
     if (query !== editor.text) lookUp(query, signal).catch(() => {});
     let waited = false;
+    this.unfinished = question;
     try {
       const answer = await persist(
         () => ask({ ...question, breakdown, timeoutMs: timeoutMs() }, signal),
@@ -86,15 +88,16 @@ export class Runner {
           this.#show(drawRefusal(refusal, question, run), query, cancelled);
         },
       );
+      this.unfinished = undefined;
       this.#present(question, answer);
       if (!waited) this.#bringIntoView();
       if (canBeFinished(answer)) await this.#finish(query, answer, breakdown, signal);
     } catch (thrown) {
       if (signal.aborted) return;
+      this.unfinished = undefined;
       const refusal = asRefusal(thrown);
       this.#show(drawRefusal(refusal, question, run), query);
       if (refusal.place && query === editor.text) meaning.showErrorOfRun(refusal);
-      if (refusal.status === 401) run(question);
     }
   }
 
@@ -129,7 +132,6 @@ export class Runner {
       const refusal = asRefusal(thrown);
       this.#present(question, answer, refusal.message);
       this.cancel();
-      if (refusal.status === 401) this.#page.run(question);
       return;
     }
     this.unfinished = undefined;
@@ -148,7 +150,7 @@ export class Runner {
     if (answer.status === "complete") {
       this.#show(drawComplete(answer, setting), query);
       this.#showBreakdown(drawBreakdown(answer));
-      meaning.learnFromAnswer(query, answer.unmatchedCodes);
+      meaning.learnFromAnswer(query, answer);
     } else if (canBeFinished(answer)) {
       const stopped = () => this.#show(drawIncomplete(answer, setting, false, obstacle), query);
       this.#show(drawIncomplete(answer, setting, true, obstacle), query, stopped);

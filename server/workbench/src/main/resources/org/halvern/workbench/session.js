@@ -2,7 +2,6 @@
 
 import { asRefusal, identify, persist, token } from "./api.js";
 import { byId } from "./dom.js";
-import { forgetLinks } from "./link.js";
 
 /** Outlasts a token that stops working, so that its holder can still sign out. */
 const NAME_KEY = "halvern.holder";
@@ -12,7 +11,7 @@ const CHECK_MILLIS = 5000;
  * @typedef {object} Listener
  * @property {(name: string) => void} signedIn
  * @property {() => void} rejected
- * @property {(name?: string) => void} signingOut
+ * @property {(heir: {name?: string, takesOver?: boolean}) => void} leaving who gets the query back
  */
 
 export class Session {
@@ -35,7 +34,8 @@ export class Session {
     byId("sign-out", HTMLButtonElement).addEventListener("click", () => this.#signOut());
     byId("token-form", HTMLFormElement).addEventListener("submit", (event) => {
       event.preventDefault();
-      this.#signIn(this.#input.value.trim(), (refusal) => this.#tell(refusal.message));
+      const takesOver = event.submitter?.id === "take-over";
+      this.#signIn(this.#input.value.trim(), (refusal) => this.#tell(refusal.message), takesOver);
     });
     // Only a rejection matters here, and every call reports that.
     setInterval(() => {
@@ -53,7 +53,7 @@ export class Session {
   ask(problem = this.#rejection) {
     this.#problem.textContent = problem;
     this.#problem.hidden = !problem;
-    byId("sign-out", HTMLButtonElement).hidden = !sessionStorage.getItem(NAME_KEY);
+    for (const id of ["take-over", "sign-out"]) byId(id, HTMLButtonElement).hidden = !lastName();
     if (!this.#dialog.open) this.#dialog.showModal();
   }
 
@@ -74,8 +74,9 @@ export class Session {
   /**
    * @param {string} secret
    * @param {(refusal: import("./api.js").Refusal) => void} onOutage
+   * @param {boolean} [takesOver] whether the same person goes on with another token
    */
-  async #signIn(secret, onOutage) {
+  async #signIn(secret, onOutage, takesOver) {
     this.#checking.abort();
     this.#checking = new AbortController();
     const { signal } = this.#checking;
@@ -89,8 +90,10 @@ export class Session {
       return;
     }
     const { name } = this.holder;
+    const last = lastName() ?? name;
     token.set(secret);
     sessionStorage.setItem(NAME_KEY, name);
+    if (last !== name) return this.#leave({ name: takesOver ? name : last, takesOver });
     this.#rejection = this.#input.value = "";
     this.#describe(`Signed in as ${name}`);
     this.#dialog.close();
@@ -109,12 +112,19 @@ export class Session {
     this.#listener.rejected();
   }
 
-  /** A new page leaves nothing behind, not even what Undo would bring back. */
   #signOut() {
-    this.#listener.signingOut(sessionStorage.getItem(NAME_KEY) ?? undefined);
+    const name = lastName();
     token.forget();
     sessionStorage.removeItem(NAME_KEY);
-    forgetLinks();
+    this.#leave({ name });
+  }
+
+  /**
+   * A new page leaves nothing behind, not even what Undo would bring back.
+   * @param {Parameters<Listener["leaving"]>[0]} heir
+   */
+  #leave(heir) {
+    this.#listener.leaving(heir);
     location.reload();
   }
 
@@ -123,4 +133,8 @@ export class Session {
     this.#label.textContent = text;
     this.#label.className = className;
   }
+}
+
+function lastName() {
+  return sessionStorage.getItem(NAME_KEY) ?? undefined;
 }

@@ -28,6 +28,7 @@ export interface Complete {
   notes: string[];
   count: Count;
   unmatchedCodes: string[];
+  unmatchedTags: string[];
   attrition: { after: string; count: Count }[];
   snapshot: Snapshot;
   breakdown?: Breakdown;
@@ -86,9 +87,10 @@ export interface FoundCodes extends Found<Code> {
   nearMisses?: { search: string; codes: Code[] };
 }
 
-/** A code of the editor's query that matches nothing. */
+/** A code or tag of the editor's query that matches nothing. */
 export interface Unmatched {
   code: string;
+  isTag?: boolean;
   why: string;
   suggestion?: string;
 }

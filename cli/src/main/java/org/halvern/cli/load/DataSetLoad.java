@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
@@ -150,11 +152,15 @@ record DataSetLoad(
     if (shares.size() == 1) {
       return order;
     }
-    Crosscheck known = check(order.with(Crosscheck.AWAITED), shares);
+    Set<String> stops = new LinkedHashSet<>();
+    Crosscheck known = check(order.with(Crosscheck.AWAITED), shares, stops);
     Crosscheck before = Crosscheck.NONE;
     for (int checks = 1; checks < MOST_CHECKS && known.needsAnotherCheck(before); checks++) {
       before = known;
-      known = check(order.with(known), shares);
+      known = check(order.with(known), shares, stops);
+    }
+    if (!stops.isEmpty() && !order.confirmed()) {
+      throw new Refusal(Refusal.Kind.BAD_INPUT, String.join(System.lineSeparator(), stops));
     }
     // Rows change sites when the source does, or when a site is new to it.
     if (!order.insteadOf().isEmpty()
@@ -164,33 +170,25 @@ record DataSetLoad(
     return order.with(known);
   }
 
-  /** Every site's reason is shown, since {@code --yes} answers them all. */
-  private Crosscheck check(LoadOrder order, List<SiteShare> shares) {
-    List<Crosscheck> reports = new ArrayList<>();
-    List<Refusal> refusals = new ArrayList<>();
-    for (var check : atEachSite("Checking sites", shares, share -> share.check(order))) {
-      try {
-        reports.add(join(check));
-      } catch (Refusal refusal) {
-        refusals.add(refusal);
-      }
-    }
-    Crosscheck all = Crosscheck.of(reports);
-    if (!refusals.isEmpty() && !all.leftRows().isEmpty() && order.crosscheck().isAwaited()) {
-      // The other sites name their changed rows only once they have heard of each other's.
-      return check(order.with(all), shares);
-    } else if (!refusals.isEmpty()) {
-      List<String> reasons = refusals.stream().map(Refusal::getMessage).distinct().toList();
-      throw new Refusal(refusals.getFirst().code(), String.join(System.lineSeparator(), reasons));
-    }
+  /** Leaves every site's stops in the set, since {@code --yes} answers them all. */
+  private Crosscheck check(LoadOrder order, List<SiteShare> shares, Set<String> stops) {
+    List<SiteSource.Checked> reports =
+        atEachSite("Checking sites", shares, share -> share.check(order)).stream()
+            .map(DataSetLoad::join)
+            .toList();
+    stops.clear();
+    reports.forEach(report -> stops.addAll(report.stops()));
+    Crosscheck all = Crosscheck.of(reports.stream().map(SiteSource.Checked::crosscheck).toList());
     if (all.outlines().values().stream().mapToLong(outline -> outline.length).sum()
         > Crosscheck.MAX_OUTLINE_BYTES) {
+      String stop =
+          "this load adds to too many days for the sites to order their dates alone together."
+              + " Send it in smaller parts, or in a whole extract with --replace; or give --yes to"
+              + " order them at each site apart";
       if (!order.confirmed()) {
-        throw new Refusal(
-            Refusal.Kind.BAD_INPUT,
-            "this load adds to too many days for the sites to order their dates alone together."
-                + " Send it in smaller parts, or in a whole extract with --replace; or give --yes to"
-                + " order them at each site apart");
+        stops.add(stop);
+      } else {
+        err.println(stop);
       }
       all.outlines().clear();
     }

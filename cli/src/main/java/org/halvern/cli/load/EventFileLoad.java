@@ -123,7 +123,7 @@ record EventFileLoad(
         return new SiteSource(client, site, source).load(options.orderForEventFiles(), body);
       }
       HalvernClient.Loaded added = new SiteSource(client, site, source).add(body);
-      return new LoadReport(added.version(), added.events(), added.stored(), 0, 0, 0, List.of());
+      return LoadReport.ofAdded(added.version(), added.events(), added.stored());
     } catch (Refusal refusal) {
       String message = String.valueOf(refusal.getMessage());
       String outcome =

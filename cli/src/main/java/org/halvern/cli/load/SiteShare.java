@@ -18,7 +18,6 @@ import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.dataset.KnownCorrections;
 import org.halvern.formats.dataset.Spool;
 import org.halvern.formats.source.CorrectedIds;
-import org.halvern.formats.source.Crosscheck;
 import org.halvern.formats.source.LegacyClaim;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadReport;
@@ -155,7 +154,7 @@ final class SiteShare implements Closeable {
     spool.finish();
   }
 
-  Crosscheck check(LoadOrder order) {
+  SiteSource.Checked check(LoadOrder order) {
     return source.crosscheck(order, spool::copyTo);
   }
 

@@ -1,5 +1,6 @@
 package org.halvern.cli.load;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.halvern.client.SiteSource;
@@ -9,6 +10,7 @@ import org.halvern.formats.dataset.KnownCorrections;
 import org.halvern.formats.dataset.Terms;
 import org.halvern.formats.source.Crosscheck;
 import org.halvern.formats.source.Declared;
+import org.halvern.formats.source.KeptRows;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadOrder.Mode;
 import org.halvern.formats.source.LoadOrder.PatientIds;
@@ -52,10 +54,7 @@ final class SourceOptions {
       description = "The base URL of a FHIR export's own server, if its references name others.")
   private String server = "";
 
-  @Option(
-      names = "--yes",
-      description =
-          "Confirms --instead-of legacy, a load that lacks rows which it refers to, or a --replace that more than halves a table or whose export has errors.")
+  @Option(names = "--yes", description = "Saves a load in spite of its stops, and prints them.")
   private boolean yes;
 
   /** Refuses options that contradict each other or the inputs. */
@@ -116,11 +115,6 @@ final class SourceOptions {
   }
 
   LoadOrder orderFor(DataSet data, Declared declared) {
-    if (replace && !yes && !declared.errors().isEmpty()) {
-      throw bad(
-          "%s%n--replace would remove whatever the export lacks for that reason; if it is to, run it again with --yes"
-              .formatted(String.join(System.lineSeparator(), declared.errors())));
-    }
     return order(kindOf(data), declared);
   }
 
@@ -129,6 +123,12 @@ final class SourceOptions {
   }
 
   private LoadOrder order(LoadOrder.Kind kind, Declared declared) {
+    List<String> stops = new ArrayList<>(declared.stops());
+    if (replace && !declared.errors().isEmpty()) {
+      stops.add(
+          "%s%n--replace would remove whatever the export lacks for that reason; if it is to, run it again with --yes"
+              .formatted(String.join(System.lineSeparator(), declared.errors())));
+    }
     return new LoadOrder(
         kind,
         replace ? Mode.REPLACE : add ? Mode.ADD : Mode.UNSAID,
@@ -140,7 +140,9 @@ final class SourceOptions {
         declared.exportedAt(),
         declared.earlierExports(),
         declared.wholeAt(),
-        Crosscheck.NONE);
+        Crosscheck.NONE,
+        KeptRows.NONE,
+        stops);
   }
 
   /** What the user has said, now or in an earlier load of the source or of the one it replaces. */

@@ -314,8 +314,8 @@ final class CorrectedRowsTest {
         order.with(
             Crosscheck.of(
                 List.of(
-                    a.crosscheck(first, body -> body.write(ofA)),
-                    b.crosscheck(first, body -> body.write(ofB)))));
+                    a.crosscheck(first, body -> body.write(ofA)).crosscheck(),
+                    b.crosscheck(first, body -> body.write(ofB)).crosscheck())));
     sites.write("a", retraction(sites.only("p1", POTASSIUM)));
     a.load(checked, body -> body.write(ofA));
     b.load(checked, body -> body.write(ofB));
@@ -451,6 +451,7 @@ final class CorrectedRowsTest {
     assertThat(
             source
                 .crosscheck(order, body -> body.write(EventStream.encode(List.of(again))))
+                .crosscheck()
                 .outlines()
                 .values())
         .singleElement()

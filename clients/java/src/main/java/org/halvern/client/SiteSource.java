@@ -9,6 +9,7 @@ import java.util.function.Function;
 import org.halvern.client.HalvernClient.BodyWriter;
 import org.halvern.formats.EventStream;
 import org.halvern.formats.source.Crosscheck;
+import org.halvern.formats.source.KeptRows;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadReport;
 import org.halvern.formats.source.SourceCorrections;
@@ -32,8 +33,20 @@ public record SiteSource(HalvernClient client, String site, String name) {
    * @param generation 0 if no load has named it
    * @param ids the choice that it remembers
    * @param siteHasCorrections whether any of its events may be past revision 1
+   * @param holdsRows whether it was loaded, and not unloaded since
+   * @param change the {@link KeptRows#change} of its last load, or 0
+   * @param unkeptTables those whose events come from no kept rows, if it has such a change
    */
-  public record State(long generation, LoadOrder.PatientIds ids, boolean siteHasCorrections) {}
+  public record State(
+      long generation,
+      LoadOrder.PatientIds ids,
+      boolean siteHasCorrections,
+      boolean holdsRows,
+      long change,
+      List<String> unkeptTables) {}
+
+  /** What a site has found in its share of a dealt load. */
+  public record Checked(List<String> stops, Crosscheck crosscheck) {}
 
   /**
    * The version without the source, and how many live events went.
@@ -109,13 +122,12 @@ public record SiteSource(HalvernClient client, String site, String name) {
     return reportOf(checked(order, events).without(CROSSCHECK));
   }
 
-  /** Likewise, for a share of a dealt load. */
-  public Crosscheck crosscheck(LoadOrder order, BodyWriter events) {
-    // A site of release 0.2 reports none.
-    JsonNode reported = checked(order, events).get(CROSSCHECK);
-    return reported == null
-        ? Crosscheck.NONE
-        : ClientJson.MAPPER.convertValue(reported, Crosscheck.class);
+  /** Likewise, for a share of a dealt load, whose stops are reported and not refused. */
+  public Checked crosscheck(LoadOrder order, BodyWriter events) {
+    ObjectNode reply = checked(order.asConfirmed(), events);
+    return new Checked(
+        ClientJson.strings(reply.path("stops")),
+        ClientJson.MAPPER.convertValue(reply.get(CROSSCHECK), Crosscheck.class));
   }
 
   private ObjectNode checked(LoadOrder order, BodyWriter events) {

@@ -20,6 +20,7 @@ import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
+import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.storage.ids.CopiedIds;
 import org.halvern.storage.ids.EventId;
@@ -29,6 +30,7 @@ import org.halvern.storage.state.Layer;
 import org.halvern.storage.state.RowSource;
 import org.halvern.storage.state.StoreHead;
 import org.halvern.storage.write.StandingRows;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * The highest stored revision of each id at one instant, retractions too, for comparing a load with
@@ -110,6 +112,17 @@ public final class NewestRows implements AutoCloseable {
       for (int row : of.in(layer, patients, wanted.apply(source))) {
         action.accept(new Row(source.event(row, patients), source, row));
       }
+    }
+  }
+
+  /** Passes on the {@link Details#variant} of each live event of a source, which reads no disk. */
+  public void forEachVariant(SourceRows of, Consumer<Details> action) {
+    var standing = new StandingRows(pin.state);
+    for (Layer layer : pin.state.layers()) {
+      RowSource source = layer.source();
+      RoaringBitmap rows = of.in(layer, patients, row -> standing.isStored(source, row));
+      rows.andNot(source.retractions(layer.rows()));
+      rows.forEach((int row) -> action.accept(source.variant(row)));
     }
   }
 

@@ -355,8 +355,14 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [generation, ids, siteHasCorrections]
-                properties: {generation: {type: integer}, ids: {enum: [UNSAID, NETWORK, LOCAL]}, siteHasCorrections: {type: boolean}}
+                required: [generation, ids, siteHasCorrections, holdsRows, change, unkeptTables]
+                properties:
+                  generation: {type: integer}
+                  ids: {enum: [UNSAID, NETWORK, LOCAL]}
+                  siteHasCorrections: {type: boolean}
+                  holdsRows: {type: boolean, description: "Whether it was loaded, and not unloaded since."}
+                  change: {type: integer, description: "Names the rows that the command kept for its last load; 0 if it kept none."}
+                  unkeptTables: {type: array, items: {type: string}, description: The tables whose events come from no kept rows.}
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: unloadSource
@@ -417,7 +423,7 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [version, events, stored, removed, outranked, outdated, comparison]
+                required: [version, events, stored, removed, outranked, outdated, comparison, stops]
                 properties:
                   version: {type: integer}
                   events: {type: integer}
@@ -426,6 +432,7 @@ paths:
                   outranked: {type: integer}
                   outdated: {type: integer}
                   comparison: {type: array, items: {type: string}}
+                  stops: {type: array, items: {type: string}, description: "What `--yes` has overridden."}
                   crosscheck: {type: object, additionalProperties: true, description: "With `check`: what `halvern load --deal` passes on to the other sites."}
         "202":
           description: Held. The other fields of the 200 say what adopting it would do.

@@ -192,11 +192,11 @@ public final class FhirImport {
 
   /** A resource without its drug or patient would take someone out of cohorts unseen. */
   private void noteLack(String type, Place place) {
-    if (!intake.terms().confirmed()) {
-      throw export.bad(
-          place,
+    if (!lacking.contains(type)) {
+      String problem =
           "this needs a %s that the export lacks; put all %1$s resources beside the export's files, or give --yes to do without it"
-              .formatted(type));
+              .formatted(type);
+      intake.declared().stop(String.valueOf(export.bad(place, problem).getMessage()));
     }
     lacking.add(type);
   }

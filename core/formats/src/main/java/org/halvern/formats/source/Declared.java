@@ -17,6 +17,7 @@ public final class Declared {
   private final SortedSet<String> tables = new TreeSet<>();
   private final Map<String, String> successors = new HashMap<>();
   private final List<String> errors = new ArrayList<>();
+  private final List<String> stops = new ArrayList<>();
   private final NavigableSet<Long> exportTimes = new TreeSet<>();
   private long wholeAt = ResourceVersion.NO_TIME;
 
@@ -58,6 +59,17 @@ public final class Declared {
   /** The export itself says that it is not whole, as FHIR's does in its error files. */
   public void error(String sentence) {
     errors.add(sentence);
+  }
+
+  /**
+   * The load is saved only with {@code --yes}. The reading goes on, so that every stop is shown.
+   */
+  public void stop(String sentence) {
+    stops.add(sentence);
+  }
+
+  public List<String> stops() {
+    return Collections.unmodifiableList(stops);
   }
 
   public SortedSet<String> tables() {

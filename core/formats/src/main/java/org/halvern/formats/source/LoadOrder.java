@@ -25,6 +25,7 @@ import org.halvern.model.Refusal;
  * @param earlierExports likewise those of the other manifests in its folder
  * @param wholeAt likewise that of one which is of all resources of its types
  * @param crosscheck what the sites of a dealt load have reported so far
+ * @param stops the command's own doubts, which the site shows with its own
  */
 public record LoadOrder(
     Kind kind,
@@ -37,7 +38,9 @@ public record LoadOrder(
     long exportedAt,
     List<Long> earlierExports,
     long wholeAt,
-    Crosscheck crosscheck) {
+    Crosscheck crosscheck,
+    KeptRows kept,
+    List<String> stops) {
   public static final String MEDIA_TYPE = "application/x-halvern-load";
 
   /** Event files that only add. */
@@ -78,6 +81,7 @@ public record LoadOrder(
     tables = List.copyOf(tables);
     successors = Map.copyOf(successors);
     earlierExports = List.copyOf(earlierExports);
+    stops = List.copyOf(stops);
   }
 
   /** For a load that no other site has checked. */
@@ -101,37 +105,43 @@ public record LoadOrder(
         exportedAt,
         List.of(),
         ResourceVersion.NO_TIME,
-        Crosscheck.NONE);
+        Crosscheck.NONE,
+        KeptRows.NONE,
+        List.of());
   }
 
   public LoadOrder with(PatientIds newIds) {
+    return with(confirmed, newIds, crosscheck, kept);
+  }
+
+  public LoadOrder with(Crosscheck known) {
+    return with(confirmed, ids, known, kept);
+  }
+
+  public LoadOrder with(KeptRows rows) {
+    return with(confirmed, ids, crosscheck, rows);
+  }
+
+  /** A site then reports the stops, and does not refuse for them. */
+  public LoadOrder asConfirmed() {
+    return with(/* isConfirmed= */ true, ids, crosscheck, kept);
+  }
+
+  private LoadOrder with(boolean isConfirmed, PatientIds newIds, Crosscheck known, KeptRows rows) {
     return new LoadOrder(
         kind,
         mode,
         insteadOf,
-        confirmed,
+        isConfirmed,
         newIds,
         tables,
         successors,
         exportedAt,
         earlierExports,
         wholeAt,
-        crosscheck);
-  }
-
-  public LoadOrder with(Crosscheck known) {
-    return new LoadOrder(
-        kind,
-        mode,
-        insteadOf,
-        confirmed,
-        ids,
-        tables,
-        successors,
-        exportedAt,
-        earlierExports,
-        wholeAt,
-        known);
+        known,
+        rows,
+        stops);
   }
 
   public void writeTo(OutputStream out) throws IOException {
@@ -152,6 +162,8 @@ public record LoadOrder(
         order.putIfAbsent("exportedAt", order.numberNode(ResourceVersion.NO_TIME));
         order.putIfAbsent("earlierExports", order.arrayNode());
         order.putIfAbsent("wholeAt", order.numberNode(ResourceVersion.NO_TIME));
+        order.putIfAbsent("kept", JSON.valueToTree(KeptRows.NONE));
+        order.putIfAbsent("stops", order.arrayNode());
         order.putIfAbsent("crosscheck", JSON.valueToTree(Crosscheck.NONE));
         return JSON.treeToValue(order, LoadOrder.class);
       }

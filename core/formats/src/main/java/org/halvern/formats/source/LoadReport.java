@@ -13,6 +13,7 @@ import java.util.List;
  * @param outdated how many were left out, since the site has a later version of their resource
  * @param comparison lines that set the source {@code legacy} against the load that took its place,
  *     or that say which events stay with another holder
+ * @param stops what {@code --yes} has overridden
  */
 public record LoadReport(
     long version,
@@ -21,4 +22,10 @@ public record LoadReport(
     long removed,
     long outranked,
     long outdated,
-    List<String> comparison) {}
+    List<String> comparison,
+    List<String> stops) {
+  /** For events that were only added. */
+  public static LoadReport ofAdded(long version, long events, long stored) {
+    return new LoadReport(version, events, stored, 0, 0, 0, List.of(), List.of());
+  }
+}

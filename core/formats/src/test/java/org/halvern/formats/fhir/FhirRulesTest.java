@@ -58,7 +58,9 @@ class FhirRulesTest {
     if (expected.getFirst().startsWith("refused: ")) {
       assertThat(refusalOf(folder)).as(lines.getFirst()).contains(expected.getFirst().substring(9));
     } else {
-      assertThat(Imported.from(folder).siteOfEvent().keySet().stream().map(FhirRulesTest::shown))
+      Imported imported = Imported.from(folder);
+      assertThat(imported.intake().declared().stops()).isEmpty();
+      assertThat(imported.siteOfEvent().keySet().stream().map(FhirRulesTest::shown))
           .as(lines.getFirst())
           .containsExactlyInAnyOrderElementsOf(expected);
     }
@@ -66,8 +68,7 @@ class FhirRulesTest {
 
   private static String refusalOf(Path folder) throws IOException {
     try {
-      Imported.from(folder);
-      return "loaded";
+      return String.join("\n", Imported.from(folder).intake().declared().stops());
     } catch (Refusal refusal) {
       return refusal.getMessage();
     }

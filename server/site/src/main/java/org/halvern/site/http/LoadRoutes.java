@@ -24,6 +24,7 @@ import org.halvern.node.http.Json;
 import org.halvern.node.http.RequestBody;
 import org.halvern.site.proto.Source;
 import org.halvern.site.source.LoadRequest;
+import org.halvern.site.state.Sources;
 import org.halvern.site.write.BulkLoader;
 import org.halvern.site.write.BulkLoader.Extent;
 import org.halvern.site.write.ChangeRequest;
@@ -128,7 +129,13 @@ final class LoadRoutes {
             "ids",
             LoadRequest.idsOf(source),
             "siteHasCorrections",
-            loader.hasCorrections()));
+            loader.hasCorrections(),
+            "holdsRows",
+            Sources.holdsRows(source),
+            "change",
+            source.getKeptChange(),
+            "unkeptTables",
+            source.getUnkeptTablesList()));
   }
 
   private void corrections(Context request) {

@@ -55,9 +55,7 @@ final class AwaitedRows {
     static Stored in(NewestRows stored, LoadRequest request) {
       var waits =
           new Stored(
-              !request.order().confirmed() && request.leavesRowsIn(stored),
-              EnumSet.noneOf(Awaited.class),
-              new LongHashSet());
+              request.leavesRowsIn(stored), EnumSet.noneOf(Awaited.class), new LongHashSet());
       if (waits.matters) {
         stored.scan(
             SourceRows.named(request.name()).where(Wait::isIn),

@@ -23,7 +23,6 @@ import org.halvern.formats.source.PersonMemos;
 import org.halvern.formats.source.RowIds;
 import org.halvern.formats.source.SupersededIds;
 import org.halvern.model.Event;
-import org.halvern.model.Refusal;
 import org.halvern.storage.NewestRows;
 
 /**
@@ -64,7 +63,7 @@ final class ChangedRows {
             .map(LeftRow::key)
             .collect(Collectors.toSet());
     hasUnknownElsewhere = leftElsewhere.contains("");
-    if (request.isDataSet() && request.replacesLegacy() && !request.order().confirmed()) {
+    if (request.isDataSet() && request.replacesLegacy()) {
       traceFirstRelease(stored);
     }
     if (corrections.isEmpty()
@@ -180,7 +179,8 @@ final class ChangedRows {
   }
 
   private boolean mayStandBeside(Original row) {
-    return request.order().mode() == LoadOrder.Mode.ADD
+    return !request.replaces()
+        && request.order().mode() == LoadOrder.Mode.ADD
         && !Notice.TABLES_OF_PATIENTS.contains(row.table());
   }
 
@@ -222,12 +222,11 @@ final class ChangedRows {
     }
   }
 
-  /**
-   * Returns the rows that have left, and remembers them, so that each stops one load at most.
-   *
-   * @param isCheck whether nothing is saved in any case
-   */
-  List<LeftRow> check(StoredCorrections corrections, boolean isCheck) {
+  /** Returns the rows that have left, and remembers them, so that each stops one load at most. */
+  List<LeftRow> check(StoredCorrections corrections, ReplacedPatients replaced) {
+    if (request.isOfSomePatients()) {
+      corrected.values().removeIf(row -> !replaced.hasPatientOf(row));
+    }
     corrected.forEach(
         (key, original) -> {
           // With no option, the load may be a further part of the table.
@@ -238,27 +237,11 @@ final class ChangedRows {
             corrections.note(original.asLeft());
           }
         });
-    if (request.order().confirmed()) {
-      return List.of();
-    }
-    // A stop before all sites have reported would name only some of the pairs.
-    String reasons =
-        isCheck && request.order().crosscheck().isAwaited() ? "" : reasons(corrections);
+    String reasons = reasons(corrections);
     if (!reasons.isEmpty()) {
-      throw new Refusal(Refusal.Kind.BAD_INPUT, reasons);
+      request.stop(reasons);
     }
     return left(corrections);
-  }
-
-  /** The {@code --yes} that answers another stop would also save these rows unseen. */
-  Refusal addedTo(Refusal stop, StoredCorrections corrections) {
-    String reasons =
-        stop.kind() == Refusal.Kind.BAD_INPUT && !request.order().confirmed()
-            ? reasons(corrections)
-            : "";
-    return reasons.isEmpty()
-        ? stop
-        : new Refusal(stop.code(), stop.getMessage() + System.lineSeparator() + reasons);
   }
 
   private List<LeftRow> left(StoredCorrections corrections) {

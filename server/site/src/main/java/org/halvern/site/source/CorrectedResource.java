@@ -19,7 +19,6 @@ import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.model.Event;
-import org.halvern.model.Refusal;
 import org.halvern.storage.NewestRows;
 import org.jspecify.annotations.Nullable;
 
@@ -125,9 +124,8 @@ final class CorrectedResource {
    */
   void passOverUnknown(LoadRequest request, String emptied, boolean isNew) {
     boolean hadAny = slots.removeIf(slot -> slot.original == null && slot.correction.deleted());
-    if (hadAny && isNew && !request.order().confirmed()) {
-      throw new Refusal(
-          Refusal.Kind.BAD_INPUT,
+    if (hadAny && isNew) {
+      request.stop(
           ("at site %s, the earlier source %s had a retracted event of a %s with the id of one in"
                   + " this export. If that was the same server, give --instead-of %2$s to keep its"
                   + " retractions; if it was another, give --yes")
@@ -141,12 +139,11 @@ final class CorrectedResource {
    * @param isNew whether the load's source lacks the resource; if it has it, the user has answered
    */
   void requireNoTwin(LoadRequest request, String rival, boolean isNew) {
-    for (Slot slot : isNew && !request.order().confirmed() ? slots : List.<Slot>of()) {
+    for (Slot slot : isNew ? slots : List.<Slot>of()) {
       if (slot.original != null
           && slot.original.isOf(request.patient(events.getFirst().patient()))
           && events.stream().anyMatch(slot.original::saysTheSameAs)) {
-        throw new Refusal(
-            Refusal.Kind.BAD_INPUT,
+        request.stop(
             ("at site %s, the event %s of the source %s was corrected or retracted by id, and this"
                     + " export has it as it was. If that is the same server, give --instead-of %3$s to"
                     + " keep its corrections; if it is another, give --yes")
@@ -176,9 +173,8 @@ final class CorrectedResource {
           || !slot.original.code().equals(Original.codeOf(death))
           || (UndatedDeaths.isOne(death) ? !isAnswered : slot.original.saysTheSameAs(death))) {
         continue;
-      } else if (!isAnswered && !request.order().confirmed()) {
-        throw new Refusal(
-            Refusal.Kind.BAD_INPUT,
+      } else if (!isAnswered) {
+        request.stop(
             ("at site %s, the death %s was retracted by id, and its Patient now has one on another"
                     + " date, %s. Give --yes to save it, and retract it too if it is the same mistake")
                 .formatted(
@@ -262,25 +258,23 @@ final class CorrectedResource {
     List<Integer> meant = open.stream().filter(place -> !neverStored.contains(place)).toList();
     if (hasShifted && meant.size() <= unknown.size()) {
       IntStream.range(0, meant.size()).forEach(at -> take(meant.get(at), unknown.get(at)));
-    } else if (mayHaveMoved && meant.size() > unknown.size() && !request.order().confirmed()) {
-      throw new Refusal(
-          Refusal.Kind.BAD_INPUT,
-          ("at site %s, the event %s was corrected by id, and its %s may have gained events since, so"
-                  + " nothing says which of them it was. With --yes the load leaves out the one in"
-                  + " the same place; check that resource's events afterwards")
-              .formatted(
-                  request.site(),
-                  unknown.getFirst().correction.id(),
-                  Differences.tableOf(events.getFirst())));
     } else {
+      if (mayHaveMoved && meant.size() > unknown.size()) {
+        request.stop(
+            ("at site %s, the event %s was corrected by id, and its %s may have gained events since, so"
+                    + " nothing says which of them it was. With --yes the load leaves out the one in"
+                    + " the same place; check that resource's events afterwards")
+                .formatted(
+                    request.site(),
+                    unknown.getFirst().correction.id(),
+                    Differences.tableOf(events.getFirst())));
+      }
       unknown.forEach(slot -> take(slot.ordinal, slot));
     }
     Map.copyOf(matches).forEach(this::takeNewCodings);
-    if (!request.order().confirmed()) {
-      recoded.stream()
-          .filter(slot -> !matches.containsValue(slot))
-          .forEach(slot -> requireNotRecoded(request, slot));
-    }
+    recoded.stream()
+        .filter(slot -> !matches.containsValue(slot))
+        .forEach(slot -> requireNotRecoded(request, slot));
     return Maps.transformValues(matches, Slot::correction);
   }
 
@@ -330,8 +324,7 @@ final class CorrectedResource {
       if (slot.original != null
           && event.hasValue()
           && Original.contentOf(event).equals(slot.original.content())) {
-        throw new Refusal(
-            Refusal.Kind.BAD_INPUT,
+        request.stop(
             ("at site %s, the event %s was corrected or retracted by id, and its %s now has that value under"
                     + " the code %s, on %s. Give --yes to save it beside the correction, and retract it if it is the same")
                 .formatted(

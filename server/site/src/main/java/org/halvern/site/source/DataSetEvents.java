@@ -11,6 +11,7 @@ import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.source.Crosscheck;
 import org.halvern.formats.source.Crosscheck.Last;
 import org.halvern.formats.source.LegacyClaim;
+import org.halvern.formats.source.ListedPatient;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.Memos;
 import org.halvern.formats.source.MergeLink;
@@ -42,6 +43,7 @@ final class DataSetEvents {
   private final Differences findings;
   private final StoredResources resources;
   private String lastPatient = "";
+  private String lastWithEvents = "";
   private int lastNumber = PatientTable.ABSENT;
   private String lastAskedOfMerge = "";
   private Optional<Row> lastMemoOfMerge = Optional.empty();
@@ -56,8 +58,15 @@ final class DataSetEvents {
   }
 
   void take(Event sent) {
-    if (takeMessage(sent)) {
+    if (ListedPatient.isOne(sent)) {
+      takeListed(sent.patient());
       return;
+    } else if (takeMessage(sent) || (request.isOfKeptRows() && isOfDeltas(sent))) {
+      return;
+    }
+    if (request.isOfSomePatients() && !sent.deleted() && !sent.patient().equals(lastWithEvents)) {
+      lastWithEvents = sent.patient();
+      findings.replaced.noteEventOf(request.patient(lastWithEvents));
     }
     if (sent.revision() != 1 || !shared.tables().hasTable(sent.details())) {
       throw new Refusal(Refusal.Kind.BAD_INPUT, "a data set's events have revision 1 and a table");
@@ -78,6 +87,16 @@ final class DataSetEvents {
     } else {
       take(sent, ids, correctionAmong(ids.former().stream(), ids));
     }
+  }
+
+  private void takeListed(String id) {
+    String patient = request.patient(id);
+    findings.replaced.noteListed(patient, shared.patients().numberOf(patient));
+  }
+
+  /** A memo or a withdrawal. */
+  private static boolean isOfDeltas(Event sent) {
+    return sent.deleted() && (Memos.isMemo(sent) || !sent.id().startsWith("c"));
   }
 
   /** Takes all the events of a resource that may have corrections. */
@@ -383,16 +402,18 @@ final class DataSetEvents {
     findings.outdated += event.deleted() ? 0 : 1;
     findings.outdatedDates.noteOutdated(event);
     if (!event.deleted()
-        && !request.order().confirmed()
         && batch
             .findOwnId(
                 shared.ids().of(Memos.idOfDealtDeath(request.idOf(event.patient()))).stored())
             .isPresent()) {
       // The command has told every site to put that death after this event.
-      throw Omissions.refusal(
-          request,
-          "has an outdated resource of a patient whose death has no date, and was dealt",
-          "current " + Differences.tableOf(event));
+      request
+          .stops()
+          .add(
+              Omissions.refusal(
+                  request,
+                  "has an outdated resource of a patient whose death has no date, and was dealt",
+                  "current " + Differences.tableOf(event)));
     }
     if (!ids.isFirstOfResource()) {
       return;
@@ -496,7 +517,9 @@ final class DataSetEvents {
     NeededRows need = NeededRows.of(sent);
     Notice notice = Notice.of(sent);
     LegacyClaim claim = LegacyClaim.of(sent);
-    if (need != null) {
+    if (request.isOfKeptRows() && claim == null) {
+      return need != null || notice != null;
+    } else if (need != null) {
       takeNeed(need, sent);
     } else if (notice != null) {
       takeNotice(notice, sent);

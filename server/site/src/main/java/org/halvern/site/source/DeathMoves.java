@@ -71,17 +71,22 @@ record DeathMoves(BatchComparison.Shared shared, UndatedDeaths deaths, Differenc
               }
             });
       }
-      if (!shared.request().order().confirmed()
-          && dealt.stream()
-              .anyMatch(
-                  patient ->
-                      deaths.losesLast(patient)
-                          && !deaths.hasRecord(patient)
-                          && !shared.request().order().successors().containsKey(idOf(patient)))) {
-        throw Omissions.refusal(
-            shared.request(),
-            "removes the last events of a patient whose death has no date, and was dealt",
-            shared.request().order().kind() == LoadOrder.Kind.TABLES ? "death" : "Patient");
+      if (dealt.stream()
+          .anyMatch(
+              patient ->
+                  deaths.losesLast(patient)
+                      && !deaths.hasRecord(patient)
+                      && !shared.request().order().successors().containsKey(idOf(patient)))) {
+        shared
+            .request()
+            .stops()
+            .add(
+                Omissions.refusal(
+                    shared.request(),
+                    "removes the last events of a patient whose death has no date, and was dealt",
+                    shared.request().order().kind() == LoadOrder.Kind.TABLES
+                        ? "death"
+                        : "Patient"));
       }
       dealt.forEach(receding::remove);
       Set<String> gaining =

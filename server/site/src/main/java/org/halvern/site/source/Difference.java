@@ -74,7 +74,7 @@ public final class Difference implements Closeable {
   private final Crosscheck crosscheck = Crosscheck.of(List.of());
   private NewestRows.@Nullable Marks gone;
   private @Nullable DateMoves dateMoves;
-  private List<String> legacyComparison = List.of();
+  private List<String> unkeptTables = List.of();
   private long storedBytes;
   private long visitBytes;
   private long lostCount;
@@ -120,6 +120,7 @@ public final class Difference implements Closeable {
         var rowKeys = new RowKeys(request, store.patients(), folder);
         var visits =
             new VisitNumbers(request, stored, store.patients(), folder, this::holdVisits)) {
+      unkeptTables = KeptTables.check(request, stored);
       var shared = BatchComparison.Shared.of(request, stored, store.patients(), rowKeys, legacy);
       gone = stored.new Marks();
       dateMoves = moves;
@@ -130,28 +131,23 @@ public final class Difference implements Closeable {
       findings.personRows.hideDeaths(shared, this);
       rowKeys.overtakeRowsOfPatients(shared, this);
       findings.merges.dropLinks(shared, findings);
-      try {
-        removeWhatGoes(shared);
-      } catch (Refusal stop) {
-        throw shared.changedRows().addedTo(stop, shared.corrections());
-      }
-      crosscheck.leftRows().addAll(shared.changedRows().check(shared.corrections(), isCheck));
-      if (!request.order().confirmed()) {
-        rowKeys.requireNoneChanged(
-            restOf(shared), shared.changedRows().unmet(shared.corrections()));
-      }
+      removeWhatGoes(shared);
+      crosscheck
+          .leftRows()
+          .addAll(shared.changedRows().check(shared.corrections(), findings.replaced));
+      Stops stops = request.stops();
+      stops.note(
+          () ->
+              rowKeys.requireNoneChanged(
+                  restOf(shared), shared.changedRows().unmet(shared.corrections())));
       List<Event> moved = findings.merges.follow(shared, this);
-      if (!request.order().confirmed()) {
-        findings.omissions.checkMoved(request, moved);
-        findings.movedStays.check(moved, shared, restOf(shared), crosscheck);
-      }
+      stops.note(() -> findings.omissions.checkMoved(request, moved));
+      stops.note(() -> findings.movedStays.check(moved, shared, restOf(shared), crosscheck));
       if (request.isDataSet()) {
         findings.droppedBirths.place(moved, shared, this);
         placeDeaths(shared, moved);
       }
-      if (!request.order().confirmed()) {
-        findings.outdatedDates.check(request, crosscheck);
-      }
+      stops.note(() -> findings.outdatedDates.check(request, crosscheck));
       dateMoves = null;
       if (moves != null) {
         // What placed a moved date alone may have gone under its former patient.
@@ -166,6 +162,7 @@ public final class Difference implements Closeable {
       shared.corrections().forEachNewRow(stored, this::add);
       revisesCorrections = shared.corrections().hasMoved();
     }
+    request.stops().requireConfirmed();
     added.finish();
     removed.finish();
   }
@@ -175,20 +172,54 @@ public final class Difference implements Closeable {
     if (legacy == null) {
       LegacyEvents.requireChoice(request, shared.stored(), findings);
     } else {
-      legacyComparison = legacy.remove(request, findings, this::supersede);
+      legacy.remove(request, findings, this::supersede);
     }
     Consumer<Row> lose = row -> lose(row, shared);
     shared.overtaken().forEachNotIn(shared.kept(), lose);
     shared.kept().addAll(shared.overtaken());
-    if (request.replaces()) {
+    if (request.isOfSomePatients()) {
+      findings.replaced.requireAllListed();
+      removeRestOfListed(shared, lose);
+    } else if (request.replaces()) {
       scanRest(shared, inTables(), _ -> true, lose);
       requireHalfOfEachTable();
     } else if (request.order().kind() == LoadOrder.Kind.TABLES
         && request.order().mode() == LoadOrder.Mode.UNSAID) {
       requireNothingLacking(shared);
     }
-    if (!request.order().confirmed()) {
+    if (request.isOfKeptRows()) {
+      request.stops().note(() -> findings.doubledTransfers.check(request));
+    } else {
       requireNothingOmitted(shared);
+    }
+  }
+
+  /** A row that is no event has no patient, so one that holds an event goes by that event's. */
+  private void removeRestOfListed(BatchComparison.Shared shared, Consumer<Row> lose) {
+    RoaringBitmap listed = findings.replaced.numbers();
+    scanRest(
+        shared,
+        inTables(),
+        listed::contains,
+        row -> {
+          if (!row.event().deleted()) {
+            lose.accept(row);
+          }
+        });
+    try (NewestRows.Finder finder = shared.stored().new Finder()) {
+      scanRest(
+          shared,
+          inTables().and(HolderRows::mayBeOne),
+          _ -> true,
+          hold ->
+              finder
+                  .find(HolderRows.heldId(hold.event()))
+                  .filter(
+                      held ->
+                          !held.event().deleted()
+                              && listed.contains(
+                                  shared.patients().numberOf(held.event().patient())))
+                  .ifPresent(_ -> lose.accept(hold)));
     }
   }
 
@@ -214,6 +245,7 @@ public final class Difference implements Closeable {
   /** Adds what the load takes for granted, and what it does to other sources. */
   public void describeIn(SourceChange.Builder change) {
     change
+        .addAllUnkeptTables(unkeptTables)
         .setRemoves(removes)
         .setHasVisits(addsVisits)
         .setRevisesCorrections(revisesCorrections)
@@ -232,8 +264,8 @@ public final class Difference implements Closeable {
         Math.max(0, removedEvents - HandOver.count(handOver.events())),
         findings.outranked,
         findings.outdated,
-        Stream.concat(legacyComparison.stream(), HandOver.remarks(handOver.events()).stream())
-            .toList());
+        HandOver.remarks(handOver.events()),
+        request.stops().all());
   }
 
   private void compare(Events load, BatchComparison.Shared shared, Progress progress)
@@ -290,7 +322,7 @@ public final class Difference implements Closeable {
   }
 
   private void charge() {
-    holds.accept(storedBytes + visitBytes + findings.heapBytes());
+    holds.accept(storedBytes + visitBytes + findings.heapBytes() + request.stops().heapBytes());
   }
 
   private void requireHalfOfEachTable() {
@@ -308,9 +340,8 @@ public final class Difference implements Closeable {
                 kept + gone.value));
       }
     }
-    if (!shrunk.isEmpty() && !request.order().confirmed()) {
-      throw new Refusal(
-          Refusal.Kind.BAD_INPUT,
+    if (!shrunk.isEmpty() && request.order().mode() == LoadOrder.Mode.REPLACE) {
+      request.stop(
           ("at site %s, --replace would leave %s. If this load is whole, run it again with --yes;"
                   + " if it is only a part, give --add in place of --replace")
               .formatted(request.site(), String.join(", ", shrunk.stream().sorted().toList())));
@@ -347,8 +378,9 @@ public final class Difference implements Closeable {
 
   private void requireNothingOmitted(BatchComparison.Shared shared) throws IOException {
     Omissions.Rest rest = restOf(shared);
-    MissedDeals.requireNone(shared, rest);
-    findings.merges.check(shared, rest);
+    Stops stops = request.stops();
+    stops.note(() -> MissedDeals.requireNone(shared, rest));
+    stops.note(() -> findings.merges.check(shared, rest));
     findings.deathsWithoutDate.forEach(
         death ->
             findings.omissions.noteStoredDeath(
@@ -360,12 +392,12 @@ public final class Difference implements Closeable {
           .wanted(shared)
           .forEach((int patient) -> findings.omissions.noteStoredDeath(patient));
     }
-    findings.omissions.check(request, shared.patients(), rest);
-    findings.dependents.check(request, shared.patients(), rest);
-    findings.personRows.check(shared, rest);
-    findings.wards.check(request, rest);
-    findings.doubledTransfers.check(request);
-    findings.joinedDischarges.check(shared);
+    stops.note(() -> findings.omissions.check(request, shared.patients(), rest));
+    stops.note(() -> findings.dependents.check(request, shared.patients(), rest));
+    stops.note(() -> findings.personRows.check(shared, rest));
+    stops.note(() -> findings.wards.check(request, rest));
+    stops.note(() -> findings.doubledTransfers.check(request));
+    stops.note(() -> findings.joinedDischarges.check(shared));
     if (dateMoves != null && request.order().kind() == LoadOrder.Kind.RESOURCES) {
       findings.borrowedDates.reportTo(crosscheck);
       DateMoves.forEachNewBirth(
@@ -373,8 +405,8 @@ public final class Difference implements Closeable {
           birth ->
               findings.waits.noteBirth(shared.patients().numberOf(birth.patient()), birth, shared));
     }
-    findings.waits.check(shared, rest);
-    findings.borrowedDates.check(request, rest);
+    stops.note(() -> findings.waits.check(shared, rest));
+    stops.note(() -> findings.borrowedDates.check(request, rest));
   }
 
   private void noteGained(List<Event> events, BatchComparison.Shared shared) {

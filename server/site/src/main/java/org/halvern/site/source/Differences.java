@@ -37,6 +37,7 @@ final class Differences {
   /** The sources of the stored rows that made an event unnecessary. */
   final Set<String> reliedOn = new HashSet<>();
 
+  final ReplacedPatients replaced = new ReplacedPatients();
   final Omissions omissions = new Omissions();
   final Dependents dependents = new Dependents();
   final PersonRows personRows = new PersonRows();
@@ -123,6 +124,7 @@ final class Differences {
     addAll(newByTable, more.newByTable);
     addAll(newBySystem, more.newBySystem);
     patients.or(more.patients);
+    replaced.add(more.replaced);
     omissions.add(more.omissions);
     dependents.add(more.dependents);
     personRows.add(more.personRows);
@@ -156,6 +158,7 @@ final class Differences {
   long heapBytes() {
     return eventBytes
         + Held.inTables(beforeDeath)
+        + replaced.heapBytes()
         + omissions.heapBytes()
         + dependents.heapBytes()
         + Held.inEntries(survivors.size())

@@ -49,7 +49,9 @@ public final class LegacyEvents {
     boolean chosen =
         request.order().mode() == Mode.ADD
             || (request.source().getBesideLegacy()
-                && (request.replaces() || legacy.getEmptiedAt() > 0));
+                && (request.order().mode() == Mode.REPLACE
+                    || request.isOfSomePatients()
+                    || legacy.getEmptiedAt() > 0));
     if (request.isDataSet() && !chosen && !findings.patients.isEmpty()) {
       stored.scan(
           ROWS,

@@ -75,9 +75,8 @@ final class LegacyRows implements Closeable {
     }
   }
 
-  /** Passes on the rows that go, and returns a comparison. Refuses unless that is confirmed. */
-  List<String> remove(LoadRequest request, Differences findings, Consumer<Row> remove)
-      throws IOException {
+  /** Passes on the rows that go, and stops the load with a comparison. */
+  void remove(LoadRequest request, Differences findings, Consumer<Row> remove) throws IOException {
     if (request.isDataSet() && findings.events > 0 && !hasOrigins) {
       throw new Refusal(
           Refusal.Kind.BAD_INPUT, "--instead-of legacy needs the command of the site's release");
@@ -92,14 +91,10 @@ final class LegacyRows implements Closeable {
           remove.accept(row);
         });
     List<String> lines = compare(removed, findings);
-    if (!request.order().confirmed()) {
-      throw new Refusal(
-          Refusal.Kind.BAD_INPUT,
-          ("--instead-of legacy removes what the first release stored from this data set's rows at"
-                  + " site %s:%n%s%nIf that is right, run it again with --yes")
-              .formatted(request.site(), String.join(System.lineSeparator(), lines)));
-    }
-    return lines;
+    request.stop(
+        ("--instead-of legacy removes what the first release stored from this data set's rows at"
+                + " site %s:%n%s%nIf that is right, run it again with --yes")
+            .formatted(request.site(), String.join(System.lineSeparator(), lines)));
   }
 
   /** Finds the events of rows that have changed since, or that this release reads otherwise. */

@@ -3,6 +3,7 @@ package org.halvern.site.source;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.halvern.formats.source.KeptRows;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadOrder.Mode;
 import org.halvern.formats.source.LoadOrder.PatientIds;
@@ -23,20 +24,40 @@ import org.jspecify.annotations.Nullable;
 /**
  * An order for a source, as that source stood.
  *
- * @param name empty for events that only add, and keep whatever source they name
- * @param sources all that the site knows, by name
- * @param seemsRepeated whether such events begin with one that is stored
+ * <p>It also collects the load's {@link Stops}.
  */
-public record LoadRequest(
-    String site, String name, Map<String, Source> sources, LoadOrder order, boolean seemsRepeated) {
+public final class LoadRequest {
+  private final String site;
+  private final String name;
+  private final Map<String, Source> sources;
+  private final LoadOrder order;
+  private final boolean seemsRepeated;
+  private final Stops stops;
 
-  public LoadRequest {
+  /**
+   * @param name empty for events that only add, and keep whatever source they name
+   * @param sources all that the site knows, by name
+   * @param seemsRepeated whether such events begin with one that is stored
+   */
+  public LoadRequest(
+      String site,
+      String name,
+      Map<String, Source> sources,
+      LoadOrder order,
+      boolean seemsRepeated) {
+    this.site = site;
+    this.name = name;
+    this.sources = sources;
+    this.order = order;
+    this.seemsRepeated = seemsRepeated;
+    stops = new Stops(order);
     if (!order.insteadOf().isEmpty() && SourceNames.check(order.insteadOf()).equals(name)) {
       throw new Refusal(
           Refusal.Kind.BAD_INPUT, "--instead-of names the load's own source; give --replace");
     }
     Source source = sources.getOrDefault(name, Source.getDefaultInstance());
-    if (changesIds(source, order) && order.mode() != Mode.REPLACE) {
+    if (changesIds(source, order)
+        && (order.mode() != Mode.REPLACE || order.kept().scope() == KeptRows.Scope.PATIENTS)) {
       throw new Refusal(
           Refusal.Kind.BAD_INPUT,
           "the source %s was loaded with --ids %s; to change that, load all of it with --replace"
@@ -46,6 +67,31 @@ public record LoadRequest(
 
   public static LoadRequest plain(String site, boolean seemsRepeated) {
     return new LoadRequest(site, "", Map.of(), LoadOrder.PLAIN, seemsRepeated);
+  }
+
+  String site() {
+    return site;
+  }
+
+  String name() {
+    return name;
+  }
+
+  Map<String, Source> sources() {
+    return sources;
+  }
+
+  public LoadOrder order() {
+    return order;
+  }
+
+  Stops stops() {
+    return stops;
+  }
+
+  /** Notes a doubt that only {@code --yes} overrides. */
+  void stop(String reason) {
+    stops.add(reason);
   }
 
   /** The source's remembered choice, as an order spells it. */
@@ -67,7 +113,8 @@ public record LoadRequest(
             .setKeepsIds(true)
             .setDeals(order.crosscheck().dealsAfter())
             .setHoldsRepeats(true)
-            .setConfirmed(order.confirmed())
+            .setKeptChange(keepsRows() ? source().getKeptChange() : order.kept().change())
+            .addAllUnkeptTables(keepsRows() ? source().getUnkeptTablesList() : List.of())
             .setHoldsRevised(replaces() && !isDataSet())
             .setBesideLegacy(
                 order.mode() == Mode.ADD || replacesLegacy() || source().getBesideLegacy())
@@ -79,6 +126,11 @@ public record LoadRequest(
       change.setExports(exports().after());
     }
     return order.insteadOf().isEmpty() ? change : change.addEmptied(order.insteadOf());
+  }
+
+  /** Whether it leaves the source's data set as it is. */
+  private boolean keepsRows() {
+    return !isDataSet() && !replaces();
   }
 
   Source source() {
@@ -188,8 +240,17 @@ public record LoadRequest(
         .toList();
   }
 
+  /** Whether its events take the place of the source's, for all patients or for those listed. */
   boolean replaces() {
-    return order.mode() == Mode.REPLACE;
+    return order.mode() == Mode.REPLACE || isOfKeptRows();
+  }
+
+  boolean isOfKeptRows() {
+    return order.kept().scope() != KeptRows.Scope.NONE;
+  }
+
+  boolean isOfSomePatients() {
+    return order.kept().scope() == KeptRows.Scope.PATIENTS;
   }
 
   boolean replaces(String table) {

@@ -114,21 +114,30 @@ final class Omissions {
 
   void check(LoadRequest request, PatientTable patients, Rest rest) {
     if (hasNewSite) {
-      rest.scan(
-          _ -> true,
-          _ -> true,
-          _ -> {
-            throw new Refusal(
-                Refusal.Kind.BAD_INPUT,
-                ("site %s holds resources that this load lacks, and a site that is new to the source"
-                        + " would not know their versions. Deal a whole export with --replace first; or"
-                        + " give --yes, and never load an older export")
-                    .formatted(request.site()));
-          });
+      request
+          .stops()
+          .note(
+              () ->
+                  rest.scan(
+                      _ -> true,
+                      _ -> true,
+                      _ -> {
+                        throw new Refusal(
+                            Refusal.Kind.BAD_INPUT,
+                            ("site %s holds resources that this load lacks, and a site that is new to the source"
+                                    + " would not know their versions. Deal a whole export with --replace first; or"
+                                    + " give --yes, and never load an older export")
+                                .formatted(request.site()));
+                      }));
     }
     if (namesEarlierProvider) {
-      throw refusal(
-          request, "names a provider whose specialty only an earlier load had", "provider");
+      request
+          .stops()
+          .add(
+              refusal(
+                  request,
+                  "names a provider whose specialty only an earlier load had",
+                  "provider"));
     }
     for (NeededRows need : Sets.union(ofAll, ofPatients.keySet())) {
       IntLongHashMap times = ofPatients.getOrDefault(need, new IntLongHashMap());
@@ -137,7 +146,7 @@ final class Omissions {
           patient -> need.isOfAll() || times.containsKey(patient),
           row -> {
             if (isNeeded(need, row, times.get(patients.numberOf(row.patient())))) {
-              throw refusal(request, cause(need), Differences.tableOf(row));
+              request.stops().add(refusal(request, cause(need), Differences.tableOf(row)));
             }
           });
     }

@@ -287,9 +287,12 @@ final class PatientMerges {
   private static Event move(
       Row row, Filing filing, BatchComparison.Shared shared, Difference difference) {
     Event old = row.event();
-    if (UndatedDeaths.isDeath(old) && !shared.request().order().confirmed()) {
+    if (UndatedDeaths.isDeath(old)) {
       // It counts unless the survivor's resource tells of death, which only the command reads.
-      throw lacking(shared.request(), "moves a patient whose death only an earlier load had");
+      shared
+          .request()
+          .stops()
+          .add(lacking(shared.request(), "moves a patient whose death only an earlier load had"));
     }
     Event moved = Records.onto(ofPatient(old, old.revision(), filing.patient), filing.record);
     shared.kept().add(row);

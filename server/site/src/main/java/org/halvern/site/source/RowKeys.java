@@ -117,9 +117,14 @@ final class RowKeys implements Closeable {
     }
     boolean mayBeAnotherCause =
         stored.localDate() == deathDates.get(patient) && !stored.details().rowCodes().isEmpty();
-    if (mayBeAnotherCause && !request.order().confirmed()) {
-      throw Omissions.refusal(
-          request, "has a death on the date of a stored one, which may be a further cause", DEATHS);
+    if (mayBeAnotherCause) {
+      request
+          .stops()
+          .add(
+              Omissions.refusal(
+                  request,
+                  "has a death on the date of a stored one, which may be a further cause",
+                  DEATHS));
     }
     return !mayBeAnotherCause;
   }

@@ -196,9 +196,8 @@ public final class StoredCorrections {
 
   /** Release 0.2 stored an event file's corrections among the rows of its source's extract. */
   void requireNoOldOneGoes(NewestRows stored, Predicate<Row> goes) {
-    if (request.order().confirmed()
-        || !(request.mayMixCorrections(request.name())
-            || request.mayMixCorrections(request.order().insteadOf()))) {
+    if (!(request.mayMixCorrections(request.name())
+        || request.mayMixCorrections(request.order().insteadOf()))) {
       return;
     }
     stored.scanCorrections(
@@ -208,8 +207,7 @@ public final class StoredCorrections {
           if (goes.test(row)
               && request.mayMixCorrections(details.source())
               && !HolderRows.mayBeOne(details)) {
-            throw new Refusal(
-                Refusal.Kind.BAD_INPUT,
+            request.stop(
                 ("at site %s, this load would remove the event %s or lower its revision. That may be"
                         + " a correction, which release 0.2.0 stored among its source's rows. To keep such"
                         + " corrections, first load them again with higher revisions; to undo them, give --yes")

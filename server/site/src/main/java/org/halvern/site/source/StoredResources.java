@@ -36,7 +36,7 @@ final class StoredResources {
 
   /** Whether the event's version of its resource takes the place of the stored one, if any. */
   boolean overtakes(Event event, StoredIds.Ids ids, String sentId) {
-    if (shared.isFresh()) {
+    if (shared.isFresh() || request.isOfKeptRows()) {
       return true;
     }
     ResourceVersion version = ResourceVersion.of(event);
@@ -70,9 +70,8 @@ final class StoredResources {
   }
 
   private void passOverSubset(Event event, String resource, ResourceVersion stored) {
-    if (ResourceVersion.of(event).orderAgainst(stored) > 0 && !request.order().confirmed()) {
-      throw new Refusal(
-          Refusal.Kind.BAD_INPUT,
+    if (ResourceVersion.of(event).orderAgainst(stored) > 0) {
+      request.stop(
           ("site %s has a whole %s of which this export has a later version that is marked"
                   + " SUBSETTED, and so replaces nothing. Export it without _elements, or give --yes"
                   + " to pass such copies over")
@@ -156,13 +155,10 @@ final class StoredResources {
   }
 
   private void requireConfirmed(String cause, Event event) {
-    if (!request.order().confirmed()) {
-      throw new Refusal(
-          Refusal.Kind.BAD_INPUT,
-          ("at site %s, this export %s. Leave it out if it was loaded before; or else send a whole"
-                  + " export with --replace, or give --yes to take it for the newest")
-              .formatted(request.site(), cause.formatted(Differences.tableOf(event))));
-    }
+    request.stop(
+        ("at site %s, this export %s. Leave it out if it was loaded before; or else send a whole"
+                + " export with --replace, or give --yes to take it for the newest")
+            .formatted(request.site(), cause.formatted(Differences.tableOf(event))));
   }
 
   private void overtakeVisit(Event event, StoredIds.Ids ids, String visit, List<Row> rows) {

@@ -183,7 +183,7 @@ public final class BulkLoader {
         Logged logged =
             writer.commit(List.copyOf(head), change.toBuilder().setCounts(counts).build());
         LoadReport saved = commits.report(logged);
-        return new LoadReport(saved.version(), head.size(), saved.stored(), 0, 0, 0, List.of());
+        return LoadReport.ofAdded(saved.version(), head.size(), saved.stored());
       }
       head.add(event);
       headBytes += event.heapBytes();

@@ -117,7 +117,8 @@ record LoadCommits(SiteLog log, SiteState state) {
         Math.max(0, verdict.getRemoved() - HandOver.count(counts.getStayingMap())),
         counts.getOutranked(),
         counts.getOutdated(),
-        HandOver.remarks(counts.getStayingMap()));
+        HandOver.remarks(counts.getStayingMap()),
+        List.of());
   }
 
   private Logged adopt(long loadId, Duration timeout) {

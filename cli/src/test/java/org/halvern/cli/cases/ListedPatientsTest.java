@@ -1,0 +1,127 @@
+package org.halvern.cli.cases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.halvern.cli.cases.Hospitals.POTASSIUM;
+import static org.halvern.cli.cases.Hospitals.retraction;
+import static org.halvern.formats.source.KeptRows.ofAll;
+import static org.halvern.formats.source.KeptRows.ofPatients;
+
+import com.google.common.collect.ImmutableSortedMap;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.halvern.client.SiteSource;
+import org.halvern.formats.EventFields;
+import org.halvern.formats.EventStream;
+import org.halvern.formats.source.KeptRows;
+import org.halvern.formats.source.ListedPatient;
+import org.halvern.formats.source.LoadOrder;
+import org.halvern.formats.source.LoadOrder.Kind;
+import org.halvern.formats.source.LoadOrder.Mode;
+import org.halvern.formats.source.LoadReport;
+import org.halvern.formats.source.RowIds;
+import org.halvern.model.Details;
+import org.halvern.model.Event;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A site's side of a load from kept rows, with orders that no command would send too. */
+final class ListedPatientsTest {
+  private static final List<String> TABLES = List.of("measurement");
+
+  private Hospitals sites;
+  private SiteSource source;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws IOException {
+    sites = new Hospitals(folder, List.of("a"));
+    source = new SiteSource(sites.client(), "a", "omop");
+  }
+
+  @AfterEach
+  void stop() {
+    sites.close();
+  }
+
+  @Test
+  void onlyTheListedPatientsAreReplaced() {
+    add(ofAll(0, 1), result("p1", 1), result("p1", 2), result("p2", 3), result("p3", 4));
+    Event[] delta = {result("p1", 1), listed("p1"), listed("p3"), listed("p4"), result("p4", 5)};
+
+    LoadReport report = add(ofPatients(1, 2), delta);
+
+    assertThat(List.of(report.events(), report.stored(), report.removed()))
+        .containsExactly(2L, 1L, 2L);
+    assertThat(sites.with(POTASSIUM)).containsExactly("p1 1.0", "p2 3.0", "p4 5.0");
+    assertThat(source.state().change()).isEqualTo(2);
+    assertThat(add(ofPatients(1, 2), delta).stored()).isZero();
+    assertThatThrownBy(() -> add(ofPatients(1, 3), listed("p2")))
+        .hasMessageContaining("another command");
+    assertThatThrownBy(() -> add(ofPatients(2, 3), result("p2", 6)))
+        .hasMessageContaining("does not list");
+    source.unload();
+    assertThat(source.state().change()).isZero();
+  }
+
+  @Test
+  void anUnlistedPatientsCorrectionIsStillKnownLater() {
+    add(ofAll(0, 1), result("p1", 1), result("p2", 2));
+    sites.write("a", retraction(sites.only("p2", POTASSIUM)));
+    add(ofPatients(1, 2), listed("p1"), result("p1", 3));
+
+    assertThatThrownBy(() -> add(ofPatients(2, 3), listed("p2"), result("p2", 4)))
+        .hasMessageContaining("may be the same one");
+    add(ofPatients(2, 3), listed("p2"), result("p2", 2), result("p2", 4));
+    assertThat(sites.with(POTASSIUM)).containsExactly("p1 3.0", "p2 4.0");
+  }
+
+  @Test
+  void eventsOfRowsThatWereNotKeptAreNeverReplacedByADelta() {
+    Event visit = event("visit_occurrence", "p1", 9);
+    send(
+        order(Kind.TABLES, Mode.REPLACE, List.of("measurement", "visit_occurrence")),
+        result("p1", 1),
+        visit);
+    assertThatThrownBy(() -> add(ofAll(0, 1), result("p1", 2)))
+        .hasMessageContaining("one whole extract");
+
+    LoadOrder part = order(Kind.TABLES, Mode.REPLACE, TABLES).with(ofAll(0, 1));
+    assertThatThrownBy(() -> send(part, result("p1", 1))).hasMessageContaining("visit_occurrence");
+    assertThat(send(part.asConfirmed(), result("p1", 1)).stops()).hasSize(1);
+    assertThat(source.state().unkeptTables()).containsExactly("visit_occurrence");
+    assertThatThrownBy(() -> add(ofPatients(1, 2), listed("p1")))
+        .hasMessageContaining("one whole extract");
+    assertThat(sites.events()).hasSize(2);
+  }
+
+  private LoadReport add(KeptRows kept, Event... events) {
+    return send(order(Kind.TABLES, Mode.ADD, TABLES).with(kept), events);
+  }
+
+  private LoadReport send(LoadOrder order, Event... events) {
+    return source.load(order, body -> body.write(EventStream.encode(List.of(events))));
+  }
+
+  private static LoadOrder order(Kind kind, Mode mode, List<String> tables) {
+    return new LoadOrder(kind, mode, "", false, LoadOrder.PatientIds.NETWORK, tables, Map.of(), 0);
+  }
+
+  private static Event listed(String patient) {
+    return ListedPatient.asEvent(patient);
+  }
+
+  private static Event result(String patient, int value) {
+    return event("measurement", patient, value);
+  }
+
+  private static Event event(String table, String patient, int value) {
+    var tags = ImmutableSortedMap.of("table", table);
+    Event event =
+        EventFields.of("-", 1, patient, POTASSIUM, 0, value, "", Details.NONE.withTags(tags));
+    return event.withId(RowIds.ofContent("", event, RowIds.hashOfTags(tags)));
+  }
+}

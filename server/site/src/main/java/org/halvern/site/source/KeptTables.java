@@ -1,0 +1,74 @@
+package org.halvern.site.source;
+
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.halvern.formats.source.KeptRows;
+import org.halvern.formats.source.LoadOrder;
+import org.halvern.model.Refusal;
+import org.halvern.site.proto.Source;
+import org.halvern.storage.NewestRows;
+import org.halvern.storage.SourceRows;
+
+/** Keeps a load from replacing stored events whose rows the command never had. */
+final class KeptTables {
+  private KeptTables() {}
+
+  /** Returns the tables whose events will come from no kept rows once the load has counted. */
+  static List<String> check(LoadRequest request, NewestRows stored) {
+    KeptRows kept = request.order().kept();
+    Source source = request.source();
+    if (kept.scope() == KeptRows.Scope.NONE) {
+      return List.of();
+    } else if (source.getKeptChange() != kept.follows()
+        && source.getKeptChange() != kept.change()) {
+      throw new Refusal(
+          Refusal.Kind.CONFLICT,
+          "another command has loaded or unloaded the source %s at site %s meanwhile; run the load again"
+              .formatted(request.name(), request.site()));
+    }
+    if (request.order().mode() != LoadOrder.Mode.REPLACE || request.isOfSomePatients()) {
+      requireAllKept(request, stored);
+      return List.of();
+    }
+    List<String> others =
+        request.coversEveryTable()
+            ? List.of()
+            : tablesWithEvents(request, stored, request.order().tables());
+    if (!others.isEmpty()) {
+      request.stop(
+          ("at site %s, the source %s also has events of %s, whose rows are neither in this load nor"
+                  + " kept. Dates and stays may depend on them. Send the whole extract; or give --yes"
+                  + " to leave those events as they are, and deltas stay refused")
+              .formatted(request.site(), request.name(), String.join(", ", others)));
+    }
+    return others;
+  }
+
+  private static void requireAllKept(LoadRequest request, NewestRows stored) {
+    Source source = request.source();
+    List<String> unkept =
+        source.getKeptChange() == 0
+            ? tablesWithEvents(request, stored, List.of())
+            : source.getUnkeptTablesList();
+    if (!unkept.isEmpty()) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT,
+          ("at site %s, the source %s has events of %s whose rows were not kept, so nothing can be"
+                  + " added to it. Load one whole extract with --replace")
+              .formatted(request.site(), request.name(), String.join(", ", unkept)));
+    }
+  }
+
+  private static List<String> tablesWithEvents(
+      LoadRequest request, NewestRows stored, List<String> except) {
+    SortedSet<String> tables = new TreeSet<>();
+    if (request.holdsRows()) {
+      stored.forEachVariant(
+          SourceRows.named(request.name()).where(row -> !except.contains(Differences.tableOf(row))),
+          variant -> tables.add(Differences.tableOf(variant)));
+    }
+    tables.remove("");
+    return List.copyOf(tables);
+  }
+}

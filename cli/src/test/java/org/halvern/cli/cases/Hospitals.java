@@ -31,7 +31,7 @@ final class Hospitals implements AutoCloseable {
   Hospitals(Path folder, List<String> names) throws IOException {
     this.folder = folder;
     this.names = new ArrayList<>(names);
-    cluster = new InProcessCluster(folder.resolve("cluster"), names);
+    cluster = new InProcessCluster(clusterFolder(), names);
     cluster.start();
     client = cluster.client();
   }
@@ -41,6 +41,10 @@ final class Hospitals implements AutoCloseable {
     names.add(site);
     client.close();
     client = cluster.client();
+  }
+
+  Path clusterFolder() {
+    return folder.resolve("cluster");
   }
 
   HalvernClient client() {

@@ -56,6 +56,16 @@ final class Middleman implements AutoCloseable {
     refused.set(url);
   }
 
+  /** For a request that need not come. */
+  void disarm() {
+    trap.set(null);
+  }
+
+  /** Another process can have it as its proxy. */
+  InetSocketAddress address() {
+    return server.getAddress();
+  }
+
   private void relay(HttpExchange exchange) throws IOException {
     try (exchange) {
       String url = refused.get();

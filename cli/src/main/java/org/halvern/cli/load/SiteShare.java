@@ -56,7 +56,8 @@ final class SiteShare implements Closeable {
   KnownCorrections.AtSite corrections() {
     return new KnownCorrections.AtSite(
         CorrectedIds.of(corrections.ids()),
-        corrections.names().stream().map(StoredIds::new).toList());
+        corrections.names().stream().map(StoredIds::new).toList(),
+        wasLoaded() || !insteadOf.isEmpty());
   }
 
   /** Rows were joined and dealt by the corrections that the site had when the reading began. */

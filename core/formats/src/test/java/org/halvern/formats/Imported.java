@@ -57,6 +57,33 @@ public record Imported(Map<Event, Integer> siteOfEvent, Intake intake) {
     return lines;
   }
 
+  /** As the files of rules write an event. */
+  public static String shown(Event event) {
+    var details = event.details();
+    if (event.deleted()) {
+      return "takes back a " + details.tags().get("table");
+    }
+    var text = new StringBuilder(event.patient() + " " + event.code().replace("SNOMED:", "$"));
+    text.append(' ').append(shown(event.time()));
+    if (details.end() != null) {
+      text.append("..").append(details.end().isOpen() ? "open" : shown(details.end().time()));
+    }
+    if (event.hasValue()) {
+      text.append(" = ").append(new BoundedValue(event.value(), details.bound()).text());
+      text.append(' ').append(event.unit());
+    }
+    for (String key : List.of("result", "range_low", "range_high", "days_supply")) {
+      if (details.tags().containsKey(key)) {
+        text.append(' ').append(key).append('=').append(details.tags().get(key));
+      }
+    }
+    return text.toString().strip();
+  }
+
+  private static String shown(long time) {
+    return EventTimes.format(time).replace("T00:00:00Z", "").replace(":00:00Z", "");
+  }
+
   Map<String, Long> skippedByReason() {
     Map<String, Long> skipped = new HashMap<>();
     for (var tally : intake.tallies().values()) {

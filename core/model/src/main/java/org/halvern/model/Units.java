@@ -4,9 +4,11 @@ import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Sets;
 import java.text.Normalizer;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -96,6 +98,11 @@ public final class Units {
       IN_CAPITALS.stream().collect(Collectors.toUnmodifiableMap(Ascii::toUpperCase, unit -> unit));
 
   private Units() {}
+
+  /** Every spelling that the tables have of a unit, or of a part of one between slashes. */
+  public static Set<String> factorSpellings() {
+    return Sets.union(BY_FACTOR.keySet(), BY_WHOLE.keySet());
+  }
 
   public static boolean areSame(String one, String other) {
     return one.equals(other) || canonical(one).equals(canonical(other));

@@ -6,6 +6,7 @@ import org.halvern.formats.BadField;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.Field;
 import org.halvern.formats.dataset.Fact.Role;
+import org.halvern.formats.earlier.Release;
 import org.halvern.formats.source.Awaited;
 import org.halvern.formats.source.Memos;
 import org.halvern.formats.source.NeededRows;
@@ -56,7 +57,9 @@ public final class Entry {
   /** Null unless later versions of the row replace its events. */
   @Nullable ResourceVersion version;
 
-  /** The row as release 0.2 read it, if this or another row of the patient was read otherwise. */
+  Release rules = Release.CURRENT;
+
+  /** The row as an earlier release read it, if this or another row of the patient differed then. */
   @Nullable Entry previous;
 
   /** The codes of the events that it gives for a whole stay, or a whole time in intensive care. */
@@ -104,6 +107,11 @@ public final class Entry {
 
   public String patient() {
     return patient;
+  }
+
+  /** Empty for none. */
+  public String visit() {
+    return visit;
   }
 
   /** Leaves the row out, whatever is added to it. The first reason counts. */
@@ -267,6 +275,19 @@ public final class Entry {
         version == null
             ? wait.asMemo(id, table, ResourceVersion.UNKNOWN, "")
             : wait.asMemo(id, table, version, rowKey));
+  }
+
+  Entry oldest() {
+    return previous == null ? this : previous.oldest();
+  }
+
+  /** Takes the readings that are newer than that release's off the chain. */
+  Entry asReadBy(Release release) {
+    if (previous != null && previous.rules.compareTo(release) <= 0) {
+      return previous.asReadBy(release);
+    }
+    rules = release;
+    return this;
   }
 
   void givesFor(String code, Entry dating, List<Entry> rows) {

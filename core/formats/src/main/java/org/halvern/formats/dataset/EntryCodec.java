@@ -9,6 +9,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import org.halvern.formats.earlier.Release;
 import org.halvern.formats.source.ResourceVersion;
 import org.halvern.formats.table.When;
 import org.halvern.model.Bound;
@@ -28,6 +29,7 @@ final class EntryCodec {
   private static final When.Precision[] PRECISIONS = When.Precision.values();
   private static final StayRows.Edge[] EDGES = StayRows.Edge.values();
   private static final Bound.Kind[] BOUNDS = Bound.Kind.values();
+  private static final RowPart.Kind[] PARTS = RowPart.Kind.values();
   private static final int OPEN = 1;
   private static final int INTENSIVE_CARE = 2;
   private static final int HAS_VALUE = 4;
@@ -112,6 +114,7 @@ final class EntryCodec {
     }
     out.writeBoolNoTag(entry.previous != null);
     if (entry.previous != null) {
+      out.writeUInt32NoTag(entry.previous.rules.ordinal());
       write(entry.previous, out);
     }
   }
@@ -140,7 +143,11 @@ final class EntryCodec {
     for (int left = in.readUInt32(); left > 0; left--) {
       readFact(in, entry);
     }
-    entry.previous = in.readBool() ? read(in) : null;
+    if (in.readBool()) {
+      Release rules = Release.values()[in.readUInt32()];
+      entry.previous = read(in);
+      entry.previous.rules = rules;
+    }
     return entry;
   }
 
@@ -151,6 +158,7 @@ final class EntryCodec {
     writeWhen(fact.fallback, out);
     out.writeStringNoTag(fact.partOf);
     out.writeUInt32NoTag(fact.edge.ordinal());
+    writePart(fact.part, out);
     writeWords(fact.tags, out);
     out.writeUInt32NoTag(fact.codes.size());
     for (Fact.Code code : fact.codes) {
@@ -201,6 +209,7 @@ final class EntryCodec {
     fact.fallback = readWhen(in);
     fact.partOf = in.readString();
     fact.edge = EDGES[in.readUInt32()];
+    fact.part = readPart(in);
     fact.tags = readWords(in);
     for (int left = in.readUInt32(); left > 0; left--) {
       String code = readWord(in);
@@ -230,6 +239,22 @@ final class EntryCodec {
     if ((flags & HAS_FORMER) != 0) {
       fact.former = new Fact.Former(readTime(in), readTime(in), in.readDouble(), readWord(in));
     }
+  }
+
+  private void writePart(@Nullable RowPart part, CodedOutputStream out) throws IOException {
+    out.writeUInt32NoTag(part == null ? 0 : part.kind().ordinal() + 1);
+    if (part != null) {
+      writeWord(part.thing(), out);
+      out.writeStringNoTag(part.link());
+      writeWord(part.ownCode(), out);
+    }
+  }
+
+  private @Nullable RowPart readPart(CodedInputStream in) throws IOException {
+    int kind = in.readUInt32();
+    return kind == 0
+        ? null
+        : new RowPart(PARTS[kind - 1], readWord(in), in.readString(), readWord(in));
   }
 
   private static void writeWhen(@Nullable When when, CodedOutputStream out) throws IOException {

@@ -5,7 +5,7 @@ import static org.halvern.formats.table.When.fullTime;
 import java.util.ArrayList;
 import java.util.List;
 import org.halvern.formats.EventFields;
-import org.halvern.formats.table.Mended;
+import org.halvern.formats.earlier.Mended;
 import org.halvern.formats.table.When;
 import org.halvern.model.Bound;
 import org.halvern.model.RepeatedTags;
@@ -62,6 +62,7 @@ public final class Fact {
   double endAge = Double.NaN;
   String partOf = "";
   StayRows.Edge edge = StayRows.Edge.NONE;
+  @Nullable RowPart part;
   double value = Double.NaN;
   Bound bound = Bound.EXACT;
   String unit = "";
@@ -114,7 +115,7 @@ public final class Fact {
   /** Says that it has not ended, whatever end is written. */
   public Fact open() {
     open = true;
-    holdsEveryLaterWard = role == Role.INPATIENT_VISIT && Mended.or(false, true);
+    holdsEveryLaterWard = role == Role.INPATIENT_VISIT && Mended.in03(false, true);
     return this;
   }
 
@@ -188,7 +189,13 @@ public final class Fact {
 
   /** Says that this admission ends with a row that is marked {@link #endsStay}. */
   public Fact awaitsDischarge() {
-    edge = Mended.or(StayRows.Edge.START, StayRows.Edge.START_IN_FILE_ORDER);
+    edge = Mended.in03(StayRows.Edge.START, StayRows.Edge.START_IN_FILE_ORDER);
+    return this;
+  }
+
+  /** Says that another of the patient's rows may tell of the same happening. */
+  public Fact asPart(RowPart ofHappening) {
+    part = ofHappening;
     return this;
   }
 
@@ -246,7 +253,7 @@ public final class Fact {
 
   /** All text of a data set's events passes through here. */
   static String normal(String text) {
-    return Mended.or(EventFields.normal(text), text);
+    return Mended.in03(EventFields.normal(text), text);
   }
 
   static List<String> withTag(List<String> tags, String key, String written) {

@@ -52,7 +52,7 @@ final class FormerIds {
     // Release 0.1 gave events for these that this one does not.
     boolean mayHaveMore = events.isEmpty() || row.facts.stream().anyMatch(Fact::isVisit);
     long time = mayHaveMore ? LegacyClaim.ANY_TIME : events.getFirst().time();
-    Entry read = row.previous == null ? row : row.previous;
+    Entry read = row.oldest();
     if (!read.table.isEmpty()
         && !patientOf(read).isEmpty()
         && Math.max(originOf(read).length(), patientOf(read).length())

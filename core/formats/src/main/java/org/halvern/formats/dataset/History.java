@@ -63,6 +63,7 @@ record History(EventMaker maker, SiteChooser siteChooser, Terms terms) {
     if (!terms.adds() && entries.stream().noneMatch(entry -> entry.skippedIfAlone.isEmpty())) {
       entries.forEach(entry -> entry.skip(entry.skippedIfAlone));
     }
+    RowParts.join(entries);
     StayRows.pair(entries);
     List<Happening> happenings = SoundDates.of(entries);
     Stays.settle(

@@ -16,8 +16,9 @@ import org.halvern.formats.EventFields;
 import org.halvern.formats.EventSink;
 import org.halvern.formats.Pipeline;
 import org.halvern.formats.dataset.History.Outcome;
+import org.halvern.formats.earlier.Mended;
 import org.halvern.formats.source.Declared;
-import org.halvern.formats.table.Mended;
+import org.halvern.formats.table.Row;
 import org.halvern.formats.table.Table;
 import org.halvern.model.Event;
 import org.jspecify.annotations.Nullable;
@@ -120,7 +121,10 @@ public final class Intake {
         requiredColumns,
         row -> {
           try {
-            return ready(Mended.convert(row, conversion));
+            return ready(
+                terms.mayMeetEarlierReadings()
+                    ? withEarlierReadings(row, conversion)
+                    : conversion.convert(row));
           } catch (BadField e) {
             throw row.bad(0, String.valueOf(e.getMessage()));
           }
@@ -133,16 +137,25 @@ public final class Intake {
     return tallies.computeIfAbsent(file, _ -> new RowCounts(tallies.size()));
   }
 
-  private Ready ready(Mended.Readings<Entry> readings) {
-    Entry previous = readings.previous();
-    if (previous != null) {
+  private static Entry withEarlierReadings(Row row, Table.Conversion<Entry> conversion)
+      throws IOException {
+    List<Entry> earlier = new ArrayList<>(0);
+    Entry current =
+        Mended.convert(
+            row,
+            conversion,
+            (release, read) -> {
+              read.rules = release;
+              earlier.add(read);
+            });
+    for (Entry previous : earlier) {
       dropEmptyFacts(previous);
       if (!previous.skipped.isEmpty()) {
         previous.facts.clear();
       }
-      readings.current().previous = previous;
+      current.oldest().previous = previous;
     }
-    return ready(readings.current());
+    return current;
   }
 
   private static void dropEmptyFacts(Entry entry) {
@@ -250,7 +263,7 @@ public final class Intake {
             accounts.rowsDealtByHash += outcome.byHash() && !outcome.events().isEmpty() ? 1 : 0;
           }
         };
-    piles.drain(pile -> piles.forEachPatient(pile, history::mayHaveSettledOtherwise, sink));
+    piles.drain(pile -> piles.forEachPatient(pile, sink));
     return accounts;
   }
 

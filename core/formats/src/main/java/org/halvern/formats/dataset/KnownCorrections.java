@@ -15,21 +15,33 @@ public final class KnownCorrections {
 
   /**
    * @param namings one for each name that the source may have had there
+   * @param knowsSource whether the site has had the source, or one whose place it takes
    */
-  public record AtSite(CorrectedIds ids, List<StoredIds> namings) {
-    private boolean mayHave(Event event) {
+  public record AtSite(CorrectedIds ids, List<StoredIds> namings, boolean knowsSource) {
+    private boolean mayHave(String rowId) {
       return !ids.isEmpty()
-          && namings.stream().flatMap(naming -> naming.of(event.id()).all()).anyMatch(ids::mayHave);
+          && namings.stream().flatMap(naming -> naming.of(rowId).all()).anyMatch(ids::mayHave);
     }
   }
 
   private final List<AtSite> sites;
+  private final boolean isSourceKnown;
 
   /**
    * @param sites in the order of their numbers
    */
   public KnownCorrections(List<AtSite> sites) {
     this.sites = sites.stream().allMatch(site -> site.ids.isEmpty()) ? List.of() : sites;
+    isSourceKnown = sites.stream().anyMatch(AtSite::knowsSource);
+  }
+
+  boolean isSourceKnown() {
+    return isSourceKnown;
+  }
+
+  /** Whether any site may have corrected an importer's id, or one of the former ids in it. */
+  boolean mayConcern(String rowId) {
+    return sites.stream().anyMatch(site -> site.mayHave(rowId));
   }
 
   public boolean isEmpty() {
@@ -55,7 +67,7 @@ public final class KnownCorrections {
       Entry entry = row.entry();
       for (int site = 0; site < sites.size(); site++) {
         if ((site == entry.site || !rowSites.containsKey(entry))
-            && row.events().stream().anyMatch(sites.get(site)::mayHave)) {
+            && row.events().stream().map(Event::id).anyMatch(sites.get(site)::mayHave)) {
           rowSites.put(entry, site);
         }
       }

@@ -16,7 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class PatientPiles implements Closeable {
   /** Takes all rows of one patient, in the order read. */
   interface PatientSink {
-    void accept(List<Entry> rows) throws IOException;
+    void accept(PreviousIds.Rows rows) throws IOException;
   }
 
   /** Takes all rows of some patients, as bytes. */
@@ -107,11 +106,8 @@ final class PatientPiles implements Closeable {
 
   /**
    * Decodes one patient at a time, so that their rows are garbage before the collector meets them.
-   *
-   * @param needsPrevious which patients' rows get a previous reading, even if none of them has one
    */
-  void forEachPatient(byte[] pile, Predicate<List<Entry>> needsPrevious, PatientSink sink)
-      throws IOException {
+  void forEachPatient(byte[] pile, PatientSink sink) throws IOException {
     Map<String, IntArrayList> starts = new LinkedHashMap<>();
     for (var in = CodedInputStream.newInstance(pile); !in.isAtEnd(); ) {
       int start = in.getTotalBytesRead();
@@ -122,18 +118,14 @@ final class PatientPiles implements Closeable {
       in.skipRawBytes(end - in.getTotalBytesRead());
     }
     for (IntArrayList ofPatient : starts.values()) {
-      List<Entry> rows = new ArrayList<>(ofPatient.size());
-      for (var start : ofPatient) {
-        rows.add(decode(pile, start.value));
-      }
-      // A row's events depend on the patient's other rows, so those are needed a second time too.
-      if (rows.stream().anyMatch(row -> row.previous != null) || needsPrevious.test(rows)) {
-        for (int i = 0; i < rows.size(); i++) {
-          Entry copy = decode(pile, ofPatient.get(i));
-          rows.get(i).previous = copy.previous == null ? copy : copy.previous;
-        }
-      }
-      sink.accept(rows);
+      sink.accept(
+          () -> {
+            List<Entry> rows = new ArrayList<>(ofPatient.size());
+            for (var start : ofPatient) {
+              rows.add(decode(pile, start.value));
+            }
+            return rows;
+          });
     }
   }
 

@@ -2,65 +2,134 @@ package org.halvern.formats.dataset;
 
 import static java.util.stream.Collectors.toSet;
 
-import com.google.common.collect.Iterables;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.dataset.History.Outcome;
+import org.halvern.formats.earlier.Release;
 import org.halvern.formats.source.RowIds;
 import org.halvern.formats.source.SupersededIds;
 import org.halvern.model.Event;
 
 /**
- * Ties one patient's events to those that release 0.2 made of the same rows, so that a site that it
- * loaded doubles none of them, and keeps their corrections.
+ * Ties one patient's events to those that releases 0.3 and 0.2 made of the same rows, so that a
+ * site that they loaded doubles none of them, and keeps their corrections. Each release's events
+ * are tied to those of the one before, as that release did itself.
  */
 final class PreviousIds {
-  /** More would not fit into an id. */
+  /** Gives all of a patient's rows, as new objects each time, since settling changes them. */
+  interface Rows {
+    List<Entry> copy() throws IOException;
+  }
+
+  /** Of one event. Those with a correction come first. */
   private static final int MAX_COUNTERPARTS = 4;
 
-  private PreviousIds() {}
+  private final Rows rows;
+  private final History history;
 
-  /**
-   * @param entries either all have a previous reading, or none has
-   */
-  static List<Outcome> settle(List<Entry> entries, History history) {
-    List<Outcome> outcomes = history.settle(entries);
-    if (entries.getFirst().previous == null) {
-      return outcomes;
+  /** What earlier releases gave, with the place of its row among the patient's. */
+  private final Map<Event, Integer> earlierEvents = new LinkedHashMap<>();
+
+  private PreviousIds(Rows rows, History history) {
+    this.rows = rows;
+    this.history = history;
+  }
+
+  static List<Outcome> settle(Rows rows, History history) throws IOException {
+    List<Entry> entries = rows.copy();
+    if (!history.terms().mayMeetEarlierReadings()) {
+      return history.settle(entries);
     }
-    // Two spellings of one pseudonym were two patients.
-    Map<String, List<Entry>> patients = new LinkedHashMap<>();
-    for (Entry entry : entries) {
-      Entry previous = Objects.requireNonNull(entry.previous);
-      if (!previous.facts.isEmpty()) {
-        patients.computeIfAbsent(previous.patient, _ -> new ArrayList<>()).add(previous);
-      }
+    var ids = new PreviousIds(rows, history);
+    List<Outcome> outcomes = ids.settleAs(Release.CURRENT, entries);
+    ids.tellOfSuperseded(entries, outcomes);
+    return outcomes;
+  }
+
+  private List<Outcome> settleAs(Release release, List<Entry> entries) throws IOException {
+    Release before = release;
+    if (release == Release.CURRENT && differIn03(entries)) {
+      before = Release.R0_3;
+    } else if (release != Release.R0_2 && differIn02(entries)) {
+      before = Release.R0_2;
+    }
+    if (before == release) {
+      return settleAlone(release, entries);
+    }
+    List<Entry> older = rows.copy();
+    var places = new IdentityHashMap<Entry, Integer>();
+    for (int place = 0; place < entries.size(); place++) {
+      older.set(place, older.get(place).asReadBy(before));
+      entries.get(place).previous = older.get(place);
+      places.put(older.get(place), place);
     }
     var previousEvents = new IdentityHashMap<Entry, List<Event>>();
     var joints = new PreviousJoints(history.terms().corrections());
-    for (List<Entry> rows : patients.values()) {
-      for (Outcome old : history.settleAsBefore(rows)) {
-        previousEvents.put(old.entry(), old.events());
-        joints.add(old);
-      }
+    for (Outcome old : settleAs(before, older)) {
+      previousEvents.put(old.entry(), old.events());
+      old.events().forEach(event -> earlierEvents.put(event, places.get(old.entry())));
+      joints.add(old);
     }
-    return outcomes.stream()
+    return settleAlone(release, entries).stream()
         .map(row -> tie(row, previousEvents.getOrDefault(row.entry().previous, List.of()), joints))
         .toList();
   }
 
-  private static Outcome tie(Outcome row, List<Event> previous, PreviousJoints joints) {
+  private static boolean differIn03(List<Entry> entries) {
+    return entries.stream()
+        .anyMatch(row -> row.previous != null && row.previous.rules == Release.R0_3);
+  }
+
+  private boolean differIn02(List<Entry> entries) {
+    return entries.stream().anyMatch(row -> row.oldest().rules == Release.R0_2)
+        || history.mayHaveSettledOtherwise(entries);
+  }
+
+  private List<Outcome> settleAlone(Release release, List<Entry> entries) {
+    if (release == Release.CURRENT) {
+      return history.settle(entries);
+    }
+    // In release 0.2, two spellings of one pseudonym were two patients.
+    Map<String, List<Entry>> patients = new LinkedHashMap<>();
+    for (Entry entry : entries) {
+      if (!entry.facts.isEmpty()) {
+        patients.computeIfAbsent(entry.patient, _ -> new ArrayList<>()).add(entry);
+      }
+    }
+    return patients.values().stream()
+        .map(own -> release == Release.R0_2 ? history.settleAsBefore(own) : history.settle(own))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private void tellOfSuperseded(List<Entry> entries, List<Outcome> outcomes) {
+    if (earlierEvents.isEmpty()) {
+      return;
+    }
+    Set<String> known = new HashSet<>();
+    outcomes.forEach(row -> row.events().forEach(event -> known.add(RowIds.own(event.id()))));
+    earlierEvents.forEach(
+        (old, place) -> {
+          if (known.add(RowIds.own(old.id()))) {
+            entries.get(place).needs.add(SupersededIds.notice(old));
+          }
+        });
+  }
+
+  private Outcome tie(Outcome row, List<Event> previous, PreviousJoints joints) {
     Set<String> ids = row.events().stream().map(event -> RowIds.own(event.id())).collect(toSet());
     Set<String> codes = row.events().stream().map(Event::code).collect(toSet());
     List<Event> gone = where(previous, old -> !ids.contains(RowIds.own(old.id())));
-    gone.forEach(old -> row.entry().needs.add(SupersededIds.notice(old)));
     List<Event> recoded = where(gone, old -> !codes.contains(EventFields.composed(old.code())));
     List<Event> events = new ArrayList<>();
     for (Event event : row.events()) {
@@ -71,25 +140,27 @@ final class PreviousIds {
         same = where(recoded, old -> columnOf(old).equals(columnOf(event)));
       }
       // An event that is new to its row must not bring back what was retracted of that row.
-      String id = event.id();
-      List<Event> own = same.isEmpty() ? gone : same;
-      for (Event old : Iterables.limit(others.isEmpty() ? own : others, MAX_COUNTERPARTS)) {
-        // What release 0.1 gave another row was never this event.
-        id = RowIds.withPrevious(id, others.isEmpty() ? old.id() : RowIds.own(old.id()));
-      }
-      events.add(
-          new Event(
-              id,
-              1,
-              false,
-              event.patient(),
-              event.code(),
-              event.time(),
-              event.value(),
-              event.unit(),
-              event.details()));
+      // What release 0.1 gave another row was never this event.
+      Stream<String> counterparts =
+          others.isEmpty()
+              ? (same.isEmpty() ? gone : same).stream().map(Event::id)
+              : others.stream().map(old -> RowIds.withoutFirstRelease(old.id()));
+      events.add(event.withId(withCounterparts(event.id(), counterparts)));
     }
     return new Outcome(row.entry(), events, row.byHash());
+  }
+
+  private String withCounterparts(String id, Stream<String> counterparts) {
+    KnownCorrections corrections = history.terms().corrections();
+    String joined = id;
+    for (String old :
+        counterparts
+            .sorted(Comparator.comparing(old -> !corrections.mayConcern(old)))
+            .limit(MAX_COUNTERPARTS)
+            .toList()) {
+      joined = RowIds.withPrevious(joined, old);
+    }
+    return joined;
   }
 
   private static List<Event> where(List<Event> events, Predicate<Event> test) {

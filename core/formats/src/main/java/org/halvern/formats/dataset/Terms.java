@@ -25,4 +25,9 @@ public record Terms(
   public Terms(int seed, boolean adds, boolean confirmed, String server, boolean mayMeetFormerIds) {
     this(seed, adds, confirmed, server, mayMeetFormerIds, false, KnownCorrections.NONE);
   }
+
+  /** Whether a site may know a row by the id that release 0.2 or 0.3 gave it. */
+  boolean mayMeetEarlierReadings() {
+    return mayMeetFormerIds || corrections.isSourceKnown();
+  }
 }

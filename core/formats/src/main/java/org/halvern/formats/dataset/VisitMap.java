@@ -18,7 +18,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.Notation;
-import org.halvern.formats.table.Mended;
+import org.halvern.formats.earlier.Mended;
 import org.halvern.formats.table.Table;
 import org.halvern.formats.table.When;
 import org.halvern.model.Times;
@@ -129,7 +129,7 @@ public final class VisitMap {
   }
 
   private synchronized void count(String shown, boolean isUnclassed, boolean isLong) {
-    if (Mended.isSecondConversion()) {
+    if (Mended.isLookingBack()) {
       return;
     }
     visits++;

@@ -1,138 +1,269 @@
 package org.halvern.formats.meds;
 
+import static org.halvern.formats.dataset.VisitKind.EMERGENCY;
+import static org.halvern.formats.dataset.VisitKind.INPATIENT;
+import static org.halvern.formats.dataset.VisitKind.INTENSIVE_CARE;
+import static org.halvern.formats.dataset.VisitKind.OUTPATIENT;
+
 import com.google.common.base.Ascii;
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
-import dev.hardwood.InputFile;
-import dev.hardwood.reader.ParquetFileReader;
-import dev.hardwood.reader.RowReader;
-import java.io.IOException;
-import java.nio.file.Path;
+import com.google.common.base.Splitter;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.halvern.formats.dataset.CodeSystems;
+import java.util.stream.Stream;
 import org.halvern.formats.dataset.Codes;
+import org.halvern.formats.dataset.RowPart.Kind;
+import org.halvern.formats.dataset.UnitNames;
 import org.halvern.formats.dataset.VisitKind;
-import org.halvern.model.Refusal;
+import org.halvern.formats.earlier.MedsCodesOf03;
+import org.halvern.formats.earlier.Mended;
+import org.halvern.formats.meds.CodeMeaning.Role;
+import org.halvern.formats.omop.OmopCodes;
+import org.halvern.model.Qualifiers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the codes of a MEDS data set mean. The standard fixes only birth and death; the rest are the
  * habits of its published converters.
  */
 final class MedsCodes {
-  /** What a row with the code tells of. */
-  enum Role {
-    PLAIN,
-    BIRTH,
-    SEX,
-    DEATH,
-    VISIT,
-    DISCHARGE,
-    INTENSIVE_CARE
-  }
+  static final String UNKNOWN = "UNK";
 
-  /**
-   * @param codes the standard ones first
-   * @param unit of its numbers, if the code names one
-   */
-  record Meaning(Role role, List<String> codes, Set<VisitKind> visit, String unit) {}
+  /** First parts that say that what follows happened. */
+  static final Set<String> OF_EVENTS =
+      Set.of("CONDITION", "DIAGNOSIS", "DRUG", "INFUSION", "LAB", "MEDICATION", "PROCEDURE");
 
   private static final int MAX_REMEMBERED = 1 << 20;
-  private static final Pattern IN_VOCABULARY = Pattern.compile("([A-Za-z][A-Za-z0-9 ]*)/([^/].*)");
-  private static final Pattern ICD = Pattern.compile("(DIAGNOSIS|PROCEDURE)//ICD//(9|10)//([^/]+)");
-  private static final Pattern WITH_UNIT = Pattern.compile("LAB//(?:RESULT//)?\\d+//(?!UNK$)(.+)");
+  private static final Splitter PARTS = Splitter.on("//");
+  private static final Set<String> STARTS = Set.of("START", "STARTED");
+  private static final Set<String> ENDS = Set.of("END", "ENDED", "STOP", "STOPPED");
 
-  private final ListMultimap<String, String> parents = ArrayListMultimap.create();
-  private final Map<String, Meaning> meanings = new ConcurrentHashMap<>();
+  /** As in INFUSION_START//225158. */
+  private static final Pattern HEAD_WITH_EDGE = Pattern.compile("([A-Z]+)_([A-Z]+)");
 
-  MedsCodes(Collection<Path> metadata) {
-    metadata.forEach(this::readMetadata);
-  }
+  /** First parts that stand before a code of the usual form, with the qualifier that it gets. */
+  private static final Map<String, String> PREFIXES =
+      Map.of(
+          "CONDITION_ERA", Qualifiers.ERA,
+          "DOSE_ERA", Qualifiers.ERA,
+          "DRUG_ERA", Qualifiers.ERA,
+          "VISIT_DETAIL", Qualifiers.DETAIL,
+          "ALLERGY", Qualifiers.ALLERGY,
+          "FAMILY_HISTORY", Qualifiers.FAMILY,
+          "DEATH_CAUSE", "");
 
-  /** Reads {@code metadata/codes.parquet}, whose parent codes tie codes to OMOP's vocabularies. */
-  private void readMetadata(Path file) {
-    try (ParquetFileReader reader = ParquetFileReader.open(InputFile.of(file));
-        RowReader rows = reader.rowReader()) {
-      boolean hasParents =
-          reader.getFileSchema().getColumns().stream()
-              .anyMatch(column -> column.fieldPath().topLevelName().equals("parent_codes"));
-      while (hasParents && rows.hasNext()) {
-        rows.next();
-        if (!rows.isNull("code") && !rows.isNull("parent_codes")) {
-          for (String parent : rows.getList("parent_codes").strings()) {
-            if (parent != null) {
-              parents.put(rows.getString("code"), parent);
-            }
-          }
-        }
-      }
-    } catch (IOException | RuntimeException e) {
-      throw new Refusal(
-          Refusal.Kind.BAD_INPUT,
-          file + " cannot be read as MEDS's code metadata, with a code and a list of parent_codes");
-    }
+  /** Rows that name a concept, and do not say that it happened, or say so beside another row. */
+  private static final Pattern NO_HAPPENING =
+      Pattern.compile(
+          "((VISIT_DETAIL_)?(ADMITTED_FROM|DISCHARGED_TO)|VISIT(_DETAIL)?_SPECIALTY|NOTE_NLP|PAYER"
+              + "|LAB//SPECIMEN_[A-Z]+|MEDICATION//ORDER(_CANCELLED)?)//.*");
+
+  /**
+   * Words of a medication record for a dose that was left out, or for what else is done about a
+   * drug. Any other wording is a dose, since other converters have a route or a unit there.
+   */
+  private static final Pattern NO_DOSE =
+      Pattern.compile(
+          "^DELAYED$|\\b(NOT|HOLD|HELD|WITHHELD|REFUSED|DECLINED|MISSED|OMITTED|SKIPPED|CANCELL?ED"
+              + "|STOPPED|PAUSED|DISCONTINUED|REMOVED(?!.*APPLIED)|ASSESS\\w*|READ|RATE"
+              + "|RECONCILIATION)\\b");
+
+  /** Codes whose last part is a unit, whatever it says. */
+  private static final Pattern ENDS_IN_UNIT =
+      Pattern.compile(
+          "(?:LAB(?://RESULT)?+|ICU_CHART|SUBJECT_FLUID_OUTPUT|INFUSION//(?:START|END))"
+              + "//((?:(?!//).)+)//((?:(?!//).)+)");
+
+  /** MIMIC's outpatient results, such as "Weight (Lbs)". */
+  private static final Pattern UNIT_IN_BRACKETS = Pattern.compile(".*\\(([^()]+)\\)");
+
+  /** For birth and death: the codes of MEDS before its release 0.3, and of its first converters. */
+  private static final Map<String, Role> OLDER_CODES =
+      Map.of(
+          "SNOMED/184099003", Role.BIRTH,
+          "SNOMED/3950001", Role.BIRTH,
+          "DOB", Role.BIRTH,
+          "SNOMED/419620001", Role.DEATH,
+          "DEATH", Role.DEATH);
+
+  private final Function<String, @Nullable Metadata> metadata;
+  private final Map<String, CodeMeaning> meanings = new ConcurrentHashMap<>();
+  private final Map<String, CodeMeaning> meaningsOf03 = new ConcurrentHashMap<>();
+
+  MedsCodes(Function<String, @Nullable Metadata> metadata) {
+    this.metadata = metadata;
   }
 
   /** Any thread may call it. */
-  Meaning of(String code) {
-    if (meanings.size() > MAX_REMEMBERED) {
-      meanings.clear();
-    }
-    return meanings.computeIfAbsent(code, this::find);
+  CodeMeaning of(String code) {
+    return Mended.isLookingBack()
+        ? of03(code)
+        : Mended.in04(remembered(meanings, code, this::find), () -> of03(code));
   }
 
-  private Meaning find(String code) {
+  private CodeMeaning of03(String code) {
+    return remembered(meaningsOf03, code, _ -> MedsCodesOf03.of(code, metadataOf(code).parents()));
+  }
+
+  private static CodeMeaning remembered(
+      Map<String, CodeMeaning> known, String code, Function<String, CodeMeaning> find) {
+    if (known.size() > MAX_REMEMBERED) {
+      known.clear();
+    }
+    return known.computeIfAbsent(code, find);
+  }
+
+  private Metadata metadataOf(String code) {
+    return Objects.requireNonNullElse(metadata.apply(code), Metadata.NONE);
+  }
+
+  private CodeMeaning find(String code) {
     String upper = Ascii.toUpperCase(code);
     String head = upper.replaceFirst("/.*", "");
-    Set<VisitKind> visit =
-        switch (head.equals("VISIT") ? upper : head) {
-          case "ADMISSION", "HOSPITAL_ADMISSION", "VISIT/IP" -> Set.of(VisitKind.INPATIENT);
-          case "VISIT/ERIP" -> Set.of(VisitKind.INPATIENT, VisitKind.EMERGENCY);
-          case "ED_REGISTRATION", "VISIT/ER" -> Set.of(VisitKind.EMERGENCY);
-          case "VISIT/OP" -> Set.of(VisitKind.OUTPATIENT);
-          default -> Set.of();
-        };
-    Role role =
-        switch (head) {
-          case "MEDS_BIRTH" -> Role.BIRTH;
-          case "MEDS_DEATH" -> Role.DEATH;
-          case "SEX", "GENDER" -> Role.SEX;
-          case "DISCHARGE", "HOSPITAL_DISCHARGE" -> Role.DISCHARGE;
-          case "ICU_ADMISSION" -> Role.INTENSIVE_CARE;
-          default -> visit.isEmpty() && !head.equals("VISIT") ? Role.PLAIN : Role.VISIT;
-        };
-    Matcher unit = WITH_UNIT.matcher(code);
-    List<String> codes =
-        role == Role.SEX ? List.of(Codes.sex(code.replaceFirst(".*/", ""))) : codes(code);
-    return new Meaning(role, codes, visit, unit.matches() ? unit.group(1) : "");
-  }
-
-  private List<String> codes(String code) {
-    List<String> codes = new ArrayList<>();
-    Matcher icd = ICD.matcher(code);
-    if (icd.matches()) {
-      boolean isDiagnosis = icd.group(1).equals("DIAGNOSIS");
-      String suffix = isDiagnosis ? "CM" : icd.group(2).equals("9") ? "PROC" : "PCS";
-      codes.add(CodeSystems.code("ICD" + icd.group(2) + suffix, icd.group(3)));
-    } else if (!IN_VOCABULARY.matcher(code).matches()) {
-      // The parents of a code that is in a vocabulary already are only its ancestors.
-      parents.get(code).stream()
-          .filter(IN_VOCABULARY.asMatchPredicate())
-          .map(MedsCodes::spelled)
-          .forEach(codes::add);
+    String own = StandardCodes.spelled(code);
+    Role older = OLDER_CODES.get(upper);
+    if (older != null) {
+      Kind kind = own.equals("SNOMED:3950001") ? Kind.DOUBTFUL_BIRTH : Kind.STAND_IN;
+      return new CodeMeaning(older, List.of(own), Set.of(), "", kind, "");
+    } else if (Set.of("SEX", "GENDER", "MIMIC_IV_GENDER").contains(head)) {
+      return new CodeMeaning(Role.SEX, List.of(sex(code.replaceFirst(".*/", ""))), Set.of(), "");
     }
-    codes.add(spelled(code));
-    return codes;
+    List<String> parts = new ArrayList<>(PARTS.splitToList(code));
+    Kind edge = removeEdge(parts);
+    Metadata known = metadataOf(code);
+    known = known.equals(Metadata.NONE) ? metadataOf(String.join("//", parts)) : known;
+    String unitInCode = unitIn(code, parts);
+    List<String> standard =
+        NO_HAPPENING.matcher(upper).matches() || (edge == null && isNoDose(parts))
+            ? List.of()
+            : standardCodes(parts, known);
+    if (parts.size() > 2
+        && (parts.getLast().equals(unitInCode) || parts.getLast().equals(UNKNOWN))) {
+      parts.removeLast(); // An infusion starts with a rate and ends with an amount.
+    }
+    String thing = standard.isEmpty() ? String.join("//", parts) : String.join(";", standard);
+    String concept = standard.isEmpty() ? "" : standard.getFirst();
+    // The converter of OMOP marks a procedure's end, and not its start.
+    boolean mayStart = edge == null && parts.size() == 2 && hasEnd(code, parts);
+    Kind part = mayStart ? Kind.START : edge;
+    Set<VisitKind> visit = edge == Kind.END ? Set.of() : visitKinds(head, concept, edge);
+    return new CodeMeaning(
+        edge == Kind.END ? Role.PLAIN : role(head, concept, edge, visit),
+        Stream.concat(standard.stream(), Stream.of(own)).distinct().toList(),
+        visit,
+        known.unit().isEmpty() || known.unit().equals(UNKNOWN) ? unitInCode : known.unit(),
+        part,
+        part == null ? "" : thing);
   }
 
-  private static String spelled(String code) {
-    Matcher parts = IN_VOCABULARY.matcher(code);
-    return parts.matches() ? CodeSystems.code(parts.group(1), parts.group(2)) : code;
+  private boolean hasEnd(String code, List<String> parts) {
+    return StandardCodes.isWellKnown(parts.getFirst(), parts.getLast())
+        || metadata.apply(code + "//end") != null;
+  }
+
+  /** Takes out the word that says which end of an interval the code is. */
+  private static @Nullable Kind removeEdge(List<String> parts) {
+    Matcher head = HEAD_WITH_EDGE.matcher(parts.getFirst());
+    if (parts.size() > 1 && head.matches() && edgeOf(head.group(2)) != null) {
+      parts.set(0, head.group(1));
+      return edgeOf(head.group(2));
+    } else if (parts.size() > 2 && edgeOf(parts.get(1)) != null) {
+      return edgeOf(parts.remove(1));
+    }
+    // A medication record's "Started" and "Stopped" stand among its doses, and are no interval.
+    boolean endsInEdge = parts.size() > 1 && parts.getLast().matches("(?i)start|end|stop");
+    return endsInEdge ? edgeOf(parts.removeLast()) : null;
+  }
+
+  private static @Nullable Kind edgeOf(String word) {
+    String upper = Ascii.toUpperCase(word);
+    return STARTS.contains(upper) ? Kind.START : ENDS.contains(upper) ? Kind.END : null;
+  }
+
+  /** As in MEDICATION//Heparin//Not Given, which may have the drug's NDC after it. */
+  private static boolean isNoDose(List<String> parts) {
+    return Ascii.equalsIgnoreCase(parts.getFirst(), "MEDICATION")
+        && parts.stream()
+            .skip(2)
+            .anyMatch(
+                part -> NO_DOSE.matcher(Ascii.toUpperCase(part).replace('_', ' ').strip()).find());
+  }
+
+  private static List<String> standardCodes(List<String> parts, Metadata known) {
+    String qualifier = parts.size() < 2 ? null : PREFIXES.get(parts.getFirst());
+    if (qualifier == null) {
+      return StandardCodes.of(parts, known);
+    }
+    return StandardCodes.of(parts.size() == 3 ? parts.subList(1, 3) : parts, known).stream()
+        .map(code -> qualifier + code)
+        .toList();
+  }
+
+  private static String unitIn(String code, List<String> parts) {
+    Matcher last = ENDS_IN_UNIT.matcher(code);
+    Matcher brackets = UNIT_IN_BRACKETS.matcher(code);
+    String unit = "";
+    if (last.matches() && !StandardCodes.isWellKnown(last.group(1), last.group(2))) {
+      unit = last.group(2);
+    } else if (parts.size() > 1
+        && !parts.getFirst().equals("LAB")
+        && UnitNames.isUnit(parts.getLast())) {
+      // A test may be named like a unit, as K and Mg are.
+      unit = parts.getLast();
+    } else if (brackets.matches() && UnitNames.isUnit(brackets.group(1))) {
+      unit = brackets.group(1);
+    }
+    return unit.equals(UNKNOWN) ? "" : unit.strip();
+  }
+
+  /** The converter of OMOP has written the concept's id. */
+  private static String sex(String word) {
+    return word.matches("\\d{1,9}") ? OmopCodes.sexOf(Long.parseLong(word)) : Codes.sex(word);
+  }
+
+  /** A place of service without an edge may be where a visit led to. */
+  private static Set<VisitKind> visitKinds(String head, String concept, @Nullable Kind edge) {
+    String place = edge == null ? "" : concept.replace("CMS PLACE OF SERVICE:", "PLACE ");
+    return switch (head.equals("VISIT")
+        ? Ascii.toUpperCase(concept)
+        : place.startsWith("PLACE ") ? place : head) {
+      case "ADMISSION",
+          "HOSPITAL_ADMISSION",
+          "MIMIC_IV_ADMISSION",
+          "VISIT:IP",
+          "PLACE 21",
+          "PLACE 51",
+          "PLACE 61" ->
+          Set.of(INPATIENT);
+      case "VISIT:ERIP" -> Set.of(INPATIENT, EMERGENCY);
+      case "VISIT:OMOP4822460" -> Set.of(INTENSIVE_CARE);
+      case "ED_REGISTRATION", "VISIT:ER", "PLACE 23" -> Set.of(EMERGENCY);
+      case "VISIT:OP", "VISIT:OMOP4822458", "PLACE 11", "PLACE 20", "PLACE 22", "PLACE 24" ->
+          Set.of(OUTPATIENT);
+      default -> Set.of();
+    };
+  }
+
+  private static Role role(String head, String concept, @Nullable Kind edge, Set<VisitKind> visit) {
+    if (concept.equals("DETAIL:VISIT:OMOP4822460")) {
+      return Role.INTENSIVE_CARE;
+    }
+    return switch (head) {
+      case "MEDS_BIRTH" -> Role.BIRTH;
+      case "MEDS_DEATH" -> Role.DEATH;
+      case "DISCHARGE", "HOSPITAL_DISCHARGE" -> Role.DISCHARGE;
+      case "ICU_ADMISSION" -> Role.INTENSIVE_CARE;
+      case "VISIT" -> Role.VISIT;
+      case "CMS PLACE OF SERVICE", "OMOP_VISIT_OCCURRENCE" ->
+          edge == null ? Role.PLAIN : Role.VISIT;
+      case "OBS PERIOD TYPE", "TYPE CONCEPT" -> edge == null ? Role.PLAIN : Role.PERIOD;
+      default -> visit.isEmpty() ? Role.PLAIN : Role.VISIT;
+    };
   }
 }

@@ -5,31 +5,48 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.halvern.formats.Notation;
+import org.halvern.formats.Notation.DecimalMark;
 import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.dataset.Entry;
 import org.halvern.formats.dataset.Fact;
 import org.halvern.formats.dataset.Intake;
+import org.halvern.formats.dataset.RowPart;
+import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.dataset.TextResults;
+import org.halvern.formats.earlier.Mended;
 import org.halvern.formats.files.FoundFile;
-import org.halvern.formats.meds.MedsCodes.Meaning;
-import org.halvern.formats.meds.MedsCodes.Role;
+import org.halvern.formats.meds.CodeMeaning.Role;
 import org.halvern.formats.omop.OmopTimes;
-import org.halvern.formats.table.Mended;
 import org.halvern.formats.table.Row;
 import org.halvern.formats.table.Table;
 import org.halvern.formats.table.TableFolder;
 import org.halvern.formats.table.TablePart;
 import org.halvern.formats.table.When;
+import org.halvern.formats.table.WrittenNumbers;
 import org.halvern.model.Bound;
 
 /** Reads the shards of a MEDS data set. */
 public final class MedsImport {
   private static final String TABLE = "data";
+
+  /** Columns whose ids a start shares with its end. */
+  private static final List<String> LINKS =
+      List.of("visit_detail_id", "order_id", "poe_id", "medication_id");
+
+  /** OMOP's operators, as its converter writes them. */
+  private static final Map<String, Bound> OPERATORS =
+      Map.of(
+          "SNOMED//276139006", new Bound(Bound.Kind.BELOW, 0),
+          "SNOMED//276137008", new Bound(Bound.Kind.AT_MOST, 0),
+          "SNOMED//276138003", new Bound(Bound.Kind.AT_LEAST, 0),
+          "SNOMED//276140008", new Bound(Bound.Kind.ABOVE, 0));
 
   private final MedsCodes codes;
 
@@ -75,10 +92,12 @@ public final class MedsImport {
       metadataOf(file).or(() -> metadataOf(real)).ifPresent(metadata::add);
     }
     metadata.forEach(intake::consulted);
-    var codes = new MedsCodes(metadata);
+    var codes = new MedsCodes(Metadata.read(metadata)::get);
     var reading =
         new MedsImport(
-            codes, spelledOut.equals(metadata) ? codes : new MedsCodes(spelledOut), intake);
+            codes,
+            spelledOut.equals(metadata) ? codes : new MedsCodes(Metadata.read(spelledOut)::get),
+            intake);
     intake.declared().table(TABLE);
     for (TablePart shard : shards) {
       intake.take(new Table(TABLE, shard, notation), List.of("time", "code"), reading::entry);
@@ -97,32 +116,50 @@ public final class MedsImport {
   private Entry entry(Row row) {
     String patient = row.patient(row.position("subject_id") >= 0 ? "subject_id" : "patient_id");
     String code = row.literal("code");
-    Meaning meaning = Mended.or(codes.of(code), previousCodes.of(code));
-    Entry entry =
-        new Entry(TABLE, "", patient)
-            .inVisit(row.reference(row.position("hadm_id") >= 0 ? "hadm_id" : "visit_id"));
+    CodeMeaning meaning = codes.of(code);
+    if (!previousCodes.equals(codes)) {
+      meaning = Mended.in03(meaning, previousCodes.of(code));
+    }
+    Entry entry = new Entry(TABLE, "", patient).inVisit(visitOf(row));
     Fact fact = fact(row, meaning, entry);
-    if (meaning.role() != Role.BIRTH && !meaning.codes().equals(List.of("MEDS_DEATH"))) {
+    boolean isReserved =
+        meaning.part() == null
+            && (meaning.role() == Role.BIRTH || meaning.codes().equals(List.of("MEDS_DEATH")));
+    if (!isReserved) {
       meaning.codes().forEach(fact::code);
     }
     addValue(row, meaning, fact);
-    if (fact.has(Codes.ADMISSION) && row.when("end") == null) {
+    if (meaning.part() != null) {
+      String link = entry.visit() + LINKS.stream().map(row::text).collect(Collectors.joining());
+      fact.asPart(new RowPart(meaning.part(), meaning.thing(), link, meaning.codes().getLast()));
+    } else if (fact.has(Codes.ADMISSION) && row.when("end") == null) {
       fact.awaitsDischarge();
     }
     return entry;
   }
 
-  private Fact fact(Row row, Meaning meaning, Entry entry) {
+  private static String visitOf(Row row) {
+    if (row.position("hadm_id") >= 0 || row.position("visit_id") >= 0) {
+      return row.reference(row.position("hadm_id") >= 0 ? "hadm_id" : "visit_id");
+    }
+    return Mended.in04(row.reference("visit_occurrence_id"), () -> "");
+  }
+
+  private Fact fact(Row row, CodeMeaning meaning, Entry entry) {
     When time = OmopTimes.cell(row, "time");
     When end = OmopTimes.cell(row, "end");
     String code = row.literal("code");
-    boolean isVisit =
-        meaning.role() == Role.VISIT || !intake.visitMap().kindsOf(List.of(code)).isEmpty();
+    List<String> names =
+        code.endsWith("//start") && meaning.part() != null
+            ? List.of(code, meaning.thing())
+            : List.of(code);
+    boolean isVisit = meaning.role() == Role.VISIT || !intake.visitMap().kindsOf(names).isEmpty();
     return switch (isVisit ? Role.VISIT : meaning.role()) {
       case BIRTH -> entry.birth(time);
       case DEATH -> entry.death(time);
       case SEX -> entry.sex("");
-      case VISIT -> intake.visitMap().add(entry, List.of(code), code, meaning.visit(), time, end);
+      case PERIOD -> entry.period(time, end);
+      case VISIT -> intake.visitMap().add(entry, names, code, meaning.visit(), time, end);
       case INTENSIVE_CARE -> entry.add(time).until(end).intensiveCare();
       case DISCHARGE -> entry.add(time).endsStay();
       // A row with no time holds for the whole life, as the sex does.
@@ -130,14 +167,22 @@ public final class MedsImport {
     };
   }
 
-  private static void addValue(Row row, Meaning meaning, Fact fact) {
+  private static void addValue(Row row, CodeMeaning meaning, Fact fact) {
     String unit = row.text("unit").isEmpty() ? meaning.unit() : row.text("unit");
     double number = row.number("numeric_value");
     if (Double.isNaN(number)) {
       TextResults.add(row.text("text_value"), unit, fact);
     } else {
       Bound bound = TextResults.boundOf(number, row.text("text_value"));
-      fact.value(number, Mended.or(bound, Bound.EXACT), unit);
+      Bound stated = OPERATORS.getOrDefault(row.text("value_operator"), bound);
+      fact.value(number, Mended.in03(Mended.in04(stated, () -> bound), Bound.EXACT), unit);
+    }
+    for (String limit : List.of(Tags.RANGE_LOW, Tags.RANGE_HIGH)) {
+      String written = row.text(limit);
+      if (!written.isEmpty()) {
+        String plain = Tags.number(WrittenNumbers.read(written, DecimalMark.POINT));
+        fact.tag(limit, Mended.in04(plain, () -> ""));
+      }
     }
   }
 }

@@ -20,7 +20,7 @@ public final class OmopCodes {
   private OmopCodes() {}
 
   /** The code of the event that a gender's concept gives. */
-  static String sexOf(long gender) {
+  public static String sexOf(long gender) {
     return SEXES.getOrDefault(gender, Codes.UNKNOWN_SEX);
   }
 

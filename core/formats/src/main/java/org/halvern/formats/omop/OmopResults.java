@@ -5,7 +5,7 @@ import org.halvern.formats.BoundedValue;
 import org.halvern.formats.dataset.Fact;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.dataset.TextResults;
-import org.halvern.formats.table.Mended;
+import org.halvern.formats.earlier.Mended;
 import org.halvern.formats.table.Row;
 import org.halvern.model.AsWritten;
 import org.halvern.model.Bound;
@@ -32,7 +32,7 @@ final class OmopResults {
     if (!Double.isNaN(number)) {
       // Many sites leave the operator empty, and the sign in the source's text.
       if (hasSign(text) && bound.equals(Bound.EXACT)) {
-        bound = Mended.or(TextResults.boundOf(number, text), previousBoundOf(number, text));
+        bound = Mended.in03(TextResults.boundOf(number, text), previousBoundOf(number, text));
       }
       fact.value(number, bound, concepts.unit(row));
     } else if (TextResults.number(text) != null && (hasSign(text) || isOwnText(row))) {
@@ -54,7 +54,7 @@ final class OmopResults {
   }
 
   private static boolean isOwnText(Row row) {
-    return Mended.or(!row.text("value_as_string").isEmpty(), false);
+    return Mended.in03(!row.text("value_as_string").isEmpty(), false);
   }
 
   private static boolean hasSign(String text) {

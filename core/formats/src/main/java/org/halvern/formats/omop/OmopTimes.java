@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
 import org.halvern.formats.BadField;
 import org.halvern.formats.EventTimes;
 import org.halvern.formats.Notation;
-import org.halvern.formats.table.Mended;
+import org.halvern.formats.earlier.Mended;
 import org.halvern.formats.table.Row;
 import org.halvern.formats.table.When;
 import org.halvern.model.Times;
@@ -86,7 +86,7 @@ public record OmopTimes(String date, String datetime) {
     }
     String text = row.literal(column);
     When written = midnightAsWritten(when, text, row.notation());
-    return Mended.or(written == null ? when : written, anyMidnight(when, text, row.notation()));
+    return Mended.in03(written == null ? when : written, anyMidnight(when, text, row.notation()));
   }
 
   /**
@@ -120,7 +120,7 @@ public record OmopTimes(String date, String datetime) {
     boolean isOnDayInUtc =
         when.time() == day.date() && When.parse(text, notation.inUtc()).time() == day.date();
     boolean isOnDay = alone.equals(any) || isOnDayInUtc || inZone(when, notation) == day.date();
-    return Mended.or(isOnDay ? alone : when, any);
+    return Mended.in03(isOnDay ? alone : when, any);
   }
 
   /** A date alone if it is midnight as written or in the load's zone. */

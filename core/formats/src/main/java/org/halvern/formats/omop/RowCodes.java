@@ -4,7 +4,7 @@ import org.halvern.formats.dataset.CodeSystems;
 import org.halvern.formats.dataset.Entry;
 import org.halvern.formats.dataset.Fact;
 import org.halvern.formats.dataset.Tags;
-import org.halvern.formats.table.Mended;
+import org.halvern.formats.earlier.Mended;
 import org.halvern.formats.table.Row;
 
 /** The columns that say what a row is of: its standard concept, source concept and source value. */
@@ -51,7 +51,7 @@ record RowCodes(String domain, String concept, String sourceConcept, String sour
   /** The vocabulary knows such a concept by its id alone. */
   private static void addIdIfCodeIsReused(
       Fact fact, String qualifier, long concept, Concepts concepts) {
-    if (Mended.or(concepts.reusesCode(concept), false)) {
+    if (Mended.in03(concepts.reusesCode(concept), false)) {
       fact.code(qualifier + OmopCodes.unlisted(concept), "", "");
     }
   }

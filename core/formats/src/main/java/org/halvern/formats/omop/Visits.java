@@ -9,7 +9,7 @@ import org.halvern.formats.dataset.Fact;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.dataset.VisitKind;
 import org.halvern.formats.dataset.VisitMap;
-import org.halvern.formats.table.Mended;
+import org.halvern.formats.earlier.Mended;
 import org.halvern.formats.table.Row;
 import org.halvern.formats.table.When;
 import org.halvern.model.Qualifiers;
@@ -59,7 +59,7 @@ record Visits(Concepts concepts, VisitKinds kinds, VisitMap siteKinds) {
   }
 
   private static boolean isStillPatient(long type, long dischargedTo) {
-    return type == STILL_PATIENT || Mended.or(dischargedTo == STILL_PATIENT, false);
+    return type == STILL_PATIENT || Mended.in03(dischargedTo == STILL_PATIENT, false);
   }
 
   /** A detail is part of a visit, so its concept would count that visit again. */

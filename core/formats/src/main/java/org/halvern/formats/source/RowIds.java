@@ -9,10 +9,12 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import java.nio.ByteBuffer;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.stream.Collectors;
+import org.halvern.formats.EventFields;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.model.Details;
 import org.halvern.model.End;
@@ -26,8 +28,8 @@ import org.halvern.model.Event;
  * id = ( "c" content:14 | "r" resource:13 ordinal ) { " " formerId | " e" formerId | " u" }
  * </pre>
  *
- * <p>A former id is one that release 0.1 stored, which starts with "h", or one of these that
- * release 0.2 gave the same row. After "e" stands that of the event which ends this span, and "u"
+ * <p>A former id is one that release 0.1 stored, which starts with "h", or one of these that a
+ * later release gave the same row. After "e" stands that of the event which ends this span, and "u"
  * marks an event that takes its date from the patient's other rows.
  *
  * <p>Stored ids depend on these hashes. Changing one would undo corrections made by id.
@@ -133,11 +135,26 @@ public final class RowIds {
     return WORDS.splitToStream(id).filter(word -> word.startsWith(OF_FIRST_RELEASE)).toList();
   }
 
-  /** Adds the id that release 0.2 gave the same event, and the former ids of that one. */
+  /**
+   * Adds the id that an earlier release gave the same event, and the former ids of that one, as far
+   * as they fit into an id.
+   */
   public static String withPrevious(String id, String previousId) {
-    Set<String> words = new LinkedHashSet<>(WORDS.splitToList(id));
-    words.addAll(WORDS.splitToList(previousId));
-    return String.join(String.valueOf(BEFORE_FORMER), words);
+    Set<String> words = new HashSet<>(WORDS.splitToList(id));
+    var joined = new StringBuilder(id);
+    for (String word : WORDS.split(previousId)) {
+      if (words.add(word) && joined.length() + word.length() < EventFields.MAX_TEXT_CHARS) {
+        joined.append(BEFORE_FORMER).append(word);
+      }
+    }
+    return joined.toString();
+  }
+
+  public static String withoutFirstRelease(String id) {
+    return WORDS
+        .splitToStream(id)
+        .filter(word -> !word.startsWith(OF_FIRST_RELEASE) && !word.startsWith(BEFORE_FORMER_END))
+        .collect(Collectors.joining(String.valueOf(BEFORE_FORMER)));
   }
 
   /** Without its former ids. */

@@ -33,6 +33,7 @@ import java.util.stream.Collectors;
 import org.halvern.formats.EventTimes;
 import org.halvern.formats.Notation;
 import org.halvern.formats.Notation.DecimalMark;
+import org.halvern.formats.earlier.Mended;
 import org.halvern.model.Refusal;
 import org.halvern.model.Times;
 import org.jspecify.annotations.Nullable;
@@ -216,7 +217,7 @@ final class ParquetRows extends FileRows {
               && position >= 0
               && (stated == DecimalMark.COMMA || cell(position).contains(","));
       return mayDiffer
-          ? Mended.or(new WrittenNumbers(stated, DecimalMark.POINT), numbers())
+          ? Mended.in03(new WrittenNumbers(stated, DecimalMark.POINT), numbers())
           : numbers();
     }
   }
@@ -276,7 +277,7 @@ final class ParquetRows extends FileRows {
   private String inOwnZone(Instant time, int position) {
     String utc = EventTimes.format(time.getEpochSecond());
     if (wallTimes.contains(columns.get(position).name())) {
-      return Mended.or(withoutZone(utc), utc);
+      return Mended.in03(withoutZone(utc), utc);
     }
     ZoneId zone = zones.get(columns.get(position).name());
     ZoneOffset offset = zone == null ? null : zone.getRules().getOffset(time);
@@ -287,7 +288,7 @@ final class ParquetRows extends FileRows {
     long wall = time.getEpochSecond() + offset.getTotalSeconds();
     return wall < Times.EARLIEST || wall > Times.LATEST
         ? utc
-        : Mended.or(
+        : Mended.in03(
             withoutZone(EventTimes.format(wall)) + offset.getId().replace("Z", "+00:00"), utc);
   }
 

@@ -2,6 +2,7 @@ package org.halvern.formats.table;
 
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.halvern.formats.earlier.Mended;
 import org.halvern.model.Refusal;
 
 /** A row of a file, and after its own columns those that the file's folders give. */
@@ -42,7 +43,7 @@ final class PartitionedRow extends Row {
       return row.cell(position);
     }
     String name = names.get(position - FIRST);
-    return Mended.or(
+    return Mended.in03(
         part.partitions().getOrDefault(name, ""), part.previousPartitions().getOrDefault(name, ""));
   }
 

@@ -5,6 +5,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import org.halvern.formats.BadField;
 import org.halvern.formats.Notation;
+import org.halvern.formats.earlier.Mended;
 import org.halvern.model.Refusal;
 import org.halvern.model.Times;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +63,7 @@ public abstract class Row {
     String text = literal(column);
     return CellText.isNullOrNotAvailable(text)
         ? ""
-        : CellText.isNaN(text) ? Mended.or("", text) : text;
+        : CellText.isNaN(text) ? Mended.in03("", text) : text;
   }
 
   /** An identifier or code, which need not be a number, but may have been taken for one. */
@@ -96,7 +97,7 @@ public abstract class Row {
   /** The id of a visit, care site or provider. A word for "missing" would join many rows. */
   public final String reference(String column) {
     String id = key(column);
-    return CellText.meansNothing(id) ? Mended.or("", id) : id;
+    return CellText.meansNothing(id) ? Mended.in03("", id) : id;
   }
 
   /** The id that a row is dealt by. NaN counts, so that rows stay where earlier loads put them. */

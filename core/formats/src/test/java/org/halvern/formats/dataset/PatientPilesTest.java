@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -22,8 +23,8 @@ class PatientPilesTest {
             int before = rows.size();
             piles.forEachPatient(
                 pile,
-                _ -> false,
-                patient -> {
+                copies -> {
+                  List<Entry> patient = copies.copy();
                   assertThat(patient.stream().map(entry -> entry.line)).isSorted();
                   assertThat(rows.put(patient.getFirst().patient, patient.size())).isNull();
                 });

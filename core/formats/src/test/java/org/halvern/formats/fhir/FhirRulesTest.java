@@ -13,10 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.halvern.formats.BoundedValue;
-import org.halvern.formats.EventTimes;
 import org.halvern.formats.Imported;
-import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
@@ -60,7 +57,7 @@ class FhirRulesTest {
     } else {
       Imported imported = Imported.from(folder);
       assertThat(imported.intake().declared().stops()).isEmpty();
-      assertThat(imported.siteOfEvent().keySet().stream().map(FhirRulesTest::shown))
+      assertThat(imported.siteOfEvent().keySet().stream().map(Imported::shown))
           .as(lines.getFirst())
           .containsExactlyInAnyOrderElementsOf(expected);
     }
@@ -82,31 +79,5 @@ class FhirRulesTest {
                 .replaceAll(
                     "\\$([\\w.-]+)", "{coding:[{system:'http://snomed.info/sct',code:'$1'}]}"))
         .toString();
-  }
-
-  private static String shown(Event event) {
-    var details = event.details();
-    if (event.deleted()) {
-      return "takes back a " + details.tags().get("table");
-    }
-    var text = new StringBuilder(event.patient() + " " + event.code().replace("SNOMED:", "$"));
-    text.append(' ').append(shown(event.time()));
-    if (details.end() != null) {
-      text.append("..").append(details.end().isOpen() ? "open" : shown(details.end().time()));
-    }
-    if (event.hasValue()) {
-      text.append(" = ").append(new BoundedValue(event.value(), details.bound()).text());
-      text.append(' ').append(event.unit());
-    }
-    for (String key : List.of("result", "range_low", "range_high", "days_supply")) {
-      if (details.tags().containsKey(key)) {
-        text.append(' ').append(key).append('=').append(details.tags().get(key));
-      }
-    }
-    return text.toString().strip();
-  }
-
-  private static String shown(long time) {
-    return EventTimes.format(time).replace("T00:00:00Z", "").replace(":00:00Z", "");
   }
 }

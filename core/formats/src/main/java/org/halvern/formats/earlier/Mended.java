@@ -1,0 +1,101 @@
+package org.halvern.formats.earlier;
+
+import java.io.IOException;
+import java.util.EnumSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.halvern.formats.table.Row;
+import org.halvern.formats.table.Table;
+import org.halvern.model.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Marks the places where a table's row is read otherwise than an earlier release read it. An
+ * event's id is a hash of its content, so such a row is converted again by the old rules, to learn
+ * the ids under which a site may hold it or its corrections.
+ *
+ * <p>Outside {@link #convert}, each mark just gives today's reading.
+ */
+public final class Mended {
+  private static final class State {
+    /** Null outside {@link #convert}. */
+    @Nullable Release rules;
+
+    final Set<Release> differing = EnumSet.noneOf(Release.class);
+  }
+
+  /** By thread, since the rules lie deep in code that knows nothing of rows. */
+  private static final ThreadLocal<State> STATE = ThreadLocal.withInitial(State::new);
+
+  private Mended() {}
+
+  /** The first, unless the row is being converted as release 0.2 did. */
+  public static <T> T in03(T mended, T of02) {
+    if (mended.equals(of02)) {
+      return mended;
+    }
+    State state = STATE.get();
+    state.differing.add(Release.R0_2);
+    return state.rules == Release.R0_2 ? of02 : mended;
+  }
+
+  /**
+   * The first, unless the row is being converted as release 0.3 or 0.2 did.
+   *
+   * @param of03 runs by the rules of those releases, and not at all in a first load
+   */
+  public static <T extends @Nullable Object> T in04(T mended, Supplier<T> of03) {
+    State state = STATE.get();
+    if (state.rules == null) {
+      return mended;
+    } else if (state.rules != Release.CURRENT) {
+      return of03.get();
+    }
+    state.rules = Release.R0_3;
+    try {
+      if (!Objects.equals(mended, of03.get())) {
+        state.differing.add(Release.R0_3);
+      }
+    } finally {
+      state.rules = Release.CURRENT;
+    }
+    return mended;
+  }
+
+  /** Whether the row is being converted by an earlier release's rules. */
+  public static boolean isLookingBack() {
+    Release rules = STATE.get().rules;
+    return rules != null && rules != Release.CURRENT;
+  }
+
+  /**
+   * Converts a row by today's rules.
+   *
+   * @param earlier then takes its reading by each release that differed from the next, the newest
+   *     first, unless that release refused the row
+   */
+  public static <T> T convert(
+      Row row, Table.Conversion<T> conversion, BiConsumer<Release, T> earlier) throws IOException {
+    State state = STATE.get();
+    state.differing.clear();
+    state.rules = Release.CURRENT;
+    try {
+      T current = conversion.convert(row);
+      for (Release release : Release.EARLIER) {
+        if (state.differing.contains(release)) {
+          state.rules = release;
+          try {
+            earlier.accept(release, conversion.convert(row));
+          } catch (Refusal _) {
+            // It stored nothing.
+          }
+        }
+      }
+      return current;
+    } finally {
+      state.rules = null;
+    }
+  }
+}

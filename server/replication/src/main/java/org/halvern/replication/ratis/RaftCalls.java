@@ -60,9 +60,25 @@ final class RaftCalls {
     }
     takeTurn(Votes.TIMEOUT);
     try {
-      return member.server().requestVote(forKnownMember(request));
+      RequestVoteRequestProto booked = forKnownMember(request);
+      RequestVoteReplyProto reply = member.server().requestVote(booked);
+      if (reply.getServerReply().getSuccess()) {
+        requireRecordedVote(booked);
+      }
+      return reply;
     } finally {
       turn.unlock();
+    }
+  }
+
+  /** This member's own election may overwrite the vote: see {@link ElectionThreads}. */
+  private void requireRecordedVote(RequestVoteRequestProto granted) throws IOException {
+    ElectionThreads.awaitAtMost(0, member.division());
+    String candidate = granted.getServerRequest().getRequestorId().toStringUtf8();
+    if (!member.folder().rulesOutOtherVotes(granted.getCandidateTerm(), candidate)) {
+      IOException lost = new IOException("its vote is not on disk");
+      member.fail(lost);
+      throw lost;
     }
   }
 

@@ -263,6 +263,10 @@ public final class RaftFolder {
     return voteFile.term();
   }
 
+  boolean rulesOutOtherVotes(long term, String candidate) throws IOException {
+    return voteFile.rulesOutOtherVotes(term, candidate);
+  }
+
   /** The index of the entry that {@link #setConfiguration} was given; -1 for none. */
   long configurationIndex() throws IOException {
     Path file = current.resolve(CONFIGURATION);

@@ -83,6 +83,8 @@ public final class RaftTransport implements ServerFactory, RaftServerRpc {
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     member.requireMayCampaign();
     if (!request.getPreVote()) {
+      // An earlier election could otherwise raise the term of this one's winner.
+      ElectionThreads.awaitAtMost(1, member.division());
       member.calls().awaitTurn();
       member.folder().sync(/* hasVoted= */ true); // The candidate's own vote.
     }

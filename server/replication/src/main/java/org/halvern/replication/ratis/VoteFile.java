@@ -19,6 +19,10 @@ import org.halvern.replication.files.Disk;
  * needs no room. Nothing that a failed write was to record has been told to a peer.
  */
 final class VoteFile {
+  private record Vote(long term, String candidate) {}
+
+  private static final Vote UNREADABLE = new Vote(-1, "");
+
   private final Path file;
   private final Path kept;
   private final Path spare;
@@ -91,13 +95,26 @@ final class VoteFile {
     return termIn(file);
   }
 
+  /** Whether a replica that started from the record would vote for nobody else in that term. */
+  boolean rulesOutOtherVotes(long term, String candidate) throws IOException {
+    Vote recorded = read(file);
+    return recorded.term > term || recorded.equals(new Vote(term, candidate));
+  }
+
   private static long termIn(Path record) throws IOException {
+    return read(record).term;
+  }
+
+  private static Vote read(Path record) throws IOException {
     try (Reader in = Files.newBufferedReader(record)) {
       Properties vote = new Properties();
       vote.load(in);
-      return vote.containsKey("votedFor") ? Long.parseLong(vote.getProperty("term", "")) : -1;
+      String candidate = vote.getProperty("votedFor");
+      return candidate == null
+          ? UNREADABLE
+          : new Vote(Long.parseLong(vote.getProperty("term", "")), candidate);
     } catch (NoSuchFileException | CharacterCodingException | IllegalArgumentException e) {
-      return -1;
+      return UNREADABLE;
     }
   }
 }

@@ -127,6 +127,26 @@ class BareRatisFaultsTest {
     }
   }
 
+  /** {@link ElectionThreads} */
+  @Test
+  void aCandidateWritesItsTermWithoutTheServersLock() throws Exception {
+    CountDownLatch locked = new CountDownLatch(1);
+    try (BareRatis ratis =
+        new BareRatis(root, () -> Uninterruptibles.awaitUninterruptibly(locked))) {
+      await("it is a candidate", () -> ElectionThreads.of(ratis.division).size() == 1);
+      var record = ratis.division.getRaftStorage().getMetadataFile();
+
+      synchronized (ratis.division) {
+        locked.countDown();
+        Deadline overdue = Deadline.after(Duration.ofSeconds(20));
+        while (record.getMetadata().getTerm() == 0 && !overdue.passed()) {
+          Waits.sleep(Duration.ofMillis(10));
+        }
+        assertThat(record.getMetadata().getTerm()).isPositive();
+      }
+    }
+  }
+
   /** {@link Votes} */
   @Test
   void votesThatTakeLongerThanTheElectionTimeoutNeverCount() throws Exception {

@@ -1,10 +1,13 @@
 package org.halvern.replication.ratis;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.halvern.replication.TestGroup.await;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -137,6 +140,54 @@ class FollowerTest {
 
     assertThat(votesFor("a#0", term + 1, ahead)).isTrue();
     assertThat(votesFor("b#1", term + 1, ahead)).isFalse();
+  }
+
+  /** The election is held up at a pipe, which cannot become a file, so the test writes for it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void itGrantsNoVoteThatItsOwnElectionOverwrites(boolean hearsALeaderFirst) throws Exception {
+    Path pipe = stallElectionAtItsWrite();
+    long own = follower.term();
+    if (hearsALeaderFirst) {
+      Thread.ofPlatform().start(() -> append(own, last));
+      await("it follows", follower.info()::isFollower);
+    }
+    var vote = new FutureTask<>(() -> votesFor("b#0", own + 1, last));
+    Thread.ofPlatform().start(vote);
+    Path record = logFolder().resolve("raft-meta");
+    while (!Files.readString(record).contains("term=" + (own + 1))) {
+      Thread.sleep(1);
+    }
+
+    Disk.replace(record, ("term=" + own + "\nvotedFor=c#0\n").getBytes(UTF_8));
+    try (var release = Files.newInputStream(pipe)) {
+      release.transferTo(OutputStream.nullOutputStream());
+    }
+
+    assertThatThrownBy(vote::get).hasMessageContaining("its vote is not on disk");
+  }
+
+  /** Returns the pipe that the candidate's thread waits to open. */
+  private Path stallElectionAtItsWrite() throws Exception {
+    group.network.lost = _ -> true;
+    group.start("a", "b"); // A silent peer makes it try again, and a dead one makes it give up.
+    var call =
+        StartLeaderElectionRequestProto.newBuilder()
+            .setServerRequest(header("a#0", "c#0"))
+            .setLeaderLastEntry(last.toProto());
+    var _ = follower.inbox().campaign("a", ByteString.copyFrom(call.build().toByteArray()));
+    Path pipe = logFolder().resolveSibling("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    Path draft = Files.createLink(logFolder().resolve("raft-meta.tmp"), pipe);
+    await(
+        "its next round waits to write",
+        () ->
+            ElectionThreads.of(follower.division()).stream()
+                .flatMap(thread -> Arrays.stream(thread.getStackTrace()))
+                .anyMatch(frame -> frame.getMethodName().equals("open0")));
+    Files.delete(draft);
+    return pipe;
   }
 
   @Test

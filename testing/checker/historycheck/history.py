@@ -22,10 +22,10 @@ OPEN = 1 << 62
 """The end of a span that never ends."""
 FEATURES = [
     *("details", "spans", "exits", "sources", "waits"),
-    *("error-codes", "private-certain-members", "blurring", "further-counts"),
+    *("error-codes", "private-certain-members", "blurring", "further-counts", "can-be-finished"),
 ]
 """What the first release lacks. `details` are ends, tags and bounds, `spans` are `END OF` and `DURING`, `waits` is
-`waitMs`, and `further-counts` are `maxCount` and `reachableCount`."""
+`waitMs`, and `further-counts` are `maxCount` and `reachableCount`. Every release up to 0.3.0 lacks `can-be-finished`."""
 
 Json = dict[str, Any]
 

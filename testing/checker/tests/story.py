@@ -59,7 +59,7 @@ class Story:
     """Each call takes a hundredth of a second, unless it says otherwise, and begins when the last has ended."""
 
     def __init__(self, faults_known: bool = False) -> None:
-        lacks = ["blurring", "further-counts"]
+        lacks = ["blurring", "further-counts", "can-be-finished"]
         self.history = History([Header(0, NAMES.tag, GROUPS, True, faults_known, 0, hosts=HOSTS, lacks=lacks)])
         self.now = 0.0
 

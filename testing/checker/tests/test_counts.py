@@ -143,19 +143,19 @@ def a_code_is_not_as_the_manual_has_it(story: Story, planted: bool) -> None:
 
 @plants(Planted, "incomplete-says-so")
 def max_count_is_left_out(story: Story, planted: bool) -> None:
-    story.history.header.lacks.clear()
+    story.history.header.lacks[:] = ["can-be-finished"]
     story.ask_without_b(0, 0, [], 0).body.update(reachableCount=0, **{} if planted else {"maxCount": 0})
 
 
 @plants(Planted, "incomplete-says-so")
 def reachable_count_is_left_out(story: Story, planted: bool) -> None:
-    story.history.header.lacks.clear()
+    story.history.header.lacks[:] = ["can-be-finished"]
     story.ask_without_b(0, 0, [], 0).body.update(maxCount=0, **{} if planted else {"reachableCount": 0})
 
 
 @plants(Planted, "blurred-says-so")
 def no_count_is_blurred(story: Story, planted: bool) -> None:
-    story.history.header.lacks.clear()
+    story.history.header.lacks[:] = ["can-be-finished"]
     count(story, 50, 50, blurred=not planted)
 
 

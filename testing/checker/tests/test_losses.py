@@ -4,7 +4,7 @@ import unittest
 
 from historycheck.history import AuditTrail, Command, Fault, LedgerLoss, TokenUse, UnnamedExport
 
-from .story import Story, event, plants
+from .story import GROUPS, Story, event, plants
 
 A1, B1 = event("e1", 1, "A", 0), event("e2", 1, "B", 5)
 EPOCH = 1 << 40
@@ -48,6 +48,17 @@ def a_restored_ledger_gives_a_complete_answer_from_the_past(story: Story, plante
     story.write("b", 1, A1, B1)
     lose_ledger(story, rebuilt=False)
     story.ask(0, 0) if planted else story.ask_without_b(0, 0, [], 0)
+
+
+@plants(Planted, "write-order")
+def a_snapshot_without_a_forgotten_write_shows_that_site(story: Story, planted: bool) -> None:
+    story.ask(0, 0)
+    story.write("b", 1, B1)
+    lose_ledger(story, rebuilt=False)
+    story.write("a", 1, A1)
+    story.ask_without_b(1, 0, [], 1)
+    if planted:
+        story.ask(1, 0, again=True)
 
 
 @plants(Planted, "exact")
@@ -108,6 +119,58 @@ def a_snapshot_from_after_the_loss_is_refused(story: Story, planted: bool) -> No
 def a_site_not_heard_from_has_an_upper_bound(story: Story, planted: bool) -> None:
     lose_ledger(story, b_is_silent=True)
     story.ask_without_b(EPOCH, EPOCH, [], 0).body.pop("" if planted else "undeterminedCount", None)
+
+
+@plants(Planted, "incomplete-bounds")
+def so_has_one_before_anyone_knows_of_the_loss(story: Story, planted: bool) -> None:
+    lose_ledger(story, rebuilt=False, b_is_silent=True)
+    story.ask_without_b(0, 0, [], 0).body.pop("" if planted else "undeterminedCount", None)
+
+
+@plants(Planted, "incomplete-bounds")
+def a_part_seems_to_wait_though_the_silent_site_completed_it(story: Story, planted: bool) -> None:
+    story.history.add(LedgerLoss(0, 1, 20, None, {"b": 15}))
+    story.census(0, 0)
+    story.reply(story.note("a", A1, correction="c"), 202)
+    story.reply(story.note("b", B1, correction="c"), 200, 1)
+    story.now += 2
+    body = story.ask_without_b(0, 0, [], 0).body
+    body["missingSites"] = ["b"] if planted else ["a", "b"]
+    del body["undeterminedCount"]
+
+
+@plants(Planted, "incomplete-tight", faults_known=True)
+def a_site_that_has_met_the_restarted_ledger_has_no_upper_bound(story: Story, planted: bool) -> None:
+    story.fault("down", GROUPS["ledger"], 1)
+    story.now += 10 if planted else 0
+    story.fault("down", GROUPS["b"], 30)
+    story.now += 15
+    body = story.ask_without_b(0, 0, [], 0).body
+    body["canBeFinished"] = True
+    del body["undeterminedCount"]
+
+
+@plants(Planted, "hides-a-replica", faults_known=True)
+def a_site_with_no_correction_is_missing_with_an_unconfirmed_one(story: Story, planted: bool) -> None:
+    story.census(0, 0)
+    if not planted:
+        story.reply(story.note("a", A1, correction="c"), 202)
+    story.fault("down", GROUPS["ledger"], 1)
+    story.fault("down", GROUPS["b"], 30)
+    story.now += 15
+    body = story.ask_without_b(0, 0, [], 0).body
+    body.update(canBeFinished=True, missingSites=["a", "b"])
+    del body["undeterminedCount"]
+
+
+@plants(Planted, "finishes")
+def an_answer_cannot_be_finished_though_nothing_was_lost(story: Story, planted: bool) -> None:
+    story.ask_without_b(0, 0, [], 0).body["canBeFinished"] = not planted
+
+
+@plants(Planted, "incomplete-says-so")
+def an_answer_with_a_lost_site_can_be_finished(story: Story, planted: bool) -> None:
+    story.ask_without_b(0, 0, [], 0).body.update(lostSites=["b"], canBeFinished=planted)
 
 
 @plants(Planted, "incomplete-bounds")

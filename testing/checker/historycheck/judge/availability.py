@@ -150,7 +150,7 @@ class AvailabilityJudge:
             for site in answer.body.get("missingSites", []):
                 nodes = [answer.node, *self._outages.groups[site], *self._outages.groups["ledger"]]
                 kinds = {fault.kind for fault in self._outages.touching(nodes, answer.start, answer.end)}
-                if kinds == {"overload"} and not self._may_be_lost(site, answer):
+                if kinds == {"overload"} and not self._may_be_lost(site, answer) and not self._may_wait(site, answer):
                     yield Finding(
                         "blames-no-busy-site", answer.start, f"{_outcome(answer)}, though {site} was only busy"
                     )
@@ -162,7 +162,7 @@ class AvailabilityJudge:
         if answer.status == 503 and "snapshot" not in answer.body:
             yield Finding("stays-available", answer.start, f"{what}, though the ledger was up")
         for site in answer.body.get("missingSites", []):
-            if site not in self._sites or self._may_be_lost(site, answer):
+            if site not in self._sites or self._may_be_lost(site, answer) or self._may_wait(site, answer):
                 continue
             faults = self._outages.touching(self._outages.groups[site], answer.start, answer.end)
             if self._outages.has_majority(site, answer.start, answer.end):
@@ -175,6 +175,14 @@ class AvailabilityJudge:
     def _may_be_lost(self, site: str, answer: Answer) -> bool:
         after_loss = self._loss is not None and self._loss.start < answer.end
         return after_loss and answer.body["snapshot"]["versions"].get(site) in self._lost.get(site, ())
+
+    def _may_wait(self, site: str, answer: Answer) -> bool:
+        """True if the site has had a correction with another, which may have completed it unknown to the ledger."""
+        parts = (fate.write for fate in self._seen.by_site[site] if fate.write.sent < answer.end)
+        return "undeterminedCount" not in answer.body and any(
+            other in answer.body["missingSites"] and self._outages.may_be_unconfirmed(other, answer.start, answer.end)
+            for other in {other for part in parts for other in part.correction_sites} - {site}
+        )
 
     def _is_known_lost(self, site: str, answer: Answer) -> bool:
         after_loss = self._loss is not None and self._loss.end < answer.start and "snapshot" in answer.body
@@ -216,7 +224,7 @@ class AvailabilityJudge:
 
         def knowing_from(site: str, answer: Answer) -> float:
             gave_up = answer.end - answer.start < answer.timeout_ms / 1000 - TRANSIT_SECONDS
-            shows_down = gave_up and not self._may_be_lost(site, answer)
+            shows_down = gave_up and not self._may_be_lost(site, answer) and not self._may_wait(site, answer)
             return min(answer.end if shows_down else inf, answer.start + SILENCE_SECONDS)
 
         def known_down(site: str, answer: Answer) -> bool:

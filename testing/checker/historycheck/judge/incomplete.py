@@ -8,6 +8,7 @@ from ..history import Answer, History, Json, LedgerLoss
 from .contents import Contents
 from .counts import least, most, shows
 from .eras import may_lack_a_site
+from .outages import Outages
 from .visibility import Visibility
 
 
@@ -16,27 +17,52 @@ class IncompleteJudge:
         self._history = history
         self._seen = seen
         self._contents = contents
+        self._outages = Outages(history)
         self._arrivals = {site: self._first_mentions(site) for site in seen.by_site}
 
     def check_form(self, answer: Answer) -> Iterator[tuple[str, str]]:
-        """This needs no snapshot's contents. Only a ledger that has lost its directory can give no upper bound."""
-        body, missing = answer.body, answer.body.get("missingSites", [])
+        """This needs no snapshot's contents. Only a ledger that cannot vouch for a site can give no upper bound."""
+        body, missing, lacks = answer.body, answer.body.get("missingSites", []), self._history.header.lacks
         if not missing or "count" in body or "members" in body:
             yield "incomplete-says-so", f"it has the fields {sorted(body)} and misses {missing}"
-        due = ["reachableCount", *["maxCount"] * ("undeterminedCount" in body)]
-        if "further-counts" not in self._history.header.lacks and (lacking := set(due) - set(body)):
+        due = ["reachableCount", *["maxCount"] * ("undeterminedCount" in body)] * ("further-counts" not in lacks)
+        if lacking := {*due, *["canBeFinished"] * ("can-be-finished" not in lacks)} - set(body):
             yield "incomplete-says-so", f"it lacks {sorted(lacking)}"
-        if "undeterminedCount" not in body and not may_lack_a_site(self._history, self._seen, answer):
-            yield "incomplete-tight", f"without {missing} it has no undeterminedCount"
-        unheard = [
-            site
-            for loss in self._history.all(LedgerLoss)
-            for site in missing
-            if not answer.asked_snapshot and (loss.rebuilt or inf) < answer.start
-            if answer.end < loss.silent_until.get(site, -inf)
-        ]
-        if (unheard and "undeterminedCount" in body) or ("maxCount" in body and "undeterminedCount" not in body):
-            yield "incomplete-bounds", f"it gives an upper bound, though {unheard or missing} may know anyone"
+        if body.get("canBeFinished") and "lostSites" in body:
+            yield "incomplete-says-so", f"it says that it can be finished, though {body['lostSites']} are lost"
+        if not may_lack_a_site(self._history, self._seen, answer):
+            if "undeterminedCount" not in body and not self._may_be_in_doubt(answer):
+                yield "incomplete-tight", f"without {missing} it has no undeterminedCount"
+            if body.get("canBeFinished") is False and "lostSites" not in body:
+                yield "finishes", f"without {missing} it says that it cannot be finished, though nothing was lost"
+        if "maxCount" in body and "undeterminedCount" not in body:
+            yield "incomplete-bounds", f"it gives an upper bound, though {missing} may know anyone"
+        for loss in self._history.all(LedgerLoss):
+            silent = [site for site in missing if answer.end < loss.silent_until.get(site, -inf)]
+            if silent and loss.applied < answer.start and not answer.asked_snapshot:
+                yield from (("incomplete-bounds", detail) for detail in self._check_after_loss(answer, loss, silent))
+
+    def _may_be_in_doubt(self, answer: Answer) -> bool:
+        return bool(answer.body.get("canBeFinished")) and any(
+            not self._history.header.faults_known or self._outages.may_be_unconfirmed(site, answer.start, answer.end)
+            for site in answer.body.get("missingSites", [])
+        )
+
+    def _check_after_loss(self, answer: Answer, loss: LedgerLoss, silent: list[str]) -> Iterator[str]:
+        """The silent sites may have acknowledged anything that the ledger lost, also a correction's last part."""
+        body = answer.body
+        if "undeterminedCount" in body:
+            yield f"it gives an upper bound, though {silent} may know anyone"
+        completed = {
+            fate.write.correction
+            for site in silent
+            for fate in self._seen.by_site[site]
+            if fate.write.correction and loss.start < fate.acknowledged < loss.applied
+        }
+        for site, version in body["snapshot"]["versions"].items():
+            for part in self._seen.by_site[site] if site not in body["missingSites"] else []:
+                if part.write.correction in completed and part.absent_at >= version < part.present_at:
+                    yield f"it counts on {site} without {part}, whose correction {silent} had completed"
 
     def check(self, answer: Answer, tree: Json) -> Iterator[tuple[str, str]]:
         if answer.body.get("missingSites"):

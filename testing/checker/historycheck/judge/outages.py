@@ -48,6 +48,18 @@ class Outages:
         )
         return not limping and self.has_majority(group, start, end)
 
+    def may_be_unconfirmed(self, site: str, start: float, end: float) -> bool:
+        """True if the ledger may have restarted, and most of the site's replicas may not have met it since."""
+        if site not in self.groups:
+            return False
+        returns = [excused_until(fault) + 0.001 for fault in self.touching(self.groups[site], -inf, end)]
+
+        def has_met(since: float) -> bool:
+            moments = (time for time in [since, *returns] if since <= time < start - PING_SECONDS)
+            return any(self.has_majority(site, time, time + PING_SECONDS) for time in moments)
+
+        return not all(has_met(excused_until(fault)) for fault in self.touching(self.groups["ledger"], -inf, end))
+
     def down_throughout(self, group: str, start: float, end: float) -> int:
         faults = [
             each

@@ -16,7 +16,7 @@ def check_snapshots(history: History, seen: Visibility) -> Iterator[Finding]:
     yield from _check_reach(history, seen)
     yield from _check_vocabulary(history, seen)
     yield from _check_freshness(history, seen)
-    yield from _check_write_order(seen)
+    yield from _check_write_order(history, seen)
 
 
 def in_order(history: History, seen: Visibility) -> list[tuple[Snapshot, dict[str, int]]]:
@@ -120,8 +120,9 @@ def _check_freshness(history: History, seen: Visibility) -> Iterator[Finding]:
                     )
 
 
-def _check_write_order(seen: Visibility) -> Iterator[Finding]:
+def _check_write_order(history: History, seen: Visibility) -> Iterator[Finding]:
     """Compares each snapshot's last-sent write with the first-acknowledged write that it lacks."""
+    unknown = _never_shown(history, seen)
     last_sent: dict[str, list[Fate]] = {name: [] for name in seen.snapshots}
     first_lacking: dict[str, list[Fate]] = {name: [] for name in seen.snapshots}
     for site, all_fates in seen.by_site.items():
@@ -131,7 +132,7 @@ def _check_write_order(seen: Visibility) -> Iterator[Finding]:
         falling = sorted(fates, key=lambda fate: -fate.absent_at)
         lacking = _highest_so_far(falling, lambda each: -each.acknowledged)
         for name, snapshot in seen.snapshots.items():
-            if (version := snapshot.versions.get(site)) is not None:
+            if (version := snapshot.versions.get(site)) is not None and site not in unknown.get(name, ()):
                 if count := bisect_right(rising, float(version), key=lambda fate: fate.present_at):
                     last_sent[name].append(held[count - 1])
                 if count := bisect_right(falling, float(-version), key=lambda fate: -fate.absent_at):
@@ -142,6 +143,15 @@ def _check_write_order(seen: Visibility) -> Iterator[Finding]:
                 if earlier.acknowledged < later.write.sent:
                     detail = f"{name} holds {later} without {earlier}, which was acknowledged before that was sent"
                     yield Finding("write-order", snapshot.first_seen, detail)
+
+
+def _never_shown(history: History, seen: Visibility) -> dict[str, set[str]]:
+    """The sites that a ledger which had lost entries named in a snapshot, but that every answer on it missed."""
+    missed: dict[str, set[str]] = {}
+    for read, name, versions in _reads(history):
+        if isinstance(read, Answer) and awaits_rebuild(history, seen.snapshots[name].made, seen.snapshots[name].made):
+            missed[name] = missed.get(name, set(versions)) & set(read.body.get("missingSites", []))
+    return missed
 
 
 def _highest_so_far(fates: list[Fate], key: Callable[[Fate], float]) -> list[Fate]:

@@ -11,13 +11,14 @@ from .scene import Kind, Scene
 
 _WATCH_SECONDS = 3
 """How long the clients get to meet each state."""
+_UNSEEN_WRITES = 30
 
 
 @contextmanager
 def _lose(how: str, scene: Scene) -> Iterator[None]:
     loss = LedgerLoss(scene.history.now())
     try:
-        yield from _Loss(how, scene, loss).play()
+        yield from (_UnseenLoss(scene, loss) if how == "unseen" else _Loss(how, scene, loss)).play()
     finally:
         loss.end = scene.history.now()
         scene.history.add(loss)
@@ -132,7 +133,34 @@ class _Loss:
         time.sleep(_WATCH_SECONDS)
 
 
+class _UnseenLoss(_Loss):
+    """All ledger nodes go back, and only a site that is down has seen what they lose. So they serve, unaware."""
+
+    def __init__(self, scene: Scene, record: LedgerLoss) -> None:
+        super().__init__("old-volumes", scene, record)
+        self._third, self._losers = "lost too", self._ledger
+        self._down = scene.random.sample(self._sites, len(self._sites))
+        self._late = self._down[-1:]
+        self._gateways = scene.replicas(["gateway"])
+        scene.fault.detail = f"only {self._late[0]} has seen what is lost, and it is late"
+
+    def _make_history_to_forget(self, token: str | None) -> list[Callable[[], None]]:
+        """New patients at the late site, and the last part of a correction whose first waits elsewhere."""
+        scene, writers, witness = self._scene, self._scene.recorder.writers, self._late[0]
+        if token:
+            scene.recorder.admin.revoke(token, scene.random)
+        complete = writers.begin_correction(self._down[0], witness, False, scene.random)
+        scene.nodes.kill([*self._gateways, *scene.replicas(self._down[:-1])])
+        self._mark_the_past()
+        for _ in range(_UNSEEN_WRITES):
+            writers.deliver(writers.note(witness, "write", [writers.content.new(witness, scene.random)]), scene.random)
+        complete()
+        return [complete]
+
+
 LEDGER_LOSSES = {
-    f"ledger-{how}": Kind(partial(_lose, how), "gray", 0, "disk images" * (how == "old-volumes"), needs_state=True)
-    for how in ["emptied", "old-files", "old-volumes", "refounded"]
+    f"ledger-{how}": Kind(
+        partial(_lose, how), "gray", 0, "disk images" * (how in ("old-volumes", "unseen")), needs_state=True
+    )
+    for how in ["emptied", "old-files", "old-volumes", "refounded", "unseen"]
 }

@@ -17,12 +17,13 @@ class HalvernError(RuntimeError):
 
 
 class IncompleteAnswer(HalvernError):
-    """Some sites did not answer. Asking again with `snapshot`, once they are back, gives the cohort."""
+    """Some sites did not answer. If `can_be_finished`, ask again with `snapshot` once they are back."""
 
     def __init__(self, body: dict[str, Any]) -> None:
         super().__init__(body)
         self.missing_sites: list[str] = body["missingSites"]
         self.snapshot: str = body["snapshot"]["id"]
+        self.can_be_finished: bool = body.get("canBeFinished", False)
         # A blurred low count is text.
         self.at_least: int = 0 if isinstance(body["certainCount"], str) else body["certainCount"]
         self.at_most: int | None = body.get("maxCount")

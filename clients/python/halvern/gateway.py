@@ -97,9 +97,7 @@ class Gateway:
                 incomplete = error if isinstance(error, IncompleteAnswer) else incomplete
                 if error.body.get("retry") == "never":
                     raise
-                # A snapshot with no bound, or with a lost site, can never be finished.
-                hopeless = incomplete and (incomplete.at_most is None or "lostSites" in incomplete.body)
-                if time.monotonic() >= deadline or hopeless:
+                if time.monotonic() >= deadline or (incomplete and not incomplete.can_be_finished):
                     raise incomplete or error from None
             time.sleep(max(0, min(_PAUSE_SECONDS, deadline - time.monotonic())))
             if incomplete:

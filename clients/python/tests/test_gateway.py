@@ -105,6 +105,9 @@ class Refusals(unittest.TestCase):
         with self.assertRaises(halvern.IncompleteAnswer):
             halvern.Gateway([stand_in("dying"), stand_in("impatient")]).count(BLEEDS, wait=3)
 
+    def test_an_answer_with_no_upper_bound_is_awaited_if_it_can_be_finished(self):
+        self.assertEqual(halvern.Gateway(stand_in("unconfirmed")).count(BLEEDS, wait=60).count, 2)
+
     def test_a_lost_site_is_not_awaited(self):
         with self.assertRaisesRegex(halvern.IncompleteAnswer, "no answer from b"):
             halvern.Gateway(stand_in("lost")).count(BLEEDS, wait=60)

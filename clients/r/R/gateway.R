@@ -47,9 +47,7 @@ ask <- function(gateway, path, request, wait) {
     if (is.raw(reply)) return(reply)
     if (identical(reply$body$retry, "never")) stop(reply)
     if (inherits(reply, "halvern_incomplete")) incomplete <- reply
-    # A snapshot with no bound, or with a lost site, can never be finished.
-    hopeless <- isTRUE(is.na(incomplete$at_most)) || !is.null(incomplete$body$lostSites)
-    if (left() == 0 || hopeless) stop(if (is.null(incomplete)) reply else incomplete)
+    if (left() == 0 || isFALSE(incomplete$can_be_finished)) stop(if (is.null(incomplete)) reply else incomplete)
     Sys.sleep(min(pause_seconds, left()))
     if (!is.null(incomplete)) request$snapshot <- incomplete$snapshot
   }
@@ -126,7 +124,8 @@ incomplete_answer <- function(body) {
   most <- if (!is.na(at_most)) sprintf(" and at most %.0f", at_most)
   errorCondition(
     paste0(sprintf("no answer from %s; the cohort has at least %.0f", toString(sites), at_least), most),
-    missing_sites = sites, snapshot = body$snapshot$id, at_least = at_least, at_most = at_most, body = body,
+    missing_sites = sites, snapshot = body$snapshot$id, at_least = at_least, at_most = at_most,
+    can_be_finished = isTRUE(body$canBeFinished), body = body,
     class = c("halvern_incomplete", "halvern_error")
   )
 }

@@ -35,7 +35,8 @@ says how it was made, and \code{attr(frame, "snapshot")$id} gives it again.
 }
 \section{Conditions}{
 A refusal is an error of class \code{halvern_error}, with a stable \code{code}. If a site is missing, the error also has the
-class \code{halvern_incomplete}, and \code{missing_sites}, \code{snapshot}, \code{at_least} and \code{at_most}.
+class \code{halvern_incomplete}, and \code{missing_sites}, \code{snapshot}, \code{can_be_finished},
+\code{at_least} and \code{at_most}.
 Unmatched codes and tags, and notes on the data, are warnings of class \code{halvern_warning}.
 }
 \examples{\dontrun{

@@ -57,6 +57,7 @@ refusals <- function(network) {
     ),
     identical(caught(count_cohort(gateway(stand_in("overloaded")), bleeds))$code, "overloaded"),
     count_cohort(gateway(stand_in("once-overloaded-r")), bleeds, wait = 60)$count == 2,
+    count_cohort(gateway(stand_in("unconfirmed")), bleeds, wait = 60)$count == 2,
     inherits(lost, "halvern_incomplete"), identical(lost$missing_sites, "b")
   )
 }

@@ -22,7 +22,7 @@ final class FailingGateways implements AutoCloseable {
        "unmatchedTags": []}""";
   private static final String INCOMPLETE =
       """
-      {"status": "incomplete", "missingSites": ["b"], %s "certainCount": 0, "maxCount": 5, "snapshot": {"id": "s"}}""";
+      {"status": "incomplete", "missingSites": ["b"], "canBeFinished": %s, "certainCount": 0, "snapshot": {"id": "s"}}""";
   private static final String OVERLOADED =
       """
       {"error": "busy", "code": "overloaded", "retry": "elsewhere"}""";
@@ -58,13 +58,13 @@ final class FailingGateways implements AutoCloseable {
     return switch (how) {
       case "overloaded" -> OVERLOADED;
       case "empty" -> "";
-      case "lost" ->
-          request.has("snapshot") ? UNWANTED : INCOMPLETE.formatted("\"lostSites\": [\"b\"],");
+      case "lost" -> request.has("snapshot") ? UNWANTED : INCOMPLETE.formatted(false);
+      case "unconfirmed" -> request.has("snapshot") ? COMPLETE : INCOMPLETE.formatted(true);
       case "dying" -> {
         Uninterruptibles.sleepUninterruptibly(wait.plusMillis(10));
-        yield request.has("snapshot") ? "no JSON" : INCOMPLETE.formatted("");
+        yield request.has("snapshot") ? "no JSON" : INCOMPLETE.formatted(true);
       }
-      case "impatient" -> wait.isZero() ? INCOMPLETE.formatted("") : UNWANTED;
+      case "impatient" -> wait.isZero() ? INCOMPLETE.formatted(true) : UNWANTED;
       default -> asked.add(how) ? OVERLOADED : COMPLETE;
     };
   }

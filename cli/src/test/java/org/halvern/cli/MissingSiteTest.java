@@ -85,6 +85,30 @@ class MissingSiteTest {
         .contains("25 patients")
         .contains("\"A\", \"B\": holders and")
         .containsPattern("\\n +1 +[0-9.]+ +401 ");
+
+    anAnswerHasNoUpperBoundAfterTheLedgerRestartsAndStillFinishes(client);
+  }
+
+  private static void anAnswerHasNoUpperBoundAfterTheLedgerRestartsAndStillFinishes(
+      HalvernClient client) throws Exception {
+    CLUSTER.kill(List.of(CLUSTER.node("b-1"), CLUSTER.node("ledger-1")));
+    new NodeProcesses(CLUSTER.directory(), CLUSTER.config()).start(CLUSTER.node("ledger-1"));
+
+    CompletableFuture<Answer.Incomplete> first = new CompletableFuture<>();
+    var finished =
+        CompletableFuture.supplyAsync(
+            () ->
+                client.query(
+                    QueryRequest.of(QUERY).withWait(Duration.ofMinutes(2)), first::complete),
+            Thread::startVirtualThread);
+    assertThat(first.get(1, TimeUnit.MINUTES).isBounded()).isFalse();
+    Run givenUp = CLUSTER.run("query", "--wait=1s", QUERY);
+    assertThat(givenUp.err()).contains("for certain, and may have any number more");
+    assertThat(givenUp.out()).contains("ask again with --snapshot").doesNotContain("At most");
+    CLUSTER.run("up").succeeded();
+
+    assertThat(finished.get().requireComplete().count()).isEqualTo(25);
+    assertThat(finished.get().snapshotId()).isEqualTo(first.get().snapshotId());
   }
 
   private static List<Event> events(String code, int from, int to, long time) {

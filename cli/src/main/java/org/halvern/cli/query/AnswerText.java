@@ -82,38 +82,42 @@ final class AnswerText {
 
   private static void printIncomplete(Answer.Incomplete answer, PrintWriter out) {
     out.println("INCOMPLETE: no answer from " + String.join(", ", answer.missingSites()));
-    if (!answer.isBounded()) {
+    if (answer.isBounded()) {
       out.printf(
-          "Certainly in the cohort: %s. Any number more may be, since the ledger lacks what a site holds.%n",
+          "Certainly in the cohort: %s. At most: %s. Undetermined: %s.%n",
+          patients(answer, "certainCount"),
+          patients(answer, "maxCount"),
+          patients(answer, "undeterminedCount"));
+      out.printf(
+          "By the events of the other sites alone, which is not the cohort: %s.%n",
+          patients(answer, "reachableCount"));
+    } else {
+      out.printf(
+          "Certainly in the cohort: %s. Any number more may be, since the ledger may lack what a site holds.%n",
           patients(answer, "certainCount"));
-      out.println("Once the sites are back, ask again on a new snapshot.");
-      return;
     }
-    out.printf(
-        "Certainly in the cohort: %s. At most: %s. Undetermined: %s.%n",
-        patients(answer, "certainCount"),
-        patients(answer, "maxCount"),
-        patients(answer, "undeterminedCount"));
-    out.printf(
-        "By the events of the other sites alone, which is not the cohort: %s.%n",
-        patients(answer, "reachableCount"));
-    if (!answer.canBeFinished()) {
+    if (answer.canBeFinished()) {
+      out.println("Once the sites are back, ask again with --snapshot " + answer.snapshotId());
+      out.println("With --wait 10m as well, it finishes by itself.");
+    } else if (answer.lostSites().isEmpty()) {
+      out.println("Once the sites are back, ask again on a new snapshot.");
+    } else {
       out.printf(
           "This snapshot is gone for good from %s. Ask again on a new one.%n",
           String.join(", ", answer.lostSites()));
-      return;
     }
-    out.println("Once the sites are back, ask again with --snapshot " + answer.snapshotId());
-    out.println("With --wait 10m as well, it finishes by itself.");
   }
 
   static void printWaiting(Answer.Incomplete answer, PrintWriter err) {
+    String size =
+        answer.isBounded()
+            ? "from %s to %s"
+                .formatted(
+                    shownCount(answer.body().path("certainCount")), patients(answer, "maxCount"))
+            : patients(answer, "certainCount") + " for certain, and may have any number more";
     err.printf(
-        "Waiting for %s, on snapshot %s. The cohort has from %s to %s.%n",
-        String.join(", ", answer.missingSites()),
-        answer.snapshotId(),
-        shownCount(answer.body().path("certainCount")),
-        patients(answer, "maxCount"));
+        "Waiting for %s, on snapshot %s. The cohort has %s.%n",
+        String.join(", ", answer.missingSites()), answer.snapshotId(), size);
     err.flush();
   }
 

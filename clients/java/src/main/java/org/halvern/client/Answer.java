@@ -40,7 +40,7 @@ public sealed interface Answer {
       return PackedJson.textsOf(body.required("certainMembers"));
     }
 
-    /** False if a missing site may know anyone, as after a rebuild of the ledger. */
+    /** False if a missing site may know anyone, as after a restart of the ledger. */
     public boolean isBounded() {
       return body.has("undeterminedCount");
     }
@@ -50,9 +50,9 @@ public sealed interface Answer {
       return ClientJson.strings(body.path("lostSites"));
     }
 
-    /** Whether its snapshot gives the exact cohort once the missing sites are back. */
+    /** Whether to ask again on its snapshot once the missing sites are back, or on a new one. */
     public boolean canBeFinished() {
-      return isBounded() && lostSites().isEmpty();
+      return body.path("canBeFinished").asBoolean();
     }
 
     /** Only if the answer {@link #isBounded}. */

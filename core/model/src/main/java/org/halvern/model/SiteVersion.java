@@ -15,8 +15,8 @@ import java.util.OptionalLong;
  * @param rowsChanged how many rows the site has stored or removed so far. Those of a correction
  *     part count when it arrives, and again when the log settles it.
  * @param history changes when the site's ordinals may come to name other patients, as after a loss
- * @param unknown after a rebuild of the ledger, the site's contents are not known yet, and it may
- *     know any patient
+ * @param unknown the ledger cannot vouch for the site's contents, as after a restart or a rebuild,
+ *     so it may know any patient
  */
 public record SiteVersion(
     long version,

@@ -52,6 +52,7 @@ record AnswerWriter(QueryBody request, QueryResult answer, Asker asker, JsonGene
   private void incomplete() throws IOException {
     json.writeStringField("status", "incomplete");
     strings("missingSites", answer.missingSites());
+    json.writeBooleanField("canBeFinished", answer.canBeFinished());
     if (!answer.lostSites().isEmpty()) {
       strings("lostSites", answer.lostSites());
     }

@@ -192,6 +192,7 @@ record Coordinator(
         snapshot,
         ImmutableSortedSet.copyOf(outcome.missingSites()),
         found.lostSites(),
+        found.canBeFinished(),
         findings,
         new QueryResult.Timing(
             NANOSECONDS.toMillis(outcome.startNanos() - queued),

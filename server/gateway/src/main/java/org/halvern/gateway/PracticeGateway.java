@@ -59,14 +59,14 @@ public final class PracticeGateway implements AutoCloseable {
 
     @Override
     public CompletableFuture<Found> find(String id, Duration timeout) {
-      return completedFuture(new Found(snapshot, gone, gone));
+      return completedFuture(new Found(snapshot, gone, gone, gone.isEmpty()));
     }
 
     /** A snapshot that is asked for by its id lacks a site. */
     @Override
     public CompletableFuture<Found> take(Optional<String> id, Act act, Duration timeout) {
       ImmutableSet<String> missing = id.isPresent() ? gone : ImmutableSet.of();
-      return completedFuture(new Found(snapshot, missing, missing));
+      return completedFuture(new Found(snapshot, missing, missing, missing.isEmpty()));
     }
   }
 

@@ -22,6 +22,7 @@ record QueryResult(
     Snapshot snapshot,
     ImmutableSortedSet<String> missingSites,
     ImmutableSet<String> lostSites,
+    boolean snapshotCanBeFinished,
     Findings findings,
     Timing timing) {
 
@@ -42,7 +43,7 @@ record QueryResult(
 
   /** Whether it is incomplete, but need not be once its sites are back. */
   boolean canBeFinished() {
-    return !isComplete() && lostSites.isEmpty() && !snapshot.hasUnknownSites();
+    return !isComplete() && snapshotCanBeFinished;
   }
 
   /** The most that the exact count can be. It means nothing if the snapshot has an unknown site. */

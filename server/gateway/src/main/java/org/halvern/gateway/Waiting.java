@@ -63,7 +63,7 @@ record Waiting(Coordinator coordinator, UnaryOperator<Set<String>> downAmong) {
       }
       wasDown = down;
       if (!due && nextLook.passed()) {
-        due = hasLostSites(answer, deadline);
+        due = isHopeless(answer, deadline);
         nextLook = Deadline.after(LOSS_PERIOD);
       }
       if (due) {
@@ -109,11 +109,11 @@ record Waiting(Coordinator coordinator, UnaryOperator<Set<String>> downAmong) {
     }
   }
 
-  private boolean hasLostSites(QueryResult answer, Deadline deadline) {
+  private boolean isHopeless(QueryResult answer, Deadline deadline) {
     Deadline soon = Deadline.after(deadline.leftAtMost(LOSS_PERIOD));
     try {
       var found = coordinator.snapshots().find(answer.snapshot().id(), soon.left());
-      return !soon.await(found, "the ledger is slow").lostSites().isEmpty();
+      return !soon.await(found, "the ledger is slow").canBeFinished();
     } catch (Refusal refusal) {
       // An attempt tells the caller of a snapshot that has expired.
       return refusal.code().retry() == ErrorCode.Retry.NEVER;

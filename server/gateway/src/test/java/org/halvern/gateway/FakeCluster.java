@@ -270,7 +270,8 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
       return CompletableFuture.failedFuture(new Refusal(ErrorCode.NO_LEDGER, "no majority"));
     }
     return id.equals(data.snapshot().id())
-        ? CompletableFuture.completedFuture(new Found(data.snapshot(), goneSites, goneSites))
+        ? CompletableFuture.completedFuture(
+            new Found(data.snapshot(), goneSites, goneSites, goneSites.isEmpty()))
         : CompletableFuture.failedFuture(new Refusal(Refusal.Kind.NOT_FOUND, "no such snapshot"));
   }
 
@@ -279,7 +280,7 @@ final class FakeCluster implements Snapshots, Vocabularies, AutoCloseable {
     return id.isPresent()
         ? find(id.get(), timeout)
         : CompletableFuture.completedFuture(
-            new Found(data.snapshot(), ImmutableSet.of(), ImmutableSet.of()));
+            new Found(data.snapshot(), ImmutableSet.of(), ImmutableSet.of(), true));
   }
 
   @Override

@@ -270,8 +270,9 @@ class GatewayTest {
     cluster.goneSites = ImmutableSet.of("a");
     assertIncomplete(cluster.query(Map.of("query", QUERY, "members", true, "snapshot", id)), "a");
     var notAwaited = cluster.submit(Map.of("query", QUERY, "snapshot", id, "waitMs", 3_600_000));
-    assertThat(notAwaited.orTimeout(1, TimeUnit.MINUTES).join().body().path("lostSites"))
-        .hasToString("[\"a\"]");
+    JsonNode body = notAwaited.orTimeout(1, TimeUnit.MINUTES).join().body();
+    assertThat(body.path("lostSites")).hasToString("[\"a\"]");
+    assertThat(body.path("canBeFinished")).hasToString("false");
   }
 
   @Test

@@ -97,7 +97,8 @@ final class SnapshotCalls implements Snapshots {
     return new Found(
         Messages.snapshot(cut),
         ImmutableSet.copyOf(cut.getGoneSitesList()),
-        ImmutableSet.copyOf(cut.getLostSitesList()));
+        ImmutableSet.copyOf(cut.getLostSitesList()),
+        cut.getCanBeFinished());
   }
 
   private void sendBarriers() {

@@ -14,8 +14,13 @@ public interface Snapshots {
    * @param goneSites those of its sites that were retired later, are known to have lost its
    *     version, or may know more than the ledger does; they count as missing
    * @param lostSites those of the gone ones that never serve it again
+   * @param canBeFinished false if it will never give a complete answer, whichever sites come back
    */
-  record Found(Snapshot snapshot, ImmutableSet<String> goneSites, ImmutableSet<String> lostSites) {}
+  record Found(
+      Snapshot snapshot,
+      ImmutableSet<String> goneSites,
+      ImmutableSet<String> lostSites,
+      boolean canBeFinished) {}
 
   /**
    * A snapshot that holds every write acknowledged before this call. Concurrent callers share a

@@ -6,6 +6,7 @@ import static org.halvern.model.Refusal.Kind.EXPIRED;
 import static org.halvern.model.Refusal.Kind.NOT_FOUND;
 import static org.halvern.model.Refusal.Kind.UNAVAILABLE;
 
+import com.google.common.collect.Maps;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -44,13 +45,55 @@ class RecoveryTest extends ThreeSites {
     Snapshot doubted = ledger.newest();
 
     assertThat(gone(doubted)).containsExactly("b");
-    assertThat(doubted.hasUnknownSites()).isFalse();
+    assertThat(unknown(doubted)).containsExactly("b");
+    assertThat(found(doubted).canBeFinished()).isTrue();
+    assertThat(unknown(before)).isEmpty();
     assertThat(gone(before)).isEmpty();
     assertRefused(UNAVAILABLE, b::write);
     a.write();
     ledger.review(review().addConfirmedSites("b"));
     assertThat(gone(doubted)).isEmpty();
+    assertThat(unknown(doubted)).isEmpty();
     b.write();
+  }
+
+  @Test
+  void aSiteWhosePartWaitsOnAnUnconfirmedOneIsUnknownToo() {
+    a.appendPart("elsewhere", 1, "a", "c");
+    c.appendPart("c1", 1, "b", "c");
+    Stream.of(a, b, c).forEach(SiteLog::write);
+    Path copy = ledger.copy();
+    b.appendPart("c1", 2, "b", "c");
+    b.report();
+
+    ledger.rollBackTo(copy);
+    restart("a", "c");
+    Snapshot doubted = ledger.newest();
+
+    assertThat(unknown(doubted)).containsExactly("b", "c");
+    assertThat(gone(doubted)).containsExactly("b", "c");
+    assertThat(found(doubted).canBeFinished()).isTrue();
+    ledger.review(review().addForgottenSites("b"));
+    assertThat(unknown(doubted)).containsExactly("b", "c");
+    assertThat(found(doubted).canBeFinished()).isFalse();
+  }
+
+  /** Site c stopped before it heard that the ledger had its part, so it is rightly confirmed. */
+  @Test
+  void soIsOneWithAPartThatTheLedgerHasYetToHearOfAgain() {
+    Stream.of(a, b, c).forEach(SiteLog::write);
+    long stamp = c.appendPart("c1", 1, "a", "c");
+
+    ledger.review(
+        review()
+            .setAfterRestart(true)
+            .addAllConfirmedSites(List.of("a", "c"))
+            .putPartsThrough("c", stamp));
+    ledger.restartFromCheckpoint();
+
+    assertThat(unknown(ledger.newest())).containsExactly("b", "c");
+    c.report();
+    assertThat(unknown(ledger.newest())).containsExactly("b");
   }
 
   @Test
@@ -101,6 +144,7 @@ class RecoveryTest extends ThreeSites {
     Snapshot partial = ledger.newest();
     assertThat(gone(partial)).containsExactly("b", "c");
     assertThat(partial.hasUnknownSites()).isTrue();
+    assertThat(found(partial).canBeFinished()).isFalse();
     Stream.of(b, c).forEach(SiteLog::write);
 
     assertThat(newest(b).version()).isGreaterThan(acknowledged);
@@ -513,6 +557,14 @@ class RecoveryTest extends ThreeSites {
   }
 
   private Set<String> gone(Snapshot snapshot) {
-    return ledger.snapshots.find(snapshot.id(), Ledger.TIMEOUT).join().goneSites();
+    return found(snapshot).goneSites();
+  }
+
+  private Set<String> unknown(Snapshot snapshot) {
+    return Maps.filterValues(found(snapshot).snapshot().sites(), SiteVersion::unknown).keySet();
+  }
+
+  private Snapshots.Found found(Snapshot snapshot) {
+    return ledger.snapshots.find(snapshot.id(), Ledger.TIMEOUT).join();
   }
 }

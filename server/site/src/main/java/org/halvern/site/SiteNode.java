@@ -184,6 +184,10 @@ public final class SiteNode implements AutoCloseable {
                 Testimony.newBuilder()
                     .setCounts(serving)
                     .setEnrolment(applied.enrolment())
+                    .setPartsThrough(
+                        state.contents().notes().waitingCount() > 0
+                            ? state.contents().reportable().position()
+                            : 0)
                     .setHasOldEntries(applied.position() > 0 && !state.contents().isUpgraded()))
         .orElseGet(Testimony::newBuilder);
   }

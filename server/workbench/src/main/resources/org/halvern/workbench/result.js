@@ -84,12 +84,9 @@ function personTime({ breakdown }) {
   );
 }
 
-/**
- * A snapshot never gives a cohort if it has lost a site, or has one of which nothing is known.
- * @param {import("./types.js").Answer} answer
- */
+/** @param {import("./types.js").Answer} answer */
 export function canBeFinished(answer) {
-  return answer.status === "incomplete" && answer.maxCount !== undefined && !answer.lostSites;
+  return answer.status === "incomplete" && answer.canBeFinished;
 }
 
 /**

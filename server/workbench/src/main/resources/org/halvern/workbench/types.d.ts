@@ -40,6 +40,7 @@ export interface Incomplete {
   status: "incomplete";
   notes: string[];
   missingSites: string[];
+  canBeFinished: boolean;
   lostSites?: string[];
   certainCount: Count;
   maxCount?: Count;

@@ -219,6 +219,9 @@ final class Reviewer implements AutoCloseable {
             forgotten.add(site);
           } else if (testimony.getCounts()) {
             vouching.add(witness.name());
+            if (testimony.getPartsThrough() > review.getPartsThroughOrDefault(site, 0)) {
+              review.putPartsThrough(site, testimony.getPartsThrough());
+            }
           }
         });
     HeardReplicas replicas = new HeardReplicas(cluster, heard, machine::replicasOf);

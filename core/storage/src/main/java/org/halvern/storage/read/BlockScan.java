@@ -1,5 +1,6 @@
 package org.halvern.storage.read;
 
+import org.halvern.model.Cancellation;
 import org.halvern.storage.codec.Bitsets;
 import org.halvern.storage.codec.PackedColumn;
 import org.halvern.storage.codec.RankedSet;
@@ -98,6 +99,7 @@ final class BlockScan {
   }
 
   void flush() {
+    Cancellation.check();
     RankedSet set = wanted;
     boolean isFiltered = filter != EventFilter.Constant.ALL;
     if (!view.allLive) {

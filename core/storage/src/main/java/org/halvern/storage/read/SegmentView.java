@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.halvern.model.Cancellation;
 import org.halvern.storage.codec.Bitsets;
 import org.halvern.storage.codec.PackedColumn;
 import org.halvern.storage.segment.DetailColumns;
@@ -68,6 +69,7 @@ public final class SegmentView {
    * The live rows of [from, to) that pass the filter, as the lanes of each block that it touches.
    */
   long[] acceptedLanes(EventFilter filter, int from, int to) {
+    Cancellation.check();
     int first = firstBlock(from);
     long[] lanes = new long[endBlock(from, to) - first];
     Arrays.fill(lanes, -1L);
@@ -174,6 +176,7 @@ public final class SegmentView {
       if (accepted(filter, block, from, to) != 0) {
         return true;
       }
+      Cancellation.check();
     }
     return false;
   }

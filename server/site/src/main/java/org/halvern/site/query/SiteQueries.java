@@ -20,6 +20,7 @@ import org.halvern.match.site.SitePatients;
 import org.halvern.match.wire.RecordCodec;
 import org.halvern.match.wire.Request;
 import org.halvern.match.wire.Slice;
+import org.halvern.model.Cancellation;
 import org.halvern.model.Refusal;
 import org.halvern.model.SiteVersion;
 import org.halvern.node.NodeContext;
@@ -140,8 +141,12 @@ public final class SiteQueries implements AutoCloseable {
     try (StoreView view = open(version, Duration.ofMillis(envelope.getPatienceMillis()))) {
       working.add(call);
       long start = System.nanoTime();
-      return SummaryReply.newBuilder()
-          .setReply(match(envelope.getRequest(), version, view, job))
+      SummaryReply.Builder reply = SummaryReply.newBuilder();
+      // Selectors are also resolved between the job's slices, on this thread.
+      Cancellation.run(
+          () -> working.isCancelled(call),
+          () -> reply.setReply(match(envelope.getRequest(), version, view, job)));
+      return reply
           .setSpentMicros(NANOSECONDS.toMicros(job.spentNanos()))
           .setLeastMicros(NANOSECONDS.toMicros(System.nanoTime() - start - job.waitedNanos()))
           .setOpeningMicros(NANOSECONDS.toMicros(start - arrival))
@@ -176,7 +181,9 @@ public final class SiteQueries implements AutoCloseable {
         plans.holding(
             request.planDigest(),
             matcher.heapBytesOfPlan(request),
-            () -> RecordCodec.encode(matcher.answer(request, version, view, patients, job::run)));
+            () ->
+                RecordCodec.encode(
+                    matcher.answer(request, version, view, patients, working.watching(job::run))));
     return UnsafeByteOperations.unsafeWrap(reply.array(), reply.from(), reply.size());
   }
 }

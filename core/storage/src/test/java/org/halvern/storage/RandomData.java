@@ -22,7 +22,7 @@ import org.halvern.model.query.Trait;
 final class RandomData {
   private static final List<String> UNITS = List.of("", "", "mg", "µg", "ug");
   private static final List<String> PREFIXES = List.of("", "A", "A:", "A:1", "B:", "é", "😀", "Z");
-  private static final List<String> TAG_KEYS = List.of("k", "ké");
+  private static final List<String> TAG_KEYS = List.of("k", "ké", "table", "table#2", "source_id");
   private static final List<String> TAG_VALUES = List.of("1", "a=b", "😀");
   private static final double[] ODD_VALUES = {
     0, -0.0, 1e-300, -1e300, Math.PI, 0.1 + 0.2, 0.3, Double.MAX_VALUE, Double.MIN_VALUE, 1L << 53

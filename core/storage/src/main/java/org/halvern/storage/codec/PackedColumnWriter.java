@@ -2,6 +2,10 @@ package org.halvern.storage.codec;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SegmentAllocator;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** Collects a {@link PackedColumn} off the heap, so that several can be filled in one pass. */
@@ -27,21 +31,40 @@ public final class PackedColumnWriter implements AutoCloseable {
 
   /** Writes the column as one section. Nothing may be added afterwards. */
   public void writeTo(SealedFileWriter out) {
+    MemorySegment directory = finish();
+    out.put(packedWords());
+    out.put(directory);
+    out.endSection();
+  }
+
+  /** The same bytes, for a column that is only held in memory. */
+  public Region copyTo(SegmentAllocator allocator) {
+    MemorySegment directory = finish();
+    MemorySegment packed = packedWords();
+    MemorySegment memory = allocator.allocate(packed.byteSize() + directory.byteSize(), Long.BYTES);
+    memory.copyFrom(packed).asSlice(packed.byteSize()).copyFrom(directory);
+    return new Region(memory);
+  }
+
+  private MemorySegment packedWords() {
+    return words.memory().asSlice(0, (long) wordCount * Long.BYTES);
+  }
+
+  /** Packs the last block, and returns what follows the words. */
+  private MemorySegment finish() {
     int filled = size % PackedColumn.BLOCK;
     if (filled > 0) {
       Arrays.fill(block, filled, block.length, block[0]);
       packBlock();
     }
     int blocks = isConstant() ? Math.min(1, bases.size()) : bases.size();
-    out.put(words.memory().asSlice(0, (long) wordCount * Long.BYTES));
+    ByteBuffer out =
+        ByteBuffer.allocate(blocks * PackedColumn.ENTRY_BYTES + 2 * Integer.BYTES)
+            .order(ByteOrder.LITTLE_ENDIAN);
     for (int i = 0; i < blocks; i++) {
-      out.putLong(bases.get(i));
-      out.putInt(layouts.get(i));
+      out.putLong(bases.get(i)).putInt(layouts.get(i));
     }
-
-    out.putInt(blocks);
-    out.putInt(size);
-    out.endSection();
+    return MemorySegment.ofBuffer(out.putInt(blocks).putInt(size).flip());
   }
 
   private boolean isConstant() {

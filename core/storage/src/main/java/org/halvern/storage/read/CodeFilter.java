@@ -2,10 +2,13 @@ package org.halvern.storage.read;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import org.halvern.model.Cancellation;
 import org.halvern.model.query.Measure;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Trait;
@@ -27,16 +30,27 @@ public final class CodeFilter {
   /** What the events of each range must pass. */
   final EventFilter[] filters;
 
+  /** Each of those once. */
+  final EventFilter[] distinct;
+
   /** Whether it asks more of some event than its code. */
   public final boolean isFiltered;
 
   /** Set if it names many codes. */
   final @Nullable CodeList list;
 
+  @SuppressWarnings("ReferenceEquality")
   private CodeFilter(FilteredRanges flat, @Nullable CodeNumbers codes) {
     ranges = flat.ranges();
     filters = flat.filters();
-    isFiltered = Arrays.stream(filters).anyMatch(filter -> filter != EventFilter.Constant.ALL);
+    Set<EventFilter> each = Sets.newIdentityHashSet();
+    for (int i = 0; i < filters.length; i++) {
+      if (i == 0 || filters[i] != filters[i - 1]) {
+        each.add(filters[i]);
+      }
+    }
+    distinct = each.toArray(EventFilter[]::new);
+    isFiltered = Arrays.stream(distinct).anyMatch(filter -> filter != EventFilter.Constant.ALL);
     list = codes != null && CodeList.isWorthIt(ranges) ? new CodeList(flat, codes) : null;
   }
 
@@ -72,7 +86,10 @@ public final class CodeFilter {
 
   /** What an event with this code must pass. */
   EventFilter filterOf(String code) {
-    byte[] text = code.getBytes(UTF_8);
+    return filterOf(code.getBytes(UTF_8));
+  }
+
+  EventFilter filterOf(byte[] text) {
     int low = 0;
     for (int high = ranges.length; low < high; ) {
       int middle = (low + high) >>> 1;
@@ -87,6 +104,7 @@ public final class CodeFilter {
   }
 
   private static FilteredRanges flatten(Selector selector, Lists lists) {
+    Cancellation.check();
     return switch (selector) {
       case Selector.Named code -> FilteredRanges.of(List.of(code));
       case Selector.AnyOf(List<Selector> branches) -> ofBranches(branches, lists);

@@ -1,5 +1,6 @@
 package org.halvern.storage.read;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.halvern.model.query.Comparison;
@@ -7,6 +8,7 @@ import org.halvern.model.query.Measure;
 import org.halvern.model.query.Selector;
 import org.halvern.model.query.Trait;
 import org.halvern.storage.codec.ValueColumn;
+import org.halvern.storage.segment.ConceptTags;
 
 /**
  * What a selector asks of an event besides its code. Build filters with the static methods. Rows
@@ -62,7 +64,55 @@ public sealed interface EventFilter {
   /** A period that the local date must lie in. */
   record Dates(long since, long until) implements EventFilter {}
 
-  record Tagged(String key, Set<String> values) implements EventFilter {}
+  /** The values may be hundreds of thousands, so it hashes them once. */
+  final class Tagged implements EventFilter {
+    final String key;
+    final Set<String> values;
+
+    /** Its number among the {@link ConceptTags}. */
+    final int conceptKey;
+
+    /** Sorted. Only a concept's tag has any. */
+    final int[] hashes;
+
+    private final int hash;
+
+    Tagged(String key, Set<String> values) {
+      this.key = key;
+      this.values = values;
+      conceptKey = ConceptTags.numberOf(key);
+      hashes =
+          conceptKey == ConceptTags.NONE
+              ? new int[0]
+              : values.stream()
+                  .mapToInt(one -> ConceptTags.hash(conceptKey, one))
+                  .sorted()
+                  .toArray();
+      hash = 31 * key.hashCode() + values.hashCode();
+    }
+
+    boolean mayBeAmong(int[] conceptHashes) {
+      for (int one : conceptHashes) {
+        if (Arrays.binarySearch(hashes, one) >= 0) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Tagged that
+          && hash == that.hash
+          && key.equals(that.key)
+          && values.equals(that.values);
+    }
+
+    @Override
+    public int hashCode() {
+      return hash;
+    }
+  }
 
   record Has(Trait trait) implements EventFilter {}
 

@@ -2,10 +2,13 @@ package org.halvern.storage.read;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import org.halvern.model.Cancellation;
 import org.halvern.model.query.Selector;
 import org.jspecify.annotations.Nullable;
 
@@ -44,23 +47,35 @@ record FilteredRanges(CodeRange[] ranges, EventFilter[] filters) {
   /**
    * @param operator lets nothing pass where neither side does
    */
+  @SuppressWarnings("ReferenceEquality") // Equal results are one instance.
   FilteredRanges combine(FilteredRanges other, BinaryOperator<EventFilter> operator) {
     List<CodeRange> combined = new ArrayList<>();
     List<EventFilter> theirFilters = new ArrayList<>();
     Walk left = new Walk();
     Walk right = other.new Walk();
     EventFilter current = EventFilter.Constant.NONE;
+    // Long lists have few distinct filters, and comparing two may compare long lists of tags.
+    Map<EventFilter, Map<EventFilter, EventFilter>> results = new IdentityHashMap<>();
+    Map<EventFilter, EventFilter> distinct = new HashMap<>();
     byte[] from = {};
     while (!left.isDone() || !right.isDone()) {
       byte[] at = (left.comesBefore(right) ? left : right).bound();
       CodeRange onLeft = left.pass(at);
       CodeRange onRight = right.pass(at);
-      EventFilter next = operator.apply(left.filter(), right.filter());
-      if (!next.equals(current)) {
+      EventFilter next =
+          results
+              .computeIfAbsent(left.filter(), _ -> new IdentityHashMap<>(2))
+              .computeIfAbsent(
+                  right.filter(),
+                  _ -> {
+                    Cancellation.check();
+                    return distinct.computeIfAbsent(
+                        operator.apply(left.filter(), right.filter()), Function.identity());
+                  });
+      if (next != current) {
         if (current != EventFilter.Constant.NONE) {
           combined.add(rangeOf(from, at, onLeft, onRight));
-          boolean asBefore = !theirFilters.isEmpty() && theirFilters.getLast().equals(current);
-          theirFilters.add(asBefore ? theirFilters.getLast() : current);
+          theirFilters.add(current);
         }
         from = at;
         current = next;

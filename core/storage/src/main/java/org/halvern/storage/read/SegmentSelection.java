@@ -50,6 +50,7 @@ final class SegmentSelection {
     others = rest;
     bytes =
         BYTES_PER_RUN * (runs.size() + others.size())
+            + Integer.BYTES * runs.formFilters()
             + rowsOf(inPlace) / Byte.SIZE
             + (needsBitset()
                 ? SelectedMoments.bytes(view.segment.moments, rollups, others)

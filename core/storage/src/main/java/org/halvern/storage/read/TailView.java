@@ -1,6 +1,7 @@
 package org.halvern.storage.read;
 
 import java.util.function.Consumer;
+import org.halvern.model.Cancellation;
 import org.halvern.storage.state.Content;
 import org.halvern.storage.state.Layer;
 import org.halvern.storage.state.Tail;
@@ -22,16 +23,23 @@ public record TailView(Layer layer, Visibility visibility) {
   }
 
   void forEachAccepted(CodeFilter selector, Consumer<Content> action) {
+    if (selector.ranges.length > layer.rows()) {
+      forEachLive(CodeRange.EVERY_CODE, row -> offer(row, selector.filterOf(row.code()), action));
+      return;
+    }
     for (int i = 0; i < selector.ranges.length; i++) {
       EventFilter filter = selector.filters[i];
-      forEachLive(
-          selector.ranges[i],
-          row -> {
-            Content content = row.content();
-            if (FilterResolver.accepts(filter, content)) {
-              action.accept(content);
-            }
-          });
+      forEachLive(selector.ranges[i], row -> offer(row, filter, action));
+    }
+  }
+
+  private static void offer(Tail.Row row, EventFilter filter, Consumer<Content> action) {
+    if (filter != EventFilter.Constant.NONE && TagSieve.mayPass(filter, row)) {
+      Cancellation.check();
+      Content content = row.content();
+      if (FilterResolver.accepts(filter, content)) {
+        action.accept(content);
+      }
     }
   }
 

@@ -77,7 +77,12 @@ public final class SeriesTable {
   }
 
   public String unit(int series) {
-    return units.get((int) unitOfSeries.get(series));
+    return units.get(unitNumber(series));
+  }
+
+  /** Series with the same unit have the same one. */
+  public int unitNumber(int series) {
+    return (int) unitOfSeries.get(series);
   }
 
   /** The series' first row; for {@link #size}, the number of rows. */

@@ -17,6 +17,7 @@ import org.halvern.model.Details;
 import org.halvern.model.Times;
 import org.halvern.storage.ids.EventId;
 import org.halvern.storage.read.CodeRange;
+import org.halvern.storage.segment.ConceptTags;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -39,6 +40,7 @@ public final class Tail extends RowSource {
     private final @Nullable PackedTexts texts;
     private @Nullable Row previousOfCode;
     private @Nullable Row previousOfId;
+    private volatile int @Nullable [] conceptHashes;
 
     private Row(
         int number,
@@ -55,6 +57,20 @@ public final class Tail extends RowSource {
       this.patient = patient;
       this.bare = bare;
       this.texts = texts;
+    }
+
+    public String code() {
+      return bare.code();
+    }
+
+    /** They are kept from the first time, and take less than the row saved by being packed. */
+    public int[] conceptHashes() {
+      int[] known = conceptHashes;
+      if (known == null) {
+        known = ConceptTags.hashes(content().details().tags());
+        conceptHashes = known;
+      }
+      return known;
     }
 
     public Content content() {

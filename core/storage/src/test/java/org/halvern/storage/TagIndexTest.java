@@ -1,0 +1,179 @@
+package org.halvern.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.ImmutableSortedMap;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.halvern.model.Cancellation;
+import org.halvern.model.Details;
+import org.halvern.model.Event;
+import org.halvern.model.query.Measure;
+import org.halvern.model.query.Selector;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Rows like OMOP's, and selectors like those of ATLAS's concept sets. */
+class TagIndexTest {
+  private static final int CONCEPTS = 3000;
+  private static final int PATIENTS = 300;
+  private static final Selector ANY = new Selector.Prefix("");
+  private static final StoreOptions OPTIONS = new StoreOptions(5000, 8000, 8 << 20, false);
+
+  @TempDir private Path folder;
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("seeds", 4));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void itFindsWhatAScanFinds(int seed) {
+    var data = new RandomData(seed, PATIENTS);
+    // Every other store has rows without ids, with another concept's, and with amended dates.
+    List<Event> events = rows(12_000, seed % 2 * 40, data.random);
+    try (EventStore store = stored(events);
+        StoreView view = store.view(2, List.of())) {
+      for (int i = 0; i < 40; i++) {
+        Selector selector = selector(data, i % 3);
+        assertThat(view.hasEvents(selector))
+            .isEqualTo(events.stream().anyMatch(event -> ModelStore.accepts(selector, event)));
+        ViewCheck.checkSelector(view, events, selector, data);
+      }
+    }
+  }
+
+  /** Work checks for cancelling at each series, form and row of a tail that it looks at. */
+  @Test
+  void aConceptSetLooksOnlyAtItsOwnSeries() {
+    Selector set = conceptSet(Set.of(2000, 2001, 2002), "t0");
+    try (EventStore store = stored(rows(12_000, 0, new SplittableRandom(1)));
+        StoreView view = store.view(2, List.of())) {
+      var checks = new AtomicInteger();
+      long[] holders = new long[PATIENTS];
+      Cancellation.run(
+          () -> checks.incrementAndGet() < 0,
+          () -> {
+            view.select(set).markPatients(0, PATIENTS, holders);
+            assertThat(view.hasEvents(new Selector.Measured(set, new Measure.Amended()))).isFalse();
+          });
+      assertThat(holders).isNotEqualTo(new long[PATIENTS]);
+      assertThat(checks).hasValueLessThan(300);
+    }
+  }
+
+  @Test
+  void aScanOfOtherTagsStopsOnceCancelledAndLeavesNothingHalfDone() {
+    var data = new RandomData(1, PATIENTS);
+    List<Event> events = rows(12_000, 0, data.random);
+    Selector scan = new Selector.Tagged(ANY, "care_site", Set.of("3"));
+    try (EventStore store = stored(events);
+        StoreView view = store.view(2, List.of())) {
+      for (int allowed : List.of(0, 500, 2000)) {
+        var checks = new AtomicInteger();
+        assertThatThrownBy(
+                () ->
+                    Cancellation.run(
+                        () -> checks.getAndIncrement() == allowed,
+                        () -> view.select(scan).markPatients(0, PATIENTS, new long[PATIENTS])))
+            .isInstanceOf(CancellationException.class);
+      }
+      ViewCheck.checkSelector(view, events, scan, data);
+    }
+  }
+
+  /** Two segments, and a tail. */
+  private EventStore stored(List<Event> events) {
+    int loaded = events.size() - 1000;
+    EventStore store = EventStore.create(folder.resolve("work"), OPTIONS);
+    Fixtures.load(
+        store, 1, Fixtures.bulk(folder.resolve("bulk"), events.subList(0, loaded), OPTIONS));
+    Fixtures.apply(store, 2, events.subList(loaded, events.size()));
+    return store;
+  }
+
+  private static List<Event> rows(int count, int oddOneIn, SplittableRandom random) {
+    List<Event> rows = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      int concept = random.nextInt(1 + random.nextInt(CONCEPTS));
+      var tags = new TreeMap<>(Map.of("table", "t" + concept % 3, "column", "standard"));
+      tags.putAll(Map.of("has_ids", "yes", "standard_id", "OMOP:" + concept));
+      tags.put("source_id", "OMOP:" + (concept + random.nextInt(2)));
+      tags.put("care_site", String.valueOf(random.nextInt(40)));
+      switch (oddOneIn == 0 ? -1 : random.nextInt(oddOneIn)) {
+        case 0 -> tags.keySet().removeAll(Set.of("has_ids", "standard_id", "source_id"));
+        case 1 -> tags.put("standard_id", "OMOP:" + random.nextInt(CONCEPTS));
+        case 2 -> tags.put("standard_id#2", "OMOP:" + random.nextInt(CONCEPTS));
+        case 3 -> tags.put("table", "t" + random.nextInt(3));
+        case 4 -> tags.put("has_ids", "no");
+        case 5 -> tags.put(concept % 2 == 0 ? "written_date" : "written_end", "none");
+        case 6 -> tags.put("days_supply", String.valueOf(random.nextInt(-1, 2)));
+        default -> {}
+      }
+      rows.add(
+          Fixtures.event("e" + i, 1, random.nextInt(PATIENTS), "C:" + concept, i)
+              .with(Details.NONE.withTags(ImmutableSortedMap.copyOf(tags))));
+    }
+    return rows;
+  }
+
+  /** By id, or for a row without ids by code. */
+  private static Selector conceptSet(Set<Integer> concepts, String table) {
+    Selector codes =
+        new Selector.AnyOf(
+            concepts.stream().<Selector>map(n -> new Selector.Code("C:" + n)).toList());
+    return new Selector.AnyOf(
+        List.of(
+            new Selector.Tagged(ofTable(ANY, table), "standard_id", ids(concepts)),
+            new Selector.Measured(
+                ofTable(codes, table), new Measure.TagNotIn("has_ids", Set.of("yes")))));
+  }
+
+  private static Selector ofTable(Selector rows, String table) {
+    return new Selector.Tagged(rows, "table", Set.of(table));
+  }
+
+  private static Set<String> ids(Set<Integer> concepts) {
+    return concepts.stream().map(concept -> "OMOP:" + concept).collect(Collectors.toSet());
+  }
+
+  private static Selector selector(RandomData data, int depth) {
+    Set<Integer> concepts =
+        data.random
+            .ints(data.pick(List.of(1, 30, 1500)), 0, CONCEPTS)
+            .boxed()
+            .collect(Collectors.toSet());
+    String key = data.pick(List.of("standard_id", "source_id", "standard_id#2"));
+    if (depth == 0) {
+      return data.random.nextInt(4) == 0 ? ANY : conceptSet(concepts, "t" + data.random.nextInt(3));
+    }
+    Selector of = selector(data, depth - 1);
+    return switch (data.random.nextInt(8)) {
+      case 0 ->
+          new Selector.AnyOf(Stream.generate(() -> selector(data, depth - 1)).limit(3).toList());
+      case 1 -> new Selector.Except(of, selector(data, depth - 1));
+      case 2 -> new Selector.Tagged(of, key, ids(concepts));
+      case 3 -> new Selector.Measured(of, new Measure.TagNotIn(key, ids(concepts)));
+      case 4 -> new Selector.Measured(of, new Measure.Amended());
+      case 5 -> new Selector.Measured(of, new Measure.StandardConcept(data.random.nextBoolean()));
+      case 6 ->
+          new Selector.Measured(
+              of,
+              new Measure.TagOrElse(key, "source_id", ids(concepts), data.random.nextBoolean()));
+      default -> new Selector.Tagged(of, "care_site", Set.of("1", "2", "3"));
+    };
+  }
+}

@@ -24,5 +24,10 @@
       <artifactId>halvern-reference</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.halvern</groupId>
+      <artifactId>halvern-synthetic</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

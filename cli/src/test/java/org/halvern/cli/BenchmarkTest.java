@@ -48,6 +48,18 @@ class BenchmarkTest {
     assertThat(everyShape.succeeded().out().lines().toList().getLast())
         .matches(
             "PASS queries=12 misses=0 .* checked=%d wrong=0".formatted(Workload.SHAPES.size()));
+    Run everyForm =
+        CLUSTER.run(
+            "bench",
+            "--mode=serial",
+            "--queries=60",
+            "--warm-up=0",
+            "--writes-per-second=100",
+            "--checks-per-shape=1",
+            "--timeout-ms=60000");
+    assertThat(everyForm.succeeded().out().lines().toList().getLast())
+        .matches(
+            "PASS queries=60 misses=0 .* page_cpu_ms=.* count_.* members_.* index_.* export_.* wrong=0");
     assertThat(
             CLUSTER
                 .run(

@@ -98,9 +98,11 @@ public final class CompareCommand extends HalvernCommand {
       Arrivals arrivals =
           new Arrivals(client, new Asking(Set.of(), Duration.ofSeconds(timeoutSeconds)), stages);
       arrivals.warmUp(workload, options.warmUp());
-      Map<QueryClass, Target.Cpu> cpu = new EnumMap<>(QueryClass.class);
+      Map<Benchmark.Group, Target.Cpu> byGroup = new HashMap<>();
       List<Outcome> outcomes =
-          new ArrayList<>(Benchmark.classByClass(target, arrivals, queries(trials, true), cpu));
+          new ArrayList<>(Benchmark.groupByGroup(target, arrivals, queries(trials, true), byGroup));
+      Map<QueryClass, Target.Cpu> cpu = new EnumMap<>(QueryClass.class);
+      byGroup.forEach((group, spent) -> cpu.put(group.kind(), spent));
       outcomes.addAll(arrivals.oneAtATime(queries(trials, false)));
       SideBySide comparison =
           new SideBySide(

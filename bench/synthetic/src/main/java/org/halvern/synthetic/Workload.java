@@ -16,8 +16,8 @@ import java.util.stream.IntStream;
 
 /** A seeded, endless series of queries about a {@link Population}, no two alike. For one thread. */
 public final class Workload {
-  /** One query, and the shape that it was made from. */
-  public record Item(Shape shape, String text) {}
+  /** One query, the shape that it was made from, and what it asks for. */
+  public record Item(Shape shape, String text, AnswerForm form) {}
 
   /** Every shape. Within a class, weights fall as 1 / rank. */
   public static final ImmutableList<Shape> SHAPES = readShapes("shapes.txt");
@@ -25,23 +25,29 @@ public final class Workload {
   /** A second set with the same mix, which nobody tunes on. It is for final figures only. */
   public static final ImmutableList<Shape> KEPT_BACK_SHAPES = readShapes("kept-back-shapes.txt");
 
-  /** Steps of the golden ratio spread evenly, so even a short run has nearly the stated mix. */
   private static final double GOLDEN_STEP = 0.6180339887498949;
-
+  private static final double ROOT_STEP = Math.sqrt(2) - 1;
   private static final int MAX_REDRAWS = 10_000;
 
   private final List<Shape> shapes;
-  private final double totalWeight;
+  private final EvenDraw<Shape> shapeDraw;
+  private final EvenDraw<AnswerForm> formDraw;
   private final SplittableRandom random;
   private final Set<Long> fingerprints = new HashSet<>();
-  private double position;
 
-  /** Draws on some shapes, in proportion to their weights. */
-  public Workload(long seed, List<Shape> shapes) {
+  /** Draws on some shapes and forms, in proportion to their weights. */
+  public Workload(long seed, List<Shape> shapes, Set<AnswerForm> forms) {
     this.shapes = List.copyOf(shapes);
-    this.totalWeight = shapes.stream().mapToDouble(Shape::weight).sum();
     this.random = Seeds.random(seed, 5);
-    this.position = random.nextDouble();
+    double start = random.nextDouble();
+    this.shapeDraw = new EvenDraw<>(this.shapes, Shape::weight, GOLDEN_STEP, start);
+    this.formDraw =
+        new EvenDraw<>(forms.stream().sorted().toList(), AnswerForm::share, ROOT_STEP, start);
+  }
+
+  /** Of bare counts. */
+  public Workload(long seed, List<Shape> shapes) {
+    this(seed, shapes, Set.of(AnswerForm.COUNT));
   }
 
   public List<Shape> shapes() {
@@ -49,22 +55,14 @@ public final class Workload {
   }
 
   public Item next() {
-    position = (position + GOLDEN_STEP) % 1;
-    double remaining = position * totalWeight;
-    for (Shape shape : shapes) {
-      remaining -= shape.weight();
-      if (remaining < 0) {
-        return next(shape);
-      }
-    }
-    return next(shapes.getLast());
+    return next(shapeDraw.next());
   }
 
   public Item next(Shape shape) {
     for (int draw = 0; draw < MAX_REDRAWS; draw++) {
       String text = new Blanks(random).fill(shape.template());
       if (fingerprints.add(Hashing.farmHashFingerprint64().hashString(text, UTF_8).asLong())) {
-        return new Item(shape, text);
+        return new Item(shape, text, formDraw.next());
       }
     }
     throw new IllegalStateException("shape " + shape.name() + " has run out of new queries");

@@ -5,12 +5,14 @@ import java.nio.channels.FileChannel;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.halvern.model.Refusal;
+import org.halvern.synthetic.AnswerForm;
 import org.halvern.synthetic.QueryClass;
 import org.halvern.synthetic.Shape;
 import org.halvern.synthetic.Workload;
@@ -23,7 +25,7 @@ public final class Benchmark {
   public enum Mode {
     /** At random, at a set rate, whether or not earlier ones have been answered. */
     OPEN,
-    /** One at a time and class by class, which tells each class's CPU time apart. */
+    /** One at a time, by class and form, which tells their CPU times apart. */
     SERIAL,
     /** All at once. */
     BURST,
@@ -39,6 +41,7 @@ public final class Benchmark {
   public record Settings(
       Mode mode,
       List<Shape> shapes,
+      Set<AnswerForm> forms,
       long querySeed,
       int queries,
       double queriesPerHour,
@@ -62,14 +65,21 @@ public final class Benchmark {
   /**
    * The timed part of a run.
    *
-   * @param cpuByClass empty where classes ran together
+   * @param cpuByGroup empty where they ran together
    */
   record Timing(
       List<Outcome> outcomes,
       long startNanos,
       long endNanos,
       Target.Cpu cpu,
-      Map<QueryClass, Target.Cpu> cpuByClass) {}
+      Map<Group, Target.Cpu> cpuByGroup) {}
+
+  /** The queries of one class and form. */
+  public record Group(QueryClass kind, AnswerForm form) {
+    static Group of(Workload.Item query) {
+      return new Group(query.shape().queryClass(), query.form());
+    }
+  }
 
   private final Target target;
   private final Settings settings;
@@ -97,7 +107,7 @@ public final class Benchmark {
   }
 
   private Report runAlone() throws IOException, InterruptedException, ExecutionException {
-    Workload workload = new Workload(settings.querySeed(), settings.shapes());
+    Workload workload = new Workload(settings.querySeed(), settings.shapes(), settings.forms());
     // Drawn before the warm-up, whose length varies, so that a seed always times the same queries.
     List<Workload.Item> queries =
         Stream.generate(workload::next).limit(settings.queries()).toList();
@@ -144,7 +154,7 @@ public final class Benchmark {
   }
 
   private Timing time(List<Workload.Item> queries) throws InterruptedException {
-    Map<QueryClass, Target.Cpu> cpuByClass = new EnumMap<>(QueryClass.class);
+    Map<Group, Target.Cpu> cpuByGroup = new HashMap<>();
     Target.CpuMeter meter = target.startCpuMeter();
     long startNanos = System.nanoTime();
     List<Outcome> outcomes =
@@ -153,9 +163,9 @@ public final class Benchmark {
               arrivals.openLoop(queries, settings.querySeed(), settings.queriesPerHour() / 3600);
           case BURST -> arrivals.burst(queries);
           case WRITES -> askNothing(settings.length());
-          case SERIAL -> classByClass(target, arrivals, queries, cpuByClass);
+          case SERIAL -> groupByGroup(target, arrivals, queries, cpuByGroup);
         };
-    return new Timing(outcomes, startNanos, System.nanoTime(), meter.read(), cpuByClass);
+    return new Timing(outcomes, startNanos, System.nanoTime(), meter.read(), cpuByGroup);
   }
 
   private static List<Outcome> askNothing(Duration duration) throws InterruptedException {
@@ -163,19 +173,23 @@ public final class Benchmark {
     return List.of();
   }
 
-  /** Asks one query at a time, and puts the CPU time of each class into {@code cpuByClass}. */
-  public static List<Outcome> classByClass(
+  /** Asks one query at a time, and puts the CPU time of each group into {@code cpuByGroup}. */
+  public static List<Outcome> groupByGroup(
       Target target,
       Arrivals arrivals,
       List<Workload.Item> queries,
-      Map<QueryClass, Target.Cpu> cpuByClass) {
+      Map<Group, Target.Cpu> cpuByGroup) {
     List<Outcome> outcomes = new ArrayList<>();
     for (QueryClass kind : QueryClass.values()) {
-      Target.CpuMeter meter = target.startCpuMeter();
-      outcomes.addAll(
-          arrivals.oneAtATime(
-              queries.stream().filter(q -> q.shape().queryClass() == kind).toList()));
-      cpuByClass.put(kind, meter.read());
+      for (AnswerForm form : AnswerForm.values()) {
+        var group = new Group(kind, form);
+        var some = queries.stream().filter(query -> Group.of(query).equals(group)).toList();
+        if (!some.isEmpty()) {
+          Target.CpuMeter meter = target.startCpuMeter();
+          outcomes.addAll(arrivals.oneAtATime(some));
+          cpuByGroup.put(group, meter.read());
+        }
+      }
     }
     return outcomes;
   }

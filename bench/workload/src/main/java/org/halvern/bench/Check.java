@@ -1,23 +1,23 @@
 package org.halvern.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.time.Instant;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.DoubleAdder;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongFunction;
-import org.halvern.client.Answer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.halvern.language.ParsedQuery;
 import org.halvern.model.Event;
-import org.halvern.model.query.Query;
 import org.halvern.reference.Reference;
+import org.halvern.synthetic.AnswerForm;
 import org.jspecify.annotations.Nullable;
 
 /** One answer, held against the reference patient by patient. Safe for many threads. */
@@ -25,37 +25,37 @@ final class Check {
   /** Past this many writes in flight for one patient, trying every subset would take too long. */
   private static final int MOST_OPEN_WRITES = 12;
 
+  /** A tally needs every subset, where a verdict stops at the first that explains it. */
+  private static final int MOST_OPEN_WRITES_TALLIED = 3;
+
   private final Outcome outcome;
   private final Sample sample;
-  private final Reference reference;
+  private final Expected expected;
   private final Reference candidacy;
   private final NamedCodes namedCodes;
   private final boolean membersAreComplete;
-  private final Set<Integer> members = new HashSet<>();
-  private final Map<Integer, Long> indexInstants = new HashMap<>();
+  private final Received.Cells cells;
+  private final Map<Integer, Set<List<String>>> rows = new HashMap<>();
+  private final TallyCheck tallies;
   private final AtomicReference<@Nullable String> fault = new AtomicReference<>();
   private final DoubleAdder candidates = new DoubleAdder();
   private final LongAdder undecided = new LongAdder();
 
   /**
-   * @param replay the same query asked again on the same snapshot, for its members
+   * @param replay the same query asked again on the same snapshot, for its rows
    */
-  Check(Outcome outcome, Answer replay, Sample sample) {
+  Check(Outcome outcome, Received replay, Sample sample) {
     this.outcome = outcome;
     this.sample = sample;
-    Query query = ParsedQuery.parse(outcome.query().text()).query();
-    reference = new Reference(query);
-    candidacy = new Reference(Candidates.of(query));
-    namedCodes = new NamedCodes(query);
+    ParsedQuery parsed = ParsedQuery.parse(outcome.query().text());
+    expected = new Expected(parsed);
+    candidacy = new Reference(Candidates.of(parsed.query()));
+    namedCodes = new NamedCodes(parsed.query());
+    cells = replay.cells();
+    tallies = new TallyCheck(outcome.figures());
     Outcome again = Outcome.of(outcome.query(), 0, replay);
     membersAreComplete = again.isComplete();
-    List<String> names =
-        replay instanceof Answer.Incomplete partial
-            ? partial.certainMembers()
-            : replay.requireComplete().members();
-    if (names.size() != again.count()) {
-      fail("the answer counts " + again.count() + " but lists " + names.size());
-    }
+    readRows(replay, again.count());
     if (!again.versions().equals(outcome.versions())) {
       fail("asked again, its snapshot has other versions");
     }
@@ -63,38 +63,53 @@ final class Check {
         || outcome.count() > again.count() + again.undetermined()) {
       fail("it counted " + outcome.count() + ", and " + again.count() + " when asked again");
     }
-    for (String name : names) {
-      int patient = sample.find(name);
-      if (patient < 0 ? sample.isEveryone() : !members.add(patient)) {
-        fail("a member is unknown or listed twice");
+    if (outcome.isComplete()) {
+      checkSums(outcome.figures(), outcome.count());
+      if (membersAreComplete
+          && outcome.query().form().lists()
+          && again.digest() != outcome.digest()) {
+        fail("asked again, it has other rows");
       }
-    }
-    if (membersAreComplete) {
-      readExtras(replay.body(), again.count());
     }
   }
 
-  private void readExtras(JsonNode replay, long count) {
-    JsonNode attrition = replay.path("attrition");
+  private void readRows(Received replay, long count) {
+    boolean mayRepeat = cells == Received.Cells.EXPORTED && expected.hasExits();
+    Set<String> names = new HashSet<>();
+    replay.forEachRow(
+        row -> {
+          int patient = sample.find(row.getFirst());
+          if ((!names.add(row.getFirst()) && !mayRepeat)
+              || (patient < 0
+                  ? sample.isEveryone()
+                  : !rows.computeIfAbsent(patient, _ -> new HashSet<>()).add(row))) {
+            fail("a member is unknown or listed twice");
+          }
+        });
+    if (names.size() != count) {
+      fail("the answer counts " + count + " but lists " + names.size());
+    }
+  }
+
+  private void checkSums(JsonNode figures, long count) {
+    JsonNode attrition = figures.path("attrition");
+    if (outcome.query().form() == AnswerForm.PAGE
+        && (attrition.isEmpty() || !figures.has("breakdown"))) {
+      fail("it lacks its attrition or its breakdown");
+    }
     if (!attrition.isEmpty()
         && attrition.path(attrition.size() - 1).path("count").asLong() != count) {
       fail("its attrition does not end in its count");
     }
-    if (outcome.isComplete() && !attrition.equals(outcome.figures().path("attrition"))) {
-      fail("asked again, it has another attrition");
-    }
-    if (replay.has("index") && replay.path("index").size() != count) {
-      fail("it has not one index instant for each member");
-    }
-    for (var entry : replay.path("index").properties()) {
-      int patient = sample.find(entry.getKey());
-      if (patient >= 0) {
-        indexInstants.put(patient, Instant.parse(entry.getValue().asText()).getEpochSecond());
+    for (JsonNode chart : figures.path("breakdown")) {
+      if (chart.isArray()
+          && chart.valueStream().mapToLong(cell -> cell.path("count").asLong()).sum() != count) {
+        fail("its breakdown does not add up to its count");
       }
     }
   }
 
-  /** The verdict must be right for some choice among the writes that were in flight. */
+  /** The patient's rows must be right for some choice among the writes that were in flight. */
   void examine(
       int patient, Histories.History history, LongFunction<Delivery.Visibility> visibility) {
     BitSet held = new BitSet();
@@ -104,36 +119,46 @@ final class Check {
       held.set(index, seen == Delivery.Visibility.HELD);
       either.set(index, seen == Delivery.Visibility.EITHER);
     }
-    List<Event> timeline = history.timeline(held, namedCodes);
-    boolean listed = members.contains(patient);
-    if (listed || candidacy.isMember(timeline)) {
-      candidates.add(sample.weight(patient));
-    }
-    if ((!listed && !membersAreComplete) || isRight(patient, timeline)) {
-      return;
-    }
     int[] open = either.stream().limit(MOST_OPEN_WRITES).toArray();
-    for (int subset = 1; subset < 1 << open.length; subset++) {
-      for (int i = 0; i < open.length; i++) {
-        held.set(open[i], (subset >> i & 1) == 1);
-      }
-      if (isRight(patient, history.timeline(held, namedCodes))) {
-        return;
-      }
+    List<Event> settled = history.timeline(held, namedCodes);
+    Supplier<Stream<List<Event>>> timelines =
+        () ->
+            IntStream.range(0, 1 << open.length)
+                .mapToObj(
+                    subset -> {
+                      for (int i = 0; i < open.length; i++) {
+                        held.set(open[i], (subset >> i & 1) == 1);
+                      }
+                      return subset == 0 ? settled : history.timeline(held, namedCodes);
+                    });
+    double weight = sample.weight(patient);
+    Set<List<String>> listed = rows.getOrDefault(patient, Set.of());
+    if (!listed.isEmpty() || candidacy.isMember(settled)) {
+      candidates.add(weight);
+    }
+    if (open.length > MOST_OPEN_WRITES_TALLIED) {
+      tallies.addUnjudged(weight);
+    } else if (!tallies.isEmpty()) {
+      tallies.add(timelines.get().map(expected::tallies).toList(), weight);
+    }
+    if ((listed.isEmpty() && !membersAreComplete)
+        || timelines
+            .get()
+            .anyMatch(each -> expected.rows(history.name(), each, cells).equals(listed))) {
+      return;
     }
     if (either.cardinality() > open.length) {
       undecided.increment();
     } else {
-      String wrongly = !listed ? "out" : reference.isMember(timeline) ? "dated" : "in";
+      boolean isMember = !expected.rows(history.name(), settled, cells).isEmpty();
+      String wrongly = listed.isEmpty() ? "out" : isMember ? "dated" : "in";
       fail("synthetic patient " + patient + " is wrongly " + wrongly);
     }
   }
 
-  private boolean isRight(int patient, List<Event> timeline) {
-    Long index = indexInstants.get(patient);
-    return index == null
-        ? reference.isMember(timeline) == members.contains(patient)
-        : reference.indexInstant(timeline).equals(OptionalLong.of(index));
+  /** Once every patient has been examined. */
+  void finish() {
+    tallies.fault().ifPresent(this::fail);
   }
 
   Outcome outcome() {

@@ -5,11 +5,14 @@ import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -17,15 +20,19 @@ import java.util.stream.Stream;
 import org.halvern.client.Answer;
 import org.halvern.client.HalvernClient;
 import org.halvern.model.Refusal;
+import org.halvern.synthetic.AnswerForm;
 import org.halvern.synthetic.Shape;
+import org.halvern.synthetic.Workload;
 
 /**
  * Checks a run's answers once it is over. Each chosen query is asked again on the snapshot that it
- * named, for its members, and these are compared with brute force on regenerated histories.
+ * named, for its rows. Those, and the timed answer's tallies, are compared with brute force on
+ * regenerated histories.
  */
 final class Checker {
   private static final Duration REPLAY_TIMEOUT = Duration.ofSeconds(60);
   private static final int REPLAYS_AT_ONCE = 3;
+  private static final int LEAST_OF_A_FORM = 3;
 
   /** The run has failed by then, and each further try could take the whole timeout. */
   private static final int MOST_FAILED_REPLAYS = 2;
@@ -61,21 +68,31 @@ final class Checker {
     this.sample = sample;
   }
 
-  /** Some timed answers of each shape, evenly spaced; for a shape with none, an untimed one. */
+  /**
+   * Some timed answers of each shape, evenly spaced; for a shape with none, an untimed one. And
+   * some of each form.
+   */
   static List<Outcome> choose(
       List<Outcome> timed, List<Outcome> untimed, Benchmark.Checking checking) {
     Map<Shape, List<Outcome>> byShape = answeredByShape(timed);
     answeredByShape(untimed)
         .forEach((shape, all) -> byShape.putIfAbsent(shape, List.of(all.getLast())));
+    Set<Outcome> chosen = new LinkedHashSet<>();
+    byShape.values().forEach(all -> chosen.addAll(spaced(all, checking.perShape())));
+    for (AnswerForm form : AnswerForm.values()) {
+      Predicate<Outcome> ofForm = outcome -> outcome.query().form() == form;
+      int lacking = LEAST_OF_A_FORM - (int) chosen.stream().filter(ofForm).count();
+      chosen.addAll(
+          spaced(byShape.values().stream().flatMap(List::stream).filter(ofForm).toList(), lacking));
+    }
+    // AnswerForm by form, so that a limit on the answers takes from each alike.
     return spaced(
-        byShape.values().stream()
-            .flatMap(all -> spaced(all, checking.perShape()).stream())
-            .toList(),
+        chosen.stream().sorted(Comparator.comparing(o -> o.query().form())).toList(),
         checking.mostAnswers());
   }
 
   private static List<Outcome> spaced(List<Outcome> all, int most) {
-    int count = Math.min(most, all.size());
+    int count = Math.clamp(most, 0, all.size());
     return IntStream.rangeClosed(1, count)
         .mapToObj(i -> all.get((int) ((long) i * all.size() / count) - 1))
         .toList();
@@ -92,9 +109,8 @@ final class Checker {
                   Gatherers.mapConcurrent(
                       REPLAYS_AT_ONCE,
                       outcome -> {
-                        try {
-                          return Stream.of(
-                              new Check(outcome, replay(client, asking, outcome), sample));
+                        try (Received replay = replay(client, asking, outcome)) {
+                          return Stream.of(new Check(outcome, replay, sample));
                         } catch (Refusal refusal) {
                           unrepeatable.add(
                               outcome.query().shape().name() + ": " + refusal.getMessage());
@@ -125,15 +141,21 @@ final class Checker {
                 stage.add(1);
               });
     }
+    checks.forEach(Check::finish);
   }
 
-  private static Answer replay(HalvernClient client, Asking asking, Outcome outcome) {
-    return client.query(
-        asking
-            .request(outcome.query().text())
-            .atSnapshot(outcome.snapshotId())
-            .withMembers()
-            .withTimeout(REPLAY_TIMEOUT));
+  /** Only a request for the members gets those that an incomplete answer is certain of. */
+  private static Received replay(HalvernClient client, Asking asking, Outcome outcome) {
+    var patiently = new Asking(asking.extras(), REPLAY_TIMEOUT);
+    Workload.Item query = outcome.query();
+    if (outcome.isComplete() && query.form().lists()) {
+      Received reply = patiently.ask(client, query.text(), query.form(), outcome.snapshotId());
+      if (reply.answer() instanceof Answer.Complete) {
+        return reply;
+      }
+      reply.close();
+    }
+    return patiently.ask(client, query.text(), AnswerForm.MEMBERS, outcome.snapshotId());
   }
 
   private Delivery.Visibility visibility(long number, Outcome query) {

@@ -96,6 +96,10 @@ public final class Histories {
       codes = neverCorrected.stream().map(Event::code).toArray(String[]::new);
     }
 
+    String name() {
+      return name;
+    }
+
     int writeCount() {
       return writes.size();
     }

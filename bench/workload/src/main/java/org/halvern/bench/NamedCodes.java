@@ -11,8 +11,8 @@ import org.halvern.model.query.Selector;
 import org.halvern.model.query.Selectors;
 
 /**
- * The codes that a query names, and births. Other events cannot matter to it, so brute force is
- * spared them.
+ * The codes that a query names, births and sexes. Other events cannot matter to it, so brute force
+ * is spared them.
  */
 final class NamedCodes implements Predicate<String> {
   private final Set<String> codes = new HashSet<>();
@@ -22,6 +22,7 @@ final class NamedCodes implements Predicate<String> {
     Set<String> found = new HashSet<>();
     List<Selector> parts = new ArrayList<>(Selectors.partsOf(query.cohort()));
     parts.add(Guard.Age.BIRTH);
+    parts.add(new Selector.Prefix(Expected.SEX_PREFIX));
     for (Selector part : parts) {
       if (part instanceof Selector.Named named) {
         (named instanceof Selector.Prefix ? found : codes).add(named.text());

@@ -17,7 +17,8 @@ import org.halvern.synthetic.Workload;
  * @param count the cohort's size; of an incomplete answer, the certain members
  * @param undetermined how many more an incomplete answer allows
  * @param snapshotId empty if refused
- * @param figures the answer's statistics, attrition and explanation
+ * @param figures the answer's statistics, attrition, breakdown and explanation
+ * @param digest of its rows
  * @param remark why it was refused, or which sites were missing
  */
 public record Outcome(
@@ -30,6 +31,7 @@ public record Outcome(
     String snapshotId,
     Map<String, Long> versions,
     JsonNode figures,
+    long digest,
     String remark) {
 
   /** Anything but a complete answer is a miss. */
@@ -39,11 +41,11 @@ public record Outcome(
     REFUSED
   }
 
-  /** Asks for a query's count, and times it from {@code dueNanos}. */
+  /** Asks a query, and times it from {@code dueNanos}. */
   public static Outcome ask(
       HalvernClient client, Workload.Item query, Asking asking, long dueNanos) {
-    try {
-      return of(query, dueNanos, client.query(asking.request(query.text())));
+    try (Received reply = asking.ask(client, query.text(), query.form(), null)) {
+      return of(query, dueNanos, reply);
     } catch (Refusal refusal) {
       String reason = String.valueOf(refusal.getMessage());
       return new Outcome(
@@ -56,36 +58,36 @@ public record Outcome(
           "",
           Map.of(),
           MissingNode.getInstance(),
+          0,
           reason);
     }
   }
 
-  static Outcome of(Workload.Item query, long dueNanos, Answer answer) {
-    long endNanos = System.nanoTime();
+  static Outcome of(Workload.Item query, long dueNanos, Received reply) {
+    Answer answer = reply.answer();
     Answer.Incomplete partial = answer instanceof Answer.Incomplete i ? i : null;
     ObjectNode figures = JsonNodeFactory.instance.objectNode();
-    for (String field : List.of("stats", "attrition", "explain")) {
+    for (String field : List.of("stats", "attrition", "breakdown", "explain")) {
       answer.body().optional(field).ifPresent(value -> figures.set(field, value));
     }
     return new Outcome(
         query,
         partial == null ? Status.COMPLETE : Status.INCOMPLETE,
         dueNanos,
-        endNanos,
+        reply.endNanos(),
         partial == null ? answer.requireComplete().count() : partial.certainCount(),
         partial == null ? 0 : undetermined(partial),
         answer.snapshotId(),
         answer.versions(),
         figures,
+        reply.digest(),
         partial == null ? "" : "missing " + String.join(", ", partial.missingSites()));
   }
 
-  /** Release 0.1 gives no {@code maxCount}. */
   private static long undetermined(Answer.Incomplete partial) {
-    if (partial.body().has("maxCount")) {
-      return partial.body().path("maxCount").asLong() - partial.certainCount();
-    }
-    return partial.isBounded() ? partial.undeterminedCount() : Integer.MAX_VALUE;
+    return partial.body().has("maxCount")
+        ? partial.body().path("maxCount").asLong() - partial.certainCount()
+        : Integer.MAX_VALUE;
   }
 
   /** One of the answer's {@code stats}, or NaN if it has none of that name. */

@@ -13,18 +13,19 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.DoubleStream;
+import org.halvern.synthetic.AnswerForm;
 import org.halvern.synthetic.QueryClass;
 import org.halvern.synthetic.Shape;
-import org.jspecify.annotations.Nullable;
+import org.halvern.synthetic.Workload;
 
-/** The figures of a run's timed queries, by shape and by class. */
+/** The figures of a run's timed queries, by shape, class and form. */
 record QueryTable(List<Shape> shapes, Benchmark.Timing timing, List<Check> checks) {
   private static final String ROW =
       "%-26s %5s %4s %7s %7s %7s %6s %10s %8s %8s %8s %8s %6s %8s %7s%n";
   private static final int MOST_REASONS = 5;
   private static final String ROUNDS = "rounds";
   private static final String SUMMARY_BYTES = "summaryBytes";
-  private static final Predicate<Shape> WIDE = shape -> shape.queryClass() != QueryClass.EVERYDAY;
+  private static final Predicate<Workload.Item> WIDE = ofClass(QueryClass.EVERYDAY).negate();
 
   void print(PrintWriter out) {
     out.printf(
@@ -45,14 +46,20 @@ record QueryTable(List<Shape> shapes, Benchmark.Timing timing, List<Check> check
         "cohort",
         "CPU ms");
     for (Shape shape : shapes) {
-      printRow(out, "  " + shape.name(), shape::equals, null);
+      printRow(out, "  " + shape.name(), query -> query.shape().equals(shape), Double.NaN);
     }
     for (QueryClass kind : QueryClass.values()) {
-      printRow(
-          out, kind.label(), shape -> shape.queryClass() == kind, timing.cpuByClass().get(kind));
+      printRow(out, kind.label(), ofClass(kind), cpuMillis(ofClass(kind)));
     }
-    printRow(out, "wide", WIDE, null);
-    printRow(out, "all", _ -> true, timing.cpu());
+    printRow(out, "wide", WIDE, cpuMillis(WIDE));
+    for (AnswerForm form : AnswerForm.values()) {
+      Predicate<Workload.Item> everyday = ofForm(form).and(WIDE.negate());
+      Predicate<Workload.Item> wide = ofForm(form).and(WIDE);
+      printRow(out, form.label(), ofForm(form), cpuMillis(ofForm(form)));
+      printRow(out, "  everyday", everyday, cpuMillis(everyday));
+      printRow(out, "  wide", wide, cpuMillis(wide));
+    }
+    printRow(out, "all", _ -> true, (double) timing.cpu().millis() / timing.outcomes().size());
     out.println();
     printMisses(out);
   }
@@ -67,7 +74,14 @@ record QueryTable(List<Shape> shapes, Benchmark.Timing timing, List<Check> check
     line.append(" everyday_p50_ms=").append(waits(WIDE.negate()).format(50));
     for (QueryClass kind : QueryClass.values()) {
       line.append(' ').append(kind.label()).append("_p99_ms=");
-      line.append(waits(shape -> shape.queryClass() == kind).format(99));
+      line.append(waits(ofClass(kind)).format(99));
+    }
+    for (AnswerForm form : AnswerForm.values()) {
+      if (!outcomes(ofForm(form)).isEmpty()) {
+        line.append(" %s_p50_ms=%s".formatted(form.label(), waits(ofForm(form)).format(50)));
+        line.append(" %s_p99_ms=%s".formatted(form.label(), waits(ofForm(form)).format(99)));
+        line.append(" %s_cpu_ms=%s".formatted(form.label(), format(cpuMillis(ofForm(form)))));
+      }
     }
     line.append(" wide_kb=").append(thousands(outcomes(WIDE), SUMMARY_BYTES));
     line.append(" complete_per_s=")
@@ -90,7 +104,8 @@ record QueryTable(List<Shape> shapes, Benchmark.Timing timing, List<Check> check
           SUMMARY_BYTES,
           "snapshot",
           "query",
-          "figures");
+          "figures",
+          "form");
       for (Outcome o : timing.outcomes()) {
         csv.writeRecord(
             format((o.dueNanos() - timing.startNanos()) / 1e6),
@@ -103,13 +118,14 @@ record QueryTable(List<Shape> shapes, Benchmark.Timing timing, List<Check> check
             Long.toString((long) o.stat(SUMMARY_BYTES)),
             o.snapshotId(),
             o.query().text(),
-            o.figures().toString());
+            o.figures().toString(),
+            o.query().form().label());
       }
     }
   }
 
   private void printRow(
-      PrintWriter out, String name, Predicate<Shape> filter, Target.@Nullable Cpu cpu) {
+      PrintWriter out, String name, Predicate<Workload.Item> filter, double cpuMillis) {
     List<Outcome> outcomes = outcomes(filter);
     if (outcomes.isEmpty()) {
       return;
@@ -131,7 +147,27 @@ record QueryTable(List<Shape> shapes, Benchmark.Timing timing, List<Check> check
         thousands(outcomes, "coarseTimesRevealed"),
         format(bytesPerCandidate(filter)),
         format(mean(outcomes, Outcome::count)),
-        cpu == null ? "" : format((double) cpu.millis() / outcomes.size()));
+        Double.isNaN(cpuMillis) ? "" : format(cpuMillis));
+  }
+
+  private static Predicate<Workload.Item> ofClass(QueryClass kind) {
+    return query -> query.shape().queryClass() == kind;
+  }
+
+  private static Predicate<Workload.Item> ofForm(AnswerForm form) {
+    return query -> query.form() == form;
+  }
+
+  /** For each query of whole groups, or NaN if the groups ran together. */
+  private double cpuMillis(Predicate<Workload.Item> filter) {
+    List<Outcome> outcomes = outcomes(filter);
+    return outcomes.stream()
+            .map(outcome -> Benchmark.Group.of(outcome.query()))
+            .distinct()
+            .map(timing.cpuByGroup()::get)
+            .mapToDouble(cpu -> cpu == null ? Double.NaN : cpu.millis())
+            .sum()
+        / outcomes.size();
   }
 
   private void printMisses(PrintWriter out) {
@@ -139,9 +175,7 @@ record QueryTable(List<Shape> shapes, Benchmark.Timing timing, List<Check> check
       Map<String, Integer> reasons = new TreeMap<>();
       for (QueryClass kind : QueryClass.values()) {
         List<Outcome> missed =
-            outcomes(s -> s.queryClass() == kind).stream()
-                .filter(o -> o.status() == status)
-                .toList();
+            outcomes(ofClass(kind)).stream().filter(o -> o.status() == status).toList();
         missed.forEach(outcome -> reasons.merge(outcome.remark(), 1, Integer::sum));
         if (!missed.isEmpty()) {
           Latencies replies = new Latencies(missed.stream().mapToDouble(Outcome::elapsedMillis));
@@ -168,13 +202,14 @@ record QueryTable(List<Shape> shapes, Benchmark.Timing timing, List<Check> check
   }
 
   /** Candidates are known for the checked answers only, so these are weighted up to the mix. */
-  private double bytesPerCandidate(Predicate<Shape> filter) {
+  private double bytesPerCandidate(Predicate<Workload.Item> filter) {
     double bytes = 0;
     double candidates = 0;
-    for (Shape shape : shapes.stream().filter(filter).toList()) {
+    for (Shape shape : shapes) {
       List<Check> ofShape =
           checks.stream()
               .filter(c -> c.outcome().isComplete() && c.outcome().query().shape().equals(shape))
+              .filter(c -> filter.test(c.outcome().query()))
               .toList();
       for (Check check : ofShape) {
         bytes += shape.weight() * check.outcome().stat(SUMMARY_BYTES) / ofShape.size();
@@ -184,11 +219,11 @@ record QueryTable(List<Shape> shapes, Benchmark.Timing timing, List<Check> check
     return candidates == 0 ? Double.NaN : bytes / candidates;
   }
 
-  private List<Outcome> outcomes(Predicate<Shape> filter) {
-    return timing.outcomes().stream().filter(o -> filter.test(o.query().shape())).toList();
+  private List<Outcome> outcomes(Predicate<Workload.Item> filter) {
+    return timing.outcomes().stream().filter(o -> filter.test(o.query())).toList();
   }
 
-  private Latencies waits(Predicate<Shape> filter) {
+  private Latencies waits(Predicate<Workload.Item> filter) {
     return new Latencies(outcomes(filter).stream().mapToDouble(Outcome::waitMillis));
   }
 

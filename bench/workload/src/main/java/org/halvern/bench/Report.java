@@ -147,6 +147,7 @@ public final class Report {
       line.append(table.summary());
     }
     line.append(" ack_p99_ms=").append(acknowledgmentWaits().format(99));
+    line.append(" ack_p50_ms=").append(acknowledgmentWaits().format(50));
     line.append(" cores=").append(format(timing.cpu().cores()));
     line.append(" checked=").append(checked.checks().size());
     return line.append(" wrong=").append(checked.wrong().size()).toString();

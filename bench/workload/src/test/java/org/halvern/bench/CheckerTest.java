@@ -2,6 +2,7 @@ package org.halvern.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.common.collect.HashMultiset;
@@ -16,6 +17,7 @@ import org.halvern.client.Answer;
 import org.halvern.language.ParsedQuery;
 import org.halvern.model.Event;
 import org.halvern.reference.Reference;
+import org.halvern.synthetic.AnswerForm;
 import org.halvern.synthetic.LiveWrites;
 import org.halvern.synthetic.Population;
 import org.halvern.synthetic.Workload;
@@ -28,7 +30,8 @@ import org.junit.jupiter.api.io.TempDir;
 class CheckerTest {
   private static final int WRITES = 600;
   private static final Workload.Item QUERY =
-      new Workload.Item(Workload.SHAPES.getFirst(), "(LAST \"LOINC:8867-4\") > 76");
+      new Workload.Item(
+          Workload.SHAPES.getFirst(), "(LAST \"LOINC:8867-4\") > 76", AnswerForm.COUNT);
 
   private final Population population = new Population(1, List.of("a", "b", "c"), 100);
   private final LiveWrites stream = new LiveWrites(population, 20);
@@ -66,6 +69,10 @@ class CheckerTest {
 
   /** Checks an answer that named version 300 of every site, asked from time 3,000 to 3,100. */
   private @Nullable String faultOf(List<String> members, int timedCount) {
+    return faultOf(members, timedCount, MissingNode.getInstance());
+  }
+
+  private @Nullable String faultOf(List<String> members, int timedCount, JsonNode figures) {
     Map<String, Long> versions = Map.of("a", 300L, "b", 300L, "c", 300L);
     Outcome timed =
         new Outcome(
@@ -77,7 +84,8 @@ class CheckerTest {
             0,
             "s",
             versions,
-            MissingNode.getInstance(),
+            figures,
+            0,
             "");
     Map<String, Object> body =
         Map.of(
@@ -89,7 +97,8 @@ class CheckerTest {
             Map.of("id", "s", "versions", versions));
     Sample sample = new Sample(population, population.patients(), 1, 1);
     Check check =
-        new Check(timed, new Answer.Complete(new ObjectMapper().valueToTree(body)), sample);
+        new Check(
+            timed, Received.of(new Answer.Complete(new ObjectMapper().valueToTree(body))), sample);
     new Checker(manifest, deliveries, sample).examine(List.of(check), Stages.SILENT);
     assertThat(check.undecided()).isZero();
     return check.fault();
@@ -121,6 +130,30 @@ class CheckerTest {
       List<String> longer = new ArrayList<>(right);
       longer.add(extra);
       assertThat(faultOf(longer)).isEqualTo("a member is unknown or listed twice");
+    }
+  }
+
+  @Test
+  void rejectsABreakdownThatAddsUpButHasPatientsInTheWrongCell() {
+    List<String> right = membersAfter(280);
+    var cells = List.of(Map.of("label", "unknown", "count", right.size()));
+    JsonNode figures = new ObjectMapper().valueToTree(Map.of("breakdown", Map.of("age", cells)));
+    assertThat(faultOf(right, right.size(), figures))
+        .matches("its age .* where brute force gives .*");
+  }
+
+  @Test
+  void aTallyIsExactOverEveryoneAndAllowsForChanceInASample() throws IOException {
+    for (int weight : List.of(1, 100)) {
+      for (int claimed : List.of(1000 * weight, 1000 * weight + 1, 1300 * weight)) {
+        var tallies =
+            new TallyCheck(
+                new ObjectMapper().readTree("{\"attrition\":[{\"count\":" + claimed + "}]}"));
+        for (int patient = 0; patient < 1000; patient++) {
+          tallies.add(List.of(Map.of(TallyCheck.stage(0), 1.0)), weight);
+        }
+        assertThat(tallies.fault().isEmpty()).isEqualTo(claimed < 1001 * weight);
+      }
     }
   }
 

@@ -17,6 +17,7 @@ import org.halvern.bench.Target;
 import org.halvern.cli.common.ExitCode;
 import org.halvern.cli.common.HalvernCommand;
 import org.halvern.client.HalvernClient;
+import org.halvern.synthetic.AnswerForm;
 import org.halvern.synthetic.LiveWrites;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -67,6 +68,15 @@ public final class BenchCommand extends HalvernCommand {
       paramLabel = "N",
       description = "Each query's deadline (default: ${DEFAULT-VALUE}).")
   private int timeoutMillis = 9_000;
+
+  @Option(
+      names = "--forms",
+      split = ",",
+      paramLabel = "FORM",
+      description =
+          "What queries ask for: page (attrition and breakdown), count, members, index, export"
+              + " (default: all, 50 to 35 to 5 to 5 to 5; count if --with is given).")
+  private Set<AnswerForm> forms = new HashSet<>();
 
   @Option(
       names = "--with",
@@ -166,6 +176,9 @@ public final class BenchCommand extends HalvernCommand {
     return new Benchmark.Settings(
         mode,
         workload.shapes(),
+        !forms.isEmpty()
+            ? forms
+            : extras.isEmpty() ? Set.of(AnswerForm.values()) : Set.of(AnswerForm.COUNT),
         workload.querySeed(),
         (int) count,
         queriesPerHour,

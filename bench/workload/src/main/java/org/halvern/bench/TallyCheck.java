@@ -1,0 +1,111 @@
+package org.halvern.bench;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Sets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Holds an answer's attrition and breakdown against the sums of what each patient adds. If all are
+ * checked, only writes in flight leave room. A sample also leaves room for chance.
+ */
+final class TallyCheck {
+  private static final double DEVIATIONS = 6;
+  private static final double ROUNDING = 1e-6;
+
+  /** The sample may by chance have none of a cell, so its variance allows for a few more. */
+  private static final int UNSEEN = 9;
+
+  private static final class Sum {
+    double least;
+    double most;
+    double variance;
+    double largestAmount = 1;
+  }
+
+  private final Map<String, Double> claimed = new TreeMap<>();
+  private final boolean hasBreakdown;
+  private final Map<String, Sum> sums = new HashMap<>();
+  private double heaviest = 1;
+  private double unjudged;
+
+  TallyCheck(JsonNode answer) {
+    JsonNode attrition = answer.path("attrition");
+    for (int stage = 0; stage < attrition.size(); stage++) {
+      claimed.put(stage(stage), attrition.path(stage).path("count").asDouble());
+    }
+    hasBreakdown = answer.has("breakdown");
+    answer
+        .path("breakdown")
+        .forEachEntry(
+            (name, figure) -> {
+              if (figure.isNumber()) {
+                claimed.put(name, figure.asDouble());
+              }
+              figure.forEach(
+                  cell ->
+                      claimed.put(
+                          name + " " + cell.path("label").asText(), cell.path("count").asDouble()));
+            });
+  }
+
+  static String stage(int stage) {
+    return "attrition row " + (stage + 1);
+  }
+
+  boolean isEmpty() {
+    return claimed.isEmpty();
+  }
+
+  /**
+   * @param choices what the patient adds, for each choice among their writes in flight
+   * @param weight how many of the population they stand for
+   */
+  synchronized void add(List<Map<String, Double>> choices, double weight) {
+    heaviest = Math.max(heaviest, weight);
+    for (String name : choices.stream().flatMap(c -> c.keySet().stream()).distinct().toList()) {
+      var amounts =
+          choices.stream().mapToDouble(c -> c.getOrDefault(name, 0.0)).summaryStatistics();
+      Sum sum = sums.computeIfAbsent(name, _ -> new Sum());
+      sum.least += weight * amounts.getMin();
+      sum.most += weight * amounts.getMax();
+      sum.variance += weight * (weight - 1) * amounts.getMax() * amounts.getMax();
+      sum.largestAmount = Math.max(sum.largestAmount, amounts.getMax());
+    }
+  }
+
+  /** For a patient with too many writes in flight to try, who may be in any cell or none. */
+  synchronized void addUnjudged(double weight) {
+    unjudged += weight;
+  }
+
+  /** The first figure that brute force rules out, if any. */
+  synchronized Optional<String> fault() {
+    for (String name :
+        new TreeSet<>(
+            hasBreakdown ? Sets.union(claimed.keySet(), sums.keySet()) : claimed.keySet())) {
+      Sum sum = sums.getOrDefault(name, new Sum());
+      double unseen = UNSEEN * heaviest * (heaviest - 1) * sum.largestAmount * sum.largestAmount;
+      double chance = DEVIATIONS * Math.sqrt(sum.variance + unseen) + ROUNDING * (1 + sum.most);
+      double figure = claimed.getOrDefault(name, 0.0);
+      // Nothing bounds the periods of a patient who was not judged.
+      double room = unjudged > 0 && !name.contains(" ") ? Double.POSITIVE_INFINITY : unjudged;
+      if (figure < sum.least - chance || figure > sum.most + room + chance) {
+        return Optional.of(
+            String.format(
+                Locale.ROOT,
+                "its %s is %.1f, where brute force gives %.1f to %.1f",
+                name,
+                figure,
+                sum.least,
+                sum.most + unjudged));
+      }
+    }
+    return Optional.empty();
+  }
+}

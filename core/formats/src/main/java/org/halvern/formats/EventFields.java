@@ -29,7 +29,7 @@ public final class EventFields {
 
   public static final int MAX_TAGS = 32;
   public static final int MAX_TAG_KEY_CHARS = 64;
-  public static final int MAX_ROW_CODES = 64;
+  public static final int MAX_ROW_CODES = 4096;
 
   /** 96 bits: the chance of any collision among a billion derived ids is below 1e-11. */
   private static final int DERIVED_ID_BYTES = 12;

@@ -10,7 +10,9 @@ public final class Qualifiers {
   public static final String FAMILY = "FAMILY:";
   public static final String PROPOSED = "PROPOSED:";
   public static final String RULED_OUT = "RULED_OUT:";
-  public static final List<String> ALL = List.of(ERA, DETAIL, ALLERGY, FAMILY, PROPOSED, RULED_OUT);
+  public static final String REASON = "REASON:";
+  public static final List<String> ALL =
+      List.of(ERA, DETAIL, ALLERGY, FAMILY, PROPOSED, RULED_OUT, REASON);
 
   private Qualifiers() {}
 

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.halvern.formats.earlier.Mended;
 
 /** Spells a code as OMOP's vocabulary does, so that all formats and usual spellings agree. */
 public final class CodeSystems {
@@ -69,7 +70,15 @@ public final class CodeSystems {
         "icd10-pcs");
     name(VOCABULARIES, "CPT4", "cpt", "cpt-4");
     name(
-        VOCABULARIES, "HCPCS", OID + "6.285", OID + "6.14", HL7 + "hcpcs", HL7 + "hcpcs-all-codes");
+        VOCABULARIES,
+        "HCPCS",
+        OID + "6.285",
+        OID + "6.14",
+        HL7 + "hcpcs",
+        HL7 + "hcpcs-all-codes",
+        CMS + "medhcpcsgeninfo",
+        "http://bluebutton.cms.gov/resources/codesystem/hcpcs",
+        "http://www.nlm.nih.gov/research/umls/hcpcs");
     name(VOCABULARIES, "ATC", OID + "6.73");
     name(VOCABULARIES, "CDT", OID + "6.13", "http://ada.org/cdt");
   }
@@ -89,6 +98,11 @@ public final class CodeSystems {
 
   private static final Pattern ICD_9 = Pattern.compile("(E\\d{3}|V\\d\\d|\\d{3})\\.?(\\d{0,2})");
   private static final Pattern ICD_9_PROCEDURE = Pattern.compile("(\\d\\d)\\.?(\\d{0,2})");
+
+  /** CPT is Level I of HCPCS. Sources file both levels under either name. */
+  private static final Pattern LEVEL_I = Pattern.compile("\\d{4}[0-9AFMTU]");
+
+  private static final Pattern LEVEL_II = Pattern.compile("[A-V]\\d{4}");
 
   /** A system's prefix, and the one that release 0.1 gave it. */
   private record Names(String vocabulary, String former) {}
@@ -177,9 +191,27 @@ public final class CodeSystems {
           vocabulary + ":" + dotted(ICD_10, code).replaceFirst("\\.X$", "");
       case "ICD9CM" -> "ICD9CM:" + dotted(ICD_9, code);
       case "ICD9PROC" -> "ICD9PROC:" + dotted(ICD_9_PROCEDURE, code);
-      case "ICD10PCS", "CPT4", "HCPCS", "ATC", "CDT" -> vocabulary + ":" + Ascii.toUpperCase(code);
+      case "CPT4", "HCPCS" ->
+          Mended.in04(byLevel(vocabulary, code), () -> vocabulary + ":" + Ascii.toUpperCase(code));
+      case "ICD10PCS", "ATC", "CDT" -> vocabulary + ":" + Ascii.toUpperCase(code);
       default -> vocabulary + ":" + code;
     };
+  }
+
+  private static String byLevel(String vocabulary, String written) {
+    String code = Ascii.toUpperCase(withoutFloatZeros("CPT4", written));
+    if (LEVEL_I.matcher(code).matches()) {
+      return "CPT4:" + code;
+    }
+    return (LEVEL_II.matcher(code).matches() ? "HCPCS" : vocabulary) + ":" + code;
+  }
+
+  /** A code of CPT or HCPCS under the other name, as release 0.3 may have stored it; or itself. */
+  public static String underOtherLevel(String code) {
+    if (code.startsWith("CPT4:")) {
+      return code.replace("CPT4:", "HCPCS:");
+    }
+    return code.startsWith("HCPCS:") ? code.replace("HCPCS:", "CPT4:") : code;
   }
 
   private static String vocabulary(String system) {

@@ -6,6 +6,7 @@ import org.halvern.formats.BadField;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.Field;
 import org.halvern.formats.dataset.Fact.Role;
+import org.halvern.formats.earlier.Mended;
 import org.halvern.formats.earlier.Release;
 import org.halvern.formats.source.Awaited;
 import org.halvern.formats.source.Memos;
@@ -226,6 +227,11 @@ public final class Entry {
   /** Says that the patient has died, with or without a date. */
   public Fact death(@Nullable When when) {
     return add(Role.DEATH, when).code(Codes.DEATH);
+  }
+
+  /** Whether a field that every patient has tells of a death. The living may have a placeholder. */
+  public static boolean isDeath(@Nullable When when) {
+    return when != null && (!when.isNever() || Mended.in04(false, () -> true));
   }
 
   /** Adds a period of observation, with its start and end. */

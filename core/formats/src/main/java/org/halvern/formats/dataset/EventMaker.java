@@ -4,14 +4,15 @@ import static org.halvern.model.Times.SECONDS_PER_DAY;
 
 import com.dynatrace.hash4j.hashing.HashValue128;
 import com.google.common.collect.ImmutableSortedMap;
-import java.util.ArrayList;
+import com.google.common.collect.Lists;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 import org.halvern.formats.DerivedTags;
+import org.halvern.formats.earlier.Release;
+import org.halvern.formats.earlier.RowCodesOf03;
 import org.halvern.formats.source.RowIds;
 import org.halvern.formats.table.When;
 import org.halvern.model.AsWritten;
@@ -25,8 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes the events of happenings. Many threads may use it. */
 final class EventMaker {
-  private static final int MAX_ROW_CODES = 64;
-
   private static final int MAX_TAG_SETS = 1 << 14;
 
   /** What gives an event its tags. */
@@ -50,8 +49,10 @@ final class EventMaker {
     Entry entry = happening.entry;
     Fact fact = happening.fact;
     fact.codes.sort((a, b) -> rank(a) - rank(b));
-    List<String> rowCodes = new ArrayList<>(fact.codes.size());
-    fact.codes.forEach(code -> rowCodes.add(code.text()));
+    List<String> rowCodes =
+        fact.codes.size() < 2
+            ? List.of()
+            : List.copyOf(Lists.transform(fact.codes, Fact.Code::text));
     When start = happening.start;
     for (Fact.Code code : fact.codes) {
       TagSet tags = tags(new TagSources(entry.table, code.column(), entry.tags, fact.tags));
@@ -64,7 +65,7 @@ final class EventMaker {
               fact.bound,
               tags.tags(),
               entry.visit,
-              rowCodes.size() < 2 ? List.of() : withinLimit(rowCodes, code.text()),
+              entry.rules == Release.CURRENT ? rowCodes : RowCodesOf03.of(rowCodes, code.text()),
               "");
       String id =
           entry.version == null
@@ -83,12 +84,13 @@ final class EventMaker {
     }
   }
 
-  /** Such an event must not bring back a visit that was retracted under release 0.2. */
+  /** Such an event must not bring back a visit that was retracted under an earlier release. */
   private static boolean isNewToItsResource(Happening happening, Fact.Code code) {
     Stays.Stay stay = happening.stay;
-    return stay != null
-        && stay.admission.fact.isNewlyAStay
-        && (code.text().equals(Codes.STAY) || code.text().equals(Codes.DISCHARGE));
+    return happening.fact.isReason()
+        || (stay != null
+            && stay.admission.fact.isNewlyAStay
+            && (code.text().equals(Codes.STAY) || code.text().equals(Codes.DISCHARGE)));
   }
 
   /** Release 0.2 gave that visit an admission before its codes, and the span after them. */
@@ -100,18 +102,13 @@ final class EventMaker {
     int ordinal =
         code.text().equals(Codes.STAY)
             ? former.fact.codes.size() + (former.fact.has(Codes.ICU_TRANSFER) ? 0 : 1)
-            : former.entry.facts.stream().mapToInt(fact -> fact.codes.size()).sum() + 2;
+            : former.entry.facts.stream()
+                    .filter(fact -> !fact.isReason())
+                    .mapToInt(fact -> fact.codes.size())
+                    .sum()
+                + 2;
     return RowIds.withPrevious(
         id, RowIds.ofResource(former.entry.table, former.entry.rowKey, ordinal));
-  }
-
-  private static List<String> withinLimit(List<String> rowCodes, String own) {
-    if (rowCodes.size() <= MAX_ROW_CODES) {
-      return rowCodes;
-    }
-    return Stream.concat(rowCodes.stream().limit(MAX_ROW_CODES - 1), Stream.of(own))
-        .distinct()
-        .toList();
   }
 
   private static Event event(

@@ -8,6 +8,7 @@ import org.halvern.formats.EventFields;
 import org.halvern.formats.earlier.Mended;
 import org.halvern.formats.table.When;
 import org.halvern.model.Bound;
+import org.halvern.model.Qualifiers;
 import org.halvern.model.RepeatedTags;
 import org.jspecify.annotations.Nullable;
 
@@ -240,6 +241,11 @@ public final class Fact {
       }
     }
     return false;
+  }
+
+  /** Whether it is why a visit took place. */
+  boolean isReason() {
+    return !isVisit() && !codes.isEmpty() && codes.getFirst().text.startsWith(Qualifiers.REASON);
   }
 
   boolean isVisit() {

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.halvern.formats.BadField;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.EventSink;
+import org.halvern.formats.Field;
 import org.halvern.formats.Pipeline;
 import org.halvern.formats.dataset.History.Outcome;
 import org.halvern.formats.earlier.Mended;
@@ -53,6 +54,9 @@ public final class Intake {
       files = IntStream.range(0, fileCount).mapToObj(RowCounts::new).toList();
     }
   }
+
+  /** Leaves room for the codes of a stay. */
+  private static final int MAX_CODES = EventFields.MAX_ROW_CODES - 96;
 
   private final EventMaker maker;
   private final List<Outlet> outlets;
@@ -193,6 +197,9 @@ public final class Intake {
   /** Now, while the caller knows the line. */
   private static void check(Entry entry) {
     for (Fact fact : entry.facts) {
+      if (fact.codes.size() > MAX_CODES) {
+        throw new BadField(Field.CODE, "has more than " + MAX_CODES + " codings or parents");
+      }
       for (Fact.Code code : fact.codes) {
         EventFields.check(
             new Event("-", 1, false, entry.patient, code.text(), 0, fact.value, fact.unit));

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.dataset.History.Outcome;
 import org.halvern.formats.earlier.Release;
+import org.halvern.formats.earlier.RowCodesOf03;
 import org.halvern.formats.source.RowIds;
 import org.halvern.formats.source.SupersededIds;
 import org.halvern.model.Event;
@@ -87,7 +88,15 @@ final class PreviousIds {
 
   private static boolean differIn03(List<Entry> entries) {
     return entries.stream()
-        .anyMatch(row -> row.previous != null && row.previous.rules == Release.R0_3);
+        .anyMatch(
+            row ->
+                (row.previous != null && row.previous.rules == Release.R0_3) || hasManyCodes(row));
+  }
+
+  /** A resource's ids do not depend on its content. */
+  private static boolean hasManyCodes(Entry row) {
+    return row.version == null
+        && row.facts.stream().anyMatch(fact -> RowCodesOf03.mayDiffer(fact.codes.size()));
   }
 
   private boolean differIn02(List<Entry> entries) {

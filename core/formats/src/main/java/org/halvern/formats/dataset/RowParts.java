@@ -53,7 +53,7 @@ final class RowParts {
       for (Fact fact : entry.facts) {
         if (fact.part != null && fact.role != Role.SEX) {
           Kind kind = fact.part.kind();
-          When when = fact.start == null ? When.day(SoundDates.YEAR_3000) : fact.start;
+          When when = fact.start == null ? When.NEVER : fact.start;
           (kind == Kind.START || kind == Kind.END ? edges : standIns)
               .add(new Mark(fact, fact.part, when));
         }

@@ -4,7 +4,6 @@ import static org.halvern.formats.table.When.Precision.DAY;
 import static org.halvern.formats.table.When.Precision.YEAR;
 import static org.halvern.model.Times.SECONDS_PER_DAY;
 
-import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives one patient's facts sound dates in place of missing, partial and placeholder ones. */
 final class SoundDates {
-  static final long YEAR_3000 = When.of(LocalDate.of(3000, 1, 1), DAY).date();
+  static final long YEAR_3000 = When.NEVER.date();
   private static final When ANY_DATE = When.day(YEAR_3000);
   private static final int OLDEST_AGE = 150;
 

@@ -3,8 +3,9 @@ package org.halvern.formats.dataset;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.halvern.formats.BoundedValue;
-import org.halvern.formats.EventFields;
 import org.halvern.formats.Notation.DecimalMark;
+import org.halvern.formats.earlier.Mended;
+import org.halvern.formats.earlier.TextResultsOf03;
 import org.halvern.formats.table.WrittenNumbers;
 import org.halvern.model.Bound;
 import org.jspecify.annotations.Nullable;
@@ -14,13 +15,23 @@ public final class TextResults {
   /** Longer text is a remark, not one of a few answers. */
   private static final int MAX_ANSWER_CHARS = 64;
 
-  private static final Pattern NUMBER =
-      Pattern.compile(
-          "((?:[<>]=?|[≤≥])? *-?(?:\\d+(?:\\.\\d+)?|\\.\\d+)) *(%|[\\p{L}\\[][^ /]*/[^ ]+)?");
+  /** A number with either decimal mark, whose digits may be grouped. */
+  public static final String NUMBER =
+      "[-+\u2212]?[.,]?\\d++(?:[.,'’]\\d++|\\h\\d{3}(?!\\d))*+(?:[eE][-+]?\\d++)?+";
 
-  private static final Pattern SIGNED =
-      Pattern.compile(
-          "([<>]=?|[≤≥])\\h*([-+]?[.,]?\\d+([.,'’]\\d+|\\h\\d{3}(?!\\d))*([eE][-+]?\\d+)?)");
+  private static final Pattern AMOUNT =
+      Pattern.compile("(?:([<>]=?|[≤≥])|=)?\\h*(" + NUMBER + ")(\\h*)(.*)");
+  private static final Pattern SIGNED = Pattern.compile("([<>]=?|[≤≥])\\h*(" + NUMBER + ")");
+
+  /** As laboratories write "at most" and "at least". */
+  private static final Pattern OR_EQUAL = Pattern.compile("(?i)^([<>])\\h*(or\\h*|/)=");
+
+  /**
+   * A number or a bound.
+   *
+   * @param unit empty if the text names none
+   */
+  public record Amount(BoundedValue value, String unit) {}
 
   private TextResults() {}
 
@@ -38,29 +49,63 @@ public final class TextResults {
     return Bound.EXACT;
   }
 
-  /** The number or bound that the text gives, if it does. */
-  public static @Nullable BoundedValue number(String text) {
-    Matcher number = NUMBER.matcher(text);
-    return text.length() <= MAX_ANSWER_CHARS && number.matches() ? value(number) : null;
+  /**
+   * Null unless the text is one number, with at most a sign before it and a unit after it.
+   *
+   * @param mark decides where a number has two readings, as 1,200 has
+   */
+  public static @Nullable Amount amount(String text, DecimalMark mark) {
+    return text.isEmpty()
+        ? null
+        : Mended.in04(read(text, mark), () -> TextResultsOf03.amount(text));
   }
 
-  private static BoundedValue value(Matcher number) {
-    return BoundedValue.parse(number.group(1).strip(), EventFields::parseValue);
+  private static @Nullable Amount read(String text, DecimalMark mark) {
+    if (text.length() > MAX_ANSWER_CHARS) {
+      return null;
+    }
+    Matcher parts = AMOUNT.matcher(OR_EQUAL.matcher(text).replaceFirst("$1="));
+    if (!parts.matches()) {
+      return null;
+    }
+    double number = number(parts.group(2), mark);
+    String unit = parts.group(4);
+    // 3C and 2d may be stages.
+    boolean isGrade = parts.group(3).isEmpty() && unit.matches("[a-fA-F]");
+    if (!Double.isFinite(number) || isGrade || !(unit.isEmpty() || UnitNames.isUnit(unit))) {
+      return null;
+    }
+    String sign = parts.group(1) == null ? "" : parts.group(1);
+    return new Amount(BoundedValue.parse(sign + "0", _ -> number), unit);
+  }
+
+  /** By that decimal mark, or else by the other. NaN if it is a number by neither. */
+  public static double number(String text, DecimalMark mark) {
+    String plain = text.replace('\u2212', '-');
+    double number = WrittenNumbers.read(plain, mark);
+    DecimalMark other = mark == DecimalMark.POINT ? DecimalMark.COMMA : DecimalMark.POINT;
+    // 1.2.3 and 10.000.000 may be anything, unless points are known to group.
+    return Double.isNaN(number) && !plain.matches("[^,]*\\.[^,]*\\.[^,]*")
+        ? WrittenNumbers.read(plain, other)
+        : number;
   }
 
   /**
+   * Returns the unit that it has taken.
+   *
    * @param unit that of a number which names none
    */
-  public static void add(String text, String unit, Fact fact) {
-    if (text.length() > MAX_ANSWER_CHARS) {
-      return;
-    }
-    Matcher number = NUMBER.matcher(text);
-    if (number.matches()) {
-      BoundedValue value = value(number);
-      fact.value(value.value(), value.bound(), number.group(2) == null ? unit : number.group(2));
-    } else if (!text.isEmpty() && text.chars().noneMatch(Character::isISOControl)) {
+  public static String add(String text, DecimalMark mark, String unit, Fact fact) {
+    Amount amount = amount(text, mark);
+    if (amount != null) {
+      String own = amount.unit.isEmpty() ? unit : amount.unit;
+      fact.value(amount.value.value(), amount.value.bound(), own);
+      return own;
+    } else if (!text.isEmpty()
+        && text.length() <= MAX_ANSWER_CHARS
+        && text.chars().noneMatch(Character::isISOControl)) {
       fact.tag(Tags.RESULT, "SOURCE:" + text);
     }
+    return unit;
   }
 }

@@ -17,7 +17,7 @@ public final class UnitNames {
       m cm mm um nm km ft feet meter meters grams kilograms oz ounces pound pounds liters
       ms msec millisecond milliseconds wk wks week weeks mo month months y yr yrs year years
       pa kpa torr c f k °c °f deg degrees ° ‰ ppm cal kcal kj j w mv uv hz khz db gy cgy bq mbq
-      fmol eq osm ratio index inr ph log log10 cfu au eu gpl mpl sd mets score points
+      fmol eq osm ratio index inr ph log log10 cfu au eu gpl mpl sd mets score points wbc wbcs
       """;
 
   private static final Set<String> FACTORS =
@@ -33,7 +33,7 @@ public final class UnitNames {
 
   /** A factor may be counted, as in /100 WBC, or say what it is of, as in ng/mL FEU. */
   private static final Pattern AROUND_FACTOR =
-      Pattern.compile("^(per|100+(?=\\p{L}))|(?<=.)(feu|ddu|creat|wbcs?)$");
+      Pattern.compile("^(per|100+(?=\\p{L}))|(?<=.)(feu|ddu|creat)$");
 
   private UnitNames() {}
 

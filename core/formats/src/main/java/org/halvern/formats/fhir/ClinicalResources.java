@@ -6,9 +6,11 @@ import static org.halvern.formats.fhir.Elements.text;
 import static org.halvern.formats.table.When.fullTime;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.halvern.formats.EventTimes;
 import org.halvern.formats.Notation;
 import org.halvern.formats.dataset.Entry;
 import org.halvern.formats.dataset.Fact;
@@ -63,7 +65,8 @@ record ClinicalResources(References references, Notation notation) {
       double age,
       double endAge,
       @Nullable When recorded,
-      @Nullable Long former) {}
+      @Nullable Long former,
+      Map<String, String> tags) {}
 
   /**
    * Adds the facts of a resource of one of the {@link #TYPES}.
@@ -77,7 +80,8 @@ record ClinicalResources(References references, Notation notation) {
     if (kind == null) {
       return;
     }
-    var facts = new Facts(resource, kind, dates(kind, resource, container), qualifier, entry);
+    var facts =
+        new Facts(resource, kind, dates(kind, resource, container), qualifier, entry, notation);
     if (type.equals("Observation") && facts.dates.start == null) {
       entry.needs(NeededRows.REPORTS);
     } else if (type.equals("Observation")
@@ -87,17 +91,9 @@ record ClinicalResources(References references, Notation notation) {
       entry.tag(Tags.WRITTEN_DATE, Tags.NONE); // It has its report's.
     }
     if (type.startsWith("Medication")) {
-      JsonNode supply =
-          resource.has("daysSupply")
-              ? resource.path("daysSupply")
-              : resource.path("dispenseRequest").path("expectedSupplyDuration");
-      double days =
-          first(supply, "code", "unit").isMissingNode()
-              ? Elements.number(supply.path("value"))
-              : Elements.days(supply);
       facts
           .add(references.drugCodings(resource, container, entry))
-          .tag(Tags.DAYS_SUPPLY, Tags.number(days));
+          .tag(Tags.DAYS_SUPPLY, Tags.number(Course.of(resource, notation).daysSupply()));
     } else if (type.equals("FamilyMemberHistory")) {
       facts.addEach(resource.path("condition"));
     } else if (kind.domain.equals("measurement")) {
@@ -129,9 +125,19 @@ record ClinicalResources(References references, Notation notation) {
     if (resource.equals(container)) {
       former = fullTime(start) == null ? fullTime(recorded) : fullTime(start);
     }
-    List<JsonNode> steps =
-        resource.path("dosageInstruction").valueStream().map(step -> step.path("timing")).toList();
-    When end = time.isObject() ? Elements.end(time, notation) : Elements.lastEnd(steps, notation);
+    Course course = Course.of(resource, notation);
+    Map<String, String> tags = new HashMap<>(0);
+    if (Elements.type(resource).equals("MedicationRequest")) {
+      When written = start;
+      start = course.startOfOrder(written);
+      if (written != null && start != null && written.date() != start.date()) {
+        tags.put(Tags.RECORDED, EventTimes.formatDate(written.date()));
+      }
+    } else if (start == null && Elements.type(resource).equals("MedicationStatement")) {
+      start = course.start();
+    }
+    When end = time.isObject() ? Elements.end(time, notation) : null;
+    end = end == null ? course.end() : end;
     if (kind.choice.equals("onset")) {
       start = start == null ? end : start; // It began by then, and that is no end of it.
       JsonNode abated = first(resource, "abatementDateTime", "abatementPeriod");
@@ -140,7 +146,7 @@ record ClinicalResources(References references, Notation notation) {
       end = end == null ? Elements.dateInText(resource.path("abatementString"), notation) : end;
     } else if (start == null
         && end != null
-        && time.isObject()
+        && (time.isObject() || recorded != null)
         && (recorded == null || !recorded.isBefore(end))) {
       start = end;
     }
@@ -151,7 +157,7 @@ record ClinicalResources(References references, Notation notation) {
       start = Elements.dateInText(resource.path(kind.choice + "String"), notation);
     }
     if (start == null && Double.isNaN(age)) {
-      When implied = Elements.earliest(steps.stream().map(step -> Elements.start(step, notation)));
+      When implied = course.start();
       implied =
           implied != null ? implied : Elements.start(impliedTime(resource, container), notation);
       start = kind.domain.equals("measurement") ? implied : null;
@@ -161,8 +167,19 @@ record ClinicalResources(References references, Notation notation) {
               ? Elements.start(issueOfReport(resource, container), notation)
               : recorded;
     }
+    // A refill may repeat the dates of a course that is over.
+    boolean lacksEnd =
+        end == null || (resource.has("daysSupply") && start != null && end.last().isBefore(start));
+    When last =
+        lacksEnd && kind.domain.equals("drug")
+            ? course.endAfter(start == null ? recorded : start)
+            : null;
+    if (last != null) {
+      tags.put(Tags.WRITTEN_END, end == null ? Tags.NONE : EventTimes.formatDate(end.date()));
+      end = last;
+    }
     boolean open = end == null && Double.isNaN(endAge) && goesOn(resource, time);
-    return new Dates(start, end, open, age, endAge, recorded, former);
+    return new Dates(start, end, open, age, endAge, recorded, former, tags);
   }
 
   private JsonNode issueOfReport(JsonNode resource, JsonNode container) {
@@ -198,7 +215,8 @@ record ClinicalResources(References references, Notation notation) {
   }
 
   /** Adds facts that share one resource's dates and tags. */
-  private record Facts(JsonNode resource, Kind kind, Dates dates, String qualifier, Entry entry) {
+  private record Facts(
+      JsonNode resource, Kind kind, Dates dates, String qualifier, Entry entry, Notation notation) {
     Fact add(List<Coding> codings) {
       Fact fact =
           entry
@@ -210,6 +228,7 @@ record ClinicalResources(References references, Notation notation) {
       if (dates.open) {
         fact.open();
       }
+      dates.tags.forEach(fact::tag);
       for (Coding coding : codings) {
         fact.code(qualifier + coding.spelledIn(kind.domain), "", coding.former());
       }
@@ -226,7 +245,7 @@ record ClinicalResources(References references, Notation notation) {
         entry.note("a result or part with no coding gives no event");
       }
       Fact fact = add(codings);
-      FhirResults.add(result, fact);
+      FhirResults.add(result, fact, notation);
       fact.formerly(dates.former, FhirResults.formerValue(result), FhirResults.formerUnit(result));
     }
 

@@ -1,6 +1,7 @@
 package org.halvern.formats.fhir;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Ascii;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -191,17 +192,26 @@ final class Elements {
   /** An Age or a Duration, or the low end of a Range of them. NaN for none. */
   static double days(JsonNode amount) {
     JsonNode quantity = amount.has("value") ? amount : first(amount, "low", "high");
-    return number(quantity.path("value"))
-        * switch (text(first(quantity, "code", "unit"))) {
-          case "a", "y", "yr", "year", "years" -> DAYS_PER_YEAR;
-          case "mo", "month", "months" -> DAYS_PER_YEAR / 12;
-          case "wk", "week", "weeks" -> 7;
-          case "d", "day", "days" -> 1;
-          case "h", "hour", "hours" -> 1.0 / 24;
-          case "min", "minute", "minutes" -> 1.0 / (24 * 60);
-          case "s" -> 1.0 / (24 * 60 * 60);
-          default -> Double.NaN;
-        };
+    return number(quantity.path("value")) * daysPerUnit(quantity);
+  }
+
+  /** By its code, or else by its unit's name. NaN if that is no length of time. */
+  static double daysPerUnit(JsonNode quantity) {
+    double days = daysPer(text(quantity.path("code")));
+    return Double.isNaN(days) ? daysPer(text(quantity.path("unit"))) : days;
+  }
+
+  static double daysPer(String unit) {
+    return switch (Ascii.toLowerCase(unit).replace("(s)", "")) {
+      case "a", "y", "yr", "yrs", "year", "years" -> DAYS_PER_YEAR;
+      case "mo", "month", "months" -> DAYS_PER_YEAR / 12;
+      case "wk", "wks", "week", "weeks" -> 7;
+      case "d", "day", "days", "日" -> 1;
+      case "h", "hr", "hrs", "hour", "hours" -> 1.0 / 24;
+      case "min", "minute", "minutes" -> 1.0 / (24 * 60);
+      case "s" -> 1.0 / (24 * 60 * 60);
+      default -> Double.NaN;
+    };
   }
 
   static double years(JsonNode age) {

@@ -22,6 +22,7 @@ import org.halvern.formats.dataset.VisitMap;
 import org.halvern.formats.fhir.Elements.Coding;
 import org.halvern.formats.source.NeededRows;
 import org.halvern.formats.table.When;
+import org.halvern.model.Qualifiers;
 import org.halvern.model.Times;
 import org.jspecify.annotations.Nullable;
 
@@ -103,6 +104,15 @@ record Encounters(
           .until(emergency.end);
     }
     addIntensiveCare(encounter, container, entry, from, isUnderWay);
+    for (JsonNode reason : encounter.path("reasonCode")) {
+      Fact why = entry.add(from).until(end);
+      if (isUnderWay) {
+        why.open();
+      }
+      for (Coding coding : Elements.codings(reason)) {
+        why.code(Qualifiers.REASON + coding.spelledIn("condition"), "", "");
+      }
+    }
   }
 
   /** A location with no end lasts while the encounter does, unless the patient has moved on. */

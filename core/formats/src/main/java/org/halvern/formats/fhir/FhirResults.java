@@ -6,9 +6,12 @@ import static org.halvern.formats.fhir.Elements.text;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.halvern.formats.BoundedValue;
 import org.halvern.formats.EventFields;
+import org.halvern.formats.Notation;
+import org.halvern.formats.Notation.DecimalMark;
 import org.halvern.formats.dataset.Fact;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.dataset.TextResults;
@@ -21,29 +24,36 @@ final class FhirResults {
 
   private FhirResults() {}
 
-  static void add(JsonNode result, Fact fact) {
-    JsonNode normal = normalRange(result);
-    JsonNode measured = first(normal, "low", "high");
+  static void add(JsonNode result, Fact fact, Notation notation) {
+    DecimalMark mark = Objects.requireNonNullElse(notation.decimalMark(), DecimalMark.POINT);
+    JsonNode element = NormalRange.elementOf(result);
+    NormalRange normal = NormalRange.of(element, mark);
+    JsonNode measured = first(element, "low", "high");
+    String unit = normal.unit();
     if (result.has("valueQuantity")) {
       measured = result.path("valueQuantity");
+      unit = unit(measured);
       if (measured.hasNonNull("value")) {
         String written = text(measured.path("comparator")) + text(measured.path("value"));
         BoundedValue value = BoundedValue.parse(written, EventFields::parseValue);
-        fact.value(value.value(), value.bound(), unit(measured));
+        fact.value(value.value(), value.bound(), unit);
       }
     } else if (result.has("valueRange")) {
       measured = first(result.path("valueRange"), "low", "high");
+      unit = unit(measured);
       addRange(result.path("valueRange"), fact);
     } else if (result.has("valueInteger")) {
       fact.value(number(result.path("valueInteger")), Bound.EXACT, "");
     } else {
-      addWords(result, unit(measured), fact);
+      unit = addWords(result, mark, unit, fact);
     }
-    if (text(measured.path("system")).equals(UCUM) && measured.hasNonNull("code")) {
+    if (text(measured.path("system")).equals(UCUM)
+        && measured.hasNonNull("code")
+        && agree(unit(measured), unit)) {
       fact.tag(Tags.UNIT, "UCUM:" + text(measured.path("code")));
     }
-    fact.tag(Tags.RANGE_LOW, limit(normal.path("low"), unit(measured)));
-    fact.tag(Tags.RANGE_HIGH, limit(normal.path("high"), unit(measured)));
+    fact.tag(Tags.RANGE_LOW, limit(normal.low(), unit));
+    fact.tag(Tags.RANGE_HIGH, limit(normal.high(), unit));
     fact.tags("interpretation", Elements.words(result.path("interpretation")));
   }
 
@@ -59,7 +69,8 @@ final class FhirResults {
     return text(first(result.path("valueQuantity"), "code", "unit"));
   }
 
-  private static void addWords(JsonNode result, String unit, Fact fact) {
+  /** Returns the unit that it has taken. */
+  private static String addWords(JsonNode result, DecimalMark mark, String unit, Fact fact) {
     JsonNode conclusions = result.path("conclusionCode");
     JsonNode concept =
         conclusions.has(0) ? conclusions.path(0) : result.path("valueCodeableConcept");
@@ -77,8 +88,9 @@ final class FhirResults {
     } else {
       JsonNode words =
           concept.has("text") ? concept.path("text") : first(result, "valueString", "valueBoolean");
-      TextResults.add(text(words), unit, fact);
+      return TextResults.add(text(words), mark, unit, fact);
     }
+    return unit;
   }
 
   private static String amount(JsonNode quantity) {
@@ -101,22 +113,8 @@ final class FhirResults {
     }
   }
 
-  /** A missing node unless there is just one: several are for other ages, sexes or purposes. */
-  private static JsonNode normalRange(JsonNode result) {
-    JsonNode normal = result.path("");
-    for (JsonNode range : result.path("referenceRange")) {
-      if (!range.has("type") || Elements.word(range.path("type")).equals("normal")) {
-        if (!normal.isMissingNode()) {
-          return result.path("");
-        }
-        normal = range;
-      }
-    }
-    return normal;
-  }
-
-  private static String limit(JsonNode quantity, String unit) {
-    return agree(unit(quantity), unit) ? Tags.number(number(quantity.path("value"))) : "";
+  private static String limit(NormalRange.Limit limit, String unit) {
+    return agree(limit.unit(), unit) ? Tags.number(limit.value()) : "";
   }
 
   private static boolean agree(String unit, String other) {
@@ -124,7 +122,7 @@ final class FhirResults {
   }
 
   /** The code of another system than UCUM means nothing at other sites. */
-  private static String unit(JsonNode quantity) {
+  static String unit(JsonNode quantity) {
     String system = text(quantity.path("system"));
     return text(
         system.isEmpty() || system.contains("unitsofmeasure") || system.endsWith("113883.6.8")

@@ -58,8 +58,11 @@ final class Patients {
   }
 
   static boolean isDead(JsonNode patient) {
-    return patient.hasNonNull("deceasedDateTime")
-        || patient.has("_deceasedDateTime")
+    // Some servers give the living a date from the year 3000 on.
+    boolean hasDate = patient.hasNonNull("deceasedDateTime");
+    return (hasDate
+            ? !text(patient.path("deceasedDateTime")).matches("[3-9]\\d{3}\\b.*")
+            : patient.has("_deceasedDateTime"))
         || patient.path("deceasedBoolean").asBoolean();
   }
 
@@ -73,7 +76,8 @@ final class Patients {
         index.put(List.of(key), ids.add(id));
       }
     }
-    if (isDead(patient) || patient.hasNonNull("deceasedBoolean")) {
+    if (isDead(patient)
+        || !Elements.first(patient, "deceasedBoolean", "deceasedDateTime").isMissingNode()) {
       index.put(List.of("Patient/" + id), BooleanNode.TRUE);
     }
   }

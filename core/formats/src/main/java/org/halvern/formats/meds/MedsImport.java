@@ -171,7 +171,7 @@ public final class MedsImport {
     String unit = row.text("unit").isEmpty() ? meaning.unit() : row.text("unit");
     double number = row.number("numeric_value");
     if (Double.isNaN(number)) {
-      TextResults.add(row.text("text_value"), unit, fact);
+      TextResults.add(row.text("text_value"), row.decimalMarkOf("text_value"), unit, fact);
     } else {
       Bound bound = TextResults.boundOf(number, row.text("text_value"));
       Bound stated = OPERATORS.getOrDefault(row.text("value_operator"), bound);

@@ -3,6 +3,7 @@ package org.halvern.formats.omop;
 import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.LongLongHashMap;
 import com.carrotsearch.hppc.LongObjectHashMap;
+import com.google.common.base.Ascii;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import org.halvern.formats.Notation;
 import org.halvern.formats.dataset.CodeSystems;
 import org.halvern.formats.dataset.Entry;
 import org.halvern.formats.dataset.ScratchIndex;
+import org.halvern.formats.earlier.Mended;
 import org.halvern.formats.table.Row;
 import org.halvern.formats.table.Table;
 import org.halvern.model.AsWritten;
@@ -38,6 +40,9 @@ final class Concepts {
 
   /** Concepts that have a well-known code which belongs to another. */
   private final LongHashSet laterUsers = new LongHashSet();
+
+  /** Codes that some concept has under the wrong one of CPT4 and HCPCS. */
+  private final Set<String> refiled = new HashSet<>();
 
   /** A sparse set of bits: the standard and classification concepts. */
   private final LongLongHashMap standard = new LongLongHashMap();
@@ -97,6 +102,10 @@ final class Concepts {
     }
     if (!former.equals(code)) {
       formerCodes.put(id, former);
+      if (Ascii.equalsIgnoreCase(former, CodeSystems.underOtherLevel(code))
+          && !Ascii.equalsIgnoreCase(former, code)) {
+        refiled.add(code);
+      }
     }
   }
 
@@ -125,6 +134,12 @@ final class Concepts {
 
   @Nullable String listed(long id) {
     String code = id == 0 ? null : codes.get(id);
+    if (code != null
+        && !refiled.isEmpty()
+        && refiled.contains(code)
+        && !former(id).startsWith(code.substring(0, code.indexOf(':')))) {
+      return Mended.in04(code, () -> CodeSystems.underOtherLevel(code));
+    }
     return code != null && !shared.isEmpty() && shared.contains(code)
         ? OmopCodes.unlisted(id)
         : code;
@@ -135,7 +150,9 @@ final class Concepts {
   }
 
   boolean reusesCode(long id) {
-    return id != 0 && laterUsers.contains(id);
+    return id != 0
+        && laterUsers.contains(id)
+        && Mended.in04(true, () -> !refiled.contains(codes.get(id)));
   }
 
   LongHashSet laterUsers() {

@@ -1,11 +1,12 @@
 package org.halvern.formats.omop;
 
 import java.util.Map;
-import org.halvern.formats.BoundedValue;
+import org.halvern.formats.Notation.DecimalMark;
 import org.halvern.formats.dataset.Fact;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.dataset.TextResults;
 import org.halvern.formats.earlier.Mended;
+import org.halvern.formats.earlier.TextResultsOf03;
 import org.halvern.formats.table.Row;
 import org.halvern.model.AsWritten;
 import org.halvern.model.Bound;
@@ -26,8 +27,9 @@ final class OmopResults {
         .tag(Tags.RANGE_HIGH, Tags.number(row.number("range_high")));
     double number = row.number("value_as_number");
     Bound bound = OPERATORS.getOrDefault(row.whole("operator_concept_id"), Bound.EXACT);
-    String text = row.text("value_as_string");
-    text = text.isEmpty() ? row.text("value_source_value") : text;
+    String column =
+        row.text("value_as_string").isEmpty() ? "value_source_value" : "value_as_string";
+    String text = row.text(column);
     long concept = row.whole("value_as_concept_id");
     if (!Double.isNaN(number)) {
       // Many sites leave the operator empty, and the sign in the source's text.
@@ -35,18 +37,29 @@ final class OmopResults {
         bound = Mended.in03(TextResults.boundOf(number, text), previousBoundOf(number, text));
       }
       fact.value(number, bound, concepts.unit(row));
-    } else if (TextResults.number(text) != null && (hasSign(text) || isOwnText(row))) {
-      TextResults.add(text, concepts.unit(row), fact.tag(AsWritten.VALUE, Tags.NONE));
-    } else if (concept == 0 && TextResults.number(text) == null) {
-      // A plain number that is only in the source's text was rejected when the table was made.
-      TextResults.add(text, "", fact);
+    } else if (!text.isEmpty()) {
+      DecimalMark mark = row.decimalMarkOf(column);
+      boolean isNumber = TextResults.amount(text, mark) != null;
+      if (isNumber && (hasSign(text) || isOwnText(row) || wasNeverANumber(text))) {
+        TextResults.add(text, mark, concepts.unit(row), fact.tag(AsWritten.VALUE, Tags.NONE));
+      } else if (concept == 0 && !isNumber) {
+        TextResults.add(text, mark, "", fact);
+      }
     }
     concepts.tag(fact::tag, Tags.RESULT, concept);
   }
 
   private static Bound previousBoundOf(double number, String text) {
-    BoundedValue read = TextResults.number(text.replace(',', '.'));
-    return read != null && read.value() == number ? read.bound() : Bound.EXACT;
+    TextResults.Amount read = TextResultsOf03.amount(text.replace(',', '.'));
+    return read != null && read.value().value() == number ? read.value().bound() : Bound.EXACT;
+  }
+
+  /**
+   * A plain number that is only in the source's text was rejected when the table was made. One with
+   * a unit or grouped digits just could not be converted.
+   */
+  private static boolean wasNeverANumber(String text) {
+    return Mended.in04(!text.matches("[-+]?[\\d.]+([eE][-+]?\\d+)?"), () -> false);
   }
 
   static void addDose(Fact fact, Row row, Concepts concepts) {

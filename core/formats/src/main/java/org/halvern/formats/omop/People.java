@@ -43,7 +43,7 @@ record People(Concepts concepts) {
   /** CDM 6.0 has no {@code death} table. */
   void deathOfPerson(Row row, Entry entry) {
     When died = DEATH.of(row);
-    if (died != null) {
+    if (Entry.isDeath(died)) {
       entry.death(died).formerCode("");
     }
   }

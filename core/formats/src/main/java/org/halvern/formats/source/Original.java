@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.halvern.formats.DerivedTags;
+import org.halvern.formats.dataset.CodeSystems;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
@@ -131,6 +132,12 @@ public record Original(
   /** A patient has one sex, so its codes count as one. */
   public static String codeOf(Event event) {
     return digest(event.code().startsWith(SEX) ? SEX : event.code());
+  }
+
+  /** Whether this or an earlier release gave the event a code with that digest. */
+  public static boolean hadCode(Event event, String code) {
+    return codeOf(event).equals(code)
+        || digest(CodeSystems.underOtherLevel(event.code())).equals(code);
   }
 
   public static String contentOf(Event event) {

@@ -17,6 +17,7 @@ import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.dataset.TextResults;
 import org.halvern.formats.dataset.VisitKind;
 import org.halvern.formats.dataset.VisitMap;
+import org.halvern.formats.earlier.Mended;
 import org.halvern.formats.table.Row;
 import org.halvern.formats.table.Table;
 import org.halvern.formats.table.When;
@@ -94,7 +95,7 @@ public final class SyntheaImport {
     entry.birth(row.when("birthdate"));
     entry.sex(Codes.sex(row.text("gender")));
     When death = row.when("deathdate");
-    if (death != null) {
+    if (Entry.isDeath(death)) {
       entry.death(death);
     }
     return entry;
@@ -118,6 +119,11 @@ public final class SyntheaImport {
         intake.visitMap().add(entry, names, written, usual, row.when("start"), row.when("stop"));
     visit.formerKind(VisitMap.codeOf(usual));
     addCode(visit, "", "SNOMED", row.key("code"));
+    String reason = row.key("reasoncode");
+    if (!reason.isEmpty()) {
+      visit.code(
+          Mended.in04(Qualifiers.REASON + CodeSystems.code("SNOMED", reason), () -> ""), "", "");
+    }
     openIfUnstopped(row, visit);
     visit.tag(Tags.TYPE, written).tag(Tags.CARE_SITE, row.reference("organization"));
     return entry;
@@ -136,7 +142,7 @@ public final class SyntheaImport {
     Fact result = entry.add(time).tag(Tags.TYPE, row.text("category"));
     addCode(result, "", system, code);
     if (Ascii.equalsIgnoreCase(row.text("type"), "text")) {
-      TextResults.add(row.text("value"), row.text("units"), result);
+      TextResults.add(row.text("value"), row.decimalMarkOf("value"), row.text("units"), result);
       result.formerly(time == null ? null : time.time(), Double.NaN, "");
     } else {
       result.value(row.number("value"), Bound.EXACT, row.text("units"));

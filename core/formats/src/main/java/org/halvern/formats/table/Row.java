@@ -5,6 +5,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import org.halvern.formats.BadField;
 import org.halvern.formats.Notation;
+import org.halvern.formats.Notation.DecimalMark;
 import org.halvern.formats.earlier.Mended;
 import org.halvern.model.Refusal;
 import org.halvern.model.Times;
@@ -132,6 +133,15 @@ public abstract class Row {
     } catch (BadField e) {
       throw bad(column, column + " " + e.problem());
     }
+  }
+
+  /** By which to read a number in that column's text, where it has two readings. */
+  public final DecimalMark decimalMarkOf(String column) {
+    DecimalMark stated = notation.decimalMark();
+    if (stated != null) {
+      return stated;
+    }
+    return literal(column).contains(".") ? DecimalMark.POINT : numbers().usual();
   }
 
   /** Seconds since 1970, as release 0.1 read them, or null if it could not. */

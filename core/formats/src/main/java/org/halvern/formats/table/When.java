@@ -28,6 +28,9 @@ public record When(long time, long date, Precision precision, int ahead) {
     YEAR
   }
 
+  /** The first date that is no real one. */
+  public static final When NEVER = of(LocalDate.of(3000, 1, 1), Precision.DAY);
+
   private static final Pattern PARTIAL = Pattern.compile("(\\d{4})(?:-(\\d\\d)(?:-00)?)?");
   private static final int MONTH_CHARS = "2024-01".length();
 
@@ -79,6 +82,11 @@ public record When(long time, long date, Precision precision, int ahead) {
   /** MySQL writes zeros for the parts that it does not know. */
   private static boolean mayBePartial(String text) {
     return text.length() <= MONTH_CHARS || text.startsWith("-00", MONTH_CHARS);
+  }
+
+  /** Whether it is from the year 3000 on, which is how many systems write "never". */
+  public boolean isNever() {
+    return date >= NEVER.date;
   }
 
   public boolean isTimed() {

@@ -41,6 +41,11 @@ public final class WrittenNumbers {
     this.known = stated;
   }
 
+  /** That of files with this one's separator. */
+  DecimalMark usual() {
+    return usual;
+  }
+
   WrittenNumbers copy() {
     var copy = new WrittenNumbers(stated, usual);
     copy.known = known;

@@ -19,6 +19,7 @@ import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.model.Event;
+import org.halvern.model.Qualifiers;
 import org.halvern.storage.NewestRows;
 import org.jspecify.annotations.Nullable;
 
@@ -199,7 +200,7 @@ final class CorrectedResource {
       }
     }
     // Release 0.2 stored a corrected event again if its place had changed.
-    if (open.stream().filter(place -> Original.codeOf(events.get(place)).equals(code)).count()
+    if (open.stream().filter(place -> Original.hadCode(events.get(place), code)).count()
         <= slots.stream().filter(slot -> code.equals(slot.code())).count()) {
       return;
     }
@@ -242,7 +243,8 @@ final class CorrectedResource {
           .filter(
               slot ->
                   OF_A_STAY.stream().noneMatch(code -> code.equals(slot.code()))
-                      && !isOfStay(slot.ordinal))
+                      && !isOfStay(slot.ordinal)
+                      && !isReason(slot.ordinal))
           .forEach(slot -> take(slot.ordinal, slot));
     }
     boolean mayBeErased = request.source().getEmptiedAt() > 0 || request.followsUnload();
@@ -341,12 +343,17 @@ final class CorrectedResource {
   private boolean isOneHappening() {
     Event first = events.getFirst();
     return !Differences.tableOf(first).equals("Patient")
-        && Math.max(1, first.details().rowCodes().size()) == events.size();
+        && Math.max(1, first.details().rowCodes().size())
+            == IntStream.range(0, events.size()).filter(place -> !isReason(place)).count();
+  }
+
+  private boolean isReason(int place) {
+    return place < events.size() && events.get(place).code().startsWith(Qualifiers.REASON);
   }
 
   private Optional<Integer> best(String code, String content, int ordinal) {
     return open.stream()
-        .filter(place -> Original.codeOf(events.get(place)).equals(code))
+        .filter(place -> Original.hadCode(events.get(place), code))
         .min(
             Comparator.comparing(
                     (Integer place) -> !Original.contentOf(events.get(place)).equals(content))

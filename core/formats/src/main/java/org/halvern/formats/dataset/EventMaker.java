@@ -79,18 +79,21 @@ final class EventMaker {
         id = RowIds.withPrevious(id, RowIds.ofResource(entry.table, entry.rowKey, 0));
         id = withIdAtFormerAdmission(id, happening, code);
       }
+      Entry visit = happening.reasonFor;
+      if (entry.version != null && visit != null) {
+        id = RowIds.withPrevious(id, RowIds.ofResource(visit.table, visit.rowKey, 0));
+      }
       id = withFormerIds ? FormerIds.addedTo(id, happening, code) : id;
       events.add(event(id, happening, code, start.time(), details));
     }
   }
 
-  /** Such an event must not bring back a visit that was retracted under an earlier release. */
+  /** Such an event must not bring back a visit that was retracted under release 0.2. */
   private static boolean isNewToItsResource(Happening happening, Fact.Code code) {
     Stays.Stay stay = happening.stay;
-    return happening.fact.isReason()
-        || (stay != null
-            && stay.admission.fact.isNewlyAStay
-            && (code.text().equals(Codes.STAY) || code.text().equals(Codes.DISCHARGE)));
+    return stay != null
+        && stay.admission.fact.isNewlyAStay
+        && (code.text().equals(Codes.STAY) || code.text().equals(Codes.DISCHARGE));
   }
 
   /** Release 0.2 gave that visit an admission before its codes, and the span after them. */

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSortedMap;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -77,8 +76,7 @@ record History(EventMaker maker, SiteChooser siteChooser, Terms terms) {
       tellOfDeath(happenings, entries.getFirst().needs);
     }
 
-    // A resource's ids go by place, and its other events had theirs before reasons were read.
-    happenings.sort(Comparator.comparing(happening -> happening.fact.isReason()));
+    Reasons.putLast(happenings);
     var events = new IdentityHashMap<Entry, List<Event>>(entries.size());
     for (Happening happening : happenings) {
       maker.make(happening, events.computeIfAbsent(happening.entry, _ -> new ArrayList<>(2)));

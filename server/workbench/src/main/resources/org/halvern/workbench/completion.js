@@ -12,6 +12,8 @@ import { quote, quotedIn } from "./quoted.js";
 /** @import { Code, FoundCodes } from "./types.js" */
 
 const DEFINITION = new RegExp(`\\bDEFINE\\s+(${NAME.source})`, "giu");
+const WORD_SO_FAR = /[\p{L}_][\p{L}\p{M}\p{Nd}_]*$/u;
+const NAME_BEING_DEFINED = /\bDEFINE\s+[\p{L}\p{M}\p{Nd}_]*$/iu;
 
 /**
  * The quotes or the comment around a position.
@@ -102,8 +104,8 @@ async function completeCode(context) {
 
 /** @param {CompletionContext} context */
 function completeWord(context) {
-  const word = context.matchBefore(/[A-Za-z_]\w*/);
-  if (enclosure(context.state, context.pos) || context.matchBefore(/\bDEFINE\s+\w*/i)) return null;
+  const word = context.matchBefore(WORD_SO_FAR);
+  if (enclosure(context.state, context.pos) || context.matchBefore(NAME_BEING_DEFINED)) return null;
   if (!word && !context.explicit) return null;
   const from = word?.from ?? context.pos;
   const names = [...context.state.sliceDoc(0, from).matchAll(DEFINITION)].map((found) => found[1]);

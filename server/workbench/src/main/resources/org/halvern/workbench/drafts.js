@@ -17,13 +17,19 @@ export class Drafts {
     }
   }
 
-  /** Even if the address still links to an earlier result, unless that link was opened anew. */
+  /**
+   * Even if the address still links to an earlier result. A link that was opened anew comes first.
+   * @returns {string | undefined} the draft, if that link has taken its place
+   */
   restoreAfterReload() {
     const [arrival] = performance.getEntriesByType("navigation");
     const isNew = arrival instanceof PerformanceNavigationTiming && arrival.type === "navigate";
-    if (isNew && location.hash) return;
     const draft = JSON.parse(sessionStorage.getItem(KEY) ?? "{}");
-    if (draft.hash === location.hash) this.#editor.text = draft.text;
+    if (draft.hash !== location.hash) return undefined;
+    // A reload that failed, and is tried again, arrives as such a link.
+    if (isNew && location.hash) return draft.text;
+    this.#editor.text = draft.text;
+    return undefined;
   }
 
   /** @param {string} [holder] */

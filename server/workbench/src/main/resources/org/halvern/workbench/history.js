@@ -21,7 +21,9 @@ export class History {
   /** @param {(question: Question) => void} open */
   constructor(open) {
     this.#open = open;
-    byId("clear-history", HTMLButtonElement).addEventListener("click", () => this.#save([]));
+    byId("clear-history", HTMLButtonElement).addEventListener("click", () => {
+      if (confirm("Clear this token's history? It cannot be brought back.")) this.#save([]);
+    });
     this.#draw();
   }
 

@@ -12,6 +12,8 @@ export class Importer {
   #latest = new AbortController();
   /** Text that can be had again, from the history or the examples. */
   #kept = "";
+  /** Settles once the editor has what was last pasted or opened: true unless that failed. */
+  #arrival = Promise.resolve(true);
   #remark = byId("imported", HTMLElement);
 
   /** @param {import("./editor.js").Editor} editor */
@@ -20,7 +22,7 @@ export class Importer {
     const chooser = byId("file", HTMLInputElement);
     byId("open-file", HTMLButtonElement).addEventListener("click", () => chooser.click());
     chooser.addEventListener("change", () => {
-      if (chooser.files?.length) this.#open(chooser.files[0]);
+      if (chooser.files?.length) this.#await(this.#open(chooser.files[0]));
       chooser.value = "";
     });
     // These capture, so that the editor does not insert the JSON as well.
@@ -44,21 +46,26 @@ export class Importer {
     }
   }
 
-  noteKept() {
-    this.#kept = this.#editor.text;
+  noteKept(text = this.#editor.text) {
+    this.#kept = text;
   }
 
   /**
-   * Offers a way back if that loses text which was never run. A phone has no Ctrl+Z.
+   * Offers a way back if that loses text which was never answered. A phone has no Ctrl+Z.
    * @param {string} text
    */
   replaceText(text) {
     const before = this.#editor.text;
-    const isLost = before.trim() && before !== this.#kept && before !== text;
+    const isLost = before !== this.#kept;
     this.#editor.text = text;
     this.noteKept();
-    if (!isLost) return;
-    this.#say("This replaced text that you had not run. ", "good");
+    if (isLost) this.offerBack(before);
+  }
+
+  /** @param {string} [before] */
+  offerBack(before) {
+    if (!before?.trim() || before === this.#editor.text) return;
+    this.#say("This replaced text that is not in the history. ", "good");
     const restore = () => {
       this.#editor.text = before;
     };
@@ -76,8 +83,21 @@ export class Importer {
     if (!file && !JSON_START.test(text)) return;
     event.preventDefault();
     event.stopPropagation();
-    if (file) this.#open(file);
-    else this.#translate(text, "The pasted text");
+    this.#await(file ? this.#open(file) : this.#translate(text, "The pasted text"));
+  }
+
+  /** @param {Promise<void>} importing */
+  #await(importing) {
+    const arrival = importing.then(() => {
+      if (this.#arrival === arrival) this.#arrival = Promise.resolve(true);
+      return !!this.#remark.hidden || !this.#remark.classList.contains("bad");
+    });
+    this.#arrival = arrival;
+  }
+
+  /** Whether the editor's text is what the person means, once any import under way has ended. */
+  settled() {
+    return this.#arrival;
   }
 
   /** @param {File} file */
@@ -89,7 +109,7 @@ export class Importer {
     } catch {
       return this.#say(`${file.name} could not be read as text. Save it as UTF-8.`, "bad");
     }
-    if (JSON_START.test(text)) this.#translate(text, file.name);
+    if (JSON_START.test(text)) await this.#translate(text, file.name);
     else this.replaceText(text);
   }
 

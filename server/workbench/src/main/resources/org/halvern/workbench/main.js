@@ -55,7 +55,7 @@ const session = new Session({
     if (heir.takesOver && unfinished) showInAddressBar(linkTo(unfinished));
   },
 });
-const runner = new Runner({ editor, meaning, past, session, run });
+const runner = new Runner({ editor, meaning, past, importer, session, run });
 
 /** @param {Question} question */
 function run(question) {
@@ -72,9 +72,8 @@ function open(question) {
   run({ ...question, query: editor.text });
 }
 
-function runTheEditor() {
-  importer.noteKept();
-  run({ query: editor.text });
+async function runTheEditor() {
+  if (await importer.settled()) run({ query: editor.text });
 }
 
 byId("run", HTMLButtonElement).addEventListener("click", runTheEditor);
@@ -104,6 +103,7 @@ byId("examples", HTMLElement).append(
       button([title], () => {
         importer.replaceText(query);
         editor.focus();
+        byId("query-card", HTMLElement).scrollIntoView({ block: "nearest" });
       }),
     ),
   ),
@@ -114,7 +114,7 @@ waiting = link.question;
 editor.text = waiting?.query ?? (link.state === "damaged" ? "" : EXAMPLES[0].query);
 if (waiting) waiting.query = editor.text;
 importer.noteKept();
-drafts.restoreAfterReload();
+importer.offerBack(drafts.restoreAfterReload());
 importer.tellOfLink(link.state);
 runner.reset();
 session.resume();

@@ -80,7 +80,7 @@ function personTime({ breakdown }) {
     "person-time",
     element("strong", "", years),
     ` person-years in ${counted(periods, "period")}`,
-    !!openPeriods && `, of which ${shown(openPeriods)} never end and add none`,
+    !!openPeriods && `, not counting ${shown(openPeriods)} with no end`,
   );
 }
 
@@ -135,10 +135,11 @@ export function drawIncomplete(answer, { question, run }, waiting, obstacle) {
  * @param {import("./api.js").Refusal} refusal
  * @param {Question} question
  * @param {Setting["run"]} run
+ * @param {boolean} [isMarked] whether the editor shows the error
  */
-export function drawRefusal(refusal, question, run) {
+export function drawRefusal(refusal, question, run, isMarked) {
   const lost = question.snapshot !== undefined && [404, 410].includes(refusal.status);
-  const why = refusal.place ? "The query has an error, marked in the editor." : refusal.message;
+  const why = isMarked ? "The query has an error, marked in the editor." : refusal.message;
   return element(
     "div",
     "refused",
@@ -233,27 +234,30 @@ function onNewest({ question, run }) {
  */
 function actions(answer, { question, mayExport, timeoutMs }) {
   const remark = element("p", "hint remark", !mayExport && "This token may count, but not export.");
+  const remarks = element("div", "", remark);
 
   /** @type {(label: string, format: "csv" | "omop") => HTMLButtonElement} */
   const exporter = (label, format) => {
+    // Each has a line of its own, so that one's success does not hide the other's failure.
+    const outcome = element("p", "hint remark");
     const control = button([label], async () => {
       // Not `disabled`, which would drop the focus.
       if (control.ariaDisabled) return;
       control.ariaDisabled = "true";
-      remark.replaceChildren("Exporting…");
+      outcome.replaceChildren("Exporting…");
+      remarks.append(outcome);
       try {
         const name = `cohort-${format}-${question.snapshot}-${digest(question.query)}.zip`;
         save(await exportCohort(question, format, timeoutMs()), name);
-        remark.replaceChildren(`Saved ${name}: the table, and the record of how it was made.`);
+        outcome.replaceChildren(`Saved ${name}: the table, and the record of how it was made.`);
       } catch (thrown) {
-        remark.replaceChildren(
-          element("span", "notice bad", `Nothing was exported. ${asRefusal(thrown).message}.`),
-        );
+        const why = asRefusal(thrown).message.replace(/\.$/, "");
+        outcome.replaceChildren(element("span", "notice bad", `Nothing was exported. ${why}.`));
       }
       control.ariaDisabled = null;
-      if (!remark.isConnected && token.get()) {
-        remark.prepend(`Of an earlier result, with ${counted(answer.count, "patient")}: `);
-        byId("earlier-exports", HTMLElement).append(remark);
+      if (!outcome.isConnected && token.get()) {
+        outcome.prepend(`Of an earlier result, with ${counted(answer.count, "patient")}: `);
+        byId("earlier-exports", HTMLElement).append(outcome);
       }
     });
     control.disabled = !mayExport;
@@ -274,7 +278,7 @@ function actions(answer, { question, mayExport, timeoutMs }) {
     }
   });
   const controls = [exporter("Export CSV", "csv"), exporter("Export OMOP cohort", "omop"), copy];
-  return element("div", "", element("div", "actions", ...controls), remark);
+  return element("div", "", element("div", "actions", ...controls), remarks);
 }
 
 /**

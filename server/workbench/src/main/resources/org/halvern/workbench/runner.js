@@ -14,6 +14,7 @@ import { canBeFinished, drawComplete, drawIncomplete, drawRefusal } from "./resu
  * @property {import("./editor.js").Editor} editor
  * @property {import("./meaning.js").Meaning} meaning
  * @property {import("./history.js").History} past
+ * @property {import("./importing.js").Importer} importer
  * @property {import("./session.js").Session} session
  * @property {(question: Question) => void} run runs it once there is a token
  */
@@ -96,8 +97,9 @@ export class Runner {
       if (signal.aborted) return;
       this.unfinished = undefined;
       const refusal = asRefusal(thrown);
-      this.#show(drawRefusal(refusal, question, run), query);
-      if (refusal.place && query === editor.text) meaning.showErrorOfRun(refusal);
+      const isMarked = !!refusal.place && query === editor.text && query.trim() !== "";
+      this.#show(drawRefusal(refusal, question, run, isMarked), query);
+      if (isMarked) meaning.showErrorOfRun(refusal);
     }
   }
 
@@ -143,7 +145,7 @@ export class Runner {
    * @param {string} [obstacle] why an incomplete one was not finished at the last try
    */
   #present({ query, snapshot }, answer, obstacle) {
-    const { meaning, past, session, run } = this.#page;
+    const { meaning, past, importer, session, run } = this.#page;
     const question = { query, snapshot: answer.snapshot.id };
     const mayExport = session.has("members");
     const setting = { question, earlier: snapshot !== undefined, mayExport, timeoutMs, run };
@@ -158,6 +160,7 @@ export class Runner {
       this.#show(drawIncomplete(answer, setting, false), query);
     }
     past.add(question, answer);
+    importer.noteKept(query);
     showInAddressBar(linkTo(question));
   }
 

@@ -114,6 +114,8 @@ export class Session {
 
   #signOut() {
     const name = lastName();
+    const warning = "Your token has stopped working, so signing out loses the query in the editor.";
+    if (this.#rejection && !confirm(warning)) return;
     token.forget();
     sessionStorage.removeItem(NAME_KEY);
     this.#leave({ name });

@@ -162,7 +162,10 @@ class OpenApiTest {
     call(200, "site", "POST", "/v1/sources/lab/loads?generation=0", load.toByteArray());
     for (String method : List.of("POST", "DELETE")) {
       JsonNode held = call(202, "site", "POST", "/v1/sources/lab/loads?hold", load.toByteArray());
-      call(200, "site", method, "/v1/sources/lab/loads/" + held.get("held").asText(), null);
+      String id = held.get("held").asText();
+      call(200, "site", "PUT", "/v1/sources/lab/loads/" + id + "?step=1&seal", null);
+      call(200, "site", "POST", "/v1/sources/lab/doubts/" + id, Map.of("left", List.of()));
+      call(200, "site", method, "/v1/sources/lab/loads/" + id, null);
     }
     call(200, "site", "GET", "/v1/sources", null);
     call(200, "site", "GET", "/v1/sources/lab", null);

@@ -11,7 +11,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.halvern.model.Event;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -150,7 +149,6 @@ class RetractedByLastReleaseTest {
 
   /** A site that has never had the row is as one whose compaction has dropped it. */
   @Test
-  @KnownBug("the stop names the row among many new ones")
   void alsoOnceItHasOnlyTheId() throws IOException {
     Path extract = Files.createDirectory(input("dropped"));
     Files.copy(input("confirmed").resolve("concept.csv"), extract.resolve("concept.csv"));
@@ -162,14 +160,27 @@ class RetractedByLastReleaseTest {
     CLUSTER.client().write("b", List.of(Event.retraction(id, 2)));
     Files.writeString(
         results,
-        IntStream.range(10, 20)
-            .mapToObj(key -> key + (key == 15 ? ",dropped" : ",other") + ",3,2024-01-10\n")
+        IntStream.range(10, 5010)
+            .mapToObj(key -> key + (key == 4000 ? ",dropped" : ",other" + key) + ",3,2024-01-10\n")
             .collect(Collectors.joining("", header, "")));
 
-    assertThat(load("b", extract, "plain", "--add").expect(2).err())
-        .contains(id)
-        .as("the stop names the row among many new ones")
-        .contains(id + " at site b: ");
+    Run stop = load("b", extract, "plain", "--replace").expect(2);
+    List<String> candidates = candidatesIn(stop.err());
+    assertThat(stop.err()).contains(id).hasSizeLessThan(30_000);
+    assertThat(candidates)
+        .hasSize(5000)
+        .filteredOn(line -> line.contains(" of dropped,"))
+        .hasSize(1);
+
+    Run saved = load("b", extract, "plain", "--replace", "--yes").succeeded();
+    assertThat(candidatesIn(saved.out())).containsExactlyInAnyOrderElementsOf(candidates);
+  }
+
+  private static List<String> candidatesIn(String printed) throws IOException {
+    Path file = Path.of(printed.replaceAll("(?s).*when you are done: (\\S+).*", "$1"));
+    List<String> lines = Files.readAllLines(file);
+    Files.delete(file);
+    return lines.stream().filter(line -> line.startsWith("  the event ")).toList();
   }
 
   private static String idAtC(String text) {

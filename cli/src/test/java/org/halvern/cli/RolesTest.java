@@ -69,6 +69,8 @@ class RolesTest {
       GET /v1/sources/{name}/corrections       write:a
       POST /v1/sources/{name}/loads            write:a
       POST /v1/sources/{name}/loads/{held}     write:a
+      PUT /v1/sources/{name}/loads/{held}      write:a
+      POST /v1/sources/{name}/doubts/{held}    write:a
       DELETE /v1/sources/{name}/loads/{held}   write:a
       DELETE /v1/sources/{name}                write:a
       DELETE /v1/corrections/<id>              write:a

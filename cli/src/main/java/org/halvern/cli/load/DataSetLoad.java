@@ -6,14 +6,10 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.function.Function;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import org.halvern.cli.common.NetworkVocabulary;
 import org.halvern.cli.common.ProgressDisplay;
 import org.halvern.client.HalvernClient;
@@ -44,7 +40,6 @@ record DataSetLoad(
     SourceOptions options,
     PrintWriter out,
     PrintWriter err) {
-  private static final int SITES_AT_ONCE = 4;
 
   /**
    * The sites learn of each other's standing rows, of their dates, of deaths, and what those
@@ -54,8 +49,6 @@ record DataSetLoad(
 
   /** Each keeps tables of the words and tags that it has seen. This leaves room for the rest. */
   private static final long HEAP_PER_WRITER = 36 << 20;
-
-  private static final String NOTHING_SAVED = "Nothing of this data set was saved.";
 
   void run(DataSet data, Notation notation, @Nullable Path visitFile) throws IOException {
     String source = options.sourceOf(data);
@@ -78,9 +71,21 @@ record DataSetLoad(
         intake = read(data, notation, visitFile, shares, ids);
         order = checked(orderFor(data, intake), shares);
       } catch (Refusal refusal) {
-        throw adding(refusal, NOTHING_SAVED);
+        throw JointSave.adding(refusal, JointSave.NOTHING_SAVED);
       }
-      List<LoadReport> loaded = save(order, shares);
+      Runnable lastCheck =
+          () -> {
+            if (shares.size() == 1) {
+              ids.askAgain();
+            }
+            // Rows are joined by the corrections of release 0.1, and change sites with their
+            // source.
+            if (intake.terms().replacesLegacy()
+                || (shares.size() > 1 && options.insteadOf() != null)) {
+              shares.forEach(SiteShare::requireSameCorrections);
+            }
+          };
+      List<LoadReport> loaded = new JointSave(shares, out, err).save(_ -> order, lastCheck);
       var report = new DataSetReport(intake, out);
       report.printRows(data);
       report.printSites(sites, seed, source, loaded);
@@ -124,14 +129,7 @@ record DataSetLoad(
         intake.visitMap().read(visitFile, notation);
       }
       if (shares.size() == 1) {
-        Runnable lastCheck =
-            () -> {
-              ids.askAgain();
-              if (terms.replacesLegacy()) {
-                shares.getFirst().requireSameCorrections();
-              }
-            };
-        intake.whenRead(() -> shares.getFirst().startLoad(orderFor(data, intake), lastCheck));
+        intake.whenRead(() -> shares.getFirst().startLoad(orderFor(data, intake)));
       }
       data.read(notation, intake);
       ids.ask();
@@ -147,38 +145,27 @@ record DataSetLoad(
     return deal ? order.with(PatientIds.NETWORK) : order;
   }
 
-  /** What one site would refuse must be known before any other saves its share. */
+  /** What each site does depends on the rows that stand at the others. */
   private LoadOrder checked(LoadOrder order, List<SiteShare> shares) {
     if (shares.size() == 1) {
       return order;
     }
-    Set<String> stops = new LinkedHashSet<>();
-    Crosscheck known = check(order.with(Crosscheck.AWAITED), shares, stops);
+    Crosscheck known = check(order, shares);
     Crosscheck before = Crosscheck.NONE;
     for (int checks = 1; checks < MOST_CHECKS && known.needsAnotherCheck(before); checks++) {
       before = known;
-      known = check(order.with(known), shares, stops);
-    }
-    if (!stops.isEmpty() && !order.confirmed()) {
-      throw new Refusal(Refusal.Kind.BAD_INPUT, String.join(System.lineSeparator(), stops));
-    }
-    // Rows change sites when the source does, or when a site is new to it.
-    if (!order.insteadOf().isEmpty()
-        || shares.stream().map(SiteShare::wasLoaded).distinct().count() > 1) {
-      shares.forEach(SiteShare::requireSameCorrections);
+      known = check(order.with(known), shares);
     }
     return order.with(known);
   }
 
-  /** Leaves every site's stops in the set, since {@code --yes} answers them all. */
-  private Crosscheck check(LoadOrder order, List<SiteShare> shares, Set<String> stops) {
-    List<SiteSource.Checked> reports =
-        atEachSite("Checking sites", shares, share -> share.check(order)).stream()
-            .map(DataSetLoad::join)
-            .toList();
-    stops.clear();
-    reports.forEach(report -> stops.addAll(report.stops()));
-    Crosscheck all = Crosscheck.of(reports.stream().map(SiteSource.Checked::crosscheck).toList());
+  private Crosscheck check(LoadOrder order, List<SiteShare> shares) {
+    Map<SiteShare, Crosscheck> reports = new ConcurrentHashMap<>();
+    new JointSave(shares, out, err)
+        .atEach("Checking sites", shares, share -> reports.put(share, share.check(order)));
+    Crosscheck all =
+        Crosscheck.of(
+            shares.stream().map(share -> Objects.requireNonNull(reports.get(share))).toList());
     if (all.outlines().values().stream().mapToLong(outline -> outline.length).sum()
         > Crosscheck.MAX_OUTLINE_BYTES) {
       String stop =
@@ -186,56 +173,11 @@ record DataSetLoad(
               + " Send it in smaller parts, or in a whole extract with --replace; or give --yes to"
               + " order them at each site apart";
       if (!order.confirmed()) {
-        stops.add(stop);
-      } else {
-        err.println(stop);
+        throw new Refusal(Refusal.Kind.BAD_INPUT, stop);
       }
+      err.println(stop);
       all.outlines().clear();
     }
     return all;
-  }
-
-  private List<LoadReport> save(LoadOrder order, List<SiteShare> shares) {
-    List<CompletableFuture<LoadReport>> loads =
-        atEachSite("Saving sites", shares, share -> share.load(order));
-    try {
-      return loads.stream().map(DataSetLoad::join).toList();
-    } catch (Refusal refusal) {
-      if (sites.size() == 1 && refusal.kind() != Refusal.Kind.UNAVAILABLE) {
-        throw adding(refusal, NOTHING_SAVED);
-      }
-      List<String> failed =
-          sites.stream()
-              .filter(site -> loads.get(sites.indexOf(site)).isCompletedExceptionally())
-              .toList();
-      throw adding(
-          refusal,
-          "Not acknowledged by: %s. Any other site has saved its share; running the same command again is safe."
-              .formatted(String.join(", ", failed)));
-    }
-  }
-
-  /** Returns once every call has ended. */
-  private <T> List<CompletableFuture<T>> atEachSite(
-      String title, List<SiteShare> shares, Function<SiteShare, T> call) {
-    try (var progress = ProgressDisplay.of(err, title, shares.size());
-        ExecutorService senders = Executors.newFixedThreadPool(SITES_AT_ONCE)) {
-      return shares.stream()
-          .map(share -> CompletableFuture.supplyAsync(() -> call.apply(share), senders))
-          .map(result -> result.whenComplete((_, _) -> progress.add(1)))
-          .toList();
-    }
-  }
-
-  static <T> T join(CompletableFuture<T> result) {
-    try {
-      return result.join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof Refusal refusal ? refusal : e;
-    }
-  }
-
-  private static Refusal adding(Refusal refusal, String outcome) {
-    return new Refusal(refusal.code(), refusal.getMessage() + System.lineSeparator() + outcome);
   }
 }

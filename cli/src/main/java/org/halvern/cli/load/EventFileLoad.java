@@ -27,6 +27,7 @@ import org.halvern.client.SiteSource;
 import org.halvern.formats.EventFileReader;
 import org.halvern.formats.EventStreamWriter;
 import org.halvern.formats.Notation;
+import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadOrder.PatientIds;
 import org.halvern.formats.source.LoadReport;
 import org.halvern.model.Details;
@@ -65,6 +66,9 @@ record EventFileLoad(
       Set<String> remarks = new LinkedHashSet<>();
       LoadReport report = save(readable, names, source, remarks);
       remarks.forEach(remark -> err.println(printable(remark)));
+      var stops = new StopList();
+      stops.add(report.stops());
+      stops.printOverridden(out);
       report(names, report);
       if (named == null && report.stored() > 0) {
         out.printf("  To take it back: halvern unload --site %s --source %s%n", site, source);
@@ -120,7 +124,10 @@ record EventFileLoad(
             }
           };
       if (options.source() != null) {
-        return new SiteSource(client, site, source).load(options.orderForEventFiles(), body);
+        var named = new SiteSource(client, site, source);
+        LoadOrder order = options.orderForEventFiles();
+        // Only the first reply has the stops, and a load that is held gets that before it counts.
+        return order.confirmed() ? named.load(order, body, () -> {}) : named.load(order, body);
       }
       HalvernClient.Loaded added = new SiteSource(client, site, source).add(body);
       return LoadReport.ofAdded(added.version(), added.events(), added.stored());

@@ -22,11 +22,5 @@ final class LoadRemarks {
           counted(report.outdated(), "event"));
     }
     report.comparison().forEach(line -> out.println(HalvernCommand.printable(line)));
-    if (!report.stops().isEmpty()) {
-      out.println("  --yes has overridden these stops:");
-      report.stops().stream()
-          .flatMap(String::lines)
-          .forEach(line -> out.println("    " + HalvernCommand.printable(line)));
-    }
   }
 }

@@ -7,20 +7,23 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.halvern.client.HeldLoad;
 import org.halvern.client.SiteSource;
 import org.halvern.formats.EventSink;
+import org.halvern.formats.EventSource;
 import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.dataset.KnownCorrections;
 import org.halvern.formats.dataset.Spool;
 import org.halvern.formats.source.CorrectedIds;
+import org.halvern.formats.source.Crosscheck;
 import org.halvern.formats.source.LegacyClaim;
 import org.halvern.formats.source.LoadOrder;
-import org.halvern.formats.source.LoadReport;
 import org.halvern.formats.source.Notice;
 import org.halvern.formats.source.SourceCorrections;
 import org.halvern.formats.source.StoredIds;
@@ -38,7 +41,9 @@ final class SiteShare implements Closeable {
   private final String insteadOf;
   private final SourceCorrections corrections;
   private final Spool spool;
-  private @Nullable CompletableFuture<LoadReport> started;
+  private final CorrectedIds correctedIds;
+  private final long changeId = SiteSource.newChangeId();
+  private @Nullable CompletableFuture<HeldLoad> started;
 
   /**
    * @param insteadOf the source whose place the load takes, or empty
@@ -50,12 +55,13 @@ final class SiteShare implements Closeable {
     before = source.state();
     corrections =
         before.siteHasCorrections() ? source.corrections(kind, insteadOf) : SourceCorrections.NONE;
+    correctedIds = CorrectedIds.of(corrections.ids());
     spool = new Spool();
   }
 
   KnownCorrections.AtSite corrections() {
     return new KnownCorrections.AtSite(
-        CorrectedIds.of(corrections.ids()),
+        correctedIds,
         corrections.names().stream().map(StoredIds::new).toList(),
         wasLoaded() || !insteadOf.isEmpty());
   }
@@ -155,29 +161,50 @@ final class SiteShare implements Closeable {
     spool.finish();
   }
 
-  SiteSource.Checked check(LoadOrder order) {
+  Crosscheck check(LoadOrder order) {
     return source.crosscheck(order, spool::copyTo);
   }
 
-  /**
-   * Sends the events as they are written. The site saves nothing unless they are finished, and then
-   * pass the check.
-   */
-  void startLoad(LoadOrder order, Runnable lastCheck) {
+  /** Sends the events as they are written. The site holds nothing unless they are finished. */
+  void startLoad(LoadOrder order) {
     started =
         CompletableFuture.supplyAsync(
-            () -> source.load(order, spool::copyTo, lastCheck), Thread::startVirtualThread);
+            () -> source.hold(changeId, order, spool::copyTo), Thread::startVirtualThread);
   }
 
-  LoadReport load(LoadOrder order) {
-    return started == null ? source.load(order, spool::copyTo) : DataSetLoad.join(started);
+  /** Sends the events again, unless this is the first call since {@link #startLoad}. */
+  HeldLoad hold(LoadOrder order) {
+    CompletableFuture<HeldLoad> early = started;
+    started = null;
+    return early == null ? source.hold(changeId, order, spool::copyTo) : JointSave.join(early);
+  }
+
+  String site() {
+    return source.site();
+  }
+
+  /** Whether the rows were dealt in the knowledge of the correction with this id. */
+  boolean knewCorrection(String id) {
+    return correctedIds.mayHave(id);
+  }
+
+  /** Passes on the events at these places, with the ids under which the site stores them. */
+  void forEachAt(BitSet places, EventSink sink) throws IOException {
+    var ids = new StoredIds(source.name());
+    EventSource events = spool.read();
+    for (int place = 0; place < places.length(); place++) {
+      Event event = requireNonNull(events.next());
+      if (places.get(place)) {
+        sink.write(event.withId(ids.of(event.id()).stored()));
+      }
+    }
   }
 
   @Override
   public void close() throws IOException {
     spool.abandon();
     if (started != null) {
-      started.handle((_, _) -> true).join();
+      started.thenAccept(HeldLoad::drop).handle((_, _) -> true).join();
     }
     spool.close();
   }

@@ -142,6 +142,7 @@ final class SourceOptions {
         declared.wholeAt(),
         Crosscheck.NONE,
         KeptRows.NONE,
+        List.of(),
         stops);
   }
 

@@ -19,7 +19,6 @@ import org.halvern.client.Correction;
 import org.halvern.client.SiteSource;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.EventStream;
-import org.halvern.formats.source.Crosscheck;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.SupersededIds;
 import org.halvern.model.Details;
@@ -285,46 +284,6 @@ final class CorrectedRowsTest {
         .containsKey("written_date");
   }
 
-  /** The steps of a dealt replace, whose changed row goes to site b. */
-  @Test
-  @KnownBug("the row that was retracted after the check")
-  void whenItComesAfterTheCheckOfADealtLoad() throws IOException {
-    var order =
-        new LoadOrder(
-            LoadOrder.Kind.TABLES,
-            LoadOrder.Mode.REPLACE,
-            "",
-            false,
-            LoadOrder.PatientIds.NETWORK,
-            List.of("measurement"),
-            Map.of(),
-            0);
-    Details tagged = Details.NONE.withTags(ImmutableSortedMap.of("table", "measurement"));
-    Event old = EventFields.of("cAAAAAAAAAAAAAA", 1, "p1", POTASSIUM, 0, 7, "", tagged);
-    Event other = EventFields.of("cCCCCCCCCCCCCCC", 1, "p2", POTASSIUM, 0, 4, "", tagged);
-    byte[] ofA = EventStream.encode(List.of(other));
-    byte[] ofB =
-        EventStream.encode(
-            List.of(EventFields.of("cBBBBBBBBBBBBBB", 1, "p1", POTASSIUM, 60, 7, "", tagged)));
-    var a = new SiteSource(sites.client(), "a", "omop");
-    var b = new SiteSource(sites.client(), "b", "omop");
-    a.load(order, body -> body.write(EventStream.encode(List.of(old, other))));
-    LoadOrder first = order.with(Crosscheck.AWAITED);
-    LoadOrder checked =
-        order.with(
-            Crosscheck.of(
-                List.of(
-                    a.crosscheck(first, body -> body.write(ofA)).crosscheck(),
-                    b.crosscheck(first, body -> body.write(ofB)).crosscheck())));
-    sites.write("a", retraction(sites.only("p1", POTASSIUM)));
-    a.load(checked, body -> body.write(ofA));
-    b.load(checked, body -> body.write(ofB));
-
-    assertThat(sites.with(POTASSIUM))
-        .as("the row that was retracted after the check")
-        .containsExactly("p2 4.0");
-  }
-
   @Test
   void aDeltaReplacesAPersonAndStopsAtAnyOtherChangedRow() throws IOException {
     sites.run("load", "--deal", person(8507, "2024-05-01"), sites.omop("1,p1,7.1")).succeeded();
@@ -451,7 +410,6 @@ final class CorrectedRowsTest {
     assertThat(
             source
                 .crosscheck(order, body -> body.write(EventStream.encode(List.of(again))))
-                .crosscheck()
                 .outlines()
                 .values())
         .singleElement()

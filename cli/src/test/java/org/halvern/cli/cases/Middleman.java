@@ -1,5 +1,6 @@
 package org.halvern.cli.cases;
 
+import com.google.common.base.Suppliers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -12,6 +13,8 @@ import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Stands between this process's commands and the nodes, to fix the order of a race. */
 final class Middleman implements AutoCloseable {
@@ -37,6 +40,7 @@ final class Middleman implements AutoCloseable {
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
   private final AtomicReference<Trap> trap = new AtomicReference<>();
   private final AtomicReference<String> refused = new AtomicReference<>();
+  private volatile Predicate<String> gate = _ -> false;
   private volatile Throwable failure;
 
   Middleman() throws IOException {
@@ -49,6 +53,17 @@ final class Middleman implements AutoCloseable {
   /** Meddles with the next request whose method and path match, such as {@code POST /v1/.*}. */
   void once(String line, Meddling meddling) {
     trap.set(new Trap(line, meddling));
+  }
+
+  /** Runs the action once, before any request that matches goes on, even to another node. */
+  void beforeAny(String line, Runnable action) {
+    Supplier<Boolean> done =
+        Suppliers.memoize(
+            () -> {
+              action.run();
+              return true;
+            });
+    gate = request -> request.matches(line) && done.get();
   }
 
   /** Answers 400 to the next request whose whole URL matches, and does not pass it on. */
@@ -88,6 +103,7 @@ final class Middleman implements AutoCloseable {
             .forEach(v -> copy.header(name, v));
       }
       String line = exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath();
+      var _ = gate.test(line);
       Trap set = trap.get();
       Meddling meddling =
           set != null && line.matches(set.line) && trap.compareAndSet(set, null)

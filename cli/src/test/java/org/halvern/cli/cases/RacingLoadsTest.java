@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -14,7 +15,6 @@ import java.util.stream.IntStream;
 import org.halvern.cli.Run;
 import org.halvern.client.HalvernClient;
 import org.halvern.model.Event;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -268,7 +268,6 @@ class RacingLoadsTest {
   }
 
   @Test
-  @KnownBug("the visit that came second")
   void aDeltaThatEndsDuringAnotherLoadKeepsItsVisitApartToo() throws Exception {
     loadVisit("2010", "w", "first");
     try (var between = new Middleman()) {
@@ -278,6 +277,25 @@ class RacingLoadsTest {
     assertThat(run("export", "--site", "a").succeeded().out())
         .as("the visit that came second")
         .contains("x@2020-01-01");
+  }
+
+  @Test
+  void butItsOtherVisitsDoNotHoldThatLoadUp() throws Exception {
+    loadVisit("2012", "u", "feed");
+    var adoptions = new ArrayList<Integer>();
+    try (var between = new Middleman()) {
+      between.once(
+          ADOPTION,
+          request -> {
+            loadVisit("2013", "v", "feed");
+            loadVisit("2021", "y", "feed");
+            var reply = request.send();
+            adoptions.add(reply.statusCode());
+            return reply;
+          });
+      loadVisit("2021", "y", "long");
+    }
+    assertThat(adoptions).containsExactly(200);
   }
 
   private static Middleman.Meddling after(Act act) {

@@ -23,7 +23,7 @@ import org.halvern.model.Refusal;
  */
 public record SiteSource(HalvernClient client, String site, String name) {
   /** An attempt fails only if another load succeeded, so this many loads may run at once. */
-  private static final int MAX_ATTEMPTS = 32;
+  public static final int MAX_ATTEMPTS = 32;
 
   private static final String CROSSCHECK = "crosscheck";
 
@@ -44,9 +44,6 @@ public record SiteSource(HalvernClient client, String site, String name) {
       boolean holdsRows,
       long change,
       List<String> unkeptTables) {}
-
-  /** What a site has found in its share of a dealt load. */
-  public record Checked(List<String> stops, Crosscheck crosscheck) {}
 
   /**
    * The version without the source, and how many live events went.
@@ -95,7 +92,7 @@ public record SiteSource(HalvernClient client, String site, String name) {
 
   /** Saves a binary event stream as the order says, whole or not at all. */
   public LoadReport load(LoadOrder order, BodyWriter events) {
-    return reportOf(once(change -> upload(order, events, change)));
+    return reportOf(once(newChangeId(), change -> upload(order, events, change)));
   }
 
   /**
@@ -103,18 +100,33 @@ public record SiteSource(HalvernClient client, String site, String name) {
    * events count. If it throws, nothing is saved.
    */
   public LoadReport load(LoadOrder order, BodyWriter events, Runnable lastCheck) {
-    return reportOf(
-        once(
-            change -> {
-              ObjectNode reply = (ObjectNode) upload(order, events, change + "&hold");
-              JsonNode id = reply.remove("held");
-              if (id == null) {
-                return reply;
-              }
-              String held = path() + "/loads/" + id.asText();
-              dropUnlessPassed(held, lastCheck);
-              return reply.setAll((ObjectNode) client.callSite(site, "POST", held + change, null));
-            }));
+    return once(
+        newChangeId(),
+        change -> {
+          HeldLoad held = hold(order, events, change);
+          try {
+            if (!held.hasCounted() && !held.isStopped()) {
+              lastCheck.run();
+            }
+          } catch (RuntimeException failure) {
+            held.drop();
+            throw failure;
+          }
+          return held.adopt();
+        });
+  }
+
+  /**
+   * Sends a load that does not count yet.
+   *
+   * @param changeId from {@link #newChangeId}, and the same each time that this load is sent
+   */
+  public HeldLoad hold(long changeId, LoadOrder order, BodyWriter events) {
+    return once(changeId, change -> hold(order, events, change));
+  }
+
+  private HeldLoad hold(LoadOrder order, BodyWriter events, String change) {
+    return new HeldLoad(this, change, (ObjectNode) upload(order, events, change + "&hold"));
   }
 
   /** Is refused as {@link #load} would be, and saves nothing. */
@@ -123,33 +135,19 @@ public record SiteSource(HalvernClient client, String site, String name) {
   }
 
   /** Likewise, for a share of a dealt load, whose stops are reported and not refused. */
-  public Checked crosscheck(LoadOrder order, BodyWriter events) {
-    ObjectNode reply = checked(order.asConfirmed(), events);
-    return new Checked(
-        ClientJson.strings(reply.path("stops")),
-        ClientJson.MAPPER.convertValue(reply.get(CROSSCHECK), Crosscheck.class));
+  public Crosscheck crosscheck(LoadOrder order, BodyWriter events) {
+    return ClientJson.MAPPER.convertValue(
+        checked(order.asConfirmed(), events).get(CROSSCHECK), Crosscheck.class);
   }
 
   private ObjectNode checked(LoadOrder order, BodyWriter events) {
-    return (ObjectNode) once(change -> upload(order, events, change + "&check"));
+    return (ObjectNode) once(newChangeId(), change -> upload(order, events, change + "&check"));
   }
 
   public Unloaded unload() {
-    JsonNode reply = once(change -> client.callSite(site, "DELETE", path() + change, null));
+    JsonNode reply =
+        once(newChangeId(), change -> client.callSite(site, "DELETE", path() + change, null));
     return ClientJson.MAPPER.convertValue(reply, Unloaded.class);
-  }
-
-  private void dropUnlessPassed(String held, Runnable check) {
-    try {
-      check.run();
-    } catch (RuntimeException failure) {
-      try {
-        client.callSite(site, "DELETE", held, null);
-      } catch (Refusal _) {
-        // The site drops it by itself after a while.
-      }
-      throw failure;
-    }
   }
 
   private JsonNode upload(LoadOrder order, BodyWriter events, String parameters) {
@@ -171,8 +169,7 @@ public record SiteSource(HalvernClient client, String site, String name) {
    *
    * @param change is given the URL's parameters that name it
    */
-  private JsonNode once(Function<String, JsonNode> change) {
-    long id = newChangeId();
+  private <T> T once(long id, Function<String, T> change) {
     String reason = "";
     for (int attempt = 1; attempt <= MAX_ATTEMPTS; attempt++) {
       try {
@@ -193,11 +190,11 @@ public record SiteSource(HalvernClient client, String site, String name) {
     return "?generation=" + state().generation() + "&change=" + changeId;
   }
 
-  private static long newChangeId() {
+  public static long newChangeId() {
     return new SecureRandom().nextLong(1, Long.MAX_VALUE);
   }
 
-  private String path() {
+  String path() {
     return "/v1/sources/" + UrlEscapers.urlPathSegmentEscaper().escape(name);
   }
 }

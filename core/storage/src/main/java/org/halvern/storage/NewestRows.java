@@ -97,6 +97,27 @@ public final class NewestRows implements AutoCloseable {
         action);
   }
 
+  /**
+   * Passes on a source's rows that came after a stamp, for as long as the action returns true. The
+   * stamp must not have expired.
+   */
+  public void scanBornAfter(long stamp, SourceRows of, Predicate<Row> action) {
+    var standing = new StandingRows(pin.state);
+    for (Layer layer : pin.state.layers()) {
+      RowSource source = layer.source();
+      if (source instanceof Segment segment && segment.newestStamp() <= stamp) {
+        continue;
+      }
+      for (int row :
+          of.in(
+              layer, patients, row -> source.born(row) > stamp && standing.isStored(source, row))) {
+        if (!action.test(new Row(source.event(row, patients), source, row))) {
+          return;
+        }
+      }
+    }
+  }
+
   /** Passes on those that are part of a correction which still waits. */
   public void scanWaiting(SourceRows of, Consumer<Row> action) {
     var standing = new StandingRows(pin.state);

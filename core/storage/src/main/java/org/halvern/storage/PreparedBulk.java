@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -103,6 +104,35 @@ public final class PreparedBulk implements AutoCloseable {
   /** Registers its patients, so that {@link #liveEvent} can name them. */
   public synchronized void registerPatients(PatientTable patients) {
     chunks.forEach(chunk -> patients.load(folder, chunk.files.patients()));
+  }
+
+  /** Whether it has a row with this id, even a retraction. */
+  public boolean has(String id) {
+    return has(id, (_, _) -> true);
+  }
+
+  public boolean hasLive(String id) {
+    return has(id, (segment, row) -> !segment.content(row).isRetraction());
+  }
+
+  private synchronized boolean has(String id, BiPredicate<Segment, Integer> wanted) {
+    List<Boolean> found = new ArrayList<>();
+    var key = new EventId(id);
+    chunks.forEach(
+        chunk -> chunk.segment.find(key, row -> found.add(wanted.test(chunk.segment, row))));
+    return found.contains(true);
+  }
+
+  public void forEachLiveEvent(
+      PatientTable patients, Predicate<String> wanted, Consumer<Event> action) {
+    var _ =
+        anyLiveEvent(
+            patients,
+            wanted,
+            event -> {
+              action.accept(event);
+              return false;
+            });
   }
 
   /** One that the load has with this id. */

@@ -435,7 +435,7 @@ paths:
                   stops: {type: array, items: {type: string}, description: "What `--yes` has overridden."}
                   crosscheck: {type: object, additionalProperties: true, description: "With `check`: what `halvern load --deal` passes on to the other sites."}
         "202":
-          description: Held. The other fields of the 200 say what adopting it would do.
+          description: With `hold`. The other fields of the 200 say what adopting it would do. `held` is empty if it has stops and was not confirmed.
           content: {application/json: {schema: {type: object, required: [held], properties: {held: {type: string}}, additionalProperties: true}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/sources/{name}/loads/{held}:
@@ -459,6 +459,21 @@ paths:
                 required: [version, stored, removed]
                 properties: {version: {type: integer}, stored: {type: integer}, removed: {type: integer}}
         default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: holdLoad
+      summary: Hold a load for five more minutes. With `seal`, corrections of the rows that it removes get 503 until it is adopted, dropped or held without `seal`. After `source_changed` (409), send all of it again.
+      tags: [site]
+      security: [{token: ["write:SITE"]}]
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: held, in: path, required: true, schema: {type: string}}
+        - {name: step, in: query, required: true, schema: {type: integer}, description: Higher than in any earlier such request for this load.}
+        - {name: seal, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: With `seal`, the rows that it removes and that were corrected since it was sent.
+          content: {application/json: {schema: {type: object, required: [left], properties: {left: {type: array, items: {type: object, additionalProperties: true}}}}}}
+        default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: dropLoad
       summary: Drop a held load, and erase the patients that only it had.
@@ -471,6 +486,23 @@ paths:
         "200":
           description: Dropped.
           content: {application/json: {schema: {type: object, required: [dropped], properties: {dropped: {type: string}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sources/{name}/doubts/{held}:
+    post:
+      operationId: findDoubts
+      summary: Look in a sealed load for corrected rows that have left this site or another, as `halvern load` does.
+      tags: [site]
+      security: [{token: ["write:SITE"]}]
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: held, in: path, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [left], properties: {left: {type: array, items: {type: object, additionalProperties: true}}}}}}
+      responses:
+        "200":
+          description: The stops for events that may be those rows, and the ids of those that the load surely has.
+          content: {application/json: {schema: {type: object, required: [stops, repeated], properties: {stops: {type: array, items: {type: string}}, repeated: {type: array, items: {type: string}}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/corrections/{id}:
     delete:

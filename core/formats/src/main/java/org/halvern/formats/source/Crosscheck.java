@@ -11,9 +11,7 @@ import java.util.Set;
  * What the sites of a dealt load must know of each other's rows. Each reports its share when the
  * load is checked, and the command gives all of it to every site.
  *
- * @param isAwaited whether this is their first check, so that another follows for any left rows
  * @param isReported whether the sites have reported, which they do only in a dealt load
- * @param leftRows the corrected rows that the extract no longer has
  * @param movedStays binary event streams of the stored stays that get another patient
  * @param withOutdated hashes of the patients of whom the load has an outdated resource
  * @param lostBirths likewise of those whose stored birth moves or goes
@@ -27,9 +25,7 @@ import java.util.Set;
  * @param movingSites those at which this load moves such a date
  */
 public record Crosscheck(
-    boolean isAwaited,
     boolean isReported,
-    List<LeftRow> leftRows,
     List<byte[]> movedStays,
     List<Long> withOutdated,
     List<Long> lostBirths,
@@ -43,21 +39,10 @@ public record Crosscheck(
   /** They must fit into a {@link LoadOrder}. */
   public static final int MAX_OUTLINE_BYTES = 12 << 20;
 
-  public static final Crosscheck NONE = empty(/* isAwaited= */ false);
-  public static final Crosscheck AWAITED = empty(/* isAwaited= */ true);
-
-  private static Crosscheck empty(boolean isAwaited) {
-    return new Crosscheck(
-        isAwaited, false, List.of(), List.of(), List.of(), List.of(), Map.of(), Map.of(), Map.of(),
-        Map.of(), Map.of(), Map.of(), Set.of());
-  }
-
-  /**
-   * A row that was corrected by id.
-   *
-   * @param key digests of its patient and code; empty if release 0.2 retracted it, and kept neither
-   */
-  public record LeftRow(String site, String id, String key) {}
+  public static final Crosscheck NONE =
+      new Crosscheck(
+          false, List.of(), List.of(), List.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(),
+          Map.of(), Set.of());
 
   /** The last local date, and the last time, of some events. */
   public record Last(long date, long time) {
@@ -79,9 +64,7 @@ public record Crosscheck(
   public static Crosscheck of(List<Crosscheck> sites) {
     var all =
         new Crosscheck(
-            false,
             true,
-            new ArrayList<>(),
             new ArrayList<>(),
             new ArrayList<>(),
             new ArrayList<>(),
@@ -93,7 +76,7 @@ public record Crosscheck(
             new HashMap<>(),
             new HashSet<>());
     for (Crosscheck site : sites) {
-      all.leftRows.addAll(site.leftRows);
+
       all.movedStays.addAll(site.movedStays);
       all.withOutdated.addAll(site.withOutdated);
       all.lostBirths.addAll(site.lostBirths);
@@ -121,8 +104,7 @@ public record Crosscheck(
 
   /** Whether the sites may refuse the load, or report more, once they know this. */
   public boolean needsAnotherCheck(Crosscheck before) {
-    return leftRows.size() > before.leftRows.size()
-        || movedStays.size() > before.movedStays.size()
+    return movedStays.size() > before.movedStays.size()
         || withOutdated.size() > before.withOutdated.size()
         || lostBirths.size() > before.lostBirths.size()
         || firstEvents.size() > before.firstEvents.size()

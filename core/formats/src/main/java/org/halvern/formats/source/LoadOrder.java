@@ -25,6 +25,7 @@ import org.halvern.model.Refusal;
  * @param earlierExports likewise those of the other manifests in its folder
  * @param wholeAt likewise that of one which is of all resources of its types
  * @param crosscheck what the sites of a dealt load have reported so far
+ * @param leftElsewhere those that the sites of a dealt load have reported
  * @param stops the command's own doubts, which the site shows with its own
  */
 public record LoadOrder(
@@ -40,6 +41,7 @@ public record LoadOrder(
     long wholeAt,
     Crosscheck crosscheck,
     KeptRows kept,
+    List<LeftRow> leftElsewhere,
     List<String> stops) {
   public static final String MEDIA_TYPE = "application/x-halvern-load";
 
@@ -81,6 +83,7 @@ public record LoadOrder(
     tables = List.copyOf(tables);
     successors = Map.copyOf(successors);
     earlierExports = List.copyOf(earlierExports);
+    leftElsewhere = List.copyOf(leftElsewhere);
     stops = List.copyOf(stops);
   }
 
@@ -107,27 +110,32 @@ public record LoadOrder(
         ResourceVersion.NO_TIME,
         Crosscheck.NONE,
         KeptRows.NONE,
+        List.of(),
         List.of());
   }
 
   public LoadOrder with(PatientIds newIds) {
-    return with(confirmed, newIds, crosscheck, kept);
+    return with(confirmed, newIds, crosscheck, kept, leftElsewhere);
   }
 
   public LoadOrder with(Crosscheck known) {
-    return with(confirmed, ids, known, kept);
+    return with(confirmed, ids, known, kept, leftElsewhere);
   }
 
   public LoadOrder with(KeptRows rows) {
-    return with(confirmed, ids, crosscheck, rows);
+    return with(confirmed, ids, crosscheck, rows, leftElsewhere);
   }
 
-  /** A site then reports the stops, and does not refuse for them. */
+  public LoadOrder withLeftElsewhere(List<LeftRow> left) {
+    return with(confirmed, ids, crosscheck, kept, left);
+  }
+
   public LoadOrder asConfirmed() {
-    return with(/* isConfirmed= */ true, ids, crosscheck, kept);
+    return with(/* isConfirmed= */ true, ids, crosscheck, kept, leftElsewhere);
   }
 
-  private LoadOrder with(boolean isConfirmed, PatientIds newIds, Crosscheck known, KeptRows rows) {
+  private LoadOrder with(
+      boolean isConfirmed, PatientIds newIds, Crosscheck known, KeptRows rows, List<LeftRow> left) {
     return new LoadOrder(
         kind,
         mode,
@@ -141,6 +149,7 @@ public record LoadOrder(
         wholeAt,
         known,
         rows,
+        left,
         stops);
   }
 
@@ -164,6 +173,7 @@ public record LoadOrder(
         order.putIfAbsent("wholeAt", order.numberNode(ResourceVersion.NO_TIME));
         order.putIfAbsent("kept", JSON.valueToTree(KeptRows.NONE));
         order.putIfAbsent("stops", order.arrayNode());
+        order.putIfAbsent("leftElsewhere", order.arrayNode());
         order.putIfAbsent("crosscheck", JSON.valueToTree(Crosscheck.NONE));
         return JSON.treeToValue(order, LoadOrder.class);
       }

@@ -1,6 +1,7 @@
 package org.halvern.formats.source;
 
 import java.util.List;
+import org.halvern.model.Refusal;
 
 /**
  * What a load did at a site.
@@ -13,7 +14,7 @@ import java.util.List;
  * @param outdated how many were left out, since the site has a later version of their resource
  * @param comparison lines that set the source {@code legacy} against the load that took its place,
  *     or that say which events stay with another holder
- * @param stops what {@code --yes} has overridden
+ * @param stops why it is saved only with {@code --yes}
  */
 public record LoadReport(
     long version,
@@ -24,6 +25,11 @@ public record LoadReport(
     long outdated,
     List<String> comparison,
     List<String> stops) {
+  /** For a load whose stops were not overridden. */
+  public Refusal refusal() {
+    return new Refusal(Refusal.Kind.BAD_INPUT, String.join(System.lineSeparator(), stops));
+  }
+
   /** For events that were only added. */
   public static LoadReport ofAdded(long version, long events, long stored) {
     return new LoadReport(version, events, stored, 0, 0, 0, List.of(), List.of());

@@ -45,7 +45,7 @@ public record Original(
   private static final String MARK_TAG = "mark";
   private static final String ID_END = "!";
   private static final String SEX = "PERSON:sex:";
-  private static final int DIGEST_CHARS = 8;
+  static final int DIGEST_CHARS = 8;
 
   /** More would not fit into a tag. */
   private static final int MAX_ALIASES = 24;

@@ -4,8 +4,10 @@ import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.primitives.Longs;
 import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
@@ -13,6 +15,7 @@ import org.halvern.formats.EventFields;
 import org.halvern.formats.EventSource;
 import org.halvern.formats.EventStream;
 import org.halvern.formats.EventStreamReader;
+import org.halvern.formats.source.LeftRow;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadReport;
 import org.halvern.formats.source.SourceNames;
@@ -22,6 +25,7 @@ import org.halvern.node.NodeContext;
 import org.halvern.node.auth.Permission;
 import org.halvern.node.http.Json;
 import org.halvern.node.http.RequestBody;
+import org.halvern.site.proto.HoldLoad;
 import org.halvern.site.proto.Source;
 import org.halvern.site.source.LoadRequest;
 import org.halvern.site.state.Sources;
@@ -36,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 final class LoadRoutes {
   /** Some billions of events. The disk fills long before, and that is checked as the load runs. */
   private static final long MAX_LOAD_BYTES = 256L << 30;
+
+  /** A client sends a long list in parts. */
+  private static final long MAX_LEFT_ROWS_BYTES = 4 << 20;
 
   private interface Upload<T> {
     T save(InputStream body) throws IOException;
@@ -76,6 +83,13 @@ final class LoadRoutes {
             "/v1/sources/{name}/loads/{held}?generation&change",
             needed,
             (request, _) -> adopt(request));
+    node.http()
+        .route(
+            HandlerType.PUT,
+            "/v1/sources/{name}/loads/{held}?step&seal",
+            needed,
+            (request, _) -> hold(request));
+    node.http().post("/v1/sources/{name}/doubts/{held}", needed, (request, _) -> doubts(request));
     node.http().delete("/v1/sources/{name}/loads/{held}", needed, (request, _) -> drop(request));
     node.http()
         .delete("/v1/sources/{name}?generation&change", needed, (request, _) -> unload(request));
@@ -161,7 +175,7 @@ final class LoadRoutes {
               boolean isFile = order.kind() == LoadOrder.Kind.EVENTS;
               return loader.load(site, change, order, isFile ? ofFile(sent) : sent, extent);
             });
-    Json.send(request, outcome.held() == null ? 200 : 202, outcome);
+    Json.send(request, outcome.pending() == null ? 200 : 202, outcome);
   }
 
   private void adopt(Context request) throws IOException {
@@ -171,6 +185,23 @@ final class LoadRoutes {
         200,
         ImmutableMap.of(
             "version", report.version(), "stored", report.stored(), "removed", report.removed()));
+  }
+
+  private void hold(Context request) {
+    HoldLoad hold =
+        HoldLoad.newBuilder()
+            .setLoadId(heldIn(request))
+            .setStep(number("step", request.queryParam("step")).orElse(0))
+            .setSeals(request.queryParam("seal") != null)
+            .build();
+    Json.send(request, 200, Map.of("left", loader.hold(site, hold)));
+  }
+
+  private void doubts(Context request) throws IOException {
+    long held = heldIn(request);
+    List<LeftRow> rows =
+        LeftRow.listIn(Json.readObject(request, MAX_LEFT_ROWS_BYTES, List.of("left")).path("left"));
+    Json.send(request, 200, loader.doubtsOf(site, held, rows));
   }
 
   private void drop(Context request) throws IOException {

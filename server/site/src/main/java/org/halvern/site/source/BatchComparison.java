@@ -121,10 +121,20 @@ final class BatchComparison {
     dataSet = new DataSetEvents(shared, this);
   }
 
-  static BatchComparison of(List<Event> events, Shared shared) {
+  /**
+   * @param first the place of the first event in the load
+   */
+  static BatchComparison of(long first, List<Event> events, Shared shared) {
     try (NewestRows.Finder finder = shared.stored.new Finder()) {
       var batch = new BatchComparison(shared, finder);
-      events.forEach(shared.request.isDataSet() ? batch.dataSet::take : batch::takeOfFile);
+      long place = first;
+      for (Event event : events) {
+        if (shared.request.isDataSet()) {
+          batch.dataSet.take(place++, event);
+        } else {
+          batch.takeOfFile(event);
+        }
+      }
       return batch;
     }
   }

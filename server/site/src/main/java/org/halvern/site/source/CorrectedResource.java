@@ -7,19 +7,19 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.halvern.formats.EventTimes;
 import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.model.Event;
 import org.halvern.model.Qualifiers;
+import org.halvern.site.state.Suspects;
 import org.halvern.storage.NewestRows;
 import org.jspecify.annotations.Nullable;
 
@@ -33,12 +33,6 @@ final class CorrectedResource {
   private static final int MOST_EVENTS_LOST = 64;
 
   private static final String VISIT_KINDS = "ADT:";
-
-  /** Each says something of its own, so none is another code for an event, nor has one. */
-  private static final Set<String> OF_A_STAY =
-      Stream.of(Codes.ADMISSION, Codes.STAY, Codes.DISCHARGE, Codes.ICU_TRANSFER)
-          .map(Original::digestOf)
-          .collect(Collectors.toUnmodifiableSet());
 
   private record Slot(int ordinal, Event correction, @Nullable Original original) {
     /** Null for a retraction that release 0.2 stored. */
@@ -242,7 +236,7 @@ final class CorrectedResource {
       recoded.stream()
           .filter(
               slot ->
-                  OF_A_STAY.stream().noneMatch(code -> code.equals(slot.code()))
+                  !Suspects.isCodeOfStay(Objects.requireNonNull(slot.code()))
                       && !isOfStay(slot.ordinal)
                       && !isReason(slot.ordinal))
           .forEach(slot -> take(slot.ordinal, slot));
@@ -310,7 +304,7 @@ final class CorrectedResource {
   }
 
   private boolean isOfStay(int place) {
-    return place < events.size() && OF_A_STAY.contains(Original.codeOf(events.get(place)));
+    return place < events.size() && Suspects.isCodeOfStay(Original.codeOf(events.get(place)));
   }
 
   private static boolean areOneHappening(Event one, Event other) {

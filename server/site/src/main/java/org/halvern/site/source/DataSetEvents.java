@@ -57,7 +57,7 @@ final class DataSetEvents {
     resources = new StoredResources(shared, batch);
   }
 
-  void take(Event sent) {
+  void take(long place, Event sent) {
     if (ListedPatient.isOne(sent)) {
       takeListed(sent.patient());
       return;
@@ -76,7 +76,7 @@ final class DataSetEvents {
     if (!sent.deleted()
         && shared.changedRows().hasUnknown()
         && corrections.idsOf(sent.id()).allMatch(id -> batch.finder.find(id).isEmpty())) {
-      shared.changedRows().noteNewRow(batch.asStored(sent, ids.stored()));
+      shared.changedRows().noteNewRow(place, batch.asStored(sent, ids.stored()));
     }
     if (sent.deleted() || corrections.isEmpty()) {
       take(sent, ids, null);

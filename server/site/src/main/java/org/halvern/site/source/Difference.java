@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -23,6 +24,7 @@ import org.halvern.formats.dataset.Spool;
 import org.halvern.formats.source.CorrectedIds;
 import org.halvern.formats.source.Crosscheck;
 import org.halvern.formats.source.HolderRows;
+import org.halvern.formats.source.LeftRow;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadReport;
 import org.halvern.formats.source.Original;
@@ -75,6 +77,8 @@ public final class Difference implements Closeable {
   private NewestRows.@Nullable Marks gone;
   private @Nullable DateMoves dateMoves;
   private List<String> unkeptTables = List.of();
+  private List<LeftRow> leftRows = List.of();
+  private BitSet candidates = new BitSet();
   private long storedBytes;
   private long visitBytes;
   private long lostCount;
@@ -109,7 +113,7 @@ public final class Difference implements Closeable {
     }
   }
 
-  /** Reads the whole load. Refuses it if it would do what the user has not asked for. */
+  /** Reads the whole load. Refuses it for what {@code --yes} does not override. */
   public void find(Events load, EventStore store, Progress progress) throws IOException {
     try (NewestRows stored = store.newestRows();
         var legacy = request.replacesLegacy() ? new LegacyRows(stored, folder) : null;
@@ -132,9 +136,8 @@ public final class Difference implements Closeable {
       rowKeys.overtakeRowsOfPatients(shared, this);
       findings.merges.dropLinks(shared, findings);
       removeWhatGoes(shared);
-      crosscheck
-          .leftRows()
-          .addAll(shared.changedRows().check(shared.corrections(), findings.replaced));
+      leftRows = shared.changedRows().check(shared.corrections(), findings.replaced);
+      candidates = shared.changedRows().candidates();
       Stops stops = request.stops();
       stops.note(
           () ->
@@ -162,7 +165,7 @@ public final class Difference implements Closeable {
       shared.corrections().forEachNewRow(stored, this::add);
       revisesCorrections = shared.corrections().hasMoved();
     }
-    request.stops().requireConfirmed();
+
     added.finish();
     removed.finish();
   }
@@ -223,6 +226,20 @@ public final class Difference implements Closeable {
     }
   }
 
+  /** Whether it has stops that the user has not overridden. */
+  public boolean isStopped() {
+    return !request.order().confirmed() && !request.stops().all().isEmpty();
+  }
+
+  public List<LeftRow> leftRows() {
+    return leftRows;
+  }
+
+  /** See {@link ChangedRows#candidates}. */
+  public BitSet candidates() {
+    return candidates;
+  }
+
   public long addedCount() {
     return addedCount;
   }
@@ -273,7 +290,9 @@ public final class Difference implements Closeable {
     if (shared.isFresh() && shared.corrections().isEmpty() && !request.replacesLegacy()) {
       // With no look-ups, handing events to another core would cost more than comparing them.
       forEachBatch(
-          load, CACHED_EVENTS, events -> collect(BatchComparison.of(events, shared), progress));
+          load,
+          CACHED_EVENTS,
+          (first, events) -> collect(BatchComparison.of(first, events, shared), progress));
       return;
     }
     try (var pipeline =
@@ -282,7 +301,8 @@ public final class Difference implements Closeable {
       forEachBatch(
           load,
           BATCH_EVENTS,
-          events -> pipeline.add(events.size(), () -> BatchComparison.of(events, shared)));
+          (first, events) ->
+              pipeline.add(events.size(), () -> BatchComparison.of(first, events, shared)));
       pipeline.finish();
     }
     if (!findings.ofCorrectedResources.isEmpty()) {
@@ -290,17 +310,22 @@ public final class Difference implements Closeable {
     }
   }
 
-  private static void forEachBatch(Events load, int size, Pipeline.Sink<List<Event>> sink)
-      throws IOException {
+  private interface Batches {
+    void accept(long first, List<Event> events) throws IOException;
+  }
+
+  private static void forEachBatch(Events load, int size, Batches sink) throws IOException {
+    long first = 0;
     List<Event> events = new ArrayList<>(size);
     for (Event event = load.next(); event != null; event = load.next()) {
       events.add(event);
       if (events.size() == size) {
-        sink.accept(events);
+        sink.accept(first, events);
+        first += size;
         events = new ArrayList<>(size);
       }
     }
-    sink.accept(events);
+    sink.accept(first, events);
   }
 
   private void collect(BatchComparison batch, Progress progress) {

@@ -68,9 +68,7 @@ final class DoubledTransfers {
           ("at site %s, this load removes a transfer to intensive care that release 0.2.0 may have"
                   + " given twice, and the other was retracted: %s. If it was retracted only as the"
                   + " double, write it again with a higher revision; or else give --yes")
-              .formatted(
-                  request.site(),
-                  String.join(", ", inDoubt.stream().limit(Suspects.MOST_NAMED).toList())));
+              .formatted(request.site(), String.join(", ", inDoubt)));
     }
   }
 }

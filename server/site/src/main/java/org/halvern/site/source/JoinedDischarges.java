@@ -75,7 +75,6 @@ final class JoinedDischarges {
         Stream.concat(
                 parted.stream(), joining.stream().filter(id -> !shared.corrections().wasMet(id)))
             .sorted()
-            .limit(Suspects.MOST_NAMED)
             .toList();
     if (!ids.isEmpty()) {
       throw new Refusal(

@@ -113,6 +113,7 @@ public final class LoadRequest {
             .setKeepsIds(true)
             .setDeals(order.crosscheck().dealsAfter())
             .setHoldsRepeats(true)
+            .setJudgesRows(true)
             .setKeptChange(keepsRows() ? source().getKeptChange() : order.kept().change())
             .addAllUnkeptTables(keepsRows() ? source().getUnkeptTablesList() : List.of())
             .setHoldsRevised(replaces() && !isDataSet())

@@ -14,12 +14,12 @@ import org.halvern.model.Refusal;
  * if the user had agreed, so that no stop hides another. Safe for many threads.
  */
 final class Stops {
-  private final LoadOrder order;
+
   private final SequencedSet<String> reasons;
   private long heapBytes;
 
   Stops(LoadOrder order) {
-    this.order = order;
+
     reasons = new LinkedHashSet<>(order.stops());
   }
 
@@ -57,12 +57,5 @@ final class Stops {
 
   synchronized long heapBytes() {
     return heapBytes;
-  }
-
-  /** Only once every check has run. */
-  synchronized void requireConfirmed() {
-    if (!reasons.isEmpty() && !order.confirmed()) {
-      throw new Refusal(Refusal.Kind.BAD_INPUT, String.join(System.lineSeparator(), reasons));
-    }
   }
 }

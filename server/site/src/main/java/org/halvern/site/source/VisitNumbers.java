@@ -5,7 +5,6 @@ import static org.halvern.formats.source.RowContent.asWritten;
 import com.carrotsearch.hppc.IntHashSet;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import com.google.common.collect.ImmutableSortedMap;
-import com.google.common.hash.Hashing;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,15 +14,13 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
-import org.halvern.formats.EventFields;
 import org.halvern.formats.EventSource;
-import org.halvern.formats.EventTimes;
-import org.halvern.formats.dataset.DatesAlone;
 import org.halvern.formats.dataset.Spool;
 import org.halvern.formats.source.LegacyClaim;
+import org.halvern.formats.source.ListedPatient;
 import org.halvern.formats.source.Notice;
 import org.halvern.model.Event;
-import org.halvern.model.Times;
+import org.halvern.site.state.VisitDates;
 import org.halvern.storage.NewestRows;
 import org.halvern.storage.PatientTable;
 import org.halvern.storage.SourceRows;
@@ -36,7 +33,6 @@ import org.roaringbitmap.RoaringBitmap;
  * of the visits which both name lie on the same days; then none is parted.
  */
 final class VisitNumbers implements Closeable {
-  private static final int MAX_WRITTEN_CHARS = EventFields.MAX_TEXT_CHARS - "@2024-01-01".length();
 
   private static final int SAMPLE_PATIENTS = 1000;
 
@@ -45,37 +41,17 @@ final class VisitNumbers implements Closeable {
 
   private static final int VISITS_BETWEEN_CHARGES = 1024;
 
-  /** The first and last dates of some events, or of none. */
-  private static final class Dates {
-    long first = Times.LATEST;
-    long last = Times.EARLIEST;
-
-    void note(Event event) {
-      first = Math.min(first, event.localDate());
-      last = Math.max(last, DatesAlone.lastDateOf(event));
-    }
-
-    boolean isEmpty() {
-      return first > last;
-    }
-
-    boolean meets(Dates other) {
-      return first <= other.last + Times.SECONDS_PER_DAY
-          && other.first <= last + Times.SECONDS_PER_DAY;
-    }
-  }
-
   /** What the sources have under one patient's id of a visit. */
   private static final class Visit {
-    final Dates own = new Dates();
-    final Dates others = new Dates();
+    final VisitDates own = new VisitDates();
+    final VisitDates others = new VisitDates();
 
     /**
      * Those of the others' events that have the plain id, and the others by the id that they have.
      */
-    final Dates plain = new Dates();
+    final VisitDates plain = new VisitDates();
 
-    SortedMap<String, Dates> parted = ImmutableSortedMap.of();
+    SortedMap<String, VisitDates> parted = ImmutableSortedMap.of();
     boolean hasStandingRows;
 
     /** The id under which the source has it already. */
@@ -93,6 +69,7 @@ final class VisitNumbers implements Closeable {
   private final LongConsumer holds;
   private final LongObjectHashMap<Visit> visits = new LongObjectHashMap<>();
   private final RoaringBitmap withVisits = new RoaringBitmap();
+  private final RoaringBitmap listed = new RoaringBitmap();
   private @Nullable Spool spool;
 
   VisitNumbers(
@@ -160,6 +137,9 @@ final class VisitNumbers implements Closeable {
   }
 
   private void noteSent(Event event) {
+    if (ListedPatient.isOne(event)) {
+      listed.add(patients.numberOf(request.patient(event.patient())));
+    }
     int patient =
         namesVisit(event)
             ? patients.numberOf(request.patient(event.patient()))
@@ -182,7 +162,9 @@ final class VisitNumbers implements Closeable {
 
   private void noteOwn(Visit visit, Event row) {
     String id = row.details().visit();
-    boolean stands = !request.replaces(Differences.tableOf(row));
+    boolean stands =
+        !request.replaces(Differences.tableOf(row))
+            || (request.isOfSomePatients() && !listed.contains(patients.numberOf(row.patient())));
     if (stands) {
       visit.hasStandingRows = true;
       visit.own.note(row);
@@ -199,7 +181,7 @@ final class VisitNumbers implements Closeable {
       visit.plain.note(row);
     } else {
       visit.parted = visit.parted.isEmpty() ? new TreeMap<>() : visit.parted;
-      visit.parted.computeIfAbsent(id, _ -> new Dates()).note(row);
+      visit.parted.computeIfAbsent(id, _ -> new VisitDates()).note(row);
     }
   }
 
@@ -219,7 +201,8 @@ final class VisitNumbers implements Closeable {
 
   private Event keptApart(Event sent, boolean sharesIds) {
     String id = sent.details().visit();
-    Visit visit = namesVisit(sent) ? visits.get(keyOf(request.patient(sent.patient()), id)) : null;
+    Visit visit =
+        namesVisit(sent) ? visits.get(VisitDates.keyOf(request.patient(sent.patient()), id)) : null;
     if (visit == null || !id.equals(asWritten(id))) {
       return sent;
     } else if (visit.stored != null && (visit.hasStandingRows || !sharesIds)) {
@@ -228,7 +211,7 @@ final class VisitNumbers implements Closeable {
           : sent.with(sent.details().withVisit(visit.stored));
     }
     // Of two visits that were parted, it is the one on its days.
-    for (Map.Entry<String, Dates> other : visit.parted.entrySet()) {
+    for (Map.Entry<String, VisitDates> other : visit.parted.entrySet()) {
       if (visit.own.meets(other.getValue()) && !visit.own.meets(visit.plain)) {
         return sent.with(sent.details().withVisit(other.getKey()));
       }
@@ -237,13 +220,12 @@ final class VisitNumbers implements Closeable {
             && !visit.plain.isEmpty()
             && visit.isOfBoth()
             && !visit.own.meets(visit.others)
-        ? sent.with(
-            sent.details().withVisit(shortened(id) + "@" + EventTimes.formatDate(visit.own.first)))
+        ? sent.with(sent.details().withVisit(visit.own.parted(id)))
         : sent;
   }
 
   private Visit visitOf(String patient, Event event) {
-    long key = keyOf(patient, asWritten(event.details().visit()));
+    long key = VisitDates.keyOf(patient, asWritten(event.details().visit()));
     if (!visits.containsKey(key)) {
       if (visits.size() % VISITS_BETWEEN_CHARGES == 0) {
         holds.accept((long) HEAP_BYTES_PER_VISIT * visits.size());
@@ -251,14 +233,6 @@ final class VisitNumbers implements Closeable {
       visits.put(key, new Visit());
     }
     return visits.get(key);
-  }
-
-  private static long keyOf(String patient, String visit) {
-    return Hashing.murmur3_128().hashUnencodedChars(patient + '\0' + shortened(visit)).asLong();
-  }
-
-  private static String shortened(String id) {
-    return id.substring(0, Math.min(id.length(), MAX_WRITTEN_CHARS));
   }
 
   @Override

@@ -60,7 +60,8 @@ public final class Contents {
     this.sources = new Sources(saved.getSources());
     this.finished = new FinishedChanges(sources, saved.getFinished());
     this.loads = new StagedLoads(folder, store, sources, finished);
-    this.writes = new WriteApplier(store, facts, sources, finished, saved.getRefusedNoncesList());
+    this.writes =
+        new WriteApplier(store, facts, sources, finished, loads, saved.getRefusedNoncesList());
     this.expiredBefore = saved.getExpiredBefore();
     this.reportable =
         facts.reportAt(
@@ -224,10 +225,12 @@ public final class Contents {
       case NEW_PATIENTS ->
           command.getNewPatients().getNamesList().forEach(store.patients()::number);
       case STAGE_LOAD -> loads.stage(command.getStageLoad(), entry.attachments());
-      case ADOPT_LOAD -> verdicts.add(loads.adopt(stamp, command.getAdoptLoad(), writes::verdict));
+      case ADOPT_LOAD ->
+          verdicts.add(loads.adopt(stamp, command.getAdoptLoad(), expiredBefore, writes::verdict));
       case ERASURE ->
           erasePatients(stamp, sources.erase(stamp, command.getErasure(), store, expiredBefore));
       case FILLER -> {}
+      case HOLD_LOAD -> verdicts.add(loads.hold(command.getHoldLoad(), expiredBefore));
       case DROP_LOAD -> loads.drop(command.getDropLoad());
       case EXPIRE_BEFORE -> {
         expiredBefore = Math.max(expiredBefore, command.getExpireBefore());

@@ -1,6 +1,7 @@
 package org.halvern.site.state;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import java.util.Collections;
 import java.util.HashMap;
@@ -8,11 +9,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.halvern.formats.source.CorrectedIds;
+import org.halvern.formats.source.Doubts;
+import org.halvern.formats.source.LeftRow;
 import org.halvern.formats.source.Original;
 import org.halvern.formats.source.SourceNames;
 import org.halvern.formats.source.StoredIds;
+import org.halvern.formats.source.SupersededIds;
 import org.halvern.model.Event;
 import org.halvern.site.proto.SourceChange;
 import org.halvern.storage.EventStore;
@@ -25,9 +31,26 @@ import org.halvern.storage.SourceRows;
  * The corrections of rows that a data set's load removes, which had none when it was compared. Only
  * those that would have changed its outcome hold it up, so that it ends beside a steady feed.
  */
-record LateCorrections(SourceChange change, PreparedBulk bulk, EventStore store) {
-  boolean bearOnTheLoad() {
-    Map<Original, Event> listed = new HashMap<>();
+public final class LateCorrections {
+  private final SourceChange change;
+  private final PreparedBulk bulk;
+  private final EventStore store;
+
+  /** Each row with its correction. */
+  private final Map<Original, Event> listed;
+
+  /**
+   * @param mayBeAny false if the source has had no correction since
+   */
+  LateCorrections(SourceChange change, PreparedBulk bulk, EventStore store, boolean mayBeAny) {
+    this.change = change;
+    this.bulk = bulk;
+    this.store = store;
+    listed = mayBeAny ? find() : Map.of();
+  }
+
+  private Map<Original, Event> find() {
+    Map<Original, Event> found = new HashMap<>();
     try (NewestRows stored = store.newestRows();
         NewestRows.Finder finder = stored.new Finder()) {
       stored.scan(
@@ -40,15 +63,66 @@ record LateCorrections(SourceChange change, PreparedBulk bulk, EventStore store)
                   .ifPresent(
                       original ->
                           correctionOf(original.id(), finder)
-                              .ifPresent(correction -> listed.put(original, correction))));
+                              .ifPresent(correction -> found.put(original, correction))));
     }
+    return found;
+  }
+
+  /**
+   * @param isSealed whether the command asks for the {@link #leftRows}, and shows their stops
+   */
+  boolean bearOnTheLoad(boolean isSealed) {
     if (listed.isEmpty()) {
       return false;
     }
     bulk.registerPatients(store.patients());
-    return change.hasExports()
-        ? listed.keySet().stream().anyMatch(this::mayMoveInItsResource)
-        : !change.getConfirmed() && mayComeAsOtherRows(listed);
+    if (change.getJudgesRows()
+        && listed.keySet().stream().anyMatch(row -> bulk.has(SupersededIds.rowIdOf(row.id())))) {
+      return true; // The event gets another id, which the correction would not reach.
+    } else if (!change.hasExports()) {
+      return !isSealed && !change.getConfirmed() && mayComeAsOtherRows(listed);
+    }
+    return listed.keySet().stream().anyMatch(this::mayMoveInItsResource)
+        || (change.getJudgesRows()
+            && mayComeAsOtherRows(
+                Maps.filterKeys(listed, row -> Suspects.isCodeOfStay(row.code()))));
+  }
+
+  /** Those that the load does not store again. Only once it is sealed. */
+  public List<LeftRow> leftRows(String site) {
+    return listed.entrySet().stream()
+        .filter(row -> !bulk.hasLive(row.getKey().id()))
+        .map(row -> Suspects.leftRow(site, row.getKey(), row.getValue(), change.hasExports()))
+        .toList();
+  }
+
+  /** Sets the load against rows that have left this site or another. Only once it is sealed. */
+  public Doubts doubtsOf(String site, List<LeftRow> rows) {
+    var suspects = new Suspects(site, rows);
+    Set<String> patients = suspects.patients();
+    bulk.forEachLiveEvent(
+        store.patients(),
+        name -> patients.contains(Original.digestOf(name)),
+        event -> {
+          if (Original.isDue(event)) {
+            suspects.noteNew(event);
+          }
+        });
+    Predicate<LeftRow> isRepeated =
+        change.hasExports()
+            ? row -> suspects.hasAnyFor(row) || bulk.hasLive(firstOfResource(row.id()))
+            : row -> bulk.hasLive(row.id());
+    return new Doubts(
+        change.hasExports() ? List.of() : suspects.stopsFor(rows),
+        rows.stream()
+            .filter(row -> !row.site().equals(site) && CorrectedIds.mayBeOfDataSet(row.id()))
+            .filter(isRepeated)
+            .map(LeftRow::id)
+            .toList());
+  }
+
+  private static String firstOfResource(String id) {
+    return StoredIds.ofResource(StoredIds.resourceOf(id), 0);
   }
 
   private static Optional<Event> correctionOf(String id, NewestRows.Finder finder) {
@@ -57,18 +131,18 @@ record LateCorrections(SourceChange change, PreparedBulk bulk, EventStore store)
 
   /** An event that comes again in its place, with its patient and codings, is simply outranked. */
   private boolean mayMoveInItsResource(Original row) {
-    String first = StoredIds.ofResource(StoredIds.resourceOf(row.id()), 0);
+
     return bulk.liveEvent(row.id(), store.patients())
         .map(again -> !row.isOf(again.patient()) || !codesOf(row).equals(codesOf(again)))
-        .orElseGet(() -> bulk.liveEvent(first, store.patients()).isPresent());
+        .orElseGet(() -> bulk.hasLive(firstOfResource(row.id())));
   }
 
   /** If so, the next comparison stops the load and names both. */
-  private boolean mayComeAsOtherRows(Map<Original, Event> listed) {
+  private boolean mayComeAsOtherRows(Map<Original, Event> rows) {
     SetMultimap<String, String> gone = HashMultimap.create();
-    listed.forEach(
+    rows.forEach(
         (row, correction) -> {
-          if (bulk.liveEvent(row.id(), store.patients()).isEmpty()) {
+          if (!bulk.hasLive(row.id())) {
             gone.putAll(row.patient(), codesOf(row));
             if (!correction.deleted()) {
               gone.putAll(Original.patientOf(correction), codesOf(correction));

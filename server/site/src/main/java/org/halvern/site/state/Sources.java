@@ -81,6 +81,14 @@ public final class Sources {
     return change.getRemoves() && get(change.getSource()).getCorrectedAt() > change.getComparedAt();
   }
 
+  /** The others that have been loaded since it was compared. */
+  List<String> loadedDuring(SourceChange change) {
+    return sources.keySet().stream()
+        .filter(name -> get(name).getGeneration() > change.getComparedAt() && holdsRows(get(name)))
+        .filter(name -> !name.equals(change.getSource()) && !change.getEmptiedList().contains(name))
+        .toList();
+  }
+
   /** The verdict on a load that took for granted what no longer holds. */
   Optional<Verdict> objectionTo(SourceChange change) {
     List<String> reliedOn = change.getReliedOnList();
@@ -89,7 +97,8 @@ public final class Sources {
     Stream<String> renamed =
         Stream.concat(
             change.getEmptiedList().stream(),
-            Stream.of(change.getSource()).filter(_ -> change.getChangesIds()));
+            Stream.of(change.getSource())
+                .filter(_ -> change.getChangesIds() && !change.getJudgesRows()));
     if (!change.getEmptiedList().contains(change.getSource())
         && renamed.anyMatch(old -> get(old).getCorrectedAt() > comparedAt)) {
       return Optional.of(
@@ -153,7 +162,7 @@ public final class Sources {
               .addAllRenewedTables(change.getRenewedTablesList())
               .clearFormerNames()
               .addAllFormerNames(change.getFormerNamesList());
-      // If every delta counted, a steady feed of them would keep a long load from ever ending.
+      // A first load may have more visits than LateVisits can hold.
       if (change.getHasVisits() && !holdsRows(get(name))) {
         source.setVisitsAt(stamp);
       }

@@ -15,9 +15,15 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.halvern.formats.source.CorrectedIds;
 import org.halvern.formats.source.HolderRows;
 import org.halvern.formats.source.Original;
+import org.halvern.formats.source.SourceNames;
+import org.halvern.formats.source.StoredIds;
+import org.halvern.model.Event;
 import org.halvern.node.work.NodeThreads;
+import org.halvern.site.proto.HoldLoad;
 import org.halvern.site.proto.SourceChange;
 import org.halvern.site.proto.StagedLoad;
 import org.halvern.site.proto.Verdict;
@@ -33,9 +39,16 @@ import org.halvern.storage.PreparedBulk;
  * store in the background. The second adopts or drops it, and is quick because that work is done;
  * so live writes never queue behind a load. Files leave only through that second entry, never
  * because one replica took them for orphans.
+ *
+ * <p>Between the two, a command may <i>seal</i> its load. That judges it as adoption would, and
+ * puts off corrections of the rows that it removes, so that several sites can adopt their shares
+ * together.
  */
 public final class StagedLoads {
   static final String SAVED_PREFIX = "staged-";
+  static final String SEALED =
+      "a load that removes an event which this corrects is being saved; send it again";
+  private static final String NOT_STAGED = "the load is no longer staged";
 
   private record Staged(StagedLoad load, Path folder, CompletableFuture<PreparedBulk> prepared) {}
 
@@ -73,12 +86,33 @@ public final class StagedLoads {
     return load == null ? CompletableFuture.completedFuture(loadId) : load.prepared().copy();
   }
 
-  /** The loads that wait for nothing but their second entry. */
-  public List<Long> preparedIds() {
+  /** The loads that wait for nothing but their second entry, each with its last sign of life. */
+  public List<HoldLoad> prepared() {
     return staged.values().stream()
         .filter(load -> load.prepared().isDone())
-        .map(load -> load.load().getLoadId())
+        .map(load -> load.load().getHold().toBuilder().setLoadId(load.load().getLoadId()).build())
         .toList();
+  }
+
+  /** Empty once it is adopted or dropped. This waits until it is prepared. */
+  public Optional<LateCorrections> lateCorrectionsOf(long loadId) {
+    return Optional.ofNullable(staged.get(loadId)).map(this::lateCorrectionsOf);
+  }
+
+  private LateCorrections lateCorrectionsOf(Staged load) {
+    SourceChange change = load.load().getChange();
+    return new LateCorrections(change, bulkOf(load), store, sources.wasCorrectedDuring(change));
+  }
+
+  private static PreparedBulk bulkOf(Staged load) {
+    try {
+      return load.prepared().join();
+    } catch (CompletionException e) {
+      if (e.getCause() != null) {
+        Throwables.throwIfUnchecked(e.getCause());
+      }
+      throw e;
+    }
   }
 
   void stage(StagedLoad load, List<Path> files) throws IOException {
@@ -96,26 +130,105 @@ public final class StagedLoads {
     staged.put(load.getLoadId(), new Staged(load, folder, prepared));
   }
 
+  /** A load that can no longer count is dropped when it is to be sealed. */
+  Verdict hold(HoldLoad hold, long expiredBefore) {
+    Staged before = staged.get(hold.getLoadId());
+    if (before == null) {
+      return WriteApplier.tryAgain(NOT_STAGED);
+    }
+    if (hold.getStep() > before.load().getHold().getStep()) {
+      var load =
+          new Staged(
+              before.load().toBuilder().setHold(hold).build(), before.folder(), before.prepared());
+      staged.put(hold.getLoadId(), load);
+      Optional<Verdict> objection =
+          hold.getSeals() ? objectionTo(load, expiredBefore) : Optional.empty();
+      if (objection.isPresent()) {
+        drop(hold.getLoadId());
+        return objection.get();
+      } else if (hold.getSeals()) {
+        bulkOf(load).registerPatients(store.patients());
+      }
+    }
+    return Verdict.newBuilder().setStored(0).build();
+  }
+
+  /** Whether the write corrects a row that a sealed load removes. */
+  boolean sealsAnyOf(List<Event> write) {
+    List<Staged> sealed = sealed();
+    if (sealed.isEmpty()) {
+      return false;
+    }
+    try (NewestRows stored = store.newestRows();
+        NewestRows.Finder finder = stored.new Finder()) {
+      return write.stream()
+          .filter(event -> event.revision() > 1 && CorrectedIds.mayBeOfDataSet(event.id()))
+          .flatMap(event -> finder.find(event.id()).stream().map(NewestRows.Row::event))
+          .filter(old -> Original.isDue(old) || StoredIds.isLegacy(old))
+          .anyMatch(old -> sealed.stream().anyMatch(load -> removes(load, old)));
+    }
+  }
+
+  private List<Staged> sealed() {
+    return staged.values().stream().filter(load -> load.load().getHold().getSeals()).toList();
+  }
+
+  private static boolean removes(Staged load, Event row) {
+    String source = StoredIds.isLegacy(row) ? SourceNames.LEGACY : row.details().source();
+    return load.load().getChange().getEmptiedList().contains(source)
+        || bulkOf(load).listsForRemoval(row.id());
+  }
+
+  /** The verdict on a load that has counted already, or took for granted what no longer holds. */
+  private Optional<Verdict> objectionTo(Staged load, long expiredBefore) {
+    SourceChange change = load.load().getChange();
+    Optional<Verdict> objection = finished.precedent(change).or(() -> sources.objectionTo(change));
+    if (objection.isPresent()) {
+      return objection;
+    }
+    boolean isFenced =
+        sealed().stream()
+            .map(other -> other.load().getChange())
+            .flatMap(
+                other ->
+                    Stream.concat(
+                        Stream.of(other.getSource()).filter(_ -> other.getRemoves()),
+                        other.getEmptiedList().stream()))
+            .anyMatch(
+                name ->
+                    !name.equals(change.getSource()) && change.getCorrectedList().contains(name));
+    if (isFenced) {
+      return Optional.of(WriteApplier.tryAgain(SEALED));
+    } else if (lateCorrectionsOf(load).bearOnTheLoad(load.load().getHold().getSeals())) {
+      return Optional.of(
+          WriteApplier.tryAgain(
+              "an event that it changes was corrected while the load ran; send it again"));
+    } else if (change.getJudgesRows()
+        && change.getHasVisits()
+        && new LateVisits(change, bulkOf(load), store)
+            .bearOnTheLoad(sources.loadedDuring(change), expiredBefore)) {
+      return Optional.of(
+          WriteApplier.tryAgain(
+              "another data set brought one of its visits meanwhile; send it again"));
+    }
+    return Optional.empty();
+  }
+
   /**
    * @param verdictOf words the store's outcome
    */
-  Verdict adopt(long stamp, long loadId, Function<BatchOutcome, Verdict> verdictOf) {
+  Verdict adopt(
+      long stamp, long loadId, long expiredBefore, Function<BatchOutcome, Verdict> verdictOf) {
     Staged load = staged.get(loadId);
     if (load == null) {
       // It was dropped, or this entry is a repeat.
-      return Verdict.newBuilder().setTryAgain("the load is no longer staged").build();
+      return WriteApplier.tryAgain(NOT_STAGED);
     }
     try {
       SourceChange change = load.load().getChange();
-      Optional<Verdict> objection =
-          finished.precedent(change).or(() -> sources.objectionTo(change));
+      Optional<Verdict> objection = objectionTo(load, expiredBefore);
       if (objection.isPresent()) {
         return objection.get();
-      }
-      if (sources.wasCorrectedDuring(change)
-          && new LateCorrections(change, load.prepared().join(), store).bearOnTheLoad()) {
-        return WriteApplier.tryAgain(
-            "an event that it changes was corrected while the load ran; send it again");
       }
       BatchOutcome outcome = adoptUnlessUnheld(stamp, load).orElse(null);
       if (outcome == null
@@ -126,11 +239,6 @@ public final class StagedLoads {
         sources.noteAdopted(stamp, change, applied.removed() > 0);
       }
       return finished.note(stamp, change, verdictOf.apply(outcome));
-    } catch (CompletionException e) {
-      if (e.getCause() != null) {
-        Throwables.throwIfUnchecked(e.getCause());
-      }
-      throw e;
     } finally {
       drop(loadId);
     }
@@ -141,7 +249,7 @@ public final class StagedLoads {
    * a correction that it revises has been revised since.
    */
   private Optional<BatchOutcome> adoptUnlessUnheld(long stamp, Staged load) {
-    PreparedBulk bulk = load.prepared().join();
+    PreparedBulk bulk = bulkOf(load);
     if (!load.load().getChange().getHoldsRepeats()) {
       return Optional.of(store.adopt(stamp, bulk));
     }

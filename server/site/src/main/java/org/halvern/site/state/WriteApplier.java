@@ -30,15 +30,18 @@ final class WriteApplier {
   private final Facts facts;
   private final Sources sources;
   private final FinishedChanges finished;
+  private final StagedLoads loads;
 
   WriteApplier(
       EventStore store,
       Facts facts,
       Sources sources,
       FinishedChanges finished,
+      StagedLoads loads,
       List<Long> refusedNonces) {
     this.sources = sources;
     this.finished = finished;
+    this.loads = loads;
     this.store = store;
     this.facts = facts;
     this.refusedNonces = new LinkedHashSet<>(refusedNonces);
@@ -147,6 +150,9 @@ final class WriteApplier {
             .toList();
     if (!newNames.isEmpty() && !facts.isUpgraded()) {
       return tryAgain("this replica is out of date");
+    }
+    if (loads.sealsAnyOf(events)) {
+      return tryAgain(StagedLoads.SEALED);
     }
     // The ledger is told every numbered name, so a write is judged before it gives any.
     Optional<BatchOutcome> refusal =

@@ -1,6 +1,7 @@
 package org.halvern.site.write;
 
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -15,6 +16,8 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.halvern.formats.DerivedTags;
 import org.halvern.formats.EventSource;
+import org.halvern.formats.source.Doubts;
+import org.halvern.formats.source.LeftRow;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadOrder.PatientIds;
 import org.halvern.formats.source.LoadReport;
@@ -25,6 +28,7 @@ import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 import org.halvern.node.work.MemoryBudget;
 import org.halvern.replication.Witness;
+import org.halvern.site.proto.HoldLoad;
 import org.halvern.site.proto.LoadCounts;
 import org.halvern.site.proto.Logged;
 import org.halvern.site.proto.Source;
@@ -263,7 +267,11 @@ public final class BulkLoader {
                 found -> reserve(room, found));
             reserve(room, difference.addedCount());
             LoadReport expected = difference.report(0, difference.addedCount(), 0);
-            if (checkOnly) {
+            if (difference.isStopped() && extent == Extent.HOLD) {
+              return held(expected, "", difference);
+            } else if (difference.isStopped()) {
+              throw expected.refusal();
+            } else if (checkOnly) {
               return new LoadOutcome(expected, null, difference.crosscheck());
             }
             change.setCounts(countsOf(expected, difference.addedCount()));
@@ -277,12 +285,18 @@ public final class BulkLoader {
                   room.close();
                   List<Path> files = Folders.list(folder.resolve(FILES));
                   return extent == Extent.HOLD
-                      ? new LoadOutcome(
-                          expected, Long.toString(commits.stage(files, change.build())), null)
+                      ? held(
+                          expected, Long.toString(commits.stage(files, change.build())), difference)
                       : outcomeOf(commits.commit(files, change.build()), difference);
                 });
           }
         });
+  }
+
+  private static LoadOutcome held(LoadReport expected, String id, Difference difference) {
+    List<Long> candidates = Longs.asList(difference.candidates().toLongArray());
+    return new LoadOutcome(
+        expected, new LoadOutcome.Pending(id, difference.leftRows(), candidates), null);
   }
 
   private LoadOutcome outcomeOf(Logged logged, Difference difference) {
@@ -306,6 +320,21 @@ public final class BulkLoader {
   public LoadReport adopt(ChangeRequest asked, long heldId) throws IOException {
     SourceChange change = changeOf(asked, source(asked.source())).build();
     return erasingNamesIfRefused(() -> commits.report(commits.adoptHeld(heldId, change)));
+  }
+
+  /**
+   * Holds on to a load. Returns the rows that it removes and that were corrected after it was
+   * compared, if it is now sealed.
+   */
+  public List<LeftRow> hold(String site, HoldLoad hold) {
+    commits.hold(hold);
+    return hold.getSeals() ? commits.lateCorrectionsOf(hold.getLoadId()).leftRows(site) : List.of();
+  }
+
+  /** Sets a sealed load against rows that have left this site or another. */
+  public Doubts doubtsOf(String site, long heldId, List<LeftRow> rows) {
+    commits.catchUp();
+    return commits.lateCorrectionsOf(heldId).doubtsOf(site, rows);
   }
 
   /** Drops a load that was held, and the names of the patients that only it had. */

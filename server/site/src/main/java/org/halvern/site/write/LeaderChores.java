@@ -11,6 +11,7 @@ import org.halvern.ledger.wire.Standing;
 import org.halvern.node.Deadline;
 import org.halvern.replication.Mark;
 import org.halvern.site.proto.Command;
+import org.halvern.site.proto.HoldLoad;
 import org.halvern.site.state.Contents;
 import org.halvern.site.state.SiteState;
 
@@ -27,13 +28,13 @@ public final class LeaderChores {
   private final Reporter reporter;
   private final IntSupplier ledgerEpoch;
   private final Duration orphanAge;
-  private final Map<Long, Deadline> orphanedAt = new HashMap<>();
+  private final Map<HoldLoad, Deadline> orphanedAt = new HashMap<>();
   private Deadline idleReport = Deadline.now();
 
   /**
    * @param ledgerEpoch the highest that this replica has heard of
-   * @param orphanAge a prepared load that nobody adopts for this long is dropped. Dropping one too
-   *     early only makes its client send it again.
+   * @param orphanAge a prepared load that nobody adopts or holds on to for this long is dropped.
+   *     Dropping one too early only makes its client send it again.
    */
   public LeaderChores(
       SiteLog log,
@@ -53,7 +54,7 @@ public final class LeaderChores {
     if (log.replica().isLeader()) {
       Contents contents = state.contents();
       Deadline deadline = Deadline.after(EventWriter.TIMEOUT);
-      dropOrphans(contents.loads().preparedIds(), deadline);
+      dropOrphans(contents.loads().prepared(), deadline);
       report(contents, deadline);
       respell(contents, deadline);
     } else {
@@ -98,11 +99,11 @@ public final class LeaderChores {
     }
   }
 
-  private void dropOrphans(List<Long> prepared, Deadline deadline) {
+  private void dropOrphans(List<HoldLoad> prepared, Deadline deadline) {
     orphanedAt.keySet().retainAll(prepared);
-    for (long loadId : prepared) {
-      if (orphanedAt.computeIfAbsent(loadId, _ -> Deadline.after(orphanAge)).passed()) {
-        log.record(Command.newBuilder().setDropLoad(loadId), deadline);
+    for (HoldLoad load : prepared) {
+      if (orphanedAt.computeIfAbsent(load, _ -> Deadline.after(orphanAge)).passed()) {
+        log.record(Command.newBuilder().setDropLoad(load.getLoadId()), deadline);
       }
     }
   }

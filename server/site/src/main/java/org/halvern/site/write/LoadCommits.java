@@ -12,6 +12,7 @@ import org.halvern.model.Refusal;
 import org.halvern.node.Deadline;
 import org.halvern.replication.Mark;
 import org.halvern.site.proto.Command;
+import org.halvern.site.proto.HoldLoad;
 import org.halvern.site.proto.LoadCounts;
 import org.halvern.site.proto.Logged;
 import org.halvern.site.proto.SourceChange;
@@ -19,6 +20,7 @@ import org.halvern.site.proto.StagedLoad;
 import org.halvern.site.proto.Verdict;
 import org.halvern.site.source.HandOver;
 import org.halvern.site.state.Commands;
+import org.halvern.site.state.LateCorrections;
 import org.halvern.site.state.SiteState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +29,9 @@ import org.slf4j.LoggerFactory;
 record LoadCommits(SiteLog log, SiteState state) {
   private static final Logger LOG = LoggerFactory.getLogger(LoadCommits.class);
   private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(60);
+
+  private static final String CHANGED =
+      "the source has been loaded or unloaded since that generation";
 
   /** The slowest link between replicas on which a load should still succeed. */
   private static final long SLOWEST_BYTES_PER_SECOND = 1 << 20;
@@ -74,6 +79,33 @@ record LoadCommits(SiteLog log, SiteState state) {
         .orElseThrow(() -> new Refusal(ErrorCode.SOURCE_CHANGED, verdict.getTryAgain()));
   }
 
+  /** Is refused as {@link #adoptHeld} is. Returns once this replica has applied the entry. */
+  void hold(HoldLoad hold) {
+    Logged logged =
+        log.commit(Command.newBuilder().setHoldLoad(hold), Deadline.after(COMMIT_TIMEOUT));
+    Verdict verdict = logged.getVerdict();
+    if (!verdict.hasStored() || verdict.getRepeated()) {
+      throw new Refusal(
+          ErrorCode.SOURCE_CHANGED, verdict.hasTryAgain() ? verdict.getTryAgain() : CHANGED);
+    }
+    log.replica().await(SiteLog.markOf(logged), COMMIT_TIMEOUT);
+  }
+
+  LateCorrections lateCorrectionsOf(long loadId) {
+    return state
+        .contents()
+        .loads()
+        .lateCorrectionsOf(loadId)
+        .orElseThrow(() -> new Refusal(ErrorCode.SOURCE_CHANGED, "the load is no longer held"));
+  }
+
+  /** An empty entry gives a mark that lies after all that is committed, and so does the replica. */
+  Mark catchUp() {
+    Mark after = log.record(SiteLog.nothing(), Deadline.after(EventWriter.TIMEOUT));
+    log.replica().await(after, EventWriter.TIMEOUT);
+    return after;
+  }
+
   void drop(long loadId) {
     Mark dropped =
         log.record(Command.newBuilder().setDropLoad(loadId), Deadline.after(COMMIT_TIMEOUT));
@@ -86,9 +118,7 @@ record LoadCommits(SiteLog log, SiteState state) {
     if (verdict.isEmpty()) {
       return Optional.empty();
     }
-    // An empty entry gives a mark that lies after whatever was just read.
-    Mark after = log.record(SiteLog.nothing(), Deadline.after(EventWriter.TIMEOUT));
-    log.replica().await(after, EventWriter.TIMEOUT);
+    Mark after = catchUp();
     return state
         .contents()
         .finished()
@@ -100,8 +130,7 @@ record LoadCommits(SiteLog log, SiteState state) {
   LoadReport report(Logged logged) {
     Verdict verdict = logged.getVerdict();
     if (verdict.hasSourceChanged()) {
-      throw new Refusal(
-          ErrorCode.SOURCE_CHANGED, "the source has been loaded or unloaded since that generation");
+      throw new Refusal(ErrorCode.SOURCE_CHANGED, CHANGED);
     }
     if (verdict.hasForgotten()) {
       throw new Refusal(

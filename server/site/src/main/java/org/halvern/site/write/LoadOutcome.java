@@ -2,20 +2,29 @@ package org.halvern.site.write;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.util.List;
 import org.halvern.formats.source.Crosscheck;
+import org.halvern.formats.source.LeftRow;
 import org.halvern.formats.source.LoadReport;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The reply to a load.
  *
- * @param held if the load does not count yet, the id by which to adopt or drop it
+ * @param pending set if it was to be held, and has not counted
  * @param crosscheck if it was only checked, what the other sites of a dealt load must know
  */
 public record LoadOutcome(
     @JsonUnwrapped LoadReport report,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String held,
+    @JsonUnwrapped @Nullable Pending pending,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Crosscheck crosscheck) {
+  /**
+   * @param held the id by which to adopt or drop it; empty if a stop has kept it from being held
+   * @param candidates the words of a bit set of places in the load. Those events may be rows that
+   *     release 0.2 retracted
+   */
+  public record Pending(String held, List<LeftRow> left, List<Long> candidates) {}
+
   LoadOutcome(LoadReport report) {
     this(report, null, null);
   }

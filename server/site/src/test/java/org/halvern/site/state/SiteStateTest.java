@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -35,6 +36,7 @@ import org.halvern.site.proto.Command;
 import org.halvern.site.proto.CorrectionPart;
 import org.halvern.site.proto.Decisions;
 import org.halvern.site.proto.FinishedChangesState;
+import org.halvern.site.proto.HoldLoad;
 import org.halvern.site.proto.NewPatients;
 import org.halvern.site.proto.PartWrite;
 import org.halvern.site.proto.SourceChange;
@@ -424,18 +426,52 @@ class SiteStateTest {
         .hasMessageStartingWith("a log entry has format 4, but this release reads format 3");
   }
 
+  @Test
+  void aSealedLoadPutsOffCorrectionsOfTheRowsThatItRemoves() throws IOException {
+    Details ofRow = Details.NONE.withTags(ImmutableSortedMap.of("table", "t")).withSource("omop");
+    List<String> ids = List.of("AAAAAAAAAAAAAA", "BBBBBBBBBBBBBB");
+    stage(6, ids.stream().map(id -> event(id, 1, "p1").with(ofRow)).toList());
+    apply(Command.newBuilder().setAdoptLoad(6));
+    var change =
+        SourceChange.newBuilder().setSource("omop").setRemoves(true).setComparedAt(position);
+    stage(7, change.build(), bulk -> bulk.remove(ids.getFirst()));
+    Event ofRemoved = event(ids.getFirst(), 2, "p2");
+
+    apply(hold(2, /* seals= */ true));
+    apply(hold(1, /* seals= */ false));
+    restartFromCheckpoint();
+
+    assertThat(apply(writes(write(ofRemoved))).getFirst().hasTryAgain()).isTrue();
+    assertThat(apply(part("c", ofRemoved)).getFirst().hasTryAgain()).isTrue();
+    assertThat(state.contents().store().patients().nextNumber()).isEqualTo(1);
+    assertThat(apply(writes(write(Event.retraction(ids.getLast(), 2)))).getFirst().getStored())
+        .isEqualTo(1);
+    apply(hold(3, /* seals= */ false));
+    assertThat(apply(writes(write(ofRemoved))).getFirst().getStored()).isEqualTo(1);
+  }
+
+  private static Command.Builder hold(long step, boolean seals) {
+    return Command.newBuilder()
+        .setHoldLoad(HoldLoad.newBuilder().setLoadId(7).setStep(step).setSeals(seals));
+  }
+
   private void stage(long loadId, List<Event> events) throws IOException {
+    stage(loadId, SourceChange.getDefaultInstance(), bulk -> events.forEach(bulk::add));
+  }
+
+  private void stage(long loadId, SourceChange change, Consumer<BulkWriter> content)
+      throws IOException {
     Path upload = Files.createTempDirectory(folder, "upload");
     try (BulkWriter bulk =
         new BulkWriter(
             upload,
             names -> names.stream().mapToInt(state.contents().store().patients()::number).toArray(),
             OPTIONS)) {
-      events.forEach(bulk::add);
+      content.accept(bulk);
       bulk.finish();
     }
     List<Path> files = Folders.list(upload);
-    StagedLoad.Builder load = StagedLoad.newBuilder().setLoadId(loadId);
+    StagedLoad.Builder load = StagedLoad.newBuilder().setLoadId(loadId).setChange(change);
     files.forEach(file -> load.addFileNames(file.getFileName().toString()));
     byte[] command = Commands.encode(Command.newBuilder().setStageLoad(load));
     state.apply(new LogEntry(next(), ByteBuffer.wrap(command), files));

@@ -1,0 +1,301 @@
+package org.halvern.cli.load;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Sets;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.halvern.cli.common.ProgressDisplay;
+import org.halvern.client.HeldLoad;
+import org.halvern.client.SiteSource;
+import org.halvern.formats.source.Doubts;
+import org.halvern.formats.source.LeftRow;
+import org.halvern.formats.source.LoadOrder;
+import org.halvern.formats.source.LoadReport;
+import org.halvern.model.ErrorCode;
+import org.halvern.model.Refusal;
+
+/**
+ * Saves the shares of one data set so that no site counts its own before all have agreed. Each site
+ * holds its share, and then seals it, which puts off corrections of the rows that it removes. The
+ * sites look for each other's corrected rows among their new ones, and only then adopt. Once only.
+ */
+final class JointSave {
+  static final String NOTHING_SAVED = "Nothing of this data set was saved.";
+
+  private static final int SITES_AT_ONCE = 4;
+  private static final int SECONDS_BETWEEN_RENEWALS = 60;
+
+  private final List<SiteShare> shares;
+  private final PrintWriter out;
+  private final PrintWriter err;
+  private final Map<SiteShare, HeldLoad> held = new ConcurrentHashMap<>();
+  private final Map<SiteShare, LoadReport> saved = new ConcurrentHashMap<>();
+
+  /** The rows that the sites were told of with their shares. */
+  private final Set<LeftRow> told = new LinkedHashSet<>();
+
+  /** The rows that the sites which have saved were set against, or have lost. */
+  private final Set<LeftRow> agreed = new LinkedHashSet<>();
+
+  private boolean mayHaveCounted;
+  private String lastObstacle = "";
+
+  JointSave(List<SiteShare> shares, PrintWriter out, PrintWriter err) {
+    this.shares = shares;
+    this.out = out;
+    this.err = err;
+  }
+
+  /**
+   * Returns a report for each share. A refusal says what has been saved.
+   *
+   * @param lastCheck runs once the network knows the load's patients and before any site adopts it,
+   *     and again whenever a share has been sent again
+   */
+  List<LoadReport> save(Function<SiteShare, LoadOrder> orderAt, Runnable lastCheck)
+      throws IOException {
+    ScheduledExecutorService renewals =
+        Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
+    var _ =
+        renewals.scheduleWithFixedDelay(
+            this::renew, SECONDS_BETWEEN_RENEWALS, SECONDS_BETWEEN_RENEWALS, TimeUnit.SECONDS);
+    try {
+      for (int attempt = 0; saved.size() < shares.size(); attempt++) {
+        if (attempt == SiteSource.MAX_ATTEMPTS) {
+          throw new Refusal(
+              Refusal.Kind.UNAVAILABLE,
+              "other loads or writes keep changing the source: " + lastObstacle);
+        }
+        hold(orderAt);
+        lastCheck.run();
+        sealAndAdopt(orderAt.apply(shares.getFirst()).confirmed());
+      }
+      return shares.stream().map(share -> requireNonNull(saved.get(share))).toList();
+    } catch (Refusal refusal) {
+      throw adding(refusal, outcome());
+    } finally {
+      renewals.shutdownNow();
+      held.values().forEach(HeldLoad::drop);
+    }
+  }
+
+  private void hold(Function<SiteShare, LoadOrder> orderAt) throws IOException {
+    send(orderAt);
+    boolean isStopped = held.values().stream().anyMatch(HeldLoad::isStopped);
+    Set<LeftRow> left = leftWhenCompared();
+    // Only a comparison finds what may be an unknown row, and a stopped site holds nothing to ask.
+    if (shares.size() > 1
+        && Sets.difference(left, told).stream()
+            .anyMatch(row -> isStopped || row.isOfEarlierRelease())) {
+      told.addAll(left);
+      held.values().forEach(HeldLoad::drop);
+      held.clear();
+      send(orderAt);
+    }
+    if (held.values().stream().anyMatch(HeldLoad::isStopped)) {
+      throw stopsWhenCompared().refusal();
+    }
+  }
+
+  private void send(Function<SiteShare, LoadOrder> orderAt) {
+    List<LeftRow> left = List.copyOf(told);
+    atEach(
+        "Sending to sites",
+        unsaved().stream().filter(share -> !held.containsKey(share)).toList(),
+        share -> {
+          HeldLoad load = share.hold(orderAt.apply(share).withLeftElsewhere(left));
+          if (load.hasCounted()) {
+            saved.put(share, load.report());
+          } else {
+            held.put(share, load);
+          }
+        });
+  }
+
+  private void sealAndAdopt(boolean isConfirmed) throws IOException {
+    Set<LeftRow> late = ConcurrentHashMap.newKeySet();
+    boolean areSealed = atEachHeld("Sealing", (_, load) -> late.addAll(load.seal()));
+    StopList stops = stopsWhenCompared();
+    if (!areSealed || !findDoubts(late, stops)) {
+      atEachHeld("Unsealing", (_, load) -> load.unseal());
+      return;
+    } else if (!stops.isEmpty() && !isConfirmed) {
+      throw stops.refusal();
+    }
+    stops.printOverridden(out);
+    agreed.addAll(leftWhenCompared());
+    agreed.addAll(late);
+    mayHaveCounted = true;
+    atEachHeld(
+        "Saving",
+        (share, load) -> {
+          saved.put(share, load.adopt());
+          held.remove(share);
+        });
+    mayHaveCounted = !saved.isEmpty();
+  }
+
+  /** Returns whether every site still holds its share. */
+  private boolean findDoubts(Set<LeftRow> late, StopList stops) {
+    Set<LeftRow> left = Sets.union(Sets.union(leftWhenCompared(), late), agreed);
+    Map<SiteShare, Doubts> doubts = new ConcurrentHashMap<>();
+    boolean areHeld =
+        left.isEmpty()
+            || atEachHeld(
+                "Checking corrections",
+                (share, load) ->
+                    doubts.put(
+                        share,
+                        load.doubtsOf(
+                            left.stream()
+                                .filter(
+                                    row -> !row.site().equals(share.site()) || late.contains(row))
+                                .toList())));
+    Map<String, SiteShare> bySite =
+        shares.stream().collect(Collectors.toMap(SiteShare::site, share -> share));
+    Set<String> repeated =
+        doubts.values().stream()
+            .flatMap(found -> found.repeated().stream())
+            .collect(Collectors.toSet());
+    for (LeftRow row : left) {
+      if (repeated.contains(row.id())
+          && !requireNonNull(bySite.get(row.site())).knewCorrection(row.id())) {
+        throw new Refusal(
+            Refusal.Kind.BAD_INPUT,
+            "site %s took a correction of the event %s after its row was dealt to another site; run the load again"
+                .formatted(row.site(), row.id()));
+      }
+    }
+    doubts.values().forEach(found -> stops.add(found.stops()));
+    if (!saved.isEmpty()) {
+      stops.add(
+          Sets.difference(left, agreed).stream()
+              .map(
+                  row ->
+                      ("the event %s at site %s was corrected or retracted by id after another site had saved its share,"
+                              + " which may have its row in a changed form. Correct it there too, or give --yes")
+                          .formatted(row.id(), row.site()))
+              .toList());
+    }
+    return areHeld;
+  }
+
+  private Set<LeftRow> leftWhenCompared() {
+    return held.values().stream().flatMap(load -> load.left().stream()).collect(Collectors.toSet());
+  }
+
+  private StopList stopsWhenCompared() {
+    var stops = new StopList();
+    for (SiteShare share : shares) {
+      HeldLoad load = held.get(share);
+      if (load != null) {
+        stops.add(load.report().stops());
+        stops.addCandidates(share, load.candidates());
+      }
+    }
+    return stops;
+  }
+
+  /** The first sites may wait long for the last. */
+  private void renew() {
+    for (HeldLoad load : held.values()) {
+      try {
+        load.renew();
+      } catch (Refusal _) {
+        // Sealing it will tell.
+      }
+    }
+  }
+
+  private List<SiteShare> unsaved() {
+    return shares.stream().filter(share -> !saved.containsKey(share)).toList();
+  }
+
+  private String outcome() {
+    return !mayHaveCounted && saved.isEmpty()
+        ? NOTHING_SAVED
+        : "Not acknowledged by: %s. Any other site has saved its share; running the same command again is safe."
+            .formatted(unsaved().stream().map(SiteShare::site).collect(Collectors.joining(", ")));
+  }
+
+  /** Returns false if a site no longer holds its share, which must then be sent again. */
+  private boolean atEachHeld(String title, BiConsumer<SiteShare, HeldLoad> call) {
+    List<String> obstacles = new CopyOnWriteArrayList<>();
+    atEach(
+        title,
+        shares.stream().filter(held::containsKey).toList(),
+        share -> {
+          try {
+            call.accept(share, requireNonNull(held.get(share)));
+          } catch (Refusal refusal) {
+            if (refusal.code() != ErrorCode.SOURCE_CHANGED) {
+              throw refusal;
+            }
+            held.remove(share);
+            obstacles.add(String.valueOf(refusal.getMessage()));
+          }
+        });
+    lastObstacle = obstacles.isEmpty() ? lastObstacle : obstacles.getFirst();
+    return obstacles.isEmpty();
+  }
+
+  /** Ends once every call has, and is then refused for every site's reason. */
+  void atEach(String title, Collection<SiteShare> some, Consumer<SiteShare> call) {
+    List<CompletableFuture<Void>> calls;
+    try (var progress = ProgressDisplay.of(err, title, some.size());
+        ExecutorService senders = Executors.newFixedThreadPool(SITES_AT_ONCE)) {
+      calls =
+          some.stream()
+              .map(share -> CompletableFuture.runAsync(() -> call.accept(share), senders))
+              .map(result -> result.whenComplete((_, _) -> progress.add(1)))
+              .toList();
+    }
+    List<Refusal> refusals = new ArrayList<>();
+    for (CompletableFuture<Void> result : calls) {
+      try {
+        join(result);
+      } catch (Refusal refusal) {
+        refusals.add(refusal);
+      }
+    }
+    if (!refusals.isEmpty()) {
+      throw new Refusal(
+          refusals.getFirst().code(),
+          refusals.stream()
+              .map(Refusal::getMessage)
+              .distinct()
+              .collect(Collectors.joining(System.lineSeparator())));
+    }
+  }
+
+  static <T> T join(CompletableFuture<T> result) {
+    try {
+      return result.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof Refusal refusal ? refusal : e;
+    }
+  }
+
+  static Refusal adding(Refusal refusal, String outcome) {
+    return new Refusal(refusal.code(), refusal.getMessage() + System.lineSeparator() + outcome);
+  }
+}

@@ -1,0 +1,130 @@
+package org.halvern.site.state;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.halvern.formats.EventTimes;
+import org.halvern.formats.dataset.Codes;
+import org.halvern.formats.source.Declared;
+import org.halvern.formats.source.LeftRow;
+import org.halvern.formats.source.Original;
+import org.halvern.model.Event;
+
+/** Names the events of a load that may be corrected rows in another form. Safe for many threads. */
+public final class Suspects {
+  private static final Set<String> OF_A_STAY =
+      Stream.of(Codes.ADMISSION, Codes.STAY, Codes.DISCHARGE, Codes.ICU_TRANSFER)
+          .map(Original::digestOf)
+          .collect(Collectors.toUnmodifiableSet());
+
+  private final String site;
+  private final Set<String> wanted;
+
+  /** For each of the {@link LeftRow#keys}, a new event that has it. */
+  private final Map<String, Event> newcomers = new ConcurrentHashMap<>();
+
+  public Suspects(String site, Collection<LeftRow> rows) {
+    this.site = site;
+    wanted = rows.stream().flatMap(row -> row.keys().stream()).collect(Collectors.toSet());
+  }
+
+  /** Such an event says something of its own, so it is no other code for an event, nor has one. */
+  public static boolean isCodeOfStay(String digest) {
+    return OF_A_STAY.contains(digest);
+  }
+
+  /**
+   * @param isOfResource whether the row is FHIR's. That keeps its id when it changes, unless it is
+   *     part of a stay and another Encounter comes to give it
+   */
+  public static LeftRow leftRow(String site, Original row, Event correction, boolean isOfResource) {
+    // The extract may come to say what the correction does.
+    Stream<String> keys =
+        isOfResource
+            ? Stream.of(row.patient() + row.code()).filter(_ -> isCodeOfStay(row.code()))
+            : Stream.concat(
+                LeftRow.keysOf(row).stream(),
+                correction.deleted() ? Stream.of() : LeftRow.keysOf(correction).stream());
+    return new LeftRow(site, row.id(), keys.distinct().toList(), false);
+  }
+
+  /** The digests of the patients whose events may be among them. */
+  public Set<String> patients() {
+    return wanted.stream().map(LeftRow::patientOf).collect(Collectors.toSet());
+  }
+
+  public void noteNew(Event event) {
+    if (!wanted.isEmpty()) {
+      LeftRow.keysOf(event).stream()
+          .filter(wanted::contains)
+          .forEach(key -> newcomers.putIfAbsent(key, event));
+    }
+  }
+
+  public boolean hasAnyFor(LeftRow row) {
+    return row.keys().stream().anyMatch(newcomers::containsKey);
+  }
+
+  /** Why the load must stop for those rows, if it must. */
+  public List<String> stopsFor(Collection<LeftRow> left) {
+    List<String> pairs = new ArrayList<>();
+    left.forEach(
+        row -> likeliest(row).forEach(event -> pairs.add(nameOf(row) + ": " + nameOf(event))));
+    return pairs.isEmpty()
+        ? List.of()
+        : List.of(
+            ("these events were corrected or retracted by id, and their rows have left the extract. For"
+                    + " each, a new row of the same patient and code has come, which may be the same one,"
+                    + " changed. Give --yes to save those beside the corrections, and retract by its new"
+                    + " id any that is the same:%s")
+                .formatted(listed(pairs)));
+  }
+
+  /** The command lists the new events, since they may be more than a site has room for. */
+  public static String stopForUnknown(Collection<LeftRow> unknown) {
+    return ("these events were retracted under release 0.2.0, and this extract lacks their rows. If one"
+            + " has changed or was renumbered, it may be any of the new events. Load the last extract"
+            + " first with --replace. Or give --yes, and retract by its new id any that is the same:%s")
+        .formatted(listed(unknown.stream().map(Suspects::nameOf).toList()));
+  }
+
+  /** The longest key is that of the same date and value. */
+  private List<Event> likeliest(LeftRow row) {
+    List<String> met = row.keys().stream().filter(newcomers::containsKey).toList();
+    int longest = met.stream().mapToInt(String::length).max().orElse(0);
+    return met.stream()
+        .filter(key -> key.length() == longest)
+        .map(key -> requireNonNull(newcomers.get(key)))
+        .distinct()
+        .toList();
+  }
+
+  private static String nameOf(LeftRow row) {
+    return row.id() + " at site " + row.site();
+  }
+
+  private String nameOf(Event event) {
+    return "the event %s at site %s, %s on %s in %s"
+        .formatted(
+            event.id(),
+            site,
+            event.code(),
+            EventTimes.formatDate(event.localDate()),
+            event.details().tags().get(Declared.TABLE_TAG));
+  }
+
+  private static String listed(List<String> lines) {
+    return lines.stream()
+        .distinct()
+        .sorted()
+        .map(line -> System.lineSeparator() + "  " + line)
+        .collect(Collectors.joining());
+  }
+}

@@ -75,7 +75,7 @@ final class CorrectedWhileDealtTest {
 
     assertThat(retracting(List.of(row), request, same, "--seed", "2", "--yes").expect(2).err())
         .contains("run the load again");
-    deal(same, "--seed", "2").succeeded();
+    deal(same, "--seed", "2", "--yes").succeeded();
     assertThat(sites.events())
         .hasSize(ROWS - 1)
         .noneMatch(event -> event.patient().equals(row.patient()));

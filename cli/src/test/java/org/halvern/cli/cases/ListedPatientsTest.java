@@ -15,6 +15,7 @@ import java.util.Map;
 import org.halvern.client.SiteSource;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.EventStream;
+import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.source.KeptRows;
 import org.halvern.formats.source.ListedPatient;
 import org.halvern.formats.source.LoadOrder;
@@ -24,6 +25,7 @@ import org.halvern.formats.source.LoadReport;
 import org.halvern.formats.source.RowIds;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
+import org.halvern.model.Times;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -96,6 +98,53 @@ final class ListedPatientsTest {
     assertThatThrownBy(() -> add(ofPatients(1, 2), listed("p1")))
         .hasMessageContaining("one whole extract");
     assertThat(sites.events()).hasSize(2);
+  }
+
+  @Test
+  void aCorrectedDischargeFollowsItsFormerIdAndLeavesItsEncounter() {
+    String formerId = RowIds.ofResource("Encounter", "first", 1);
+    Event admission = joint("first", 0, Codes.ADMISSION, 1);
+    addEncounters(ofAll(0, 1), admission, joint("first", 1, Codes.DISCHARGE, 9));
+    sites.write("a", retraction(sites.only("p1", Codes.DISCHARGE)));
+    Event moved = joint("second", 0, Codes.DISCHARGE, 9);
+    Event[] parted = {
+      listed("p1"),
+      admission,
+      joint("first", 1, Codes.DISCHARGE, 3),
+      moved.withId(RowIds.withPrevious(moved.id(), formerId))
+    };
+
+    for (int change = 2; change <= 3; change++) {
+      addEncounters(ofPatients(change - 1, change), parted);
+      assertThat(sites.with(Codes.DISCHARGE)).containsExactly("p1 1970-01-04");
+    }
+  }
+
+  @Test
+  void aFormerIdDoesNotTakeTheCorrectionOfALaterEventInThatPlace() {
+    Event moved = joint("second", 0, Codes.DISCHARGE, 9);
+    Event later = joint("first", 0, Codes.DISCHARGE, 3);
+    Event[] parted = {
+      listed("p1"), later, moved.withId(RowIds.withPrevious(moved.id(), later.id()))
+    };
+    addEncounters(ofPatients(0, 1), parted);
+    sites.events().stream()
+        .filter(event -> event.time() == later.time())
+        .forEach(event -> sites.write("a", retraction(event)));
+
+    addEncounters(ofPatients(1, 2), parted);
+
+    assertThat(sites.with(Codes.DISCHARGE)).containsExactly("p1 1970-01-10");
+  }
+
+  private void addEncounters(KeptRows kept, Event... events) {
+    send(order(Kind.RESOURCES, Mode.UNSAID, List.of("Encounter")).with(kept), events);
+  }
+
+  private static Event joint(String encounter, int place, String code, int day) {
+    Details details = Details.NONE.withTags(ImmutableSortedMap.of("table", "Encounter"));
+    String id = RowIds.ofResource("Encounter", encounter, place);
+    return EventFields.of(id, 1, "p1", code, day * Times.SECONDS_PER_DAY, Double.NaN, "", details);
   }
 
   private LoadReport add(KeptRows kept, Event... events) {

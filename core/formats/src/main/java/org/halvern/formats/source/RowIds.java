@@ -25,12 +25,13 @@ import org.halvern.model.Event;
  * that in, and stores 14 characters.
  *
  * <pre>
- * id = ( "c" content:14 | "r" resource:13 ordinal ) { " " formerId | " e" formerId | " u" }
+ * id = ( "c" content:14 | "r" resource:13 ordinal ) { " " formerId | " e" formerId | " u" | " k" }
  * </pre>
  *
  * <p>A former id is one that release 0.1 stored, which starts with "h", or one of these that a
  * later release gave the same row. After "e" stands that of the event which ends this span, and "u"
- * marks an event that takes its date from the patient's other rows.
+ * marks an event that takes its date from the patient's other rows. "k" marks one whose row is
+ * kept, and not in the delta itself.
  *
  * <p>Stored ids depend on these hashes. Changing one would undo corrections made by id.
  */
@@ -41,6 +42,7 @@ public final class RowIds {
   static final String OF_FIRST_RELEASE = "h";
   static final String BEFORE_FORMER_END = "e";
   static final String UNDATED = "u";
+  static final String ONLY_KEPT = "k";
   public static final int CONTENT_CHARS = 14;
   static final int RESOURCE_CHARS = 13;
 
@@ -130,6 +132,14 @@ public final class RowIds {
     return id + BEFORE_FORMER + UNDATED;
   }
 
+  public static String asOnlyKept(String id) {
+    return id + BEFORE_FORMER + ONLY_KEPT;
+  }
+
+  public static boolean isOnlyKept(String id) {
+    return id.indexOf(BEFORE_FORMER) >= 0 && WORDS.splitToStream(id).anyMatch(ONLY_KEPT::equals);
+  }
+
   /** Those of its former ids that the first release stored. */
   public static List<String> ofFirstRelease(String id) {
     return WORDS.splitToStream(id).filter(word -> word.startsWith(OF_FIRST_RELEASE)).toList();
@@ -155,6 +165,20 @@ public final class RowIds {
         .splitToStream(id)
         .filter(word -> !word.startsWith(OF_FIRST_RELEASE) && !word.startsWith(BEFORE_FORMER_END))
         .collect(Collectors.joining(String.valueOf(BEFORE_FORMER)));
+  }
+
+  /** Those of a resource's event's former ids that other resources gave it. */
+  public static List<String> inOtherResources(String id) {
+    return id.indexOf(BEFORE_FORMER) < 0 || id.charAt(0) != OF_RESOURCE
+        ? List.of()
+        : WORDS
+            .splitToStream(id)
+            .filter(
+                word ->
+                    word.length() > 1 + RESOURCE_CHARS
+                        && word.charAt(0) == OF_RESOURCE
+                        && !resourceOf(word).equals(resourceOf(id)))
+            .toList();
   }
 
   /** Without its former ids. */

@@ -105,7 +105,7 @@ public final class StoredIds {
         isUndated = true;
       } else if (word.startsWith(RowIds.BEFORE_FORMER_END)) {
         formerEnd = word.substring(RowIds.BEFORE_FORMER_END.length());
-      } else {
+      } else if (!word.equals(RowIds.ONLY_KEPT)) {
         former.add(formerId(word));
       }
     }

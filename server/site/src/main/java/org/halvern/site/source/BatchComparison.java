@@ -1,6 +1,5 @@
 package org.halvern.site.source;
 
-import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -13,7 +12,6 @@ import org.halvern.formats.source.CorrectedIds;
 import org.halvern.formats.source.HolderRows;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.Original;
-import org.halvern.formats.source.RowIds;
 import org.halvern.formats.source.SkippedRevisions;
 import org.halvern.formats.source.SourceNames;
 import org.halvern.formats.source.StoredIds;
@@ -139,13 +137,11 @@ final class BatchComparison {
     }
   }
 
-  /** For the events that earlier batches left in {@link Differences#ofCorrectedResources}. */
-  static BatchComparison ofWholeResources(List<Event> events, Shared shared) {
+  /** For the events that earlier batches have put off. */
+  static BatchComparison ofPostponed(Differences earlier, Shared shared) {
     try (NewestRows.Finder finder = shared.stored.new Finder()) {
       var batch = new BatchComparison(shared, finder);
-      Multimaps.asMap(Multimaps.index(events, event -> RowIds.resourceOf(event.id())))
-          .values()
-          .forEach(batch.dataSet::takeResource);
+      batch.dataSet.takePostponed(earlier);
       return batch;
     }
   }

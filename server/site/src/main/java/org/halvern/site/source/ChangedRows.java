@@ -4,12 +4,15 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.halvern.formats.source.CorrectedIds;
 import org.halvern.formats.source.LeftRow;
@@ -32,6 +35,9 @@ final class ChangedRows {
   /** The corrected rows that the last extract had. */
   private final Map<LeftRow, Original> corrected = new LinkedHashMap<>();
 
+  /** By their ids, those of their keys that are of a code and its date. */
+  private final Map<String, List<String>> keysOfDate = new HashMap<>();
+
   /** The ids of those that release 0.2 corrected, whose source is not known. */
   private final Set<String> ofAnySource = new HashSet<>();
 
@@ -44,6 +50,9 @@ final class ChangedRows {
 
   /** The places in the load of the events that the site has under no id. */
   private final BitSet newRows = new BitSet();
+
+  /** The ids of the corrected rows that a delta has only from the kept ones. */
+  private final Set<String> onlyKept = ConcurrentHashMap.newKeySet();
 
   private boolean suspectsNewRows;
 
@@ -115,12 +124,21 @@ final class ChangedRows {
             || request.order().tables().contains(original.table())
             || hidesDeathOfPerson(original))) {
       LeftRow row = Suspects.leftRow(request.site(), original, correction, isOfResources());
-      corrected.put(isOfResources() ? row : inDelta(row, original, correction), original);
+      keysOfDate.put(
+          id,
+          Stream.concat(
+                  Stream.of(original),
+                  Stream.of(correction)
+                      .filter(form -> !form.deleted())
+                      .map(form -> Original.of(id, form)))
+              .flatMap(form -> form.aliases().stream().limit(1).map(code -> form.patient() + code))
+              .toList());
+      corrected.put(isOfResources() ? row : inDelta(row, original), original);
     }
   }
 
   /** In a delta, a new result of another date is just that, unless it has the row's key. */
-  private LeftRow inDelta(LeftRow row, Original original, Event correction) {
+  private LeftRow inDelta(LeftRow row, Original original) {
     boolean needsNoOtherDate =
         ofAnySource.contains(row.id())
             ? !request.hasRowsOfOlderRelease()
@@ -129,16 +147,7 @@ final class ChangedRows {
       return row;
     }
     return new LeftRow(
-        row.site(),
-        row.id(),
-        Stream.concat(
-                Stream.of(original),
-                Stream.of(correction)
-                    .filter(form -> !form.deleted())
-                    .map(form -> Original.of(row.id(), form)))
-            .flatMap(form -> form.aliases().stream().limit(1).map(code -> form.patient() + code))
-            .toList(),
-        false);
+        row.site(), row.id(), Objects.requireNonNull(keysOfDate.get(row.id())), false);
   }
 
   /** The row that was retracted stays on disk until a compaction after its last snapshot. */
@@ -193,8 +202,34 @@ final class ChangedRows {
     }
   }
 
+  /** Any thread may call it. */
+  void noteOnlyKept(String correctedId) {
+    onlyKept.add(correctedId);
+  }
+
+  /**
+   * A delta may have one of these under another key. A result of another date is just a new one.
+   */
+  private List<LeftRow> besideDelta() {
+    return corrected.entrySet().stream()
+        .filter(
+            row ->
+                request.order().mode() == LoadOrder.Mode.ADD
+                    && !isOfResources()
+                    && onlyKept.contains(row.getKey().id()))
+        .map(
+            row ->
+                new LeftRow(
+                    request.site(),
+                    row.getKey().id(),
+                    Objects.requireNonNull(keysOfDate.get(row.getKey().id())),
+                    false))
+        .toList();
+  }
+
   /** Returns the rows that have left, and remembers them, so that each stops one load at most. */
   List<LeftRow> check(StoredCorrections corrections, ReplacedPatients replaced) {
+    List<LeftRow> besideDelta = besideDelta();
     corrected
         .values()
         .removeIf(
@@ -211,7 +246,8 @@ final class ChangedRows {
             corrections.note(original.asLeft());
           }
         });
-    List<LeftRow> own = Stream.concat(corrected.keySet().stream(), old.stream()).toList();
+    List<LeftRow> own =
+        Streams.concat(corrected.keySet().stream(), besideDelta.stream(), old.stream()).toList();
     List<LeftRow> all =
         Streams.stream(Iterables.concat(own, request.order().leftElsewhere())).distinct().toList();
     ofNewEvents

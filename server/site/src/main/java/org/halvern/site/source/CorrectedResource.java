@@ -34,7 +34,7 @@ final class CorrectedResource {
 
   private static final String VISIT_KINDS = "ADT:";
 
-  private record Slot(int ordinal, Event correction, @Nullable Original original) {
+  record Slot(int ordinal, Event correction, @Nullable Original original) {
     /** Null for a retraction that release 0.2 stored. */
     @Nullable String code() {
       return original != null
@@ -68,7 +68,18 @@ final class CorrectedResource {
       NewestRows.Finder finder) {
     this.events = events;
     IntStream.range(0, events.size()).forEach(open::add);
-    for (int ordinal = 0; ordinal < events.size() + MOST_EVENTS_LOST; ordinal++) {
+    slots.addAll(slotsOf(resource, events.size(), corrections, finder));
+  }
+
+  /**
+   * The corrections of a resource.
+   *
+   * @param events about how many it has
+   */
+  static List<Slot> slotsOf(
+      String resource, int events, StoredCorrections corrections, NewestRows.Finder finder) {
+    List<Slot> slots = new ArrayList<>();
+    for (int ordinal = 0; ordinal < events + MOST_EVENTS_LOST; ordinal++) {
       String id = StoredIds.ofResource(resource, ordinal);
       Optional<Event> found = corrections.find(finder, id);
       while (found.isPresent()) {
@@ -79,6 +90,12 @@ final class CorrectedResource {
         found = corrections.find(finder, id);
       }
     }
+    return slots;
+  }
+
+  /** For the corrections of events that other resources now give. */
+  void passOverMoved(Set<String> ids) {
+    slots.removeIf(slot -> ids.contains(slot.correction.id()));
   }
 
   /** Rules out the events that are later versions of the resource's stored and uncorrected ones. */

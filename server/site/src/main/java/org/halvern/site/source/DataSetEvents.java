@@ -1,5 +1,7 @@
 package org.halvern.site.source;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -84,6 +86,8 @@ final class DataSetEvents {
       take(sent, ids, correctionAmong(corrections.idsOf(sent.id()), ids));
     } else if (corrections.mayConcernResourceOf(sent.id())) {
       findings.ofCorrectedResources.add(sent);
+    } else if (MovedJoints.formerIdsOf(sent).stream().anyMatch(corrections::mayConcernResourceOf)) {
+      findings.fromCorrectedResources.add(sent);
     } else {
       take(sent, ids, correctionAmong(ids.former().stream(), ids));
     }
@@ -99,8 +103,34 @@ final class DataSetEvents {
     return sent.deleted() && (Memos.isMemo(sent) || !sent.id().startsWith("c"));
   }
 
+  /** Takes the events that {@link #take} has put off. */
+  void takePostponed(Differences earlier) {
+    Map<String, List<Event>> byResource =
+        Multimaps.asMap(
+            Multimaps.index(earlier.ofCorrectedResources, event -> RowIds.resourceOf(event.id())));
+    var moved = new MovedJoints(corrections, batch.finder, byResource);
+    for (Event sent :
+        Iterables.concat(earlier.ofCorrectedResources, earlier.fromCorrectedResources)) {
+      if (!MovedJoints.formerIdsOf(sent).isEmpty()) {
+        moved.note(sent, isStored(sent));
+      }
+    }
+    byResource.values().forEach(events -> takeResource(events, moved));
+    earlier.fromCorrectedResources.forEach(sent -> takeOfResource(sent, moved.correctionOf(sent)));
+  }
+
+  private boolean isStored(Event joint) {
+    return resources.rowsOf(shared.ids().of(joint.id()).resource()).stream()
+        .map(Row::event)
+        .anyMatch(
+            row ->
+                row.code().equals(joint.code())
+                    && (!row.code().equals(Codes.ICU_TRANSFER)
+                        || row.localDate() == joint.localDate()));
+  }
+
   /** Takes all the events of a resource that may have corrections. */
-  void takeResource(List<Event> sent) {
+  private void takeResource(List<Event> sent, MovedJoints moved) {
     Map<Integer, Event> corrected = new HashMap<>();
     List<Event> stored =
         resources.rowsOf(shared.ids().of(sent.getFirst().id()).resource()).stream()
@@ -110,6 +140,7 @@ final class DataSetEvents {
     for (StoredIds naming : corrections.namings()) {
       String resource = naming.of(sent.getFirst().id()).resource();
       var matcher = new CorrectedResource(sent, resource, corrections, batch.finder);
+      matcher.passOverMoved(moved.taken());
       Optional<String> rival = corrections.rival(naming);
       if (rival.isPresent()) {
         matcher.requireNoTwin(request, rival.get(), stored.isEmpty());
@@ -131,13 +162,22 @@ final class DataSetEvents {
       matcher.match(request).forEach(corrected::putIfAbsent);
     }
     for (int ordinal = 0; ordinal < sent.size(); ordinal++) {
-      Ids ids = shared.ids().of(sent.get(ordinal).id());
-      Event correction = corrected.get(ordinal);
-      take(
-          sent.get(ordinal),
-          ids,
-          correction == null ? correctionAmong(formerIdsInResource(ids), ids) : correction);
+      Event event = sent.get(ordinal);
+      takeOfResource(
+          event, Optional.ofNullable(corrected.get(ordinal)).or(() -> moved.correctionOf(event)));
     }
+  }
+
+  private void takeOfResource(Event sent, Optional<Event> matched) {
+    Ids ids = shared.ids().of(sent.id());
+    List<String> ofOthers =
+        MovedJoints.formerIdsOf(sent).stream().map(id -> shared.ids().of(id).stored()).toList();
+    take(
+        sent,
+        ids,
+        matched.isPresent()
+            ? matched.get()
+            : correctionAmong(formerIdsInResource(ids).filter(id -> !ofOthers.contains(id)), ids));
   }
 
   /** Release 0.2 did not give the event, or left it out for a correction of the first release. */
@@ -207,6 +247,9 @@ final class DataSetEvents {
       noteIfUnmerged(event, ids);
       takeWithdrawal(event, ids);
     } else if (correction != null) {
+      if (RowIds.isOnlyKept(sent.id())) {
+        shared.changedRows().noteOnlyKept(correction.id());
+      }
       noteIfUnmerged(event, ids);
       leaveOut(event, ids, correction);
     } else {

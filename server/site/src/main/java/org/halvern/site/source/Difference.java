@@ -305,9 +305,7 @@ public final class Difference implements Closeable {
               pipeline.add(events.size(), () -> BatchComparison.of(first, events, shared)));
       pipeline.finish();
     }
-    if (!findings.ofCorrectedResources.isEmpty()) {
-      collect(BatchComparison.ofWholeResources(findings.ofCorrectedResources, shared), progress);
-    }
+    collect(BatchComparison.ofPostponed(findings, shared), progress);
   }
 
   private interface Batches {

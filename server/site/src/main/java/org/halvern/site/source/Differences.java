@@ -67,6 +67,9 @@ final class Differences {
   /** As sent, the events of resources with corrections, which are compared a resource at a time. */
   final List<Event> ofCorrectedResources = new ArrayList<>();
 
+  /** Likewise, the events that such a resource gave before. */
+  final List<Event> fromCorrectedResources = new ArrayList<>();
+
   final List<PendingDeath> datedDeaths = new ArrayList<>();
   final List<PendingDeath> deathsWithoutDate = new ArrayList<>();
 
@@ -145,6 +148,8 @@ final class Differences {
     corrected.addAll(more.corrected);
     held.addAll(more.held);
     ofCorrectedResources.addAll(more.ofCorrectedResources);
+    fromCorrectedResources.addAll(more.fromCorrectedResources);
+    more.fromCorrectedResources.forEach(event -> eventBytes += Held.inEvent(event));
     datedDeaths.addAll(more.datedDeaths);
     deathsWithoutDate.addAll(more.deathsWithoutDate);
     more.ofCorrectedResources.forEach(event -> eventBytes += Held.inEvent(event));

@@ -89,6 +89,13 @@ public final class StoredCorrections {
     return Optional.ofNullable(rivals.get(naming));
   }
 
+  /** Those of the source, and of the sources whose place the user has said that it takes. */
+  List<StoredIds> ownNamings() {
+    return namings.stream()
+        .filter(naming -> !presumedNames.containsKey(naming) && !rivals.containsKey(naming))
+        .toList();
+  }
+
   List<StoredIds> namings() {
     return namings;
   }

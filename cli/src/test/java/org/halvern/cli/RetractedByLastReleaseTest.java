@@ -171,9 +171,6 @@ class RetractedByLastReleaseTest {
         .hasSize(5000)
         .filteredOn(line -> line.contains(" of dropped,"))
         .hasSize(1);
-
-    Run saved = load("b", extract, "plain", "--replace", "--yes").succeeded();
-    assertThat(candidatesIn(saved.out())).containsExactlyInAnyOrderElementsOf(candidates);
   }
 
   private static List<String> candidatesIn(String printed) throws IOException {

@@ -56,6 +56,7 @@ final class JointSave {
   /** The rows that the sites which have saved were set against, or have lost. */
   private final Set<LeftRow> agreed = new LinkedHashSet<>();
 
+  private StopList printed = new StopList();
   private boolean mayHaveCounted;
   private String lastObstacle = "";
 
@@ -87,7 +88,9 @@ final class JointSave {
         }
         hold(orderAt);
         lastCheck.run();
-        sealAndAdopt(orderAt.apply(shares.getFirst()).confirmed());
+        // A lone site judges and adopts in one step. Sealing then only ensures that it ends.
+        sealAndAdopt(
+            shares.size() > 1 || attempt > 0, orderAt.apply(shares.getFirst()).confirmed());
       }
       return shares.stream().map(share -> requireNonNull(saved.get(share))).toList();
     } catch (Refusal refusal) {
@@ -131,17 +134,20 @@ final class JointSave {
         });
   }
 
-  private void sealAndAdopt(boolean isConfirmed) throws IOException {
+  private void sealAndAdopt(boolean seals, boolean isConfirmed) throws IOException {
     Set<LeftRow> late = ConcurrentHashMap.newKeySet();
-    boolean areSealed = atEachHeld("Sealing", (_, load) -> late.addAll(load.seal()));
+    boolean areHeld = !seals || atEachHeld("Sealing", (_, load) -> late.addAll(load.seal()));
     StopList stops = stopsWhenCompared();
-    if (!areSealed || !findDoubts(late, stops)) {
+    if (!areHeld || (seals && !findDoubts(late, stops))) {
       atEachHeld("Unsealing", (_, load) -> load.unseal());
       return;
     } else if (!stops.isEmpty() && !isConfirmed) {
       throw stops.refusal();
     }
-    stops.printOverridden(out);
+    if (!stops.isSameAs(printed)) {
+      stops.printOverridden(out);
+      printed = stops;
+    }
     agreed.addAll(leftWhenCompared());
     agreed.addAll(late);
     mayHaveCounted = true;

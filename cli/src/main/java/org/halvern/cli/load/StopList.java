@@ -39,6 +39,10 @@ final class StopList {
     }
   }
 
+  boolean isSameAs(StopList other) {
+    return stops.equals(other.stops) && candidates.equals(other.candidates);
+  }
+
   boolean isEmpty() {
     return stops.isEmpty();
   }

@@ -31,6 +31,7 @@ import org.halvern.formats.source.SupersededIds;
 import org.halvern.formats.source.Withdrawals;
 import org.halvern.model.End;
 import org.halvern.model.Event;
+import org.halvern.model.Qualifiers;
 import org.halvern.model.Refusal;
 import org.halvern.storage.NewestRows.Row;
 import org.halvern.storage.PatientTable;
@@ -89,7 +90,7 @@ final class DataSetEvents {
     } else if (MovedJoints.formerIdsOf(sent).stream().anyMatch(corrections::mayConcernResourceOf)) {
       findings.fromCorrectedResources.add(sent);
     } else {
-      take(sent, ids, correctionAmong(ids.former().stream(), ids));
+      take(sent, ids, correctionAmong(formerIdsInResource(sent, ids), ids));
     }
   }
 
@@ -177,7 +178,8 @@ final class DataSetEvents {
         ids,
         matched.isPresent()
             ? matched.get()
-            : correctionAmong(formerIdsInResource(ids).filter(id -> !ofOthers.contains(id)), ids));
+            : correctionAmong(
+                formerIdsInResource(sent, ids).filter(id -> !ofOthers.contains(id)), ids));
   }
 
   /** Release 0.2 did not give the event, or left it out for a correction of the first release. */
@@ -187,12 +189,16 @@ final class DataSetEvents {
             id -> id.startsWith(ids.resource()) || corrections.find(batch.finder, id).isPresent());
   }
 
-  /** An event falls with another of its resource only until it has been stored itself. */
-  private Stream<String> formerIdsInResource(Ids ids) {
+  /**
+   * An event falls with another of its resource, or a reason with its stay, only until it has been
+   * stored itself.
+   */
+  private Stream<String> formerIdsInResource(Event sent, Ids ids) {
+    boolean isReason = sent.code().startsWith(Qualifiers.REASON);
     return ids.former().stream()
         .filter(
             id ->
-                !id.startsWith(ids.resource())
+                !(isReason || id.startsWith(ids.resource()))
                     || batch
                         .findOwnId(ids.stored())
                         .filter(row -> !row.event().deleted())

@@ -1,5 +1,7 @@
 package org.halvern.cli.load;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Strings;
 import com.google.common.io.Closer;
 import java.io.IOException;
@@ -21,6 +23,7 @@ import org.halvern.formats.Pipeline;
 import org.halvern.formats.dataset.Intake;
 import org.halvern.formats.dataset.KnownCorrections;
 import org.halvern.formats.dataset.Terms;
+import org.halvern.formats.kept.RowStore;
 import org.halvern.formats.source.Crosscheck;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.LoadOrder.PatientIds;
@@ -34,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 record DataSetLoad(
     HalvernClient client,
+    Path keptFolder,
     List<String> sites,
     boolean deal,
     int seed,
@@ -52,24 +56,50 @@ record DataSetLoad(
 
   void run(DataSet data, Notation notation, @Nullable Path visitFile) throws IOException {
     String source = options.sourceOf(data);
-    try (Closer closer = Closer.create()) {
+    String replaced = options.insteadOf();
+    // Asking each site finds a wrong name or token before the long read.
+    sites.forEach(site -> new SiteSource(client, site, source).state());
+    Map<String, String> replacedNotes =
+        replaced == null
+            ? Map.of()
+            : KeptSource.notesOf(
+                pathOf(replaced), new SiteSource(client, sites.getFirst(), replaced), err);
+    try (KeptSource kept = data.keepsRows() ? new KeptSource(pathOf(source), err) : null;
+        Closer closer = Closer.create()) {
       List<SiteShare> shares = new ArrayList<>();
       for (String site : sites) {
-        // Asking each site finds a wrong name or token before the long read.
         shares.add(
             closer.register(
                 new SiteShare(
                     new SiteSource(client, site, source),
                     SourceOptions.kindOf(data),
-                    Strings.nullToEmpty(options.insteadOf()))));
+                    Strings.nullToEmpty(replaced),
+                    kept)));
       }
       PatientIdCheck ids =
           closer.register(new PatientIdCheck(client, sites.getFirst(), idsOf(shares.getFirst())));
       Intake intake;
       LoadOrder order;
       try {
-        intake = read(data, notation, visitFile, shares, ids);
-        order = checked(orderFor(data, intake), shares);
+        RowStore rows =
+            kept == null
+                ? closer.register(RowStore.scratch())
+                : kept.begin(
+                    shares,
+                    options.mode(),
+                    data.format(),
+                    sites.size() == 1 ? "" : seed + " " + sites);
+        rows.takePlaceOf(replacedNotes);
+        intake = read(data, notation, visitFile, shares, ids, rows);
+        for (SiteShare share : shares) {
+          share.finish();
+        }
+        order = orderFor(data, intake);
+        if (kept == null) {
+          order = checked(order, shares);
+        } else {
+          kept.propose(intake.declared().tables());
+        }
       } catch (Refusal refusal) {
         throw JointSave.adding(refusal, JointSave.NOTHING_SAVED);
       }
@@ -85,11 +115,30 @@ record DataSetLoad(
               shares.forEach(SiteShare::requireSameCorrections);
             }
           };
-      List<LoadReport> loaded = new JointSave(shares, out, err).save(_ -> order, lastCheck);
+      var save = new JointSave(shares, out, err);
+      LoadOrder agreed = order;
+      List<LoadReport> loaded;
+      try {
+        loaded = save.save(_ -> agreed, lastCheck);
+      } finally {
+        if (kept != null && save.mayHaveCounted()) {
+          kept.mayCount();
+        }
+      }
+      if (kept != null) {
+        kept.confirm();
+      }
       var report = new DataSetReport(intake, out);
       report.printRows(data);
       report.printSites(sites, seed, source, loaded);
     }
+    for (String site : replaced == null ? List.<String>of() : sites) {
+      KeptSource.forget(keptFolder, new SiteSource(client, site, requireNonNull(replaced)), err);
+    }
+  }
+
+  private Path pathOf(String source) {
+    return KeptSource.pathOf(keptFolder, deal ? null : sites.getFirst(), source);
   }
 
   /**
@@ -109,7 +158,8 @@ record DataSetLoad(
       Notation notation,
       @Nullable Path visitFile,
       List<SiteShare> shares,
-      PatientIdCheck ids)
+      PatientIdCheck ids,
+      RowStore rows)
       throws IOException {
     List<List<EventSink>> sinks = new ArrayList<>();
     long mostWriters = Runtime.getRuntime().maxMemory() / HEAP_PER_WRITER;
@@ -123,7 +173,7 @@ record DataSetLoad(
       Terms terms =
           options.terms(
               seed, new KnownCorrections(shares.stream().map(SiteShare::corrections).toList()));
-      var intake = new Intake(sinks, terms, () -> progress.add(1));
+      var intake = new Intake(sinks, terms, rows, () -> progress.add(1));
       intake.visitMap().fallBackOn(() -> NetworkVocabulary.newest(client));
       if (visitFile != null) {
         intake.visitMap().read(visitFile, notation);
@@ -133,9 +183,6 @@ record DataSetLoad(
       }
       data.read(notation, intake);
       ids.ask();
-      for (SiteShare share : shares) {
-        share.finish();
-      }
       return intake;
     }
   }

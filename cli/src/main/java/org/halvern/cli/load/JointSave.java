@@ -236,8 +236,13 @@ final class JointSave {
     return shares.stream().filter(share -> !saved.containsKey(share)).toList();
   }
 
+  /** Whether any site has saved its share, or may have. */
+  boolean mayHaveCounted() {
+    return mayHaveCounted || !saved.isEmpty();
+  }
+
   private String outcome() {
-    return !mayHaveCounted && saved.isEmpty()
+    return !mayHaveCounted()
         ? NOTHING_SAVED
         : "Not acknowledged by: %s. Any other site has saved its share; running the same command again is safe."
             .formatted(unsaved().stream().map(SiteShare::site).collect(Collectors.joining(", ")));

@@ -72,7 +72,9 @@ public final class LoadCommand extends HalvernCommand {
         HalvernClient hasty = cluster.client(EventFileChecks.WAIT_FOR_GATEWAY)) {
       List<String> sites =
           deal ? cluster.config().sites().stream().sorted().toList() : List.of(site);
-      var dataSets = new DataSetLoad(client, sites, deal, seed, source, out(), err());
+      var dataSets =
+          new DataSetLoad(
+              client, cluster.directory().sourcesDir(), sites, deal, seed, source, out(), err());
       var eventFiles =
           new EventFileLoad(client, hasty, site, source, written.notation(), out(), err());
       for (Input input : source.isOneVersion() ? inputs.subList(0, 1) : inputs) {

@@ -41,6 +41,7 @@ final class SiteShare implements Closeable {
   private final String insteadOf;
   private final SourceCorrections corrections;
   private final Spool spool;
+  private final @Nullable KeptSource kept;
   private final CorrectedIds correctedIds;
   private final long changeId = SiteSource.newChangeId();
   private @Nullable CompletableFuture<HeldLoad> started;
@@ -48,7 +49,9 @@ final class SiteShare implements Closeable {
   /**
    * @param insteadOf the source whose place the load takes, or empty
    */
-  SiteShare(SiteSource source, LoadOrder.Kind kind, String insteadOf) throws IOException {
+  SiteShare(SiteSource source, LoadOrder.Kind kind, String insteadOf, @Nullable KeptSource kept)
+      throws IOException {
+    this.kept = kept;
     this.source = source;
     this.kind = kind;
     this.insteadOf = insteadOf;
@@ -57,6 +60,19 @@ final class SiteShare implements Closeable {
         before.siteHasCorrections() ? source.corrections(kind, insteadOf) : SourceCorrections.NONE;
     correctedIds = CorrectedIds.of(corrections.ids());
     spool = new Spool();
+  }
+
+  SiteSource source() {
+    return source;
+  }
+
+  SiteSource.State before() {
+    return before;
+  }
+
+  /** The order as this site gets it. */
+  private LoadOrder own(LoadOrder order) {
+    return kept == null ? order : order.with(kept.at(source));
   }
 
   KnownCorrections.AtSite corrections() {
@@ -98,6 +114,9 @@ final class SiteShare implements Closeable {
         List.copyOf(
             Maps.filterKeys(all, other -> !other.equals(this) && other.wasLoaded()).values());
     EventSink own = requireNonNull(all.get(this));
+    if (kept != null) {
+      return own;
+    }
     var news = new News();
     return event -> {
       if (wasLoaded() || Notice.of(event) == null) {
@@ -169,14 +188,14 @@ final class SiteShare implements Closeable {
   void startLoad(LoadOrder order) {
     started =
         CompletableFuture.supplyAsync(
-            () -> source.hold(changeId, order, spool::copyTo), Thread::startVirtualThread);
+            () -> source.hold(changeId, own(order), spool::copyTo), Thread::startVirtualThread);
   }
 
   /** Sends the events again, unless this is the first call since {@link #startLoad}. */
   HeldLoad hold(LoadOrder order) {
     CompletableFuture<HeldLoad> early = started;
     started = null;
-    return early == null ? source.hold(changeId, order, spool::copyTo) : JointSave.join(early);
+    return early == null ? source.hold(changeId, own(order), spool::copyTo) : JointSave.join(early);
   }
 
   String site() {

@@ -89,12 +89,15 @@ final class SourceOptions {
     boolean replacesLegacy = SourceNames.LEGACY.equals(insteadOf);
     return new Terms(
         seed,
-        add,
-        yes,
+        mode(),
         server,
         replacesLegacy || !corrections.isEmpty(),
         replacesLegacy,
         corrections);
+  }
+
+  Mode mode() {
+    return replace ? Mode.REPLACE : add ? Mode.ADD : Mode.UNSAID;
   }
 
   /** Null if the user named none. */
@@ -131,7 +134,7 @@ final class SourceOptions {
     }
     return new LoadOrder(
         kind,
-        replace ? Mode.REPLACE : add ? Mode.ADD : Mode.UNSAID,
+        mode(),
         insteadOf == null ? "" : insteadOf,
         yes,
         patientIds(),

@@ -34,7 +34,9 @@ public final class UnloadCommand extends HalvernCommand {
   @Override
   public Integer call() throws IOException {
     try (HalvernClient client = cluster.client()) {
-      SiteSource.Unloaded unloaded = new SiteSource(client, site, source).unload();
+      var atSite = new SiteSource(client, site, source);
+      SiteSource.Unloaded unloaded = atSite.unload();
+      KeptSource.forget(cluster.directory().sourcesDir(), atSite, err());
       out()
           .printf(
               "Removed %s of the source %s; site %s is at version %d.%n",

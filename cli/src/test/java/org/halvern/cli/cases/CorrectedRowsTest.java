@@ -23,7 +23,6 @@ import org.halvern.formats.source.LoadOrder;
 import org.halvern.formats.source.SupersededIds;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
-import org.halvern.testkit.KnownBug;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -265,23 +264,26 @@ final class CorrectedRowsTest {
         .doesNotContainKey("written_date");
   }
 
-  /** The correction is made from release 0.2's export, and changes only the patient. */
+  /** Under its old id, it would stand beside the death that it is to correct. */
   @Test
-  @KnownBug("the tags of a death that has moved")
-  void aDeathWithNoDateStaysSoThoughItHasMovedSinceTheExport() throws IOException {
+  void aDeathWithNoDateTakesNoCorrectionFromBeforeItMoved() throws IOException {
     Path extract = sites.omop("1,p1,5");
     Files.writeString(extract.resolve("death.csv"), "person_id,death_date\np1,\n");
     sites.load(extract).succeeded();
     Event old = sites.only("p1", "PERSON:death");
     sites.load(redated(sites.omop("2,p1,4")), "--add").succeeded();
-    Details tags =
-        Details.NONE.withTags(ImmutableSortedMap.of("table", "death", "written_date", "none"));
-    sites.write(
-        "a", EventFields.of(old.id(), 2, "p2", old.code(), old.time(), Double.NaN, "", tags));
 
-    assertThat(sites.only("p2", "PERSON:death").details().tags())
-        .as("the tags of a death that has moved")
-        .containsKey("written_date");
+    assertThatThrownBy(() -> sites.write("a", retraction(old)))
+        .hasMessageContaining("got another id");
+    sites.write("a", retraction(sites.only("p1", "PERSON:death")));
+    sites
+        .load(
+            table(
+                "measurement",
+                "person_id,measurement_concept_id,measurement_date\np1,5,2024-03-01\n"),
+            "--add")
+        .succeeded();
+    assertThat(sites.with("PERSON:death")).isEmpty();
   }
 
   @Test
@@ -341,13 +343,13 @@ final class CorrectedRowsTest {
     }
     sites.load(both).succeeded();
     for (String option : List.of("--add", "--replace")) {
-      assertThat(sites.load(table("person", people), option).expect(2).err())
-          .contains("whole table death");
+      sites.load(table("person", people), option).succeeded();
+      assertThat(sites.with("PERSON:death")).containsExactly("p1 2024-05-03", "p2 2024-01-01");
     }
     sites.load(table("death", deaths + "p1,2024-05-04\n"), "--replace").succeeded();
     assertThat(sites.with("PERSON:death")).containsExactly("p1 2024-05-04", "p2 2024-01-01");
-    assertThat(sites.load(table("death", deaths), "--replace").expect(2).err())
-        .contains("whole table person");
+    sites.load(table("death", deaths), "--replace").succeeded();
+    assertThat(sites.with("PERSON:death")).containsExactly("p1 2024-05-01", "p2 2024-01-01");
   }
 
   @Test
@@ -359,8 +361,8 @@ final class CorrectedRowsTest {
     sites.load(both).succeeded();
     sites.write("a", retraction(sites.only("p1", "PERSON:death")));
     for (String option : List.of("--add", "--replace")) {
-      assertThat(sites.load(table("person", people), option).expect(2).err())
-          .contains("may be the same one");
+      sites.load(table("person", people), option).succeeded();
+      assertThat(sites.with("PERSON:death")).isEmpty();
     }
     sites.load(both, "--replace").succeeded();
     assertThat(sites.with("PERSON:death")).isEmpty();
@@ -381,10 +383,7 @@ final class CorrectedRowsTest {
   void aDeathWithNoDateComesWithThePatientsOtherRows() throws IOException {
     String deaths = "person_id,death_date\np1,\np2,2024-03-01\n";
     sites.load(table("death", deaths)).succeeded();
-    Path results = sites.omop("1,p1,7.1");
-    assertThat(sites.load(results).expect(2).err()).contains("whole table death");
-    Files.writeString(results.resolve("death.csv"), deaths);
-    sites.load(results).succeeded();
+    sites.load(sites.omop("1,p1,7.1")).succeeded();
     sites.load(sites.omop("2,p1,4"), "--add").succeeded();
     assertThat(sites.with("PERSON:death")).containsExactly("p1 2024-01-01", "p2 2024-03-01");
   }
@@ -421,13 +420,10 @@ final class CorrectedRowsTest {
     String people = "person_id,gender_concept_id,year_of_birth\np1,8507,\np2,8532,1960\n";
     sites.load(table("person", people)).succeeded();
     sites.load(table("person", people)).succeeded();
-    Path results = sites.omop("1,p1,7.1");
-    assertThat(sites.load(results).expect(2).err()).contains("whole table person");
-    Files.writeString(results.resolve("person.csv"), people);
-    sites.load(results).succeeded();
+    sites.load(sites.omop("1,p1,7.1")).succeeded();
     for (String option : List.of("--add", "--replace")) {
-      assertThat(sites.load(table("person", people), option).expect(2).err())
-          .contains("whole table measurement");
+      sites.load(table("person", people), option).succeeded();
+      assertThat(sites.with("PERSON:sex:male")).containsExactly("p1 2024-01-01");
     }
     sites.load(redated(sites.omop("2,p1,4")), "--add").succeeded();
     assertThat(sites.with("PERSON:sex:male")).containsExactly("p1 2024-01-01");
@@ -467,9 +463,9 @@ final class CorrectedRowsTest {
     sites.load(fix, "--source", "fixes").succeeded();
 
     assertThat(sites.load(redated(sites.omop("1,p1,7.1")), "--add").expect(2).err())
-        .contains("key and patient", first.id());
+        .contains("key and patient", "measurement.csv, line 2");
     assertThat(sites.load(redated(sites.omop("2,p2,4")), "--add").expect(2).err())
-        .contains("key and patient", second.id());
+        .contains("key and patient", "measurement.csv, line 2");
     sites.load(sites.omop("1,p1,7.1", "2,p2,7.1"), "--add").succeeded();
     sites.load(redated(sites.omop("2,p1,5", "1,p2,6")), "--add").succeeded();
     assertThat(sites.with(POTASSIUM)).containsExactly("local:a:p1 5.0", "local:a:p2 6.0");

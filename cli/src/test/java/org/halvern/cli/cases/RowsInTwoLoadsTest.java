@@ -23,11 +23,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * A row and another that changes what it gives come in two loads, in either order. The second
- * stops, and loading both then mends it. Each order has a source and a patient of its own.
+ * A row and another that changes what it gives come in two loads, in either order. The two give
+ * what one load of both gives. Each order has a source and a patient of its own.
  */
 final class RowsInTwoLoadsTest {
-  private static final String STOP = "cannot be had";
+
   private static final String PERSON = "person_id,gender_concept_id,year_of_birth";
 
   private static Hospitals sites;
@@ -62,7 +62,7 @@ final class RowsInTwoLoadsTest {
           visit_detail,1,32037,2024-01-03,2024-01-05   | visit_detail,2,32037,2024-01-02,2024-01-09
           """)
   void ofOmop(String one, String other) throws IOException, SQLException {
-    stopsInEitherOrder(RowsInTwoLoadsTest::omop, one, other);
+    joinInEitherOrder(RowsInTwoLoadsTest::omop, one, other);
   }
 
   /** A row is a time, a code and a visit. */
@@ -77,20 +77,26 @@ final class RowsInTwoLoadsTest {
           ,GENDER//F,                                  | 2024-02-20 09:00:00,LOINC/1742-6,
           """)
   void ofMeds(String one, String other) throws IOException, SQLException {
-    stopsInEitherOrder(RowsInTwoLoadsTest::meds, one, other);
+    joinInEitherOrder(RowsInTwoLoadsTest::meds, one, other);
   }
 
-  private static void stopsInEitherOrder(Format format, String one, String other)
+  private static void joinInEitherOrder(Format format, String one, String other)
       throws IOException, SQLException {
     for (String where : List.of("--site=a", "--deal")) {
       for (List<String> rows : List.of(List.of(one, other), List.of(other, one))) {
         patient++;
         load(where, format.of(rows.getFirst())).succeeded();
-        assertThat(load(where, format.of(rows.getLast()), "--add").expect(2).err()).contains(STOP);
-        load(where, format.of(one, other), "--replace", "--yes").succeeded();
-        load(where, format.of(one, other), "--add").succeeded();
+        load(where, format.of(rows.getLast()), "--add").succeeded();
+        assertThatOneLoadGivesTheSame(where, format.of(one, other));
       }
     }
+  }
+
+  /** A whole extract sweeps what it lacks, and adds what the source lacks. */
+  private static void assertThatOneLoadGivesTheSame(String where, Path whole) {
+    List<Event> before = sites.events();
+    load(where, whole, "--replace").succeeded();
+    assertThat(before).containsExactlyInAnyOrderElementsOf(sites.events());
   }
 
   @Test
@@ -123,9 +129,11 @@ final class RowsInTwoLoadsTest {
     String bed = "visit_detail,1,32037,2024-01-03,2024-01-05";
     String visit = "visit_occurrence,1,32037,2024-01-02,2024-01-09";
     load("--site=a", omop(visit, bed)).succeeded();
-    assertThat(load("--site=a", omop(bed), "--replace").expect(2).err()).contains(STOP);
-    assertThat(load("--site=a", omop(visit.replace("32037", "9201")), "--replace").expect(2).err())
-        .contains(STOP);
+    load("--site=a", omop(bed), "--replace").succeeded();
+    assertThatOneLoadGivesTheSame("--site=a", omop(visit, bed));
+    String ward = visit.replace("32037", "9201");
+    load("--site=a", omop(ward), "--replace").succeeded();
+    assertThatOneLoadGivesTheSame("--site=a", omop(ward, bed));
     load("--site=a", omop(visit.replace("01-09", "01-10")), "--replace").succeeded();
     load("--site=a", omop("visit_detail,2,32037,2024-01-20,2024-01-22"), "--add").succeeded();
     assertThat(sites.with("ADT:icu_transfer"))
@@ -141,7 +149,9 @@ final class RowsInTwoLoadsTest {
     };
     load("--site=a", omop(rows)).succeeded();
     Path within = omop("visit_detail,3,32037,2024-01-07,2024-01-08");
-    assertThat(load("--site=a", within, "--add").expect(2).err()).contains(STOP);
+    load("--site=a", within, "--add").succeeded();
+    assertThat(sites.only("p" + patient, "ADT:icu_transfer").time())
+        .isEqualTo(Hospitals.time("2024-01-02"));
     load("--site=a", omop(rows[0]), "--add").succeeded();
     load("--site=a", omop("visit_detail,4,32037,2024-01-11,2024-01-12"), "--add").succeeded();
   }
@@ -153,8 +163,9 @@ final class RowsInTwoLoadsTest {
     Path whole = omop("visit_occurrence,1,32037,2024-01-02,2024-01-09", bed);
     load("--site=a", whole).succeeded();
     sites.write("a", Hospitals.retraction(sites.only(id, "ADT:icu_transfer")));
-    assertThat(load("--site=a", omop(bed), "--replace").expect(2).err()).contains(STOP);
+    load("--site=a", omop(bed), "--replace").succeeded();
     load("--site=a", whole).succeeded();
+    assertThat(sites.with("ADT:icu_transfer")).noneMatch(event -> event.startsWith(id + " "));
   }
 
   @Test

@@ -139,6 +139,11 @@ public record DataSet(String format, List<Path> files, Importer importer) implem
         .toList();
   }
 
+  /** Whether its importer keeps its rows. */
+  public boolean keepsRows() {
+    return !format.equals("FHIR");
+  }
+
   public void read(Notation notation, Intake intake) throws IOException {
     intake.takeAll(() -> importer.read(notation, intake));
   }

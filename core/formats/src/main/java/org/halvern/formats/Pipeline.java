@@ -32,6 +32,11 @@ public final class Pipeline<T> implements AutoCloseable {
     void accept(T result) throws IOException;
   }
 
+  /** Work with no result. */
+  public interface Task {
+    void run() throws IOException;
+  }
+
   private record Pending(Future<Boolean> taken, long size) {}
 
   private final ExecutorService workers;
@@ -51,6 +56,21 @@ public final class Pipeline<T> implements AutoCloseable {
     taker = Executors.newSingleThreadExecutor(threads);
     this.maxSize = maxSize;
     this.sink = sink;
+  }
+
+  /** Runs the same work on every worker at once. */
+  public static void onEachWorker(String name, Task task) throws IOException {
+    try (var pipeline = new Pipeline<Boolean>(name, WORKERS, _ -> {})) {
+      for (int worker = 0; worker < WORKERS; worker++) {
+        pipeline.add(
+            1,
+            () -> {
+              task.run();
+              return true;
+            });
+      }
+      pipeline.finish();
+    }
   }
 
   public void add(long batchSize, Work<T> work) throws IOException {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.halvern.formats.dataset.Intake;
 import org.halvern.formats.dataset.Terms;
+import org.halvern.formats.kept.RowStore;
 import org.halvern.formats.source.Memos;
 import org.halvern.formats.source.NeededRows;
 import org.halvern.formats.source.Notice;
@@ -29,9 +30,16 @@ public record Imported(Map<Event, Integer> siteOfEvent, Intake intake) {
         IntStream.range(0, SITES)
             .<EventSink>mapToObj(site -> withoutNeeds(event -> events.put(event, site)))
             .toList();
-    var intake = new Intake(List.of(sites), Terms.USUAL, () -> {});
-    DataSet.inFolder(folder, null).read(notation, intake);
-    return new Imported(events, intake);
+    DataSet data = DataSet.inFolder(folder, null);
+    if (!data.format().equals("FHIR")) {
+      return new Imported(
+          events, TwoReadings.of(sites, Terms.USUAL, intake -> data.read(notation, intake)));
+    }
+    try (RowStore rows = RowStore.scratch()) {
+      var intake = new Intake(List.of(sites), Terms.USUAL, rows, () -> {});
+      data.read(notation, intake);
+      return new Imported(events, intake);
+    }
   }
 
   /** Leaves out what only tells the site about the load. */

@@ -29,6 +29,9 @@ public final class Entry {
   /** The place of a row that names no care site or organization. */
   public static final int NOWHERE = ScratchIndex.ABSENT;
 
+  /** Leaves room for the codes of a stay. */
+  private static final int MAX_CODES = EventFields.MAX_ROW_CODES - 96;
+
   final String table;
   final String rowKey;
   String patient;
@@ -46,9 +49,6 @@ public final class Entry {
 
   /** Why the row gives no event, or empty. */
   String skipped = "";
-
-  /** Why it gives none if the data set has only such rows of its patient, or empty. */
-  String skippedIfAlone = "";
 
   /** The origin and patient in the ids of release 0.1, or empty if they are the row's own. */
   String formerOrigin = "";
@@ -122,9 +122,42 @@ public final class Entry {
     }
   }
 
-  /** Leaves the row out if all of its patient's rows are marked so, unless the load is a delta. */
-  public void skipIfAlone(String reason) {
-    skippedIfAlone = reason;
+  public String table() {
+    return table;
+  }
+
+  /** Takes back its {@link #death}, since another row tells of that. */
+  public void dropDeath() {
+    facts.removeIf(fact -> fact.role == Role.DEATH);
+  }
+
+  void dropEmptyFacts() {
+    facts.removeIf(fact -> fact.codes.isEmpty() && !fact.intensiveCare && !fact.isVisit());
+    if (facts.isEmpty()) {
+      skip("it has no code");
+    }
+  }
+
+  /** Refuses what no event can hold now, while the caller knows the line. */
+  Entry checked(Terms terms) {
+    dropEmptyFacts();
+    for (Fact fact : skipped.isEmpty() ? facts : List.<Fact>of()) {
+      if (fact.codes.size() > MAX_CODES) {
+        throw new BadField(Field.CODE, "has more than " + MAX_CODES + " codings or parents");
+      }
+      for (Fact.Code code : fact.codes) {
+        EventFields.check(new Event("-", 1, false, patient, code.text(), 0, fact.value, fact.unit));
+      }
+      fact.former = terms.mayMeetFormerIds() ? fact.former : null;
+    }
+    return this;
+  }
+
+  void readAt(int fileNumber, long lineNumber) {
+    for (Entry reading = this; reading != null; reading = reading.previous) {
+      reading.file = fileNumber;
+      reading.line = lineNumber;
+    }
   }
 
   /** Says that the row would be read otherwise beside rows that the load lacks. */

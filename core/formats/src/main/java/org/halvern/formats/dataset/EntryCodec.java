@@ -43,8 +43,22 @@ final class EntryCodec {
 
   private static final ThreadLocal<Encoder> ENCODER = ThreadLocal.withInitial(Encoder::new);
 
-  private final Numbered<List<String>> lists = new Numbered<>(MAX_LISTS, SharedWords::new);
-  private final Numbered<String> words = new Numbered<>(MAX_WORDS, word -> word);
+  private final Numbered<List<String>> lists;
+  private final Numbered<String> words;
+
+  EntryCodec() {
+    this(MAX_LISTS, MAX_WORDS);
+  }
+
+  private EntryCodec(int mostLists, int mostWords) {
+    lists = new Numbered<>(mostLists, SharedWords::new);
+    words = new Numbered<>(mostWords, word -> word);
+  }
+
+  /** One that gives equal entries equal bytes. */
+  static EntryCodec withoutNumbers() {
+    return new EntryCodec(0, 0);
+  }
 
   /** Keeps its hash, by which each of its rows looks up its tags. */
   private static final class SharedWords extends ForwardingList<String> {
@@ -97,7 +111,6 @@ final class EntryCodec {
     out.writeStringNoTag(entry.visit);
     out.writeSInt32NoTag(entry.site);
 
-    writeWord(entry.skippedIfAlone, out);
     out.writeStringNoTag(entry.formerOrigin);
     out.writeStringNoTag(entry.formerPatient);
     out.writeBoolNoTag(entry.version != null);
@@ -119,19 +132,13 @@ final class EntryCodec {
     }
   }
 
-  /** Reads only as far as the patient. */
-  static String patient(CodedInputStream entry) throws IOException {
-    return entry.readString();
-  }
-
   Entry read(CodedInputStream in) throws IOException {
-    String patient = patient(in);
+    String patient = in.readString();
     var entry = new Entry(readWord(in), in.readString(), patient);
     entry.patient = patient; // That of a previous reading may not be normalized.
     entry.visit = in.readString();
     entry.site = in.readSInt32();
 
-    entry.skippedIfAlone = readWord(in);
     entry.formerOrigin = in.readString();
     entry.formerPatient = in.readString();
     entry.version =

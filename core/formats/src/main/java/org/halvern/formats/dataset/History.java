@@ -9,20 +9,19 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
-import org.halvern.formats.EventFields;
+import java.util.function.UnaryOperator;
 import org.halvern.formats.dataset.Fact.Role;
 import org.halvern.formats.source.Memos;
 import org.halvern.formats.source.Notice;
-import org.halvern.formats.source.RowContent;
 import org.halvern.model.Details;
 import org.halvern.model.Event;
 
 /** Turns all rows of one patient into events, by the rules that every data set shares. */
-record History(EventMaker maker, SiteChooser siteChooser, Terms terms) {
+record History(
+    EventMaker maker, SiteChooser siteChooser, Terms terms, Consumer<List<Entry>> relate) {
 
   /**
    * What a row became.
@@ -30,7 +29,14 @@ record History(EventMaker maker, SiteChooser siteChooser, Terms terms) {
    * @param events none if the row was skipped
    * @param byHash whether its site came from no care site or organization
    */
-  record Outcome(Entry entry, List<Event> events, boolean byHash) {}
+  record Outcome(Entry entry, List<Event> events, boolean byHash) {
+    Outcome withIds(UnaryOperator<String> newId) {
+      return new Outcome(
+          entry,
+          events.stream().map(event -> event.withId(newId.apply(event.id()))).toList(),
+          byHash);
+    }
+  }
 
   List<Outcome> settle(List<Entry> entries) {
     return settle(entries, /* asBefore= */ false);
@@ -60,9 +66,7 @@ record History(EventMaker maker, SiteChooser siteChooser, Terms terms) {
   }
 
   private List<Outcome> settle(List<Entry> entries, boolean asBefore) {
-    if (!terms.adds() && entries.stream().noneMatch(entry -> entry.skippedIfAlone.isEmpty())) {
-      entries.forEach(entry -> entry.skip(entry.skippedIfAlone));
-    }
+    relate.accept(entries);
     RowParts.join(entries);
     StayRows.pair(entries);
     List<Happening> happenings = SoundDates.of(entries);
@@ -91,9 +95,7 @@ record History(EventMaker maker, SiteChooser siteChooser, Terms terms) {
                 ? "it is part of a stay that another row gives, and has no code of its own"
                 : "it has no date, and none can be had from its visit or its end");
       }
-      if (terms.adds() && entry.version == null && entry.skipped.isEmpty()) {
-        tellOfRow(entry, made.getFirst());
-      }
+
       boolean byHash = deal(entry, visitSites);
       outcomes.add(new Outcome(entry, entry.skipped.isEmpty() ? made : List.of(), byHash));
     }
@@ -137,29 +139,6 @@ record History(EventMaker maker, SiteChooser siteChooser, Terms terms) {
       Event notice = Notice.LAST_EVENT.asEvent(patient, 0, Details.NONE);
       told.add(DatesAlone.movedTo(notice, date, Math.max(date, time)));
     }
-  }
-
-  /** An earlier load may have had the row in another form. */
-  private static void tellOfRow(Entry row, Event first) {
-    if (Notice.TABLES_OF_PATIENTS.contains(row.table)) {
-      row.needs.add(Notice.ROW_OF_PATIENT.asEvent(row.patient, first.localDate(), tableOf(row)));
-    } else {
-      keyOf(row, RowContent.likenessOf(first)).ifPresent(row.needs::add);
-    }
-  }
-
-  /** Empty if the row has no key or patient that a stored one could have. */
-  static Optional<Event> keyOf(Entry row, long likeness) {
-    return Stream.of(row.rowKey, row.patient)
-            .allMatch(text -> !text.isEmpty() && text.length() <= EventFields.MAX_TEXT_CHARS)
-        ? Optional.of(
-            Notice.ROW_KEY.asEvent(
-                row.patient, 0, (double) likeness, tableOf(row).withVisit(row.rowKey)))
-        : Optional.empty();
-  }
-
-  private static Details tableOf(Entry row) {
-    return Details.NONE.withTags(ImmutableSortedMap.of(Tags.TABLE, row.table));
   }
 
   private Event noticeOf(Happening death) {

@@ -9,17 +9,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
-import org.halvern.formats.BadField;
-import org.halvern.formats.EventFields;
+import java.util.function.Consumer;
 import org.halvern.formats.EventSink;
-import org.halvern.formats.Field;
 import org.halvern.formats.Pipeline;
 import org.halvern.formats.dataset.History.Outcome;
-import org.halvern.formats.earlier.Mended;
+import org.halvern.formats.kept.RowStore;
 import org.halvern.formats.source.Declared;
-import org.halvern.formats.table.Row;
+import org.halvern.formats.source.ListedPatient;
 import org.halvern.formats.table.Table;
 import org.halvern.model.Event;
 import org.jspecify.annotations.Nullable;
@@ -45,57 +41,62 @@ public final class Intake {
     void run() throws IOException;
   }
 
-  /** What the rows of one thread's patients became. */
-  private static final class Accounts {
-    final List<RowCounts> files;
-    long rowsDealtByHash;
-
-    Accounts(int fileCount) {
-      files = IntStream.range(0, fileCount).mapToObj(RowCounts::new).toList();
-    }
+  /** Has the last word on what one patient's rows gave. It is called on many threads. */
+  interface Review {
+    List<Outcome> of(List<Outcome> outcomes) throws IOException;
   }
 
-  /** Leaves room for the codes of a stay. */
-  private static final int MAX_CODES = EventFields.MAX_ROW_CODES - 96;
+  /** In place of a file's number, for a row that only an earlier load had. */
+  static final int KEPT = -1;
 
   private final EventMaker maker;
-  private final List<Outlet> outlets;
+  private final Outlets outlets;
   private final Terms terms;
+  private final RowStore kept;
   private final SiteChooser siteChooser;
   private final Runnable rowTaken;
   private final PatientPiles piles = new PatientPiles();
   private final Map<Path, RowCounts> tallies = new LinkedHashMap<>();
+  private final RowCounts keptTally = new RowCounts(KEPT);
   private final Set<Path> consulted = new HashSet<>();
   private final Declared declared = new Declared();
   private final List<String> warnings = new ArrayList<>();
-  private final VisitMap visitMap = new VisitMap();
+  private final VisitMap visitMap;
 
-  private long rowsDealtByHash;
+  private Consumer<List<Entry>> relate = _ -> {};
+  private Review review = outcomes -> outcomes;
+  private Reading whileSettling = () -> {};
   private Runnable whenRead = () -> {};
 
   /**
    * @param sinks lists with a sink for each site. The more lists, the less threads wait for each
    *     other. A patient's events go together to one list
+   * @param kept the source's rows, which the caller saves and closes
    * @param rowTaken told of each row, for a progress bar
    */
-  public Intake(List<List<EventSink>> sinks, Terms terms, Runnable rowTaken) {
-    Set<String> saidOnce = ConcurrentHashMap.newKeySet();
-    this.outlets = sinks.stream().map(sites -> new Outlet(sites, saidOnce, terms)).toList();
+  public Intake(List<List<EventSink>> sinks, Terms terms, RowStore kept, Runnable rowTaken) {
+    this.outlets = new Outlets(sinks, terms);
     this.terms = terms;
+    this.kept = kept;
     this.maker = new EventMaker(terms.mayMeetFormerIds());
     this.siteChooser = new SiteChooser(sinks.getFirst().size(), terms.seed());
     this.rowTaken = rowTaken;
+    visitMap = new VisitMap(kept.notes());
   }
 
   public Terms terms() {
     return terms;
   }
 
+  public RowStore kept() {
+    return kept;
+  }
+
   public SiteChooser siteChooser() {
     return siteChooser;
   }
 
-  /** The action runs once every row has proved good, before the patients' events are written. */
+  /** The action runs once every row has proved good, and the load's stops are known. */
   public void whenRead(Runnable action) {
     whenRead = action;
   }
@@ -103,37 +104,17 @@ public final class Intake {
   /** Runs the reading, and then writes the events. Once only. */
   public void takeAll(Reading reading) throws IOException {
     try (piles) {
+      if (visitMap.changesKept()) {
+        kept.sendAll();
+      }
       reading.run();
       warnings.addAll(visitMap.warnings());
+      visitMap.keep();
+      kept.tables().forEach(declared::table);
       whenRead.run();
-      try (var settling = new Pipeline<Accounts>("settle", Pipeline.WORKERS, this::add)) {
-        for (int thread : IntStream.range(0, Pipeline.WORKERS).toArray()) {
-          settling.add(1, () -> settle(outlets.get(thread % outlets.size())));
-        }
-        settling.finish();
-      }
+      settle();
+      outlets.addCountsTo(tallies.values());
     }
-  }
-
-  /** The conversion is called on many threads. */
-  public void take(Table table, List<String> requiredColumns, Table.Conversion<Entry> conversion)
-      throws IOException {
-    RowCounts tally = begin(table.path());
-    consulted(table);
-    declared.table(table.name());
-    table.read(
-        requiredColumns,
-        row -> {
-          try {
-            return ready(
-                terms.mayMeetEarlierReadings()
-                    ? withEarlierReadings(row, conversion)
-                    : conversion.convert(row));
-          } catch (BadField e) {
-            throw row.bad(0, String.valueOf(e.getMessage()));
-          }
-        },
-        (ready, line) -> take(tally, line, ready));
   }
 
   /** Starts a file's counts, so that it is reported even if it has no rows. */
@@ -141,75 +122,70 @@ public final class Intake {
     return tallies.computeIfAbsent(file, _ -> new RowCounts(tallies.size()));
   }
 
-  private static Entry withEarlierReadings(Row row, Table.Conversion<Entry> conversion)
-      throws IOException {
-    List<Entry> earlier = new ArrayList<>(0);
-    Entry current =
-        Mended.convert(
-            row,
-            conversion,
-            (release, read) -> {
-              read.rules = release;
-              earlier.add(read);
-            });
-    for (Entry previous : earlier) {
-      dropEmptyFacts(previous);
-      if (!previous.skipped.isEmpty()) {
-        previous.facts.clear();
-      }
-      current.oldest().previous = previous;
-    }
-    return current;
-  }
-
-  private static void dropEmptyFacts(Entry entry) {
-    entry.facts.removeIf(fact -> fact.codes.isEmpty() && !fact.intensiveCare && !fact.isVisit());
-    if (entry.facts.isEmpty()) {
-      entry.skip("it has no code");
-    }
+  /** For the rows that only earlier loads had. No report has them. */
+  public RowCounts keptTally() {
+    return keptTally;
   }
 
   /** Any thread may call it. */
   public Ready ready(Entry entry) {
-    dropEmptyFacts(entry);
-    if (!entry.skipped.isEmpty()) {
-      return new Ready(entry, null);
-    }
-    check(entry);
-    if (!terms.mayMeetFormerIds()) {
-      entry.facts.forEach(fact -> fact.former = null);
-    }
-    return new Ready(entry, piles.encode(entry));
+    return encoded(entry.checked(terms));
+  }
+
+  Ready encoded(Entry checked) {
+    return new Ready(checked, checked.skipped.isEmpty() ? piles.encode(checked) : null);
   }
 
   public void take(RowCounts tally, long line, Ready row) throws IOException {
-    rowTaken.run();
-    outlets.getFirst().sendNeeds(row.entry);
+    rowTaken();
+    outlets.first().sendNeeds(row.entry);
     if (row.bytes != null) {
       piles.add(row.entry.patient, tally.number, line, row.bytes);
     } else {
       row.entry.line = line;
       tally.count(row.entry, List.of());
-      outlets.getFirst().takeBack(row.entry);
+      outlets.first().takeBack(row.entry);
     }
   }
 
-  /** Now, while the caller knows the line. */
-  private static void check(Entry entry) {
-    for (Fact fact : entry.facts) {
-      if (fact.codes.size() > MAX_CODES) {
-        throw new BadField(Field.CODE, "has more than " + MAX_CODES + " codings or parents");
-      }
-      for (Fact.Code code : fact.codes) {
-        EventFields.check(
-            new Event("-", 1, false, entry.patient, code.text(), 0, fact.value, fact.unit));
-      }
+  void rowTaken() {
+    rowTaken.run();
+  }
+
+  /** Says that the load has all of this patient's rows. Any thread may call it. */
+  public void list(String patient) throws IOException {
+    if (!kept.sendsAll()) {
+      outlets.list(ListedPatient.asEvent(patient));
     }
   }
 
   /** Passes on an event that belongs to no row, such as a deletion. */
   public void toEverySite(Event event) throws IOException {
-    outlets.getFirst().toEverySite(event);
+    outlets.first().toEverySite(event);
+  }
+
+  /** Passes on all that one patient's rows gave. Any thread may call it. */
+  void pass(List<Outcome> outcomes) throws IOException {
+    terms.corrections().keepAtTheirSites(outcomes);
+    outlets.write(outcomes);
+  }
+
+  History history(Consumer<List<Entry>> rowsOfPatient) {
+    return new History(maker, siteChooser, terms, rowsOfPatient);
+  }
+
+  /** See {@link TableFormat#relate}. */
+  void relateBy(Consumer<List<Entry>> rowsOfPatient) {
+    relate = rowsOfPatient;
+  }
+
+  void afterSettling(Review action) {
+    review = action;
+  }
+
+  /** The action runs on a thread of its own, once all rows are read. */
+  void whileSettling(Reading action) {
+    whileSettling = action;
   }
 
   /** Records that a file was read to explain the others. */
@@ -250,32 +226,29 @@ public final class Intake {
 
   /** How many saved rows named no care site or organization. */
   public long rowsDealtByHash() {
-    return rowsDealtByHash;
+    return outlets.rowsDealtByHash();
+  }
+
+  /** How many events of the load's own rows went to the site with this number. */
+  public long eventsAt(int site) {
+    return outlets.eventsAt(site);
   }
 
   /**
    * One thread takes a patient from bytes to bytes, and so finds all of their rows in its cache.
    */
-  private Accounts settle(Outlet outlet) throws IOException {
-    var history = new History(maker, siteChooser, terms);
-    var accounts = new Accounts(tallies.size());
-
-    PatientPiles.PatientSink sink =
-        patient -> {
-          List<Outcome> outcomes = PreviousIds.settle(patient, history);
-          terms.corrections().keepAtTheirSites(outcomes);
-          outlet.write(outcomes);
-          for (Outcome outcome : outcomes) {
-            accounts.files.get(outcome.entry().file).count(outcome.entry(), outcome.events());
-            accounts.rowsDealtByHash += outcome.byHash() && !outcome.events().isEmpty() ? 1 : 0;
-          }
-        };
-    piles.drain(pile -> piles.forEachPatient(pile, sink));
-    return accounts;
-  }
-
-  private void add(Accounts accounts) {
-    tallies.values().forEach(tally -> tally.add(accounts.files.get(tally.number)));
-    rowsDealtByHash += accounts.rowsDealtByHash;
+  private void settle() throws IOException {
+    History history = history(relate);
+    try (var beside = new Pipeline<Boolean>("keep", 1, _ -> {})) {
+      beside.add(
+          1,
+          () -> {
+            whileSettling.run();
+            return true;
+          });
+      Pipeline.onEachWorker(
+          "settle", () -> piles.drain(rows -> pass(review.of(PreviousIds.settle(rows, history)))));
+      beside.finish();
+    }
   }
 }

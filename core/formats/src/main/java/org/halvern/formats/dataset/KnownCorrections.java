@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.halvern.formats.dataset.History.Outcome;
 import org.halvern.formats.source.CorrectedIds;
+import org.halvern.formats.source.RowIds;
 import org.halvern.formats.source.StoredIds;
 import org.halvern.model.Event;
 
@@ -46,6 +47,11 @@ public final class KnownCorrections {
 
   public boolean isEmpty() {
     return sites.isEmpty();
+  }
+
+  /** Likewise one of {@link RowIds#namesIn} an id. */
+  boolean hasName(String name) {
+    return RowIds.ofFirstRelease(name).isEmpty() ? mayConcern(name) : hasFormer(name);
   }
 
   /** Whether any site has corrected this id of release 0.1. */

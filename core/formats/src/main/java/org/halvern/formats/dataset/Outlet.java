@@ -41,11 +41,6 @@ record Outlet(List<? extends EventSink> sites, Set<String> saidOnce, Terms terms
     if (entry.version != null) {
       Event withdrawal = Withdrawals.of(entry.table, entry.rowKey, entry.version);
       toEverySite(Withdrawals.telling(withdrawal, entry.patient, undated));
-    } else if (terms.adds()) {
-      // A table's row that now gives no event may have given one before.
-      for (Event notice : History.keyOf(entry, 0).stream().toList()) {
-        toEverySite(notice);
-      }
     }
   }
 
@@ -77,7 +72,7 @@ record Outlet(List<? extends EventSink> sites, Set<String> saidOnce, Terms terms
     }
   }
 
-  void toEverySite(Event event) throws IOException {
+  synchronized void toEverySite(Event event) throws IOException {
     for (EventSink site : sites) {
       site.write(event);
     }

@@ -1,11 +1,12 @@
 package org.halvern.formats.dataset;
 
+import org.halvern.formats.source.LoadOrder.Mode;
+
 /**
  * What the user and the sites have said of a data set.
  *
  * @param seed by which it is dealt
- * @param adds whether its rows add to an earlier load, from which their patients may be known
- * @param confirmed whether it is to be loaded even if it lacks rows that others refer to
+ * @param mode what becomes of the source's earlier rows
  * @param server the base URL of a FHIR export's own server, or empty
  * @param mayMeetFormerIds whether a site may hold events or corrections under the ids of release
  *     0.1
@@ -13,17 +14,16 @@ package org.halvern.formats.dataset;
  */
 public record Terms(
     int seed,
-    boolean adds,
-    boolean confirmed,
+    Mode mode,
     String server,
     boolean mayMeetFormerIds,
     boolean replacesLegacy,
     KnownCorrections corrections) {
-  public static final Terms USUAL = new Terms(1, false, false, "", true);
+  public static final Terms USUAL = new Terms(1, Mode.UNSAID, "", true);
 
   /** For sites of which nothing is known. */
-  public Terms(int seed, boolean adds, boolean confirmed, String server, boolean mayMeetFormerIds) {
-    this(seed, adds, confirmed, server, mayMeetFormerIds, false, KnownCorrections.NONE);
+  public Terms(int seed, Mode mode, String server, boolean mayMeetFormerIds) {
+    this(seed, mode, server, mayMeetFormerIds, false, KnownCorrections.NONE);
   }
 
   /** Whether a site may know a row by the id that release 0.2 or 0.3 gave it. */

@@ -1,8 +1,10 @@
 package org.halvern.formats.dataset;
 
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.halvern.formats.BoundedValue;
+import org.halvern.formats.EventFields;
 import org.halvern.formats.Notation.DecimalMark;
 import org.halvern.formats.earlier.Mended;
 import org.halvern.formats.earlier.TextResultsOf03;
@@ -33,7 +35,22 @@ public final class TextResults {
    */
   public record Amount(BoundedValue value, String unit) {}
 
+  /** The columns of all formats that may hold any text. */
+  private static final Set<String> FREE_COLUMNS =
+      Set.of("value_as_string", "value_source_value", "text_value", "value");
+
   private TextResults() {}
+
+  /** What is kept of a cell. A remark may name anyone, and only a sign at its start is read. */
+  static String keptOf(String column, String text) {
+    if (text.length() <= MAX_ANSWER_CHARS
+        || !FREE_COLUMNS.contains(column)
+        || EventFields.hasOnlyNumberChars(text)) {
+      return text;
+    }
+    Matcher signed = SIGNED.matcher(text);
+    return (signed.lookingAt() ? signed.group() : "") + "_".repeat(MAX_ANSWER_CHARS + 1);
+  }
 
   /** The text's sign, if its number is this one by either decimal mark. Any words may follow. */
   public static Bound boundOf(double number, String text) {

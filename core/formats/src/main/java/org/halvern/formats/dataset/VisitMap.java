@@ -3,6 +3,7 @@ package org.halvern.formats.dataset;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Enums;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.Notation;
@@ -35,11 +37,64 @@ public final class VisitMap {
   private static final String CURE =
       " Say what they are in a file with the columns code and kind, and load with --visits FILE.";
 
-  private final Map<String, Set<VisitKind>> kinds = new HashMap<>();
+  private static final String NOTE = "visits ";
+
+  /** For a load that is not to ask the network. */
+  public static final Hierarchy NO_HIERARCHY = () -> _ -> List.of();
+
+  private final Map<String, String> notes;
+  private final Map<String, String> earlierNotes;
+  private final Map<String, Set<VisitKind>> given = new HashMap<>();
+
+  /** Not before the first row, since a whole extract forgets the kept ones. */
+  private final Supplier<Map<String, Set<VisitKind>>> kinds = Suppliers.memoize(this::givenOrKept);
+
+  private boolean isCounting = true;
+
   private final Multiset<String> unclassed = HashMultiset.create();
   private final Multiset<String> longVisits = HashMultiset.create();
   private long visits;
-  private Hierarchy hierarchy = () -> _ -> List.of();
+  private Hierarchy hierarchy = NO_HIERARCHY;
+
+  /**
+   * @param notes those of the kept rows, which have what earlier loads were told
+   */
+  VisitMap(Map<String, String> notes) {
+    this.notes = notes;
+    earlierNotes = Map.copyOf(notes);
+  }
+
+  /** As the last load had it. */
+  VisitMap asBefore() {
+    return new VisitMap(earlierNotes);
+  }
+
+  /** Whether a visit of an earlier load may now be of another kind. */
+  boolean changesKept() {
+    return given.entrySet().stream()
+        .anyMatch(
+            code -> !VisitKind.written(code.getValue()).equals(notes.get(NOTE + code.getKey())));
+  }
+
+  void keep() {
+    given.forEach((code, its) -> notes.put(NOTE + code, VisitKind.written(its)));
+  }
+
+  private Map<String, Set<VisitKind>> givenOrKept() {
+    Map<String, Set<VisitKind>> all = new HashMap<>(given);
+    notes.forEach(
+        (name, its) -> {
+          if (name.startsWith(NOTE)) {
+            all.putIfAbsent(name.substring(NOTE.length()), VisitKind.setOf(its));
+          }
+        });
+    return all;
+  }
+
+  /** What is read from now on is no row of the load, or is one that has been counted. */
+  synchronized void stopCounting() {
+    isCounting = false;
+  }
 
   /** Fetches a vocabulary, which may be large. */
   public interface Hierarchy {
@@ -72,14 +127,14 @@ public final class VisitMap {
               if (code.isEmpty()) {
                 throw row.bad("code", "code is missing");
               }
-              kinds.computeIfAbsent(key(code), _ -> EnumSet.noneOf(VisitKind.class)).add(kind);
+              given.computeIfAbsent(key(code), _ -> EnumSet.noneOf(VisitKind.class)).add(kind);
             });
   }
 
   /** What the site says of the first of these names that it lists; empty if it lists none. */
   public Set<VisitKind> kindsOf(List<String> names) {
-    for (String name : kinds.isEmpty() ? List.<String>of() : names) {
-      Set<VisitKind> listed = kinds.get(key(name));
+    for (String name : kinds.get().isEmpty() ? List.<String>of() : names) {
+      Set<VisitKind> listed = kinds.get().get(key(name));
       if (listed != null) {
         return listed;
       }
@@ -129,7 +184,7 @@ public final class VisitMap {
   }
 
   private synchronized void count(String shown, boolean isUnclassed, boolean isLong) {
-    if (Mended.isLookingBack()) {
+    if (!isCounting || Mended.isLookingBack()) {
       return;
     }
     visits++;

@@ -32,6 +32,11 @@ public final class Marks {
     add(ofKey("", name));
   }
 
+  /** Never false for a key that was added. */
+  public boolean mayHaveKey(String table, String key) {
+    return mayHave(ofKey(table, key));
+  }
+
   boolean isEmpty() {
     return isEmpty;
   }

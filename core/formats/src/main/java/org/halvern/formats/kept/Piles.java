@@ -41,7 +41,7 @@ public final class Piles implements Closeable {
   }
 
   /** The most of a pile that a thread holds, unless it is one owner's. */
-  public static final int PILE_BYTES = 1 << 22;
+  static final int PILE_BYTES = 1 << 22;
 
   private static final int MAX_PILES = 512;
   private static final int BLOCK_BYTES = 1 << 14;

@@ -62,6 +62,7 @@ public final class RowStore implements Closeable {
   private final ByteArrayOutputStream stagedBytes = new ByteArrayOutputStream();
   private final CodedOutputStream staging = CodedOutputStream.newInstance(stagedBytes);
 
+  private Map<String, String> replacedNotes = Map.of();
   private volatile boolean isAfresh;
   private volatile boolean sendsAll;
 
@@ -116,6 +117,15 @@ public final class RowStore implements Closeable {
   /** A few settings, which are saved with the rows. */
   public Map<String, String> notes() {
     return notes;
+  }
+
+  /** Those of the source whose place this load takes; empty if it has none, or there is none. */
+  public Map<String, String> replacedNotes() {
+    return replacedNotes;
+  }
+
+  public void takePlaceOf(Map<String, String> notesOfOther) {
+    replacedNotes = Map.copyOf(notesOfOther);
   }
 
   /** Forgets all rows, tables and notes of earlier loads. Only {@link #before} still has rows. */
@@ -185,17 +195,7 @@ public final class RowStore implements Closeable {
           }
           sink.accept(owner, rows);
         };
-    try (var pipeline = new Pipeline<Boolean>("staged", Pipeline.WORKERS, _ -> {})) {
-      for (int thread = 0; thread < Pipeline.WORKERS; thread++) {
-        pipeline.add(
-            1,
-            () -> {
-              staged.drain(decoding);
-              return true;
-            });
-      }
-      pipeline.finish();
-    }
+    Pipeline.onEachWorker("staged", () -> staged.drain(decoding));
   }
 
   /** Makes these all of the owner's rows. Many threads may call it, for different owners. */

@@ -116,6 +116,15 @@ public final class SourceFolder implements Closeable {
         .anyMatch(state -> state.id() == change || state.earlier().contains(change));
   }
 
+  /** The {@link RowStore#notes} after a change. To be asked after {@link #newest}. */
+  public Map<String, String> notesOf(long change) {
+    return states.values().stream()
+        .filter(state -> state.id() == change)
+        .findAny()
+        .orElse(FolderState.EMPTY)
+        .notes();
+  }
+
   /**
    * Begins a load.
    *

@@ -95,6 +95,7 @@ final class MedsCodes {
   private final Function<String, @Nullable Metadata> metadata;
   private final Map<String, CodeMeaning> meanings = new ConcurrentHashMap<>();
   private final Map<String, CodeMeaning> meaningsOf03 = new ConcurrentHashMap<>();
+  private final Map<String, String> stems = new ConcurrentHashMap<>();
 
   MedsCodes(Function<String, @Nullable Metadata> metadata) {
     this.metadata = metadata;
@@ -111,8 +112,7 @@ final class MedsCodes {
     return remembered(meaningsOf03, code, _ -> MedsCodesOf03.of(code, metadataOf(code).parents()));
   }
 
-  private static CodeMeaning remembered(
-      Map<String, CodeMeaning> known, String code, Function<String, CodeMeaning> find) {
+  private static <T> T remembered(Map<String, T> known, String code, Function<String, T> find) {
     if (known.size() > MAX_REMEMBERED) {
       known.clear();
     }
@@ -165,6 +165,20 @@ final class MedsCodes {
   private boolean hasEnd(String code, List<String> parts) {
     return StandardCodes.isWellKnown(parts.getFirst(), parts.getLast())
         || metadata.apply(code + "//end") != null;
+  }
+
+  /** The same for all codes whose metadata may bear on each other. Any thread may call it. */
+  String stemOf(String code) {
+    return remembered(
+        stems,
+        code,
+        _ -> {
+          List<String> parts = new ArrayList<>(PARTS.splitToList(code));
+          while (removeEdge(parts) != null) {
+            // A code may have an edge in several places.
+          }
+          return String.join("//", parts);
+        });
   }
 
   /** Takes out the word that says which end of an interval the code is. */

@@ -18,10 +18,16 @@ import org.halvern.formats.dataset.Entry;
 import org.halvern.formats.dataset.Fact;
 import org.halvern.formats.dataset.Intake;
 import org.halvern.formats.dataset.RowPart;
+import org.halvern.formats.dataset.TableFormat;
+import org.halvern.formats.dataset.TableFormat.Rules;
+import org.halvern.formats.dataset.TableLoad;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.dataset.TextResults;
+import org.halvern.formats.dataset.VisitMap;
 import org.halvern.formats.earlier.Mended;
 import org.halvern.formats.files.FoundFile;
+import org.halvern.formats.kept.RowStore;
+import org.halvern.formats.kept.SharedRows;
 import org.halvern.formats.meds.CodeMeaning.Role;
 import org.halvern.formats.omop.OmopTimes;
 import org.halvern.formats.table.Row;
@@ -31,6 +37,7 @@ import org.halvern.formats.table.TablePart;
 import org.halvern.formats.table.When;
 import org.halvern.formats.table.WrittenNumbers;
 import org.halvern.model.Bound;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the shards of a MEDS data set. */
 public final class MedsImport {
@@ -39,6 +46,30 @@ public final class MedsImport {
   /** Columns whose ids a start shares with its end. */
   private static final List<String> LINKS =
       List.of("visit_detail_id", "order_id", "poe_id", "medication_id");
+
+  private static final List<String> COLUMNS =
+      Stream.concat(
+              LINKS.stream(),
+              Stream.of(
+                  "subject_id",
+                  "patient_id",
+                  "code",
+                  "time",
+                  "end",
+                  "hadm_id",
+                  "visit_id",
+                  "visit_occurrence_id",
+                  "unit",
+                  "numeric_value",
+                  "text_value",
+                  "value_operator",
+                  Tags.RANGE_LOW,
+                  Tags.RANGE_HIGH))
+          .toList();
+
+  // The kept metadata.
+  private static final String CODES = "code";
+  private static final String PREVIOUS_CODES = "code of 0.2";
 
   /** OMOP's operators, as its converter writes them. */
   private static final Map<String, Bound> OPERATORS =
@@ -53,12 +84,12 @@ public final class MedsImport {
   /** Release 0.2 found the metadata only through a path that spelled out "data". */
   private final MedsCodes previousCodes;
 
-  private final Intake intake;
+  private final VisitMap visits;
 
-  private MedsImport(MedsCodes codes, MedsCodes previousCodes, Intake intake) {
+  private MedsImport(MedsCodes codes, MedsCodes previousCodes, VisitMap visits) {
     this.codes = codes;
     this.previousCodes = previousCodes;
-    this.intake = intake;
+    this.visits = visits;
   }
 
   /** The first versions of the flat schema had a patient_id. */
@@ -92,16 +123,45 @@ public final class MedsImport {
       metadataOf(file).or(() -> metadataOf(real)).ifPresent(metadata::add);
     }
     metadata.forEach(intake::consulted);
-    var codes = new MedsCodes(Metadata.read(metadata)::get);
-    var reading =
-        new MedsImport(
-            codes,
-            spelledOut.equals(metadata) ? codes : new MedsCodes(Metadata.read(spelledOut)::get),
-            intake);
     intake.declared().table(TABLE);
-    for (TablePart shard : shards) {
-      intake.take(new Table(TABLE, shard, notation), List.of("time", "code"), reading::entry);
+    RowStore store = intake.kept();
+    var tables =
+        new TableLoad(
+            intake,
+            shards.stream().map(shard -> new Table(TABLE, shard, notation)).toList(),
+            List.of(TABLE));
+    Map<String, String> codes = Metadata.written(metadata);
+    MedsCodes earlier = codesOf(SharedRows.before(store, CODES));
+    SharedRows.keep(store, CODES, codes, code -> tables.touchReferring(earlier.stemOf(code)));
+    if (store.isAfresh() && !spelledOut.equals(metadata)) {
+      SharedRows.keep(store, PREVIOUS_CODES, Metadata.written(spelledOut), _ -> {});
+      store.notes().put(PREVIOUS_CODES, "differ");
     }
+    MedsCodes previous =
+        store.notes().containsKey(PREVIOUS_CODES)
+            ? codesOf(SharedRows.now(store, PREVIOUS_CODES))
+            : null;
+    tables.read(
+        format(codesOf(SharedRows.now(store, CODES)), previous, intake.visitMap()),
+        visits -> format(earlier, previous, visits));
+  }
+
+  private static MedsCodes codesOf(Map<String, String> metadata) {
+    return new MedsCodes(code -> Metadata.parse(metadata.get(code)));
+  }
+
+  private static TableFormat format(
+      MedsCodes codes, @Nullable MedsCodes previous, VisitMap visits) {
+    var reading = new MedsImport(codes, previous == null ? codes : previous, visits);
+    var rules =
+        new Rules(
+            TABLE,
+            List.of("time", "code"),
+            COLUMNS,
+            row -> codes.stemOf(row.literal("code")),
+            false,
+            reading::entry);
+    return new TableFormat(List.of(rules), _ -> {});
   }
 
   /** It lies beside the folder "data", however deep in that the shard is. */
@@ -153,13 +213,13 @@ public final class MedsImport {
         code.endsWith("//start") && meaning.part() != null
             ? List.of(code, meaning.thing())
             : List.of(code);
-    boolean isVisit = meaning.role() == Role.VISIT || !intake.visitMap().kindsOf(names).isEmpty();
+    boolean isVisit = meaning.role() == Role.VISIT || !visits.kindsOf(names).isEmpty();
     return switch (isVisit ? Role.VISIT : meaning.role()) {
       case BIRTH -> entry.birth(time);
       case DEATH -> entry.death(time);
       case SEX -> entry.sex("");
       case PERIOD -> entry.period(time, end);
-      case VISIT -> intake.visitMap().add(entry, names, code, meaning.visit(), time, end);
+      case VISIT -> visits.add(entry, names, code, meaning.visit(), time, end);
       case INTENSIVE_CARE -> entry.add(time).until(end).intensiveCare();
       case DISCHARGE -> entry.add(time).endsStay();
       // A row with no time holds for the whole life, as the sex does.

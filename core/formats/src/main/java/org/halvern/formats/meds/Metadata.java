@@ -2,6 +2,8 @@ package org.halvern.formats.meds;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
 import dev.hardwood.InputFile;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
@@ -18,6 +20,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.halvern.model.Refusal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What {@code metadata/codes.parquet} says of one code. Each text may be empty.
@@ -28,6 +31,27 @@ import org.halvern.model.Refusal;
 public record Metadata(
     List<String> parents, String unit, String vocabulary, String conceptCode, String conceptId) {
   static final Metadata NONE = new Metadata(List.of(), "", "", "", "");
+
+  private static final String BETWEEN = "\0";
+
+  /** By code, as it is kept. */
+  static Map<String, String> written(Collection<Path> files) {
+    return Maps.transformValues(read(files), Metadata::written);
+  }
+
+  private String written() {
+    return Stream.concat(Stream.of(unit, vocabulary, conceptCode, conceptId), parents.stream())
+        .collect(Collectors.joining(BETWEEN));
+  }
+
+  static @Nullable Metadata parse(@Nullable String written) {
+    if (written == null) {
+      return null;
+    }
+    List<String> parts = Splitter.on(BETWEEN).splitToList(written);
+    return new Metadata(
+        parts.subList(4, parts.size()), parts.get(0), parts.get(1), parts.get(2), parts.get(3));
+  }
 
   /** By code. */
   static Map<String, Metadata> read(Collection<Path> files) {

@@ -87,6 +87,25 @@ record ClinicalTables(
         table, new RowCodes(domain), new OmopTimes(domain), new OmopTimes(domain + "_end"), tags);
   }
 
+  /** Those that {@link #fill} may read, besides the codes and the start. */
+  List<String> columns() {
+    List<String> own =
+        switch (table) {
+          case "measurement", "observation" -> OmopResults.COLUMNS;
+          case "condition_occurrence" -> List.of("condition_status_source_value");
+          case "drug_exposure" -> List.of("days_supply", "verbatim_end_date");
+          case "dose_era" -> List.of("dose_value");
+          case "condition_era" -> List.of("condition_occurrence_count");
+          case "drug_era" -> List.of("drug_exposure_count", "gap_days");
+          default -> List.of();
+        };
+    return Columns.of(
+        end.columns(),
+        conceptTags.values().stream().sorted().toList(),
+        List.of("measurement_time", "unit_concept_id", "unit_source_value"),
+        own);
+  }
+
   boolean isEra() {
     return table.endsWith("_era");
   }

@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.LongLongHashMap;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,9 +13,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import org.halvern.formats.Notation;
 import org.halvern.formats.dataset.CodeSystems;
 import org.halvern.formats.dataset.Entry;
@@ -29,6 +33,12 @@ import org.jspecify.annotations.Nullable;
 final class Concepts {
   private static final String UCUM = "UCUM:";
   private static final int WORD_BITS = 6;
+
+  // In the text that is kept of a concept.
+  private static final String UNLISTED = "-";
+  private static final String BETWEEN = "\0";
+
+  private final Set<Long> used = ConcurrentHashMap.newKeySet();
 
   private final LongObjectHashMap<String> codes = new LongObjectHashMap<>();
 
@@ -55,8 +65,24 @@ final class Concepts {
     return tables;
   }
 
-  /** A later table's concept replaces an earlier one's of the same id. */
   Concepts(List<Table> tables) throws IOException {
+    this(Map.of(), tables);
+  }
+
+  /**
+   * A later table's concept replaces an earlier one's of the same id.
+   *
+   * @param kept what {@link #used} gave in earlier loads
+   */
+  Concepts(Map<String, String> kept, List<Table> tables) throws IOException {
+    kept.forEach(
+        (id, text) -> {
+          List<String> parts = Splitter.on(BETWEEN).splitToList(text);
+          used.add(Long.valueOf(id));
+          if (!text.equals(UNLISTED)) {
+            add(Long.parseLong(id), parts.get(0), parts.get(1), Boolean.parseBoolean(parts.get(2)));
+          }
+        });
     for (Table table : tables) {
       table.read(List.of("concept_id", "vocabulary_id", "concept_code"), this::add);
     }
@@ -93,11 +119,19 @@ final class Concepts {
   }
 
   private void add(Row row) {
-    long id = row.whole("concept_id");
-    String code = OmopCodes.of(row);
-    String former = OmopCodes.former(row);
-    codes.put(id, code);
-    if (!row.text("standard_concept").isEmpty()) {
+    add(
+        row.whole("concept_id"),
+        OmopCodes.of(row),
+        OmopCodes.former(row),
+        !row.text("standard_concept").isEmpty());
+  }
+
+  private void add(long id, String code, String former, boolean isStandard) {
+    if (codes.put(id, code) != null) {
+      formerCodes.remove(id);
+      standard.put(id >> WORD_BITS, standard.get(id >> WORD_BITS) & ~(1L << id));
+    }
+    if (isStandard) {
       standard.put(id >> WORD_BITS, standard.get(id >> WORD_BITS) | (1L << id));
     }
     if (!former.equals(code)) {
@@ -107,6 +141,45 @@ final class Concepts {
         refiled.add(code);
       }
     }
+  }
+
+  /** By id, the concepts that rows have named, and those with which they share a code. */
+  Map<String, String> used() {
+    Set<String> usedCodes = used.stream().map(codes::get).collect(Collectors.toSet());
+    Map<String, String> rows = new HashMap<>();
+    used.forEach(id -> rows.put(id.toString(), UNLISTED));
+    for (var concept : codes) {
+      if (usedCodes.contains(concept.value)) {
+        rows.put(
+            Long.toString(concept.key),
+            String.join(
+                BETWEEN,
+                concept.value,
+                former(concept.key),
+                Boolean.toString(isStandard(concept.key))));
+      }
+    }
+    return rows;
+  }
+
+  /** Whether a row of an earlier load may now have other codes. */
+  boolean differFrom(Map<String, String> kept) throws IOException {
+    var earlier = new Concepts(kept, List.of());
+    return earlier.used.stream()
+        .anyMatch(
+            id ->
+                !Objects.equals(codes.get(id), earlier.codes.get(id))
+                    || !code(id).equals(earlier.code(id))
+                    || reusesCode(id) != earlier.reusesCode(id));
+  }
+
+  private @Nullable String lookUp(long id) {
+    if (id == 0) {
+      return null;
+    } else if (!used.contains(id)) {
+      used.add(id);
+    }
+    return codes.get(id);
   }
 
   /** Empty for 0, which means no concept. */
@@ -133,7 +206,7 @@ final class Concepts {
   }
 
   @Nullable String listed(long id) {
-    String code = id == 0 ? null : codes.get(id);
+    String code = lookUp(id);
     if (code != null
         && !refiled.isEmpty()
         && refiled.contains(code)
@@ -168,7 +241,7 @@ final class Concepts {
   /** A bare UCUM code as in FHIR where there is one, or else the source's own text. */
   String unit(Row row) {
     long id = row.whole("unit_concept_id");
-    String code = id == 0 ? null : codes.get(id);
+    String code = lookUp(id);
     if (code != null && code.startsWith(UCUM)) {
       return code.substring(UCUM.length());
     }

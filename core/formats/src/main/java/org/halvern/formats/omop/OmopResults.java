@@ -1,5 +1,6 @@
 package org.halvern.formats.omop;
 
+import java.util.List;
 import java.util.Map;
 import org.halvern.formats.Notation.DecimalMark;
 import org.halvern.formats.dataset.Fact;
@@ -19,6 +20,15 @@ final class OmopResults {
           4171754L, new Bound(Bound.Kind.AT_MOST, 0),
           4171755L, new Bound(Bound.Kind.AT_LEAST, 0),
           4172704L, new Bound(Bound.Kind.ABOVE, 0));
+
+  static final List<String> COLUMNS =
+      List.of(
+          "range_low",
+          "range_high",
+          "operator_concept_id",
+          "value_as_string",
+          "value_source_value",
+          "value_as_concept_id");
 
   private OmopResults() {}
 

@@ -4,6 +4,7 @@ import static org.halvern.model.Times.SECONDS_PER_DAY;
 
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.halvern.formats.BadField;
@@ -25,6 +26,10 @@ public record OmopTimes(String date, String datetime) {
 
   OmopTimes(String prefix) {
     this(prefix + "_date", prefix + "_datetime");
+  }
+
+  List<String> columns() {
+    return List.of(date, datetime);
   }
 
   /** CDM 6.0 has only the datetime in some tables. */

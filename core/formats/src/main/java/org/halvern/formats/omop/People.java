@@ -22,6 +22,21 @@ record People(Concepts concepts) {
   private static final OmopTimes PERIOD_END = new OmopTimes("observation_period_end");
   private static final RowCodes CAUSE = new RowCodes("cause");
 
+  static final List<String> OF_PERSON =
+      Columns.of(
+          List.of(
+              "gender_concept_id",
+              "race_concept_id",
+              "ethnicity_concept_id",
+              "gender_source_value",
+              "year_of_birth",
+              "month_of_birth",
+              "day_of_birth",
+              "birth_datetime"),
+          DEATH.columns());
+  static final List<String> OF_DEATH = Columns.of(DEATH.columns(), CAUSE.columns());
+  static final List<String> OF_PERIOD = Columns.of(PERIOD_START.columns(), PERIOD_END.columns());
+
   void person(Row row, Entry entry) {
     long gender = row.whole("gender_concept_id");
     for (String tag : List.of("gender", "race", "ethnicity")) {
@@ -38,10 +53,8 @@ record People(Concepts concepts) {
         .sex(gender == 0 ? Codes.sex(row.text("gender_source_value")) : sex)
         .formerCode(sex)
         .formerly(former, Double.NaN, "");
-  }
+    // CDM 6.0 has no table of deaths.
 
-  /** CDM 6.0 has no {@code death} table. */
-  void deathOfPerson(Row row, Entry entry) {
     When died = DEATH.of(row);
     if (Entry.isDeath(died)) {
       entry.death(died).formerCode("");
@@ -50,6 +63,7 @@ record People(Concepts concepts) {
 
   /** What a patient died of has happened to them, and is one happening with the death. */
   void death(Row row, Entry entry) {
+    DEATH.require(row);
     When died = DEATH.of(row);
     Fact death = entry.death(died).formerly(DEATH.former(row, died), Double.NaN, "");
     if (!CAUSE.isEmpty(row)) {

@@ -1,5 +1,6 @@
 package org.halvern.formats.omop;
 
+import java.util.List;
 import org.halvern.formats.dataset.CodeSystems;
 import org.halvern.formats.dataset.Entry;
 import org.halvern.formats.dataset.Fact;
@@ -13,6 +14,10 @@ record RowCodes(String domain, String concept, String sourceConcept, String sour
 
   RowCodes(String domain) {
     this(domain, domain + "_concept_id", domain + "_source_concept_id", domain + "_source_value");
+  }
+
+  List<String> columns() {
+    return List.of(concept, sourceConcept, sourceValue, "value_as_number");
   }
 
   boolean isEmpty(Row row) {

@@ -11,9 +11,11 @@ import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.halvern.formats.dataset.VisitKind;
 import org.halvern.formats.dataset.VisitMap;
 import org.halvern.formats.table.Table;
@@ -85,13 +87,21 @@ final class VisitKinds {
   private final Concepts concepts;
   private final List<Table> ancestors;
   private final VisitMap.Hierarchy network;
+  private final Map<String, String> kept;
+  private final Map<Long, Set<VisitKind>> used = new ConcurrentHashMap<>();
   private @Nullable SetMultimap<String, VisitKind> inherited;
 
   /**
    * @param ancestors any {@code concept_ancestor} tables; they or the network's vocabulary are read
    *     only if needed
+   * @param kept what {@link #used} gave in earlier loads. It counts where those are silent
    */
-  VisitKinds(Concepts concepts, List<Table> ancestors, VisitMap.Hierarchy network) {
+  VisitKinds(
+      Concepts concepts,
+      List<Table> ancestors,
+      VisitMap.Hierarchy network,
+      Map<String, String> kept) {
+    this.kept = kept;
     this.concepts = concepts;
     this.ancestors = ancestors;
     this.network = network;
@@ -102,8 +112,29 @@ final class VisitKinds {
     if (concept == 0 || TOP.containsKey(concept)) {
       return TOP.get(concept);
     }
-    Set<VisitKind> kinds = inherited().get(concepts.code(concept));
+    Set<VisitKind> kinds = used.get(concept);
+    if (kinds == null) {
+      kinds = inherited().get(concepts.code(concept));
+      kinds =
+          kinds.isEmpty() ? VisitKind.setOf(kept.getOrDefault(Long.toString(concept), "")) : kinds;
+      used.put(concept, kinds);
+    }
     return kinds.isEmpty() ? USUAL.get(concept) : kinds;
+  }
+
+  /** By id, what the hierarchy says of the concepts that visits have named. */
+  Map<String, String> used() {
+    Map<String, String> rows = new HashMap<>();
+    used.forEach((concept, kinds) -> rows.put(concept.toString(), VisitKind.written(kinds)));
+    return rows;
+  }
+
+  /** Whether a visit of an earlier load may now be of another kind. */
+  boolean differFromKept() throws IOException {
+    for (String concept : kept.keySet()) {
+      of(Long.parseLong(concept));
+    }
+    return !used().equals(kept);
   }
 
   /** The code that release 0.1 gave a visit for its kind. */

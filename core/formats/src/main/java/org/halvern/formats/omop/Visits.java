@@ -21,8 +21,13 @@ record Visits(Concepts concepts, VisitKinds kinds, VisitMap siteKinds) {
   static final RowCodes VISIT = new RowCodes("visit");
   static final RowCodes DETAIL = new RowCodes("visit_detail");
 
+  private static final List<String> DESTINATIONS =
+      List.of("discharged_to_concept_id", "discharge_to_concept_id");
   private static final OmopTimes END = new OmopTimes("visit_end");
   private static final OmopTimes DETAIL_END = new OmopTimes("visit_detail_end");
+
+  static final List<String> OF_VISIT = Columns.of(END.columns(), DESTINATIONS);
+  static final List<String> OF_DETAIL = Columns.of(DETAIL_END.columns(), DESTINATIONS);
 
   /** The type or destination of a visit whose end is only the day of the extract. */
   private static final long STILL_PATIENT = 32220;

@@ -181,6 +181,14 @@ public final class RowIds {
             .toList();
   }
 
+  /** An event's own id and its former ones. */
+  public static List<String> namesIn(String id) {
+    return WORDS
+        .splitToStream(id)
+        .filter(word -> !word.equals(UNDATED) && !word.startsWith(BEFORE_FORMER_END))
+        .toList();
+  }
+
   /** Without its former ids. */
   public static String own(String id) {
     int space = id.indexOf(BEFORE_FORMER);

@@ -9,7 +9,7 @@ import org.halvern.model.Details;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 
-/** The ids that earlier releases gave events of a data set, which now gives them under others. */
+/** The ids that earlier loads or releases gave events of a data set, which now have others. */
 public final class SupersededIds {
   private static final String MARK_TAG = "mark";
   private static final String ID_END = "!>";
@@ -69,7 +69,7 @@ public final class SupersededIds {
   public static Optional<String> objectionTo(Event sent, Predicate<String> isStored) {
     return mayNameOne(sent) && !isStored.test(sent.id()) && isStored.test(rowIdOf(sent.id()))
         ? Optional.of(
-            ("the event %s of an earlier release got another id when its data set was loaded again;"
+            ("the event %s got another id when its data set was loaded again;"
                     + " make the correction from a new export")
                 .formatted(sent.id()))
         : Optional.empty();

@@ -3,6 +3,7 @@ package org.halvern.formats.synthea;
 import com.google.common.base.Ascii;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -13,6 +14,10 @@ import org.halvern.formats.dataset.Codes;
 import org.halvern.formats.dataset.Entry;
 import org.halvern.formats.dataset.Fact;
 import org.halvern.formats.dataset.Intake;
+import org.halvern.formats.dataset.SiteChooser;
+import org.halvern.formats.dataset.TableFormat;
+import org.halvern.formats.dataset.TableFormat.Rules;
+import org.halvern.formats.dataset.TableLoad;
 import org.halvern.formats.dataset.Tags;
 import org.halvern.formats.dataset.TextResults;
 import org.halvern.formats.dataset.VisitKind;
@@ -55,14 +60,12 @@ public final class SyntheaImport {
   private static final Pattern LOINC_CODE = Pattern.compile("\\d+-\\d");
   private static final Pattern SNOMED_CODE = Pattern.compile("\\d+");
 
-  private final Path folder;
-  private final Notation notation;
-  private final Intake intake;
+  private final VisitMap visits;
+  private final SiteChooser sites;
 
-  private SyntheaImport(Path folder, Notation notation, Intake intake) {
-    this.folder = folder;
-    this.notation = notation;
-    this.intake = intake;
+  private SyntheaImport(VisitMap visits, SiteChooser sites) {
+    this.visits = visits;
+    this.sites = sites;
   }
 
   public static boolean recognizes(Path folder) throws IOException {
@@ -70,24 +73,51 @@ public final class SyntheaImport {
   }
 
   public static void read(Path folder, Notation notation, Intake intake) throws IOException {
-    new SyntheaImport(folder, notation, intake).readTables();
+    SiteChooser sites = intake.siteChooser();
+    new TableLoad(intake, Table.findAll(folder, TABLES, notation), TABLES)
+        .read(
+            new SyntheaImport(intake.visitMap(), sites).format(),
+            earlier -> new SyntheaImport(earlier, sites).format());
   }
 
-  private void readTables() throws IOException {
-    take("patients", List.of("id", "birthdate", "gender"), SyntheaImport::patient);
-    take("encounters", List.of("id", "start", "patient", "encounterclass"), this::encounter);
-    take("observations", List.of("date", "patient", "code", "value"), SyntheaImport::observation);
+  private TableFormat format() {
+    List<Rules> tables = new ArrayList<>();
+    tables.add(
+        rules(
+            "patients",
+            List.of("id", "birthdate", "gender"),
+            List.of("deathdate"),
+            SyntheaImport::patient));
+    tables.add(
+        rules(
+            "encounters",
+            List.of("id", "start", "patient", "encounterclass"),
+            List.of("stop", "organization", "code", "reasoncode"),
+            this::encounter));
+    tables.add(
+        rules(
+            "observations",
+            List.of("date", "patient", "code", "value"),
+            List.of("encounter", "category", "type", "units"),
+            SyntheaImport::observation));
     for (Clinical kind : CLINICAL) {
-      take(kind.table, List.of("patient", "code"), row -> clinical(kind, row));
+      tables.add(
+          rules(
+              kind.table,
+              List.of("patient", "code"),
+              List.of("encounter", "system", "date", "start", "stop"),
+              row -> clinical(kind, row)));
     }
+    return new TableFormat(tables, _ -> {});
   }
 
-  private void take(String name, List<String> columns, Table.Conversion<Entry> conversion)
-      throws IOException {
-    Table table = Table.find(folder, name, notation).orElse(null);
-    if (table != null) {
-      intake.take(table, columns, conversion);
-    }
+  private static Rules rules(
+      String name,
+      List<String> required,
+      List<String> optional,
+      Table.Conversion<Entry> conversion) {
+    List<String> columns = Stream.concat(required.stream(), optional.stream()).toList();
+    return new Rules(name, required, columns, _ -> "", name.equals("patients"), conversion);
   }
 
   private static Entry patient(Row row) {
@@ -104,7 +134,7 @@ public final class SyntheaImport {
   private Entry encounter(Row row) {
     String id = row.reference("id");
     Entry entry = new Entry("encounters", id, row.patient("patient")).inVisit(id);
-    entry.placeAt(intake.siteChooser().siteOf(row.place("organization")));
+    entry.placeAt(sites.siteOf(row.place("organization")));
     String written = row.text("encounterclass");
     Set<VisitKind> usual =
         switch (Ascii.toLowerCase(written)) {
@@ -115,8 +145,7 @@ public final class SyntheaImport {
           default -> Set.of();
         };
     List<String> names = List.of(CodeSystems.code("SNOMED", row.key("code")), written);
-    Fact visit =
-        intake.visitMap().add(entry, names, written, usual, row.when("start"), row.when("stop"));
+    Fact visit = visits.add(entry, names, written, usual, row.when("start"), row.when("stop"));
     visit.formerKind(VisitMap.codeOf(usual));
     addCode(visit, "", "SNOMED", row.key("code"));
     String reason = row.key("reasoncode");

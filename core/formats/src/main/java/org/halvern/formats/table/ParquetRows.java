@@ -209,16 +209,10 @@ final class ParquetRows extends FileRows {
 
     /** Only a typed number surely has a point. Text is read as in a file with commas. */
     @Override
-    WrittenNumbers numbersAt(int position) {
-      Object value = position < 0 ? "" : values.get(current)[position];
-      DecimalMark stated = notation().decimalMark();
-      boolean mayDiffer =
-          (value instanceof String || value instanceof byte[])
-              && position >= 0
-              && (stated == DecimalMark.COMMA || cell(position).contains(","));
-      return mayDiffer
-          ? Mended.in03(new WrittenNumbers(stated, DecimalMark.POINT), numbers())
-          : numbers();
+    boolean hasOwnMark(int position) {
+      Object value = values.get(current)[position];
+      return (value instanceof String || value instanceof byte[])
+          && (notation().decimalMark() == DecimalMark.COMMA || cell(position).contains(","));
     }
   }
 

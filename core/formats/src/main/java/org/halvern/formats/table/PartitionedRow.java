@@ -53,8 +53,8 @@ final class PartitionedRow extends Row {
   }
 
   @Override
-  WrittenNumbers numbersAt(int position) {
-    return position < FIRST ? row.numbersAt(position) : row.numbers();
+  boolean hasOwnMark(int position) {
+    return position < FIRST && row.hasOwnMark(position);
   }
 
   @Override

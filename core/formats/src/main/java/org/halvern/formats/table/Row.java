@@ -33,9 +33,16 @@ public abstract class Row {
 
   public abstract WrittenNumbers numbers();
 
+  /** Whether the cell is text that may have a decimal comma, in a file whose numbers are typed. */
+  boolean hasOwnMark(int position) {
+    return false;
+  }
+
   /** How that cell writes a number. The position is -1 for a column that the file lacks. */
-  WrittenNumbers numbersAt(int position) {
-    return numbers();
+  private WrittenNumbers numbersAt(int position) {
+    return position >= 0 && hasOwnMark(position)
+        ? Mended.in03(new WrittenNumbers(notation.decimalMark(), DecimalMark.POINT), numbers())
+        : numbers();
   }
 
   /** A refusal that names this row and that position. */

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -86,6 +87,16 @@ public record Table(String name, List<Path> paths, @Nullable TablePart part, Not
           Refusal.Kind.BAD_INPUT, wholes + " are both the table " + name + "; keep one");
     }
     return found.isEmpty() ? Optional.empty() : Optional.of(new Table(name, found, null, notation));
+  }
+
+  /** Those of these tables that the folder has, in this order. */
+  public static List<Table> findAll(Path folder, List<String> names, Notation notation)
+      throws IOException {
+    List<Table> tables = new ArrayList<>();
+    for (String name : names) {
+      find(folder, name, notation).ifPresent(tables::add);
+    }
+    return tables;
   }
 
   /** A folder's entries in order, without hidden files and markers such as _SUCCESS. */

@@ -54,6 +54,11 @@ public final class WrittenNumbers {
     return copy;
   }
 
+  /** That of the numbers so far. */
+  DecimalMark mark() {
+    return known == null ? usual : known;
+  }
+
   /** Whether two readers that began alike would still read every number alike. */
   boolean readsAs(WrittenNumbers other) {
     return known == other.known && Objects.equals(guess, other.guess);

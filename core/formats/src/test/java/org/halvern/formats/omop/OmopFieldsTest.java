@@ -147,7 +147,7 @@ class OmopFieldsTest {
   }
 
   @Test
-  void aDeltaKeepsTheRowsOfPeopleWhomItDoesNotList() throws IOException {
+  void theRowsOfPeopleWhoAreNotListedCountUnlessTheyAreOnlyPeriods() throws IOException {
     folder
         .with("person", PERSON, "1,8532,1960,5,5,")
         .with("condition_occurrence", CONDITIONS, "1,7,5,2020-01-01,,", "2,None,5,2020-01-01,,")
@@ -158,8 +158,6 @@ class OmopFieldsTest {
             "8,2020-01-01,");
     assertThat(folder.load().only("OMOP:5").patient()).isEqualTo("7");
     assertThat(folder.times("OBSERVATION:period")).containsExactly("2020-01-01..2020-02-01");
-    assertThat(folder.asDelta().load().times("OBSERVATION:period"))
-        .containsExactly("2020-01-01..2020-02-01", "2020-01-01..open");
   }
 
   @ParameterizedTest

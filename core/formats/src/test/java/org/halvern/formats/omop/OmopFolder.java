@@ -17,6 +17,7 @@ import org.halvern.formats.EventSink;
 import org.halvern.formats.EventTimes;
 import org.halvern.formats.Imported;
 import org.halvern.formats.Notation;
+import org.halvern.formats.TwoReadings;
 import org.halvern.formats.dataset.Intake;
 import org.halvern.formats.dataset.Terms;
 import org.halvern.model.End;
@@ -36,19 +37,12 @@ final class OmopFolder {
   Intake intake;
   private final Path path;
 
-  private Terms terms = Terms.USUAL;
-
   OmopFolder(Path path) {
     this.path = path;
   }
 
   OmopFolder with(String table, String... lines) throws IOException {
     Files.write(path.resolve(table + ".csv"), List.of(lines));
-    return this;
-  }
-
-  OmopFolder asDelta() {
-    terms = new Terms(1, true, false, "", true);
     return this;
   }
 
@@ -61,15 +55,15 @@ final class OmopFolder {
       with("concept", "concept_id,vocabulary_id,concept_code");
     }
     events.clear();
-    intake =
-        new Intake(
-            List.of(
-                IntStream.range(0, 7).mapToObj(this::site).map(Imported::withoutNeeds).toList()),
-            terms,
-            () -> {});
-    prepare.accept(intake);
     var notation = new Notation(ZoneId.of(zone), null, null, UTF_8);
-    intake.takeAll(() -> OmopImport.read(path, null, notation, intake));
+    intake =
+        TwoReadings.of(
+            IntStream.range(0, 7).mapToObj(this::site).map(Imported::withoutNeeds).toList(),
+            Terms.USUAL,
+            each -> {
+              prepare.accept(each);
+              each.takeAll(() -> OmopImport.read(path, null, notation, each));
+            });
     return this;
   }
 

@@ -19,6 +19,7 @@ import org.halvern.model.Refusal;
  * admin.token               a bearer token that may do everything
  * secrets/cluster.secret    what nodes show each other when TLS is off
  * secrets/tls/              ca.crt, ca.crl, and NODE.crt and NODE.key for each node, in PEM
+ * sources/SITE/SOURCE/      the rows that loads of a data set have kept
  * data/NODE/                the default place for a node's state
  * </pre>
  */
@@ -35,6 +36,10 @@ public record ClusterDirectory(Path root) {
 
   public Path adminTokenFile() {
     return root.resolve("admin.token");
+  }
+
+  public Path sourcesDir() {
+    return root.resolve("sources");
   }
 
   public Path secretsDir() {

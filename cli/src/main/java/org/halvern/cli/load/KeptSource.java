@@ -1,0 +1,218 @@
+package org.halvern.cli.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.hash.Hashing;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.halvern.client.SiteSource;
+import org.halvern.client.SiteSource.State;
+import org.halvern.formats.kept.RowStore;
+import org.halvern.formats.kept.SourceFolder;
+import org.halvern.formats.source.KeptRows;
+import org.halvern.formats.source.LoadOrder.Mode;
+import org.halvern.model.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/** A source's kept rows, set against what its sites have. One command at a time has it. */
+final class KeptSource implements Closeable {
+  /** In place of a site's name. */
+  private static final String DEALT = "_dealt";
+
+  private static final String FORMAT = "format";
+  private static final String DEAL = "deal";
+  private static final String EMPTY_AT = "empty at ";
+
+  private final Path path;
+  private final PrintWriter err;
+  private final SourceFolder folder;
+  private final Map<SiteSource, State> sites = new LinkedHashMap<>();
+  private final Map<String, String> notes = new LinkedHashMap<>();
+  private @Nullable RowStore store;
+  private boolean mayCount;
+
+  /** Waits for any other command that has it. */
+  KeptSource(Path path, PrintWriter err) throws IOException {
+    this.path = path;
+    this.err = err;
+    try {
+      folder =
+          SourceFolder.lock(
+              path,
+              () -> {
+                err.println("Waiting for another command that uses " + path);
+                err.flush();
+              });
+    } catch (FileSystemException e) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT,
+          "a data set's rows are kept in %s, and this user cannot write to %s"
+              .formatted(path, e.getFile()));
+    }
+  }
+
+  /**
+   * @param all the folder of all sources
+   * @param site null for a source that is dealt
+   */
+  static Path pathOf(Path all, @Nullable String site, String source) {
+    // A file system may lack some letters, or their case.
+    String name =
+        source.matches("[a-z0-9._-]+")
+            ? source
+            : "_" + Hashing.sha256().hashString(source, UTF_8).toString().substring(0, 32);
+    return all.resolve(site == null ? DEALT : site).resolve(name);
+  }
+
+  /** What the source's last load noted, if this folder made it. */
+  static Map<String, String> notesOf(Path path, SiteSource source, PrintWriter err)
+      throws IOException {
+    if (!Files.exists(path)) {
+      return Map.of();
+    }
+    try (var kept = new KeptSource(path, err)) {
+      return kept.folder.notesOf(kept.folder.newest(List.of(source.state().change())));
+    }
+  }
+
+  /** Deletes the rows that were kept for a source which the site no longer has. */
+  static void forget(Path all, SiteSource source, PrintWriter err) throws IOException {
+    for (Path path :
+        List.of(pathOf(all, source.site(), source.name()), pathOf(all, null, source.name()))) {
+      if (Files.exists(path)) {
+        try (var kept = new KeptSource(path, err)) {
+          // A load may have come in between.
+          if (!source.state().holdsRows()) {
+            kept.folder.delete();
+          }
+        }
+      }
+    }
+  }
+
+  /**
+   * Begins a load, after the last one that any site has. Refuses a delta that no kept rows explain.
+   *
+   * @param shares with the state that each site gave while this had the folder
+   * @param deal changes whenever rows would go to other sites
+   */
+  RowStore begin(List<SiteShare> shares, Mode mode, String format, String deal) throws IOException {
+    shares.forEach(share -> sites.put(share.source(), share.before()));
+    long newest = folder.newest(sites.values().stream().map(State::change).toList());
+    RowStore kept = folder.open(newest);
+    store = kept;
+    List<SiteSource> strangers = new ArrayList<>(sites.keySet());
+    strangers.removeIf(site -> isKnown(site, kept));
+    String keptFormat = kept.notes().getOrDefault(FORMAT, format);
+    boolean isHeld = sites.values().stream().anyMatch(State::holdsRows);
+    if (isHeld && mode != Mode.REPLACE && !strangers.isEmpty()) {
+      throw withoutRows(strangers.getFirst());
+    } else if (isHeld && mode != Mode.REPLACE && !keptFormat.equals(format)) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT,
+          "this source was loaded from %s; give %s a name of its own with --source"
+              .formatted(keptFormat, format));
+    }
+
+    notes.put(FORMAT, format);
+    notes.put(DEAL, deal);
+    sites.forEach(
+        (site, state) -> {
+          if (!state.holdsRows()) {
+            notes.put(EMPTY_AT + site.site(), Long.toString(state.generation()));
+          }
+        });
+    if (!strangers.isEmpty() || !keptFormat.equals(format)) {
+      kept.close();
+      store = null;
+      store = folder.open(0);
+      return store;
+    }
+    if (!deal.equals(kept.notes().get(DEAL))) {
+      kept.sendAll();
+    }
+    sites.forEach(
+        (site, state) -> {
+          if (state.change() != newest && mode != Mode.REPLACE) {
+            kept.sendAll();
+            err.printf(
+                "Site %s lacks an earlier load of this source, so it is sent all rows that %s has.%n",
+                site.site(), path);
+          }
+        });
+    if (mode == Mode.REPLACE) {
+      kept.sendAll();
+    }
+    return kept;
+  }
+
+  /** Whether the kept rows have all that the site has, and nothing that it has since unloaded. */
+  private boolean isKnown(SiteSource site, RowStore kept) {
+    State state = requireNonNull(sites.get(site));
+    if (state.holdsRows()) {
+      return !kept.isFirst() && folder.hasMade(state.change());
+    }
+    return state.generation() == 0
+        || Long.toString(state.generation()).equals(kept.notes().get(EMPTY_AT + site.site()));
+  }
+
+  private Refusal withoutRows(SiteSource site) {
+    return new Refusal(
+        Refusal.Kind.BAD_INPUT,
+        ("%s does not have the rows that site %s now has of the source %s, so this load cannot be"
+                + " joined with them. That is so after an upgrade, and after a load or unload from"
+                + " another folder. Load one whole extract with --replace; later ones may then be"
+                + " deltas again. If this is another system's data, give it its own --source")
+            .formatted(path, site.site(), site.name()));
+  }
+
+  /** What the site is told. */
+  KeptRows at(SiteSource site) {
+    long follows = requireNonNull(sites.get(site)).change();
+    return store().sendsAll()
+        ? KeptRows.ofAll(follows, store().change())
+        : KeptRows.ofPatients(follows, store().change());
+  }
+
+  /** Must have returned before any site is asked to adopt the load. */
+  void propose(Set<String> tables) throws IOException {
+    store().notes().putAll(notes);
+    store().save(tables);
+  }
+
+  /** Every site has saved the load. */
+  void confirm() throws IOException {
+    folder.confirm(store().change());
+  }
+
+  /** The load's rows stay, and the next command asks the sites whether they count. */
+  void mayCount() {
+    mayCount = true;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (folder) {
+      if (store != null) {
+        store.close();
+        if (!mayCount) {
+          folder.drop(store.change());
+        }
+      }
+    }
+  }
+
+  private RowStore store() {
+    return requireNonNull(store);
+  }
+}

@@ -1,0 +1,245 @@
+package org.halvern.formats.dataset;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.halvern.formats.dataset.History.Outcome;
+import org.halvern.formats.dataset.RowMerge.Merged;
+import org.halvern.formats.kept.KeptRow;
+import org.halvern.formats.kept.Marks;
+import org.halvern.formats.kept.RowStore;
+import org.halvern.formats.kept.StagedRow;
+import org.halvern.formats.source.LoadOrder.Mode;
+import org.halvern.formats.source.RowIds;
+import org.halvern.formats.table.KeptCells;
+import org.halvern.formats.table.Table;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Loads a data set's tables over the source's kept rows. Each patient whom the load touches is read
+ * again from all of their rows, as if this were a first load.
+ */
+public final class TableLoad {
+  /** Makes a format with the look-ups as the last load left them. */
+  public interface EarlierFormat {
+    TableFormat make(VisitMap visits) throws IOException;
+  }
+
+  /**
+   * @param kept null if it names no patient
+   */
+  private record Read(Entry entry, Intake.@Nullable Ready ready, @Nullable KeptRow kept) {}
+
+  private static final String LAYOUTS = "layouts";
+
+  private final Intake intake;
+  private final RowStore store;
+  private final Mode mode;
+  private final List<Table> tables;
+  private final Set<String> names = new HashSet<>();
+  private final KeptCells cells;
+  private final DeltaStops stops = new DeltaStops();
+
+  /** Whether the load's rows are all that counts, so that they need be read only once. */
+  private final boolean standsAlone;
+
+  private @Nullable Marks changedLookUps;
+
+  /**
+   * Comes before any look-up is read from the kept rows, since a whole extract forgets those.
+   *
+   * @param tables those of the load that give events
+   * @param ofEvents the names of all such tables that the format has
+   */
+  public TableLoad(Intake intake, List<Table> tables, Collection<String> ofEvents)
+      throws IOException {
+    this.intake = intake;
+    this.tables = tables;
+    store = intake.kept();
+    mode = intake.terms().mode();
+    cells = new KeptCells(store.notes().getOrDefault(LAYOUTS, ""));
+    tables.forEach(table -> names.add(table.name()));
+    if (mode == Mode.REPLACE
+        && store.tables().stream().filter(ofEvents::contains).allMatch(names::contains)) {
+      store.startAfresh();
+    }
+    standsAlone = store.isFirst() || (store.isAfresh() && intake.terms().corrections().isEmpty());
+  }
+
+  /** Whether the source has that table once the load counts. */
+  public boolean has(String table) {
+    return names.contains(table) || store.tables().contains(table);
+  }
+
+  /** The rows that refer to this shared one may now mean something else. */
+  public void touchReferring(String id) {
+    if (!store.sendsAll()) {
+      changedLookUps = changedLookUps == null ? new Marks() : changedLookUps;
+      changedLookUps.addReference(id);
+    }
+  }
+
+  /** Reads the load's tables. Once only. */
+  public void read(TableFormat format, EarlierFormat earlier) throws IOException {
+    intake.relateBy(format.relate());
+    var reader = new TableReader(format, cells, intake.history(format.relate()));
+    for (Table table : tables) {
+      stage(table, reader);
+    }
+    store.notes().put(LAYOUTS, cells.written());
+    intake.visitMap().stopCounting();
+    if (standsAlone) {
+      intake.whileSettling(
+          () ->
+              store.forEachStaged(
+                  (patient, rows) ->
+                      store.keep(patient, inOrder(rows).stream().map(StagedRow::row).toList())));
+      return;
+    }
+    TableFormat before = earlier.make(intake.visitMap().asBefore());
+    var asBefore = new TableReader(before, cells, intake.history(before.relate()));
+    refreshAll(reader, asBefore);
+    stops.tell(intake.declared(), List.copyOf(intake.tallies().keySet()));
+  }
+
+  private void stage(Table table, TableReader reader) throws IOException {
+    TableFormat.Rules rules = reader.format().rulesOf(table.name());
+    RowCounts tally = intake.begin(table.path());
+    intake.consulted(table);
+    intake.declared().table(table.name());
+    Table.Conversion<byte[]> encoder =
+        cells.encoder(
+            rules.columns(),
+            TextResults::keptOf,
+            table.notation(),
+            intake.terms().mayMeetEarlierReadings());
+    table.read(
+        rules.required(),
+        row -> {
+          Entry entry = reader.entryOf(row, rules.conversion());
+          if (entry.patient.isEmpty()) {
+            return new Read(entry, intake.encoded(entry), null);
+          }
+          String shared = rules.referring().convert(row);
+          List<String> refers = shared.isEmpty() ? List.of() : List.of(shared);
+          return new Read(
+              entry,
+              standsAlone ? intake.encoded(entry) : null,
+              new KeptRow(rules.table(), entry.rowKey, refers, encoder.convert(row)));
+        },
+        (read, line) -> {
+          if (read.kept != null) {
+            store.stage(read.entry.patient, new StagedRow(tally.number, line, read.kept));
+          }
+          if (read.ready == null) {
+            intake.rowTaken();
+          } else {
+            intake.take(tally, line, read.ready);
+          }
+        });
+  }
+
+  private void refreshAll(TableReader reader, TableReader asBefore) throws IOException {
+    try (var staged = new ScratchIndex();
+        var moved = mode == Mode.ADD ? new MovedRows(reader) : null) {
+      store.forEachStaged(
+          (patient, rows) -> {
+            staged.put(patient, 0);
+            List<Merged> merged = refresh(patient, inOrder(rows), reader, asBefore);
+            if (moved != null) {
+              moved.note(patient, merged);
+            }
+          });
+      // The sites learn of the former owners, since a correction may have moved the row already.
+      Set<String> touched = moved == null ? new HashSet<>() : moved.find(store, stops);
+      if (changedLookUps != null) {
+        touched.addAll(store.ownersMarked(changedLookUps));
+      }
+      RowStore.OwnerSink other =
+          owner -> {
+            if (!RowStore.isShared(owner) && staged.get(owner) == ScratchIndex.ABSENT) {
+              refresh(owner, List.of(), reader, asBefore);
+            }
+          };
+      if (store.sendsAll()) {
+        store.forEachOwner(other);
+      } else {
+        store.forEachOwner(touched, other);
+      }
+    }
+  }
+
+  /**
+   * @param asBefore has the look-ups of the last load
+   */
+  private List<Merged> refresh(
+      String patient, List<StagedRow> staged, TableReader reader, TableReader asBefore)
+      throws IOException {
+    List<KeptRow> kept = new ArrayList<>(store.before(patient));
+    var carried = new CarriedIds(kept);
+    List<Merged> merged = merge(kept, staged, reader);
+    List<KeptRow> rows = new ArrayList<>(merged.stream().map(Merged::row).toList());
+
+    List<Outcome> outcomes = reader.settle(rows);
+    if (merged.stream().anyMatch(row -> row.was() >= 0)) {
+      carried.carry(
+          asBefore.settle(kept),
+          outcomes,
+          place -> merged.get(place).was(),
+          intake.terms().corrections());
+    }
+    for (int place = 0; place < rows.size(); place++) {
+      StagedRow read = merged.get(place).staged();
+      Entry entry = outcomes.get(place).entry();
+      entry.readAt(read == null ? Intake.KEPT : read.file(), read == null ? 0 : read.line());
+    }
+    intake.list(patient);
+    intake.pass(markOnlyKept(carried.addedTo(outcomes)));
+
+    if (!rows.isEmpty()) {
+      rows.addAll(carried.rows());
+    }
+    store.keep(patient, rows);
+    return merged;
+  }
+
+  /** A delta's new row may be a corrected one that it does not have as it was. */
+  private List<Outcome> markOnlyKept(List<Outcome> outcomes) {
+    if (mode != Mode.ADD || intake.terms().corrections().isEmpty()) {
+      return outcomes;
+    }
+    UnaryOperator<String> mark = id -> RowIds.withPrevious(RowIds.asOnlyKept(RowIds.own(id)), id);
+    return outcomes.stream()
+        .map(row -> row.entry().file == Intake.KEPT ? row.withIds(mark) : row)
+        .toList();
+  }
+
+  private List<Merged> merge(List<KeptRow> kept, List<StagedRow> staged, TableReader reader)
+      throws IOException {
+    var merge = new RowMerge(reader, kept, staged);
+    if (mode == Mode.REPLACE) {
+      merge.replace(names::contains);
+    } else if (!staged.isEmpty()) {
+      if (mode == Mode.UNSAID) {
+        stops.lacks(merge.lacking(names::contains));
+      }
+      merge.add(stops);
+    }
+    return merge.rows();
+  }
+
+  /** Marks the rows that followed each other in their file, by which release 0.2 paired stays. */
+  private static List<StagedRow> inOrder(List<StagedRow> rows) {
+    for (int i = 1; i < rows.size(); i++) {
+      StagedRow row = rows.get(i);
+      StagedRow last = rows.get(i - 1);
+      KeptCells.setFollowsLast(
+          row.row().body(), row.file() == last.file() && row.line() == last.line() + 1);
+    }
+    return rows;
+  }
+}

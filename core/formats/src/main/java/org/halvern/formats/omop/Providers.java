@@ -1,0 +1,78 @@
+package org.halvern.formats.omop;
+
+import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.LongIntHashMap;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.halvern.formats.dataset.ScratchIndex;
+import org.halvern.formats.kept.RowStore;
+import org.halvern.formats.kept.SharedRows;
+import org.halvern.formats.table.Table;
+
+/** The specialty of each provider that a source has had. Many threads may ask. */
+final class Providers implements AutoCloseable {
+  static final String TABLE = "provider";
+
+  private final ScratchIndex places = new ScratchIndex();
+  private final LongArrayList specialties = new LongArrayList();
+
+  /**
+   * Keeps a load's providers, in place of those with the same ids or of all.
+   *
+   * @param changed takes each whose specialty is new
+   */
+  static void keep(Table table, boolean replacesAll, RowStore store, Consumer<String> changed)
+      throws IOException {
+    try (var rows = new SharedRows(store, TABLE)) {
+      if (replacesAll) {
+        rows.clear();
+      }
+      table.read(
+          List.of("provider_id"),
+          row -> {
+            long specialty = row.whole("specialty_concept_id");
+            String id = row.reference("provider_id");
+            if (!id.isEmpty()) {
+              rows.put(id, specialty == 0 ? "" : Long.toString(specialty));
+            }
+          });
+      rows.merge(changed);
+    }
+  }
+
+  /** Those of earlier loads stay, though all else is replaced. */
+  static void keepEarlier(RowStore store) throws IOException {
+    try (var rows = new SharedRows(store, TABLE)) {
+      SharedRows.forEach(store, TABLE, /* isBefore= */ true, rows::put);
+      rows.merge(_ -> {});
+    }
+  }
+
+  /** Once only. */
+  void read(RowStore store, boolean isBefore) throws IOException {
+    var known = new LongIntHashMap();
+    SharedRows.forEach(
+        store,
+        TABLE,
+        isBefore,
+        (id, text) -> {
+          long specialty = Long.parseLong(text);
+          if (known.putIfAbsent(specialty, specialties.size())) {
+            specialties.add(specialty);
+          }
+          places.put(id, known.get(specialty));
+        });
+  }
+
+  /** 0 for none. */
+  long specialtyOf(String id) {
+    int place = places.get(id);
+    return place == ScratchIndex.ABSENT ? 0 : specialties.get(place);
+  }
+
+  @Override
+  public void close() {
+    places.close();
+  }
+}

@@ -25,6 +25,11 @@ public final class NameList {
     return size;
   }
 
+  public int add(String name) {
+    byte[] utf8 = name.getBytes(UTF_8);
+    return add(utf8, 0, utf8.length);
+  }
+
   /** Appends a name and returns its number. */
   public int add(byte[] utf8, int offset, int length) {
     int number = size;
@@ -70,6 +75,13 @@ public final class NameList {
     int slot = number % BLOCK_NAMES;
     return Arrays.equals(
         block.bytes, block.starts[slot], block.starts[slot + 1], utf8, offset, offset + length);
+  }
+
+  int compare(int number, byte[] utf8) {
+    Block block = blockOf(number);
+    int slot = number % BLOCK_NAMES;
+    return Arrays.compareUnsigned(
+        block.bytes, block.starts[slot], block.starts[slot + 1], utf8, 0, utf8.length);
   }
 
   private Block blockOf(int number) {

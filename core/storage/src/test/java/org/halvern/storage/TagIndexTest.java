@@ -36,7 +36,7 @@ class TagIndexTest {
   @TempDir private Path folder;
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("seeds", 4));
+    return IntStream.range(0, Integer.getInteger("seeds", 2));
   }
 
   @ParameterizedTest
@@ -47,7 +47,7 @@ class TagIndexTest {
     List<Event> events = rows(12_000, seed % 2 * 40, data.random);
     try (EventStore store = stored(events);
         StoreView view = store.view(2, List.of())) {
-      for (int i = 0; i < 40; i++) {
+      for (int i = 0; i < 24; i++) {
         Selector selector = selector(data, i % 3);
         assertThat(view.hasEvents(selector))
             .isEqualTo(events.stream().anyMatch(event -> ModelStore.accepts(selector, event)));

@@ -10,16 +10,17 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
-import org.halvern.model.PackedStrings;
+import org.halvern.model.NameList;
+import org.halvern.model.SortedNames;
 
 /** A number for each code, to be summed over the codes that selectors name. Immutable. */
 public final class CodeCounts {
-  private final PackedStrings codes;
+  private final SortedNames codes;
 
   /** The sum over the codes before each place. */
   private final long[] sums;
 
-  public CodeCounts(PackedStrings sortedCodes, IntToLongFunction countAt) {
+  public CodeCounts(SortedNames sortedCodes, IntToLongFunction countAt) {
     codes = sortedCodes;
     sums = new long[codes.size() + 1];
     for (int place = 0; place < codes.size(); place++) {
@@ -30,15 +31,15 @@ public final class CodeCounts {
   /** Of distinct codes in any order. It holds one row at a time. */
   public static <T> CodeCounts of(
       Iterator<T> rows, Function<T, String> code, ToLongFunction<T> count) {
-    var codes = new PackedStrings();
+    var codes = new NameList();
     var counts = new LongArrayList();
     rows.forEachRemaining(
         row -> {
           codes.add(code.apply(row));
           counts.add(count.applyAsLong(row));
         });
-    int[] order = codes.order();
-    return new CodeCounts(codes.select(order), place -> counts.get(order[place]));
+    int[] order = SortedNames.orderOf(codes);
+    return new CodeCounts(new SortedNames(codes, order), place -> counts.get(order[place]));
   }
 
   public long at(int place) {

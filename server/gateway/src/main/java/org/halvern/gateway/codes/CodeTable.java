@@ -4,10 +4,10 @@ import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.IntObjectHashMap;
 import com.carrotsearch.hppc.LongArrayList;
 import com.google.common.collect.ImmutableMap;
-import com.google.common.hash.Hashing;
 import java.util.Arrays;
 import java.util.Map;
-import org.halvern.model.PackedStrings;
+import org.halvern.model.NameTable;
+import org.halvern.model.SortedNames;
 import org.halvern.model.query.CodeCounts;
 import org.halvern.node.summaries.StoredCodes;
 import org.halvern.node.summaries.TotalsCall;
@@ -17,15 +17,15 @@ import org.halvern.node.summaries.TotalsCall;
  * <em>place</em> is its rank. Immutable.
  */
 final class CodeTable {
-  final PackedStrings codes;
+  final SortedNames codes;
   final CodeCounts events;
   private final long[] patients;
   private final int[] mostPatientsAtOneSite;
   private final IntObjectHashMap<ImmutableMap<String, Long>> units = new IntObjectHashMap<>();
 
   private CodeTable(Sum sum) {
-    int[] order = sum.codes.order();
-    codes = sum.codes.select(order);
+    int[] order = SortedNames.orderOf(sum.codes.names());
+    codes = new SortedNames(sum.codes.names(), order);
     events = new CodeCounts(codes, place -> sum.events.get(order[place]));
     patients = Arrays.stream(order).mapToLong(sum.patients::get).toArray();
     mostPatientsAtOneSite = Arrays.stream(order).map(sum.mostPatientsAtOneSite::get).toArray();
@@ -46,14 +46,11 @@ final class CodeTable {
 
   /** Adds up the sites' rows in bounded memory. A code costs the same at one site as at all. */
   static final class Sum {
-    private final PackedStrings codes = new PackedStrings();
+    private final NameTable codes = new NameTable();
     private final LongArrayList events = new LongArrayList();
     private final LongArrayList patients = new LongArrayList();
     private final IntArrayList mostPatientsAtOneSite = new IntArrayList();
     private final IntObjectHashMap<ImmutableMap<String, Long>> units = new IntObjectHashMap<>();
-
-    /** A hash table, at most half full, of one more than each code's number. */
-    private int[] slots = new int[16];
 
     private long freeBytes;
 
@@ -63,8 +60,7 @@ final class CodeTable {
 
     /** Whether it had room. */
     boolean add(StoredCodes.Code row) {
-      int slot = slotOf(row.getCode());
-      int number = slots[slot] - 1;
+      int number = codes.find(row.getCode());
       ImmutableMap<String, Long> known = units.getOrDefault(number, ImmutableMap.of());
       ImmutableMap<String, Long> both =
           row.getPatientsByUnitCount() == 0
@@ -78,7 +74,7 @@ final class CodeTable {
         return false;
       }
       freeBytes -= bytes;
-      number = number < 0 ? addCode(row.getCode(), slot) : number;
+      number = number < 0 ? addCode(row.getCode()) : number;
       events.buffer[number] += row.getEvents();
       patients.buffer[number] += row.getPatients();
       mostPatientsAtOneSite.buffer[number] =
@@ -89,27 +85,11 @@ final class CodeTable {
       return true;
     }
 
-    private int slotOf(String code) {
-      int slot = Hashing.murmur3_32_fixed().hashUnencodedChars(code).asInt() & (slots.length - 1);
-      while (slots[slot] != 0 && codes.compare(slots[slot] - 1, code) != 0) {
-        slot = (slot + 1) & (slots.length - 1);
-      }
-      return slot;
-    }
-
-    private int addCode(String code, int slot) {
-      codes.add(code);
+    private int addCode(String code) {
       events.add(0);
       patients.add(0);
       mostPatientsAtOneSite.add(0);
-      slots[slot] = codes.size();
-      if (2 * codes.size() > slots.length) {
-        slots = new int[2 * slots.length];
-        for (int number = 0; number < codes.size(); number++) {
-          slots[slotOf(codes.get(number))] = number + 1;
-        }
-      }
-      return codes.size() - 1;
+      return codes.intern(code);
     }
 
     CodeTable table() {

@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.halvern.formats.vocabulary.VocabularyFile;
 import org.halvern.formats.vocabulary.VocabularyFile.Concept;
-import org.halvern.model.PackedStrings;
+import org.halvern.model.NameList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +23,7 @@ final class SearchTexts {
    */
   record Entry(int place, String text, int descendants) {}
 
-  private record Slice(PackedStrings texts, int[] descendants) {}
+  private record Slice(NameList texts, int[] descendants) {}
 
   final CodeTable table;
   final @Nullable VocabularyFile vocabulary;
@@ -55,14 +55,14 @@ final class SearchTexts {
   }
 
   private Slice lookUp(List<String> codes) {
-    Map<String, Concept> known = vocabulary == null ? Map.of() : vocabulary.findAll(codes);
-    var slice = new Slice(new PackedStrings(), new int[codes.size()]);
+    Map<String, Concept> known =
+        vocabulary == null ? Map.of() : vocabulary.findAll(codes.stream().sorted().toList());
+    var slice = new Slice(new NameList(), new int[codes.size()]);
     for (String code : codes) {
       Concept concept = known.getOrDefault(code, new Concept(code, "", 0));
       slice.descendants[slice.texts.size()] = concept.descendants();
       slice.texts.add(Words.textOf(concept));
     }
-    slice.texts.trim();
     return slice;
   }
 }

@@ -31,6 +31,7 @@ final class FormFilters {
   private final Set<String> keys = new HashSet<>();
   private boolean readsShape;
   private boolean readsAnything;
+  private final Set<CodeFilter> underRowCodes = new HashSet<>();
 
   /** A bit for each of the keys, if it reads only concepts' tags. Otherwise -1. */
   private final int conceptKeys;
@@ -46,7 +47,7 @@ final class FormFilters {
     this.filter = filter;
     this.segment = segment;
     noteReads(filter);
-    int bits = readsShape || readsAnything ? -1 : 0;
+    int bits = readsShape || readsAnything || !underRowCodes.isEmpty() ? -1 : 0;
     for (String key : keys) {
       int number = ConceptTags.numberOf(key);
       bits |= number == ConceptTags.NONE ? -1 : 1 << number;
@@ -74,6 +75,13 @@ final class FormFilters {
       case EventFilter.Measured(Measure.Value test) -> {
         readsShape = true;
         keys.addAll(List.of(test.times(), AsWritten.VALUE));
+      }
+      case EventFilter.Measured(Measure.Amended _) ->
+          keys.addAll(List.of(AsWritten.DATE, AsWritten.END, AsWritten.DAYS_SUPPLY));
+      case EventFilter.UnderRowCodes(CodeFilter selector) -> {
+        if (underRowCodes.add(selector)) {
+          List.of(selector.distinct).forEach(this::noteReads);
+        }
       }
       default -> readsAnything = true;
     }
@@ -110,7 +118,11 @@ final class FormFilters {
       kept += oneIfRead(details, likeness.buffer[i]);
     }
     likeness.elementsCount = kept;
-    likeness.add(segment.series.unitNumber(series));
+    // No word is negative, so this parts the tags from what follows.
+    likeness.add(~segment.series.unitNumber(series));
+    if (!underRowCodes.isEmpty()) {
+      details.addRowCodeWords(series, form, likeness);
+    }
     if (readsShape) {
       details.addShape(series, form, likeness);
     }

@@ -23,6 +23,7 @@ final class SearchTexts {
    */
   record Entry(int place, String text, int descendants) {}
 
+  @SuppressWarnings("ArrayRecordComponent") // They are never compared.
   private record Slice(NameList texts, int[] descendants) {}
 
   final CodeTable table;

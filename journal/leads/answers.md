@@ -2,7 +2,6 @@
 
 ## Open
 
-- **An ATLAS definition reads the tags of every series once for each criterion** (`TagSieve`), since concept sets go by id. The library's 1318, with 32 sets, spent 477 of a site's 509 samples there, and took 7.6 s on 285,000 events at a load average of 180 on 32 cores. At 215, beside seven other definitions, it passed `AtlasLibraryTest`'s minute. Its rows are right, and holding each set twice is not the cost. An index from a tag's value to its series would end it.
 - **`AS WRITTEN` builds whole events** wherever it needs ends. On a busy cluster, one patient of 50,000, 100,000 and 200,000 amended rows took 2 to 3, 3 to 5 and 5 to 7 s. So it is linear, but slow. It [showed no sign of work](../bugs/dense-read-shows-no-work.md) meanwhile, which is mended.
 - **A count of many distinct keys** under `ENDING`, `ITS END` or a visit costs that many for each step. On a busy cluster, with one patient of 200,000 events and 60,000 codes, `AT LEAST 500 CODES OF` took under 2 s, and `5000` under 6 s. `50000` mostly ran out of its 9 s, and the site stopped at the deadline.
 - **An inner `ALL WITHIN` that holds an OR of sequences or a third limit** still [doubles the plan with each OR](../bugs/nested-all-within.md), and about a dozen are refused as `too_costly`.

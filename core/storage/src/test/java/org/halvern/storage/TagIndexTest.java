@@ -69,6 +69,8 @@ class TagIndexTest {
           () -> {
             view.select(set).markPatients(0, PATIENTS, holders);
             assertThat(view.hasEvents(new Selector.Measured(set, new Measure.Amended()))).isFalse();
+            assertThat(view.hasEvents(new Selector.Tagged(set, "care_site", Set.of("?"))))
+                .isFalse();
           });
       assertThat(holders).isNotEqualTo(new long[PATIENTS]);
       assertThat(checks).hasValueLessThan(300);

@@ -86,6 +86,16 @@ public final class TextColumn {
     return low;
   }
 
+  public boolean startsWith(int index, byte[] prefix) {
+    int start = start(index);
+    int at = 0;
+    for (int shared = Math.min(prefix.length, start(index + 1) - start);
+        at < shared && bytes.byteAt(start + at) == (prefix[at] & 0xFF); ) {
+      at++;
+    }
+    return at == prefix.length;
+  }
+
   /** Compares a text with a key, by their bytes. */
   public int compare(int index, byte[] key) {
     int start = start(index);

@@ -55,7 +55,7 @@ record FilteredRanges(CodeRange[] ranges, EventFilter[] filters) {
     Walk right = other.new Walk();
     EventFilter current = EventFilter.Constant.NONE;
     // Long lists have few distinct filters, and comparing two may compare long lists of tags.
-    Map<EventFilter, Map<EventFilter, EventFilter>> results = new IdentityHashMap<>();
+    var results = new IdentityHashMap<EventFilter, IdentityHashMap<EventFilter, EventFilter>>();
     Map<EventFilter, EventFilter> distinct = new HashMap<>();
     byte[] from = {};
     while (!left.isDone() || !right.isDone()) {

@@ -2,7 +2,6 @@ package org.halvern.storage.read;
 
 import java.util.BitSet;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import org.halvern.model.Cancellation;
 import org.halvern.storage.segment.Segment;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +26,7 @@ final class SeriesFinder {
   private final Segment segment;
   private final CodeFilter.SeriesSink sink;
   private final TagSieve sieve;
-  private final Map<EventFilter, Resolution> resolutions = new IdentityHashMap<>(2);
+  private final IdentityHashMap<EventFilter, Resolution> resolutions = new IdentityHashMap<>(2);
 
   /** The sink is given resolved filters, in the order of the series. */
   SeriesFinder(Segment segment, CodeFilter.SeriesSink sink) {

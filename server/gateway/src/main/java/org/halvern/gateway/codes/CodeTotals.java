@@ -1,7 +1,5 @@
 package org.halvern.gateway.codes;
 
-import com.google.common.collect.Iterators;
-import com.google.common.collect.PeekingIterator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
@@ -46,14 +44,16 @@ final class CodeTotals {
   }
 
   private void addCommon(String site, Totals totals) {
-    PeekingIterator<StoredCodes.Code> rows = Iterators.peekingIterator(TotalsCall.codesIn(totals));
     boolean isWhole = true;
-    while (rows.hasNext() && mayBeCommon(rows.peek())) {
-      isWhole &= codes.add(rows.next());
+    boolean hasRare = false;
+    for (var rows = TotalsCall.codesIn(totals); rows.hasNext() && !hasRare; ) {
+      StoredCodes.Code row = rows.next();
+      hasRare = !mayBeCommon(row);
+      isWhole &= hasRare || codes.add(row);
     }
     // A site leaves out its rarest codes.
     boolean hasUnlisted = totals.getUnlistedPatients() > 0;
-    isWhole &= rows.hasNext() || !hasUnlisted;
+    isWhole &= hasRare || !hasUnlisted;
     TotalsReuse reuse = TotalsReuse.ofNew(totals);
     versions.put(site, reuse.listed());
     if (isWhole) {

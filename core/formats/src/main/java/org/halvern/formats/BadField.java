@@ -3,7 +3,7 @@ package org.halvern.formats;
 import org.halvern.model.Refusal;
 
 /** One field of an event is wrong. Whoever knows where the event came from adds the place. */
-public final class BadField extends Refusal {
+public sealed class BadField extends Refusal permits NotANumber {
   private static final long serialVersionUID = 1;
   private static final int MAX_SHOWN_CHARS = 40;
 

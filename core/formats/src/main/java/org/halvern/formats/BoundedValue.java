@@ -17,6 +17,15 @@ public record BoundedValue(double value, Bound bound) {
    * @throws BadField if the text is no value
    */
   public static BoundedValue parse(String text, ToDoubleFunction<String> numbers) {
+    try {
+      return read(text, numbers);
+    } catch (NotANumber e) {
+      throw new BadField(
+          Field.VALUE, text, "is not a number; write it like 1.5, <5 or 20..50, or leave it empty");
+    }
+  }
+
+  private static BoundedValue read(String text, ToDoubleFunction<String> numbers) {
     char first = text.isEmpty() ? ' ' : text.charAt(0);
     if ((first == '<' || first == '>' || first == '≤' || first == '≥') && !text.endsWith(">")) {
       boolean twoSigns = text.startsWith("=", 1);
@@ -57,7 +66,7 @@ public record BoundedValue(double value, Bound bound) {
   private static double number(String whole, String part, ToDoubleFunction<String> numbers) {
     double number = numbers.applyAsDouble(part.strip());
     if (Double.isNaN(number)) {
-      throw EventFields.badValue(whole);
+      throw new NotANumber(whole);
     }
     return number;
   }

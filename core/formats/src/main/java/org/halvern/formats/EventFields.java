@@ -220,12 +220,12 @@ public final class EventFields {
     }
     // Double.parseDouble alone would also take "NaN", "0x1p3" and "5d".
     if (!hasOnlyNumberChars(text)) {
-      throw badValue(text);
+      throw new NotANumber(text);
     }
     try {
       return Double.parseDouble(text);
     } catch (NumberFormatException e) {
-      throw badValue(text);
+      throw new NotANumber(text);
     }
   }
 
@@ -309,10 +309,5 @@ public final class EventFields {
 
   private static BadField badRevision(String text) {
     return new BadField(Field.REVISION, text, "is not a whole number from 1");
-  }
-
-  public static BadField badValue(String text) {
-    return new BadField(
-        Field.VALUE, text, "is not a number; write it like 1.5, <5 or 20..50, or leave it empty");
   }
 }

@@ -63,6 +63,14 @@ class RowMeaningsTest {
   }
 
   @Test
+  void aColumnOfNumbersAdvisesOnlyWhatItTakes() throws IOException {
+    write("patients.csv", "Id,BIRTHDATE,GENDER");
+    write("observations.csv", "DATE,PATIENT,CODE,VALUE", "2020-01-01,p,1-1,<5");
+    assertThatThrownBy(() -> events(""))
+        .hasMessageEndingWith("\"<5\" is not a number; write it like 1.5, or leave it empty");
+  }
+
+  @Test
   void eachEventOfARowKnowsAllItsCodes() throws IOException {
     writeOrder(300);
     assertThat(Imported.from(folder).siteOfEvent().keySet())

@@ -34,8 +34,14 @@ final class FhirResults {
       measured = result.path("valueQuantity");
       unit = unit(measured);
       if (measured.hasNonNull("value")) {
-        String written = text(measured.path("comparator")) + text(measured.path("value"));
-        BoundedValue value = BoundedValue.parse(written, EventFields::parseValue);
+        String sign = text(measured.path("comparator"));
+        String written = text(measured.path("value"));
+        // Beside a comparator only a plain number can stand.
+        BoundedValue value =
+            sign.isEmpty()
+                ? BoundedValue.parse(written, EventFields::parseValue)
+                : BoundedValue.parse(
+                    sign + EventFields.parseValue(written), EventFields::parseValue);
         fact.value(value.value(), value.bound(), unit);
       }
     } else if (result.has("valueRange")) {

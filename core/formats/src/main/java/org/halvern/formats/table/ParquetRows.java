@@ -9,8 +9,6 @@ import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.reader.ParquetFileReader;
-import dev.hardwood.reader.RowReader;
-import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.ColumnSchema;
 import dev.hardwood.schema.FileSchema;
 import java.io.IOException;
@@ -26,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -51,7 +50,7 @@ final class ParquetRows extends FileRows {
   private static final int SECONDS_PER_MINUTE = 60;
 
   private final Path file;
-  private final RowReader rows;
+  private final ParquetCells rows;
   private final ObjectIntHashMap<String> positions = new ObjectIntHashMap<>();
   private final Set<String> nested = new HashSet<>();
   private final List<ColumnSchema> columns;
@@ -60,10 +59,11 @@ final class ParquetRows extends FileRows {
   private final Set<String> wallTimes;
   private final long claimedRows;
   private long number;
+  private int partChars;
   private boolean ended;
 
   private ParquetRows(
-      Path file, Notation notation, RowReader rows, FileSchema schema, FileMetaData footer) {
+      Path file, Notation notation, ParquetCells rows, FileSchema schema, FileMetaData footer) {
     super(notation);
     claimedRows = footer.numRows();
     zones = decode(file, () -> ArrowZones.in(footer.keyValueMetadata()));
@@ -76,7 +76,7 @@ final class ParquetRows extends FileRows {
       positions.put(name, positions.containsKey(name) ? REPEATED : position);
     }
     for (ColumnSchema column : schema.getColumns()) {
-      if (!columns.contains(column)) {
+      if (!isFlat(column)) {
         nested.add(CellText.columnName(column.fieldPath().topLevelName()));
       }
     }
@@ -93,26 +93,26 @@ final class ParquetRows extends FileRows {
         .collect(Collectors.toSet());
   }
 
-  /** Lists and structs are left unread, and matter only if they are asked for. */
+  /**
+   * Lists and structs are left unread, and matter only if they are asked for. No format asks for a
+   * name with a dot, which the library could take for a path into a struct.
+   */
   private static List<ColumnSchema> flatColumns(FileSchema schema) {
     return schema.getColumns().stream()
         .filter(
-            column -> column.fieldPath().elements().size() == 1 && column.maxRepetitionLevel() == 0)
+            column -> isFlat(column) && !column.name().contains(".") && !column.name().isEmpty())
         .toList();
   }
 
-  private static RowReader flatRows(ParquetFileReader reader) {
-    String[] names =
-        flatColumns(reader.getFileSchema()).stream().map(ColumnSchema::name).toArray(String[]::new);
-    return reader.getFileSchema().isFlatSchema()
-        ? reader.rowReader()
-        : reader.buildRowReader().projection(ColumnProjection.columns(names)).build();
+  private static boolean isFlat(ColumnSchema column) {
+    return column.fieldPath().elements().size() == 1 && column.maxRepetitionLevel() == 0;
   }
 
   static void read(Path file, Notation notation, List<String> required, Table.Reading reading)
       throws IOException {
     try (ParquetFileReader reader = decode(file, () -> ParquetFileReader.open(InputFile.of(file)));
-        RowReader rows = decode(file, () -> flatRows(reader))) {
+        ParquetCells rows =
+            decode(file, () -> new ParquetCells(reader, flatColumns(reader.getFileSchema())))) {
       var row =
           new ParquetRows(file, notation, rows, reader.getFileSchema(), reader.getFileMetaData());
       row.require(required);
@@ -150,13 +150,14 @@ final class ParquetRows extends FileRows {
     long first = number + 1;
     List<Object[]> values = new ArrayList<>();
     Refusal fault = fill(values);
-    return new Part(values.size() * rowChars(), seen -> new Rows(first, values, fault, seen));
+    return new Part(partChars, seen -> new Rows(first, values, fault, seen));
   }
 
   /** Returns why the next row cannot be read, if that is what stopped it. */
   private @Nullable Refusal fill(List<Object[]> values) {
+    partChars = 0;
     try {
-      while (values.size() * rowChars() < PART_CHARS) {
+      while (partChars < PART_CHARS) {
         if (!next()) {
           ended = true;
           break;
@@ -164,6 +165,7 @@ final class ParquetRows extends FileRows {
         Object[] row = new Object[columns.size()];
         Arrays.setAll(row, this::value);
         values.add(row);
+        partChars += charsOf(row);
       }
       return null;
     } catch (Refusal fault) {
@@ -172,8 +174,17 @@ final class ParquetRows extends FileRows {
     }
   }
 
-  private int rowChars() {
-    return USUAL_CELL_CHARS * (columns.size() + 1);
+  private static int charsOf(Object[] row) {
+    int chars = USUAL_CELL_CHARS;
+    for (Object value : row) {
+      chars +=
+          switch (value) {
+            case String text -> text.length();
+            case byte[] bytes -> bytes.length;
+            default -> USUAL_CELL_CHARS;
+          };
+    }
+    return chars;
   }
 
   private final class Rows extends Cursor {
@@ -219,7 +230,7 @@ final class ParquetRows extends FileRows {
   /** A cell that cannot be decoded matters only if it is asked for. */
   private Object value(int position) {
     try {
-      return decode(file, () -> rows.isNull(position) ? "" : rows.getValue(position));
+      return decode(file, () -> Objects.requireNonNullElse(rows.value(position), ""));
     } catch (Refusal damage) {
       return damage;
     }
@@ -249,7 +260,8 @@ final class ParquetRows extends FileRows {
 
   @Override
   Refusal bad(long row, int position, String problem) {
-    String place = row == 0 ? "" : ", row " + row + ", column " + (position + 1);
+    String place =
+        row == 0 ? "" : ", row " + row + ", column " + (columns.get(position).columnIndex() + 1);
     return new Refusal(Refusal.Kind.BAD_INPUT, file + place + ": " + problem);
   }
 
@@ -298,13 +310,10 @@ final class ParquetRows extends FileRows {
     return hasNext;
   }
 
-  private boolean advance() {
-    if (!rows.hasNext()) {
-      return false;
-    }
-    rows.next();
-    number++;
-    return true;
+  private boolean advance() throws IOException {
+    boolean hasNext = rows.next();
+    number += hasNext ? 1 : 0;
+    return hasNext;
   }
 
   private interface Step<T> {
@@ -316,6 +325,10 @@ final class ParquetRows extends FileRows {
     try {
       return step.run();
     } catch (IOException | RuntimeException | LinkageError e) {
+      // The library wraps it, but it is no fault of the file's.
+      if (Throwables.getRootCause(e) instanceof OutOfMemoryError error) {
+        throw error;
+      }
       throw new Refusal(Refusal.Kind.BAD_INPUT, file + " cannot be read as Parquet: " + cause(e));
     }
   }

@@ -6,6 +6,7 @@ import java.util.regex.Pattern;
 import org.halvern.formats.BadField;
 import org.halvern.formats.EventFields;
 import org.halvern.formats.Field;
+import org.halvern.formats.NotANumber;
 import org.halvern.formats.Notation.DecimalMark;
 import org.halvern.model.Refusal;
 import org.jspecify.annotations.Nullable;
@@ -103,7 +104,7 @@ public final class WrittenNumbers {
     DecimalMark mark = stated != null ? stated : markOf(signed);
     double value = read(signed, mark == null ? usual : mark);
     if (Double.isNaN(value)) {
-      throw EventFields.badValue(text);
+      throw new NotANumber(text);
     }
     if (mark != null) {
       if (known != null && known != mark) {

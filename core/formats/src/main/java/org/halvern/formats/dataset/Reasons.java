@@ -3,7 +3,6 @@ package org.halvern.formats.dataset;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * The reasons of visits, which releases until 0.3 did not read. They must neither change the ids of
@@ -18,7 +17,7 @@ final class Reasons {
       return;
     }
     happenings.sort(Comparator.comparing(happening -> happening.fact.isReason()));
-    Map<Entry, Entry> admissionOfBareWard = new IdentityHashMap<>();
+    var admissionOfBareWard = new IdentityHashMap<Entry, Entry>();
     for (Happening happening : happenings) {
       if (happening.stay != null && happening.equals(happening.stay.admission)) {
         happening.stay.visits.stream()

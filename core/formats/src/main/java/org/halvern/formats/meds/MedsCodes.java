@@ -88,6 +88,7 @@ final class MedsCodes {
       Map.of(
           "SNOMED/184099003", Role.BIRTH,
           "SNOMED/3950001", Role.BIRTH,
+          "BIRTH/BIRTH", Role.BIRTH,
           "DOB", Role.BIRTH,
           "SNOMED/419620001", Role.DEATH,
           "DEATH", Role.DEATH);

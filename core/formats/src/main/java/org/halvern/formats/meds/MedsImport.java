@@ -37,6 +37,7 @@ import org.halvern.formats.table.TablePart;
 import org.halvern.formats.table.When;
 import org.halvern.formats.table.WrittenNumbers;
 import org.halvern.model.Bound;
+import org.halvern.model.Refusal;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the shards of a MEDS data set. */
@@ -62,6 +63,7 @@ public final class MedsImport {
                   "unit",
                   "numeric_value",
                   "text_value",
+                  "value",
                   "value_operator",
                   Tags.RANGE_LOW,
                   Tags.RANGE_HIGH))
@@ -98,9 +100,19 @@ public final class MedsImport {
         && (columns.contains("subject_id") || columns.contains("patient_id"));
   }
 
+  /** Refuses the nested schema of the first versions. */
   public static boolean recognizes(FoundFile file) {
-    return file.kind() == FoundFile.Kind.PARQUET
-        && file.headers().stream().anyMatch(MedsImport::isHeader);
+    List<Set<String>> headers = file.kind() == FoundFile.Kind.PARQUET ? file.headers() : List.of();
+    if (headers.stream()
+        .anyMatch(
+            columns ->
+                columns.containsAll(List.of("patient_id", "events")) && !isHeader(columns))) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT,
+          file.path()
+              + " has the nested schema of MEDS 0.1 or 0.2, which is not read; convert it to MEDS 0.3 or later, with one row for each event");
+    }
+    return headers.stream().anyMatch(MedsImport::isHeader);
   }
 
   /** Also the Parquet files that cannot be opened, so that reading them is refused. */
@@ -164,13 +176,19 @@ public final class MedsImport {
     return new TableFormat(List.of(rules), _ -> {});
   }
 
-  /** It lies beside the folder "data", however deep in that the shard is. */
+  /**
+   * It lies beside the folder "data", however deep in that the shard is. Before MEDS 0.3 it was
+   * JSON.
+   */
   private static Optional<Path> metadataOf(Path shard) {
     return Stream.iterate(shard, Objects::nonNull, Path::getParent)
-        .filter(folder -> Table.lowerName(folder).equals(TABLE))
+        .filter(folder -> Set.of(TABLE, "flat_data").contains(Table.lowerName(folder)))
         .findFirst()
-        .map(data -> data.resolveSibling("metadata").resolve("codes.parquet"))
-        .filter(Files::exists);
+        .stream()
+        .flatMap(
+            data -> Stream.of("metadata/codes.parquet", "metadata.json").map(data::resolveSibling))
+        .filter(Files::exists)
+        .findFirst();
   }
 
   private Entry entry(Row row) {
@@ -231,7 +249,10 @@ public final class MedsImport {
     String unit = row.text("unit").isEmpty() ? meaning.unit() : row.text("unit");
     double number = row.number("numeric_value");
     if (Double.isNaN(number)) {
-      TextResults.add(row.text("text_value"), row.decimalMarkOf("text_value"), unit, fact);
+      // The first flat files had one column for numbers and text.
+      boolean isJoint = row.position("numeric_value") < 0 && row.position("text_value") < 0;
+      String column = isJoint ? Mended.in04("value", () -> "text_value") : "text_value";
+      TextResults.add(row.text(column), row.decimalMarkOf(column), unit, fact);
     } else {
       Bound bound = TextResults.boundOf(number, row.text("text_value"));
       Bound stated = OPERATORS.getOrDefault(row.text("value_operator"), bound);

@@ -2,6 +2,7 @@ package org.halvern.formats.meds;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import dev.hardwood.InputFile;
@@ -58,7 +59,11 @@ public record Metadata(
     Map<String, Metadata> codes = new HashMap<>();
     for (Path file : files) {
       try {
-        read(file, codes);
+        if (file.toString().endsWith(".json")) {
+          readJson(file, codes);
+        } else {
+          read(file, codes);
+        }
       } catch (IOException | RuntimeException e) {
         throw new Refusal(
             Refusal.Kind.BAD_INPUT,
@@ -67,6 +72,21 @@ public record Metadata(
       }
     }
     return codes;
+  }
+
+  /**
+   * Release 0.3 read no parents from it, and so gets them with two slashes, which it passed over.
+   */
+  private static void readJson(Path file, Map<String, Metadata> codes) throws IOException {
+    for (var code : new JsonMapper().readTree(file.toFile()).path("code_metadata").properties()) {
+      List<String> parents =
+          code.getValue()
+              .path("parent_codes")
+              .valueStream()
+              .map(parent -> parent.asText().replaceFirst("/+", "//"))
+              .toList();
+      codes.merge(code.getKey(), new Metadata(parents, "", "", "", ""), Metadata::and);
+    }
   }
 
   private static void read(Path file, Map<String, Metadata> codes) throws IOException {

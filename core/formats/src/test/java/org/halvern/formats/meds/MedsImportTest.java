@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import org.halvern.formats.Imported;
+import org.halvern.formats.ParquetFiles;
 import org.halvern.model.Event;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +26,26 @@ class MedsImportTest {
     assertThat(Imported.from(link).siteOfEvent().keySet())
         .extracting(Event::code)
         .contains("LOINC:2160-0");
+  }
+
+  @Test
+  void theFlatFilesOfTheFirstVersionsAreReadByTheirRules() throws IOException, SQLException {
+    ParquetFiles.write(
+        folder.resolve("flat_data/0.parquet"),
+        "SELECT 1 AS patient_id, DATE '2020-01-01' AS time, 'LAB_ITEM/5' AS code, '1.5' AS value");
+    Files.writeString(
+        folder.resolve("metadata.json"),
+        "{\"code_metadata\": {\"LAB_ITEM/5\": {\"parent_codes\": [\"LOINC/2160-0\"]}}}");
+    assertThat(Imported.from(folder).siteOfEvent().keySet())
+        .map(Imported::shown)
+        .contains("1 LOINC:2160-0 2020-01-01 = 1.5");
+  }
+
+  @Test
+  void theirNestedFilesAreRefusedByName() throws IOException, SQLException {
+    ParquetFiles.write(
+        folder.resolve("data/0.parquet"), "SELECT 1 AS patient_id, [{'code': 'A/1'}] AS events");
+    assertThatThrownBy(() -> Imported.from(folder)).hasMessageContaining("MEDS 0.1 or 0.2");
   }
 
   @Test

@@ -1,0 +1,242 @@
+package org.halvern.cli.cases;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.halvern.cli.cases.Hospitals.POTASSIUM;
+import static org.halvern.cli.cases.Hospitals.retraction;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.halvern.cli.Run;
+import org.halvern.client.SiteSource;
+import org.halvern.model.Event;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the loading command's folder keeps of a source, and what becomes of a delta without it. */
+final class KeptRowsTest {
+  private static final String CONCEPTS = "concept_id,vocabulary_id,concept_code\n";
+  private static final String VISITS =
+      "visit_occurrence_id,person_id,visit_concept_id,visit_start_date,visit_end_date,visit_source_value\n";
+  private static final String CONDITIONS =
+      "condition_occurrence_id,person_id,condition_concept_id,condition_start_date,provider_id\n";
+
+  private static Hospitals sites;
+  private static int tests;
+
+  private String source = "";
+
+  @BeforeAll
+  static void start(@TempDir Path folder) throws IOException {
+    sites = new Hospitals(folder);
+  }
+
+  @AfterAll
+  static void stop() {
+    sites.close();
+  }
+
+  @BeforeEach
+  void nameSource() {
+    source = "s" + ++tests;
+  }
+
+  @AfterEach
+  void unload() {
+    for (String site : Hospitals.SITES) {
+      sites.run("unload", "--site", site, "--source", source);
+    }
+  }
+
+  @Test
+  void withoutItOnlyAWholeExtractIsLoaded() throws IOException {
+    load(sites.omop("1,p1,7")).succeeded();
+    MoreFiles.deleteRecursively(folder(), RecursiveDeleteOption.ALLOW_INSECURE);
+
+    Path delta = sites.omop("2,p2,5");
+    for (Run refused : List.of(load(delta), load(delta, "--add"), load(delta, "--add", "--yes"))) {
+      assertThat(refused.expect(2).err()).contains("one whole extract with --replace");
+    }
+    load(sites.omop("1,p1,7"), "--replace").succeeded();
+    load(delta, "--add").succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("p1 7.0", "p2 5.0");
+  }
+
+  @Test
+  void anOldCopyOfItCountsAsNone(@TempDir Path aside) throws IOException {
+    load(sites.omop("1,p1,7")).succeeded();
+    for (Path file : files()) {
+      Files.copy(file, aside.resolve(file.getFileName()));
+    }
+    load(sites.omop("2,p1,6"), "--add").succeeded();
+    MoreFiles.deleteRecursively(folder(), RecursiveDeleteOption.ALLOW_INSECURE);
+    Files.move(aside, folder());
+
+    load(sites.omop("3,p1,5"), "--add").expect(2);
+    assertThat(sites.with(POTASSIUM)).containsExactly("p1 6.0", "p1 7.0");
+  }
+
+  @Test
+  void unloadAndInsteadOfDeleteIt() throws IOException {
+    sites.load(sites.omop("1,p1,7"), "--source", "former").succeeded();
+    load(sites.omop("1,p1,7"), "--instead-of", "former").succeeded();
+    assertThat(folder().resolveSibling("former")).doesNotExist();
+    assertThat(folder()).exists();
+
+    sites.run("unload", "--site", "a", "--source", source).succeeded();
+    assertThat(folder()).doesNotExist();
+  }
+
+  @Test
+  void rowsThatWereUnloadedFromElsewhereDoNotReturn() throws IOException {
+    load(sites.omop("1,p1,7")).succeeded();
+    new SiteSource(sites.client(), "a", source).unload();
+
+    load(sites.omop("2,p1,5"), "--add").succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("p1 5.0");
+  }
+
+  @Test
+  void aRefusedLoadLeavesNoRow() throws IOException {
+    load(sites.omop("1,p1,7")).succeeded();
+    List<Path> before = files();
+    load(sites.omop("1,p1,6", "2,p1,5"), "--add").expect(2);
+    assertThat(files()).isEqualTo(before);
+
+    load(sites.omop("3,p1,4"), "--add").succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("p1 4.0", "p1 7.0");
+  }
+
+  @Test
+  void theNextLoadFinishesOneThatOnlySomeSitesSaved() throws IOException {
+    List<String> rows =
+        Stream.iterate(0, i -> i < 20, i -> i + 1).map(i -> i + ",p1," + i).toList();
+    deal(sites.omop(rows.subList(0, 5))).succeeded();
+    try (var between = new Middleman()) {
+      between.refuseOnce(".*/loads/[^/?]*\\?generation=\\d+&change=\\d+");
+      assertThat(deal(sites.omop(rows.subList(5, 20)), "--add").err())
+          .contains("Not acknowledged by");
+    }
+    assertThat(sites.with(POTASSIUM).size()).isStrictlyBetween(5, 20);
+
+    deal(sites.omop("20,p2,1"), "--add").succeeded();
+    assertThat(sites.with(POTASSIUM)).hasSize(21);
+  }
+
+  @Test
+  void aProvidersNewSpecialtyReachesEarlierRowsAndUndoesNoCorrection() throws IOException {
+    load(seenBy(7, "1,p1", "2,gone")).succeeded();
+    sites.write("a", retraction(sites.only("gone", "SNOMED:1")));
+
+    for (int specialty : List.of(8, 9, 7, 8)) {
+      load(seenBy(specialty, "3,p3"), "--add").succeeded();
+      assertThat(sites.events("a"))
+          .extracting(event -> event.patient() + " " + event.details().tags().get("specialty"))
+          .containsExactlyInAnyOrder("p1 OMOP:" + specialty, "p3 OMOP:" + specialty);
+    }
+    load(seenBy(9, "1,p1", "2,gone", "3,p3"), "--replace").succeeded();
+    assertThat(sites.with("SNOMED:1")).containsExactly("p1 2024-01-01", "p3 2024-01-01");
+  }
+
+  @Test
+  void aConceptCountsAsItsLastRowSays() throws IOException {
+    load(conditions("1,SNOMED,1\n", "1,p1,1", "2,p2,2")).succeeded();
+    load(conditions("2,SNOMED,2\n", "3,p1,2"), "--add").succeeded();
+
+    assertThat(sites.events("a"))
+        .extracting(event -> event.patient() + " " + event.code())
+        .containsExactlyInAnyOrder("p1 SNOMED:1", "p1 SNOMED:2", "p2 SNOMED:2");
+  }
+
+  @Test
+  void theKindsOfVisitsAreRememberedAndReachEarlierRows() throws IOException {
+    load(visits("1,p1,0,2024-01-01,2024-01-05,WARD")).succeeded();
+    Path kinds = sites.file("code,kind", "WARD,inpatient");
+    load(visits("2,p2,0,2024-02-01,2024-02-05,WARD"), "--add", "--visits", kinds).succeeded();
+    load(visits("3,p2,0,2024-03-01,2024-03-05,WARD"), "--add").succeeded();
+
+    assertThat(sites.with("ADT:admission"))
+        .containsExactly("p1 2024-01-01", "p2 2024-02-01", "p2 2024-03-01");
+  }
+
+  @Test
+  void aCorrectedDischargeStaysSoWhenAnEarlierVisitJoinsItsStay() throws IOException {
+    load(visits("2,joined,9201,2024-01-05,2024-01-09,")).succeeded();
+    Event discharge = sites.only("joined", "ADT:discharge");
+    sites.write("a", retraction(discharge));
+
+    for (String row :
+        List.of("1,joined,9201,2024-01-03,2024-01-06,", "0,joined,9201,2024-01-01,2024-01-04,")) {
+      assertThat(load(visits(row), "--add").succeeded().out()).contains("1 event left out");
+    }
+    assertThat(sites.with("ADT:admission")).containsExactly("joined 2024-01-01");
+    assertThat(sites.with("ADT:discharge")).isEmpty();
+  }
+
+  @Test
+  void aRowThatIsSpelledOtherwiseIsARepeat() throws IOException {
+    load(sites.omop("1,p1,7.5")).succeeded();
+    Path again =
+        sites.folder(
+            "concept.csv",
+            CONCEPTS,
+            "measurement.csv",
+            "PERSON_ID;measurement_id;measurement_date;measurement_concept_id;value_as_number\n"
+                + "p1;1.0;01/01/2024;3023103;7,50\n");
+
+    assertThat(load(again, "--dates", "dmy").succeeded().out()).contains("0 new events, 1 repeat");
+    load(sites.omop("2,p1,4"), "--add").succeeded();
+    assertThat(sites.with(POTASSIUM)).containsExactly("p1 4.0", "p1 7.5");
+  }
+
+  private Run load(Path data, Object... options) {
+    return sites.load(
+        Stream.concat(Stream.of(data, "--source", source), Stream.of(options)).toArray());
+  }
+
+  private Run deal(Path data, Object... options) {
+    return sites.run(
+        Stream.concat(Stream.of("load", "--deal", data, "--source", source), Stream.of(options))
+            .toArray());
+  }
+
+  private Path folder() {
+    return sites.clusterFolder().resolve("sources/a/" + source);
+  }
+
+  private List<Path> files() throws IOException {
+    try (Stream<Path> files = Files.list(folder())) {
+      return files.sorted().toList();
+    }
+  }
+
+  /** Each row is an id and a person. */
+  private static Path seenBy(int specialty, String... rows) throws IOException {
+    Path data =
+        conditions("1,SNOMED,1\n", Stream.of(rows).map(row -> row + ",1").toArray(String[]::new));
+    Files.writeString(
+        data.resolve("provider.csv"), "provider_id,specialty_concept_id\n5," + specialty + "\n");
+    return data;
+  }
+
+  /** Each row is an id, a person and a concept. */
+  private static Path conditions(String concepts, String... rows) throws IOException {
+    return sites.folder(
+        "concept.csv",
+        CONCEPTS + concepts,
+        "condition_occurrence.csv",
+        CONDITIONS + String.join("", Stream.of(rows).map(row -> row + ",2024-01-01,5\n").toList()));
+  }
+
+  private static Path visits(String row) throws IOException {
+    return sites.folder("concept.csv", CONCEPTS, "visit_occurrence.csv", VISITS + row + "\n");
+  }
+}

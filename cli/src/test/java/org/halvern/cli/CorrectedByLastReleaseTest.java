@@ -52,11 +52,10 @@ class CorrectedByLastReleaseTest {
   /** The patient "wrong" had their result retracted. */
   @Test
   void aRetractedRowThatIsRenumberedStopsTheLoad() {
-    for (Run load :
-        List.of(
-            load("renumbered", "results", "--replace"), load("renumbered", "results", "--add"))) {
-      assertThat(load.expect(2).err()).contains("may be the same one");
-    }
+    assertThat(load("renumbered", "results", "--add", "--yes").expect(2).err())
+        .contains("one whole extract");
+    assertThat(load("renumbered", "results", "--replace").expect(2).err())
+        .contains("may be the same one");
     load("results", "results", "--replace", "--yes").succeeded();
     assertThat(load("renumbered", "results", "--replace").expect(2).err())
         .contains("may be the same one");
@@ -85,8 +84,8 @@ class CorrectedByLastReleaseTest {
   }
 
   @Test
-  void aLoadWithNoOptionPlacesItsDatesAfresh() {
-    load("evening", "evening", "--zone", "America/New_York").succeeded();
+  void aWholeExtractPlacesItsDatesAfresh() {
+    load("evening", "evening", "--replace", "--zone", "America/New_York").succeeded();
     assertThat(members("END OF \"LOCAL_VISIT:URGENT\" THEN \"OBSERVATION:end\""))
         .containsExactly("2");
   }
@@ -94,7 +93,9 @@ class CorrectedByLastReleaseTest {
   /** At site b, 0.1.0 had a discharge corrected; 0.2.0 joined its visit, and had all retracted. */
   @Test
   void aStayThatItJoinedIsKnownByItsIds() {
-    CLUSTER.run("load", "--site", "b", input("stays"), "--source", "stays").succeeded();
+    CLUSTER
+        .run("load", "--site", "b", input("stays"), "--source", "stays", "--replace")
+        .succeeded();
     assertThat(members("\"ADT:*\"")).doesNotContain("1");
   }
 

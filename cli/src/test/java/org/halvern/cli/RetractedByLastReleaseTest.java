@@ -97,6 +97,7 @@ class RetractedByLastReleaseTest {
     String id = idAtC(",chain,ADT:icu_transfer,2024-03-07");
     CLUSTER.client().write("a", List.of(Event.retraction(id, 2)));
 
+    load("a", input("beside"), "beside", "--replace", "--yes").succeeded();
     load("a", intensiveCare("chain", rows), "beside", "--add").succeeded();
     load("a", intensiveCare("chain", "4,2024-06-01,2024-06-02"), "beside", "--add").succeeded();
   }
@@ -106,20 +107,24 @@ class RetractedByLastReleaseTest {
     String[] rows = {
       "5,2023-03-02,2023-03-05", "6,2023-03-03,2023-03-10", "7,2023-03-07,2023-03-08"
     };
-    for (String site : List.of("c", "a")) {
-      load(site, intensiveCare("twin", rows[0], rows[2]), "beside", "--add", "--yes").succeeded();
+    // The source's other tables stay as that release left them.
+    for (String site : List.of("c", "b")) {
+      load(site, intensiveCare("twin", rows[0], rows[2]), "plain", "--replace", "--yes")
+          .succeeded();
     }
     String id = idAtC(",twin,ADT:icu_transfer,2023-03-02");
-    CLUSTER.client().write("a", List.of(Event.retraction(id, 2)));
+    CLUSTER.client().write("b", List.of(Event.retraction(id, 2)));
 
-    Path chain = intensiveCare("twin", rows);
-    assertThat(load("a", chain, "beside", "--add").expect(2).err()).contains("given twice", id);
-    load("a", chain, "beside", "--add", "--yes").succeeded();
+    Path whole = intensiveCare("twin", rows);
+    Files.copy(input("plain").resolve("measurement.csv"), whole.resolve("measurement.csv"));
+    assertThat(load("b", whole, "plain", "--replace").expect(2).err()).contains("given twice", id);
   }
 
   @Test
-  void aLoadWithNoOptionStopsAtARenumberedRow() throws IOException {
-    assertThat(load("b", renumbered("plain"), "plain").expect(2).err()).contains(STOP);
+  void aReloadStopsAtARenumberedRow() throws IOException {
+    Path extract = renumbered("plain");
+    assertThat(load("b", extract, "plain").expect(2).err()).contains("one whole extract");
+    assertThat(load("b", extract, "plain", "--replace").expect(2).err()).contains(STOP);
   }
 
   @Test

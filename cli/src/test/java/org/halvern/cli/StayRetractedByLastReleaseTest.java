@@ -29,7 +29,14 @@ class StayRetractedByLastReleaseTest {
     assertThat(patientsWith("ADT:stay")).isZero();
 
     cluster
-        .run("load", "--site", "a", root.resolve("inputs/midnight"), "--source", "midnight")
+        .run(
+            "load",
+            "--site",
+            "a",
+            root.resolve("inputs/midnight"),
+            "--source",
+            "midnight",
+            "--replace")
         .succeeded();
 
     assertThat(patientsWith("ADT:admission")).isOne();

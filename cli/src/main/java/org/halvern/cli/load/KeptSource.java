@@ -170,9 +170,10 @@ final class KeptSource implements Closeable {
     return new Refusal(
         Refusal.Kind.BAD_INPUT,
         ("%s does not have the rows that site %s now has of the source %s, so this load cannot be"
-                + " joined with them. That is so after an upgrade, and after a load or unload from"
-                + " another folder. Load one whole extract with --replace; later ones may then be"
-                + " deltas again. If this is another system's data, give it its own --source")
+                + " joined with them. That is so after an upgrade, after a load or unload from another"
+                + " folder, and if only one of the loads has --deal. Load one whole extract with"
+                + " --replace; later ones may then be deltas again. If this is another system's data,"
+                + " give it its own --source")
             .formatted(path, site.site(), site.name()));
   }
 

@@ -49,7 +49,7 @@ final class PreviousIds {
   static List<Outcome> settle(Rows rows, History history) throws IOException {
     List<Entry> entries = rows.copy();
     if (!history.terms().mayMeetEarlierReadings()) {
-      return history.settle(entries);
+      return history.settle(RowOrder.of(entries));
     }
     var ids = new PreviousIds(rows, history);
     List<Outcome> outcomes = ids.settleAs(Release.CURRENT, entries);
@@ -87,10 +87,12 @@ final class PreviousIds {
   }
 
   private static boolean differIn03(List<Entry> entries) {
-    return entries.stream()
-        .anyMatch(
-            row ->
-                (row.previous != null && row.previous.rules == Release.R0_3) || hasManyCodes(row));
+    return RowOrder.mayMatter(entries)
+        || entries.stream()
+            .anyMatch(
+                row ->
+                    (row.previous != null && row.previous.rules == Release.R0_3)
+                        || hasManyCodes(row));
   }
 
   /** A resource's ids do not depend on its content. */
@@ -106,7 +108,7 @@ final class PreviousIds {
 
   private List<Outcome> settleAlone(Release release, List<Entry> entries) {
     if (release == Release.CURRENT) {
-      return history.settle(entries);
+      return history.settle(RowOrder.of(entries));
     }
     // In release 0.2, two spellings of one pseudonym were two patients.
     Map<String, List<Entry>> patients = new LinkedHashMap<>();

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.halvern.formats.earlier.Release;
 import org.halvern.formats.source.Awaited;
 
 /** Ends one patient's admissions, in a format that has each discharge as a row of its own. */
@@ -34,6 +35,11 @@ final class StayRows {
 
     String visit() {
       return entry.visit;
+    }
+
+    /** Whether the other lies at its time, or on its date if it has no time. */
+    boolean holds(Mark other) {
+      return date() == other.date() && (time() == Long.MIN_VALUE || time() == other.time());
     }
 
     boolean ends() {
@@ -91,19 +97,29 @@ final class StayRows {
     }
   }
 
-  /** Where either has no id, a discharge ends the latest admission. Returns those that do. */
+  /**
+   * Where either has no id, a discharge ends the latest admission, or else one at its own time.
+   * Returns those that do.
+   */
   private static Set<Mark> pairByTime(List<Mark> marks, Set<String> admitted) {
     Set<Mark> paired = new HashSet<>();
     Mark waiting = null;
+    Mark spare = null;
     for (Mark mark : marks) {
       if (!mark.ends()) {
         waiting = mark.fact.end == null ? mark : null;
-      } else if (waiting != null
-          && (mark.visit().isEmpty()
-              || (waiting.visit().isEmpty() && !admitted.contains(mark.visit())))) {
-        waiting.fact.until(mark.fact.start);
+      } else if (mark.entry.rules == Release.CURRENT) {
+        spare = mark;
+      }
+      Mark end = mark.ends() ? mark : spare != null && spare.holds(mark) ? spare : null;
+      if (waiting != null
+          && end != null
+          && (end.visit().isEmpty()
+              || (waiting.visit().isEmpty() && !admitted.contains(end.visit())))) {
+        waiting.fact.until(end.fact.start);
         waiting = null;
-        paired.add(mark);
+        spare = null;
+        paired.add(end);
       }
     }
     return paired;

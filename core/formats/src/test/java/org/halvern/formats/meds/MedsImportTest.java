@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import org.halvern.formats.Imported;
 import org.halvern.formats.ParquetFiles;
 import org.halvern.model.Event;
@@ -46,6 +47,20 @@ class MedsImportTest {
     ParquetFiles.write(
         folder.resolve("data/0.parquet"), "SELECT 1 AS patient_id, [{'code': 'A/1'}] AS events");
     assertThatThrownBy(() -> Imported.from(folder)).hasMessageContaining("MEDS 0.1 or 0.2");
+  }
+
+  @Test
+  void ofTwoAdmissionsAtOneTimeTheSameGivesTheStayInEitherOrder() throws IOException, SQLException {
+    for (String order : List.of("ASC", "DESC")) {
+      ParquetFiles.write(
+          folder.resolve("data/0.parquet"),
+          "SELECT 1 AS subject_id, DATE '2020-01-01' AS time, 'ADMISSION' AS code, hadm_id FROM range(2) t(hadm_id) ORDER BY hadm_id "
+              + order);
+      assertThat(Imported.from(folder).siteOfEvent().keySet())
+          .filteredOn(event -> event.code().equals("ADT:admission"))
+          .map(event -> event.details().visit())
+          .containsExactly("0");
+    }
   }
 
   @Test

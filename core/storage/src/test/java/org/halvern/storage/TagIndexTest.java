@@ -47,6 +47,14 @@ class TagIndexTest {
     List<Event> events = rows(12_000, seed % 2 * 40, data.random);
     try (EventStore store = stored(events);
         StoreView view = store.view(2, List.of())) {
+      for (Measure measure :
+          List.of(
+              new Measure.Amended(),
+              new Measure.StandardConcept(false),
+              new Measure.TagNotIn("has_ids", Set.of("yes")),
+              new Measure.TagNotIn("table", Set.of("t0", "t1")))) {
+        ViewCheck.checkSelector(view, events, new Selector.Measured(ANY, measure), data);
+      }
       for (int i = 0; i < 24; i++) {
         Selector selector = selector(data, i % 3);
         assertThat(view.hasEvents(selector))

@@ -16,6 +16,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 import org.halvern.storage.bulk.BulkChunk;
@@ -62,6 +64,8 @@ public final class BulkWriter implements AutoCloseable {
   private final Deque<CompletableFuture<BulkChunk>> writing = new ArrayDeque<>();
 
   private final Queue<BulkChunk> idle = new ArrayDeque<>();
+  private final AtomicLong plainEvents = new AtomicLong();
+  private LongConsumer room = _ -> {};
   private BulkChunk open;
 
   public BulkWriter(Path folder, PatientNumbers numbers, StoreOptions options) {
@@ -74,6 +78,14 @@ public final class BulkWriter implements AutoCloseable {
     earlierChunks = new IdGroups(options);
   }
 
+  /**
+   * As segments are written, the room is told what they all take, in {@link
+   * MemoryLimit#inPlainEvents}. It may throw.
+   */
+  public void chargeTo(LongConsumer room) {
+    this.room = room;
+  }
+
   /** Throws a {@link Refusal} if the stream so far turns out to contradict itself. */
   public void add(Event event) {
     if (open.shouldEndBefore(event)) {
@@ -83,6 +95,7 @@ public final class BulkWriter implements AutoCloseable {
       while (writing.size() > writers) {
         idle.add(await(writing.remove()));
       }
+      room.accept(plainEvents.get());
       open = idle.isEmpty() ? newChunk() : idle.remove();
     } else if (!full.isEmpty()) {
       writeFull();
@@ -122,6 +135,7 @@ public final class BulkWriter implements AutoCloseable {
       removedIds.add(removed.writeSegment(folder));
     }
     writing.forEach(BulkWriter::await);
+    room.accept(plainEvents.get());
     new BulkManifest(List.copyOf(written.values()), removedIds).write(folder);
   }
 
@@ -168,6 +182,7 @@ public final class BulkWriter implements AutoCloseable {
     List<Segment> earlier = new ArrayList<>(written.keySet());
     Segment segment = Segment.openFresh(folder, chunk.segment(), false);
     written.put(segment, chunk);
+    plainEvents.addAndGet(MemoryLimit.inPlainEvents(segment));
     settleWithin(segment);
     IdJoin.join(
         segment,

@@ -318,9 +318,12 @@ public final class EventStore implements AutoCloseable {
     maintenance.compactEverything();
   }
 
-  /** The rows of the loads that are prepared, or being so, and not yet adopted. */
-  public long stagedRows() {
-    return pendingSegments.rows();
+  /**
+   * The loads that are prepared, or being so, and not yet adopted, in {@link
+   * MemoryLimit#inPlainEvents}.
+   */
+  public long stagedEvents() {
+    return pendingSegments.sum(MemoryLimit::inPlainEvents);
   }
 
   public StoreStats stats() {

@@ -5,6 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.function.LongSupplier;
 import org.halvern.model.Refusal;
+import org.halvern.storage.segment.Segment;
 
 /**
  * How much of a machine's memory a store may fill. Its timelines and id locators cannot be paged
@@ -47,6 +48,17 @@ public record MemoryLimit(long machineBytes, long heapBytes, LongSupplier availa
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
         Runtime.getRuntime().maxMemory(),
         new AvailableMemory(Path.of("/")));
+  }
+
+  /**
+   * How many events without tags would take the segment's memory. The limits count in those, and
+   * one of OMOP may take as much as seven.
+   */
+  public static long inPlainEvents(Segment segment) {
+    double timelineBytes = segment.queryBytes - segment.rowTimes.bytes;
+    double bytes = timelineBytes + LOCATOR_BYTES_PER_ROW * segment.rows;
+    return Math.max(
+        segment.rows, Math.round(bytes / (TIMELINE_BYTES_PER_EVENT + LOCATOR_BYTES_PER_ROW)));
   }
 
   public boolean hasRoom(StoreStats stored, long newEvents) {

@@ -2,6 +2,7 @@ package org.halvern.storage.bulk;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.halvern.storage.segment.Segment;
 
 /**
@@ -19,8 +20,8 @@ public final class PendingSegments {
     return earlier;
   }
 
-  public synchronized long rows() {
-    return pending.stream().mapToLong(segment -> segment.rows).sum();
+  public synchronized long sum(ToLongFunction<Segment> measure) {
+    return pending.stream().mapToLong(measure).sum();
   }
 
   public synchronized void remove(Segment segment) {

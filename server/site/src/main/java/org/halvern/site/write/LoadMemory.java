@@ -27,11 +27,21 @@ final class LoadMemory {
 
     /** Refuses for good if the load would not fit alone, and for now if others are in its way. */
     void growTo(long newEvents) {
+      growTo(newEvents, newEvents);
+    }
+
+    /** The same, for the segments that it has written, whose tags may make them far larger. */
+    void holdWritten(long plainEvents) {
+      growTo(plainEvents, 0);
+    }
+
+    private void growTo(long asked, long yetToCome) {
+      long newEvents = Math.max(events, asked);
       StoreStats stats = store.get().stats();
-      long staged = store.get().stagedRows();
+      long staged = store.get().stagedEvents();
       limit.requireRoom(stats, newEvents);
       // Staged loads have taken their memory already.
-      if (newEvents > 0 && !limit.machineHasRoom(newEvents)) {
+      if (newEvents > 0 && !limit.machineHasRoom(yetToCome)) {
         throw new Refusal(
             ErrorCode.SHORT_OF_MEMORY,
             "this replica's machine has too little free memory for the load; free some, or move"

@@ -1,9 +1,13 @@
 package org.halvern.site.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ImmutableSortedMap;
 import java.nio.file.Path;
+import org.halvern.model.Details;
 import org.halvern.model.ErrorCode;
+import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 import org.halvern.site.Events;
 import org.halvern.storage.BulkWriter;
@@ -73,6 +77,22 @@ class LoadMemoryTest {
         assertThat(outcome(load, 600)).isEqualTo("later");
       }
       assertThat(outcome(load, 600)).isEqualTo("fits");
+    }
+  }
+
+  @Test
+  void aLoadCountsAtWhatItsTagsMakeIt() {
+    Path files = folder.resolve("upload");
+    PatientNumbers numbers = names -> names.stream().mapToInt(store.patients()::number).toArray();
+    try (var load = memory.new Reservation();
+        var writer = new BulkWriter(files, numbers, StoreOptions.defaults())) {
+      assertThat(outcome(load, 600)).isEqualTo("fits");
+      writer.chargeTo(load::holdWritten);
+      for (Event event : Events.many("e", 600)) {
+        var tags = ImmutableSortedMap.of("standard_id", "OMOP:" + event.time());
+        writer.add(event.with(Details.NONE.withTags(tags)));
+      }
+      assertThatThrownBy(writer::finish).hasMessageContaining("larger machines");
     }
   }
 

@@ -21,7 +21,10 @@ class Counts:
     breakdown: pd.DataFrame | None
     """The columns `by` (sex, age or year), `label` and `count`, if it was asked for."""
     person_years: float | None
-    """With a breakdown of a query that has exits."""
+    """With a breakdown of a query that has exits, as are `periods` and `open_periods`."""
+    periods: int | None
+    open_periods: int | None
+    """Those of the periods that never end. They add nothing to `person_years`."""
     snapshot: str
     reading: str
     notes: list[str]
@@ -38,6 +41,8 @@ def counts(answer: dict[str, Any]) -> Counts:
         attrition=_counted(answer["attrition"], "after"),
         breakdown=_counted(cells, "by", "label") if breakdown else None,
         person_years=breakdown.get("personYears"),
+        periods=breakdown.get("periods"),
+        open_periods=breakdown.get("openPeriods"),
         snapshot=answer["snapshot"]["id"],
         reading=answer["reading"],
         notes=answer["notes"],

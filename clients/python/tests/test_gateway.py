@@ -83,6 +83,11 @@ class AllSitesUp(unittest.TestCase):
     def test_a_period_that_never_ends_has_no_end(self):
         self.assertIs(GATEWAY.cohort('"open" LASTING UNTIL ITS END').end_time[0], pd.NaT)
 
+    def test_person_years_say_what_they_leave_out(self):
+        with self.assertWarnsRegex(halvern.HalvernWarning, "open periods add nothing"):
+            counts = GATEWAY.count('"open" LASTING UNTIL ITS END', breakdown=True)
+        self.assertEqual((counts.periods, counts.open_periods, counts.person_years), (1, 1, 0))
+
 
 def stand_in(how):
     return f"{os.environ['HALVERN_STAND_IN']}/{how}"

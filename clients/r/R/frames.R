@@ -25,6 +25,8 @@ count_cohort <- function(gateway, query = NULL, atlas = NULL, snapshot = NULL, w
     attrition = counted(answer$attrition, "after"),
     breakdown = if (breakdown) do.call(rbind, lapply(c("sex", "age", "year"), cells_by)),
     person_years = answer$breakdown$personYears,
+    periods = answer$breakdown$periods,
+    open_periods = answer$breakdown$openPeriods,
     snapshot = answer$snapshot$id,
     reading = answer$reading,
     notes = as.character(answer$notes),

@@ -31,7 +31,7 @@ count_cohort(gateway, query = NULL, atlas = NULL, snapshot = NULL, wait = 0,
 says how it was made, and \code{attr(frame, "snapshot")$id} gives it again.
 
 \code{count_cohort} gives a list of \code{count}, \code{blurred}, the data frames \code{attrition} and \code{breakdown},
-\code{person_years}, \code{snapshot}, \code{reading}, \code{notes}, \code{unmatched} and \code{unmatched_tags}. A blurred "fewer than 11" is \code{NA}.
+\code{person_years}, \code{periods}, \code{open_periods}, \code{snapshot}, \code{reading}, \code{notes}, \code{unmatched} and \code{unmatched_tags}. A blurred "fewer than 11" is \code{NA}.
 }
 \section{Conditions}{
 A refusal is an error of class \code{halvern_error}, with a stable \code{code}. If a site is missing, the error also has the

@@ -35,6 +35,7 @@ all_sites_up <- function(network) {
   counts <- count_cohort(network, atlas = file, breakdown = TRUE)
   stopifnot(
     isTRUE(abs(counts$person_years - 30 / 365.25) < 0.05),
+    identical(c(counts$periods, counts$open_periods), c(1L, 0L)),
     "year 2020 1" %in% rows(counts$breakdown),
     identical(is.na(cohort(network, '"open" LASTING UNTIL ITS END')$end_time), TRUE)
   )

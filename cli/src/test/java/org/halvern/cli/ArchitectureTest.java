@@ -168,7 +168,7 @@ class ArchitectureTest {
   @Test
   void otherModulesUseOnlyTheApiOfStorage() {
     String api =
-        "BatchOutcome|BulkWriter|CodeUsage|CorruptStoreException|EventBatch|EventStore|FrozenStore|MemoryLimit"
+        "BatchOutcome|BulkWriter|CodeUsage|CodeVisitor|CorruptStoreException|EventBatch|EventStore|FrozenStore|MemoryLimit"
             + "|NewestRows|PatientNumbers|PatientTable|PreparedBulk|Removal|Restated|SourceRows"
             + "|StoreOptions|StoreStats|StoreView";
     noClasses()

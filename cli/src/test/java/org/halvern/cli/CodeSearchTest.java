@@ -80,7 +80,7 @@ class CodeSearchTest {
           .contains("Write the unit after the number to leave them out")
           .doesNotContain("several units", "Ruiz");
     }
-    assertThat(told("'LAB:1' > 0 'mg'", "")).endsWith(", [], 0]");
+    assertThat(told("'LAB:1' > 0 'mg'", "")).endsWith("], 0]").doesNotContain("unit", "Ruiz");
   }
 
   /** The parts of an answer or an error that depend on the data. */

@@ -41,6 +41,7 @@ public final class DataChecks {
   private final Map<String, Integer> probesByCode = new LinkedHashMap<>();
   private final Map<String, Integer> probesByTag = new LinkedHashMap<>();
   private final List<Compared> comparisons = new ArrayList<>();
+  private final List<Integer> probesOfAnyUnit = new ArrayList<>();
 
   /** By probe: the comparison, in words, that some bounds may not decide. */
   private final Map<Integer, String> boundSearches = new LinkedHashMap<>();
@@ -72,6 +73,7 @@ public final class DataChecks {
     writtenCodes.forEach((text, codes) -> probesByCode.put(text, probe(codes)));
     writtenTags.forEach((text, holders) -> probesByTag.put(text, probe(holders)));
     addComparisons(query);
+    addMeasurements(new Measurements(query.cohort()));
     Sensitivity sensitivity = new Sensitivity(query.cohort());
     readsAbsence = sensitivity.toAbsence();
     sensitivity.countedByConcept().forEach(this::addConceptCount);
@@ -106,6 +108,21 @@ public final class DataChecks {
               : List.<Trait>of()) {
         probesByTrait.put(trait, probe(new Selector.Having(all, trait)));
       }
+    }
+  }
+
+  private void addMeasurements(Measurements measurements) {
+    measurements
+        .lackingTags()
+        .forEach(
+            (key, lacking) ->
+                notesByProbe.put(
+                    probe(lacking),
+                    "Some events of the compared codes have no number in the tag %s. They fail every comparison with it."
+                        .formatted(Selectors.quote(key))));
+    for (Selector codes : measurements.inAnyUnit()) {
+      probesOfAnyUnit.add(unitProbes.size());
+      unitProbes.add(codes);
     }
   }
 
@@ -256,10 +273,8 @@ public final class DataChecks {
             notes.add(note);
           }
         });
-    // A site's latest event is one patient's.
-    if (readsAbsence && !census.isOfManyOnly()) {
-      notes.addAll(LaggingSites.notes(census.latestTimes()));
-    }
+    notes.addAll(LaggingSites.notes(latestTimes(census)));
+    probesOfAnyUnit.forEach(probe -> noteMixedUnits(census.units(probe), notes));
     boundSearches.forEach(
         (probe, comparison) -> {
           if (census.hasEvents(probe)) {
@@ -278,6 +293,24 @@ public final class DataChecks {
       }
     }
     return notes.stream().limit(MOST_NOTES).toList();
+  }
+
+  /** The sites that the notes say have stopped, each with the time of its latest event. */
+  public Map<String, Long> laggingSites(Census census) {
+    return LaggingSites.among(latestTimes(census));
+  }
+
+  /** A site's latest event is one patient's. */
+  private Map<String, Long> latestTimes(Census census) {
+    return readsAbsence && !census.isOfManyOnly() ? census.latestTimes() : Map.of();
+  }
+
+  private static void noteMixedUnits(Map<String, String> stored, Set<String> notes) {
+    if (UnitRules.areMixed(stored.keySet())) {
+      notes.add(
+          "%s stored in several units: %s. Their numbers were compared as they are, as OHDSI's tools do. Name the unit to compare only those in it."
+              .formatted(UnitRules.subject(stored.values()), UnitRules.list(stored.keySet())));
+    }
   }
 
   private static void notePassedUnits(

@@ -1,5 +1,6 @@
 package org.halvern.language;
 
+import com.google.common.collect.Maps;
 import java.time.LocalDate;
 import java.time.YearMonth;
 import java.util.List;
@@ -12,14 +13,18 @@ public final class LaggingSites {
 
   private LaggingSites() {}
 
-  /** A sentence for each, given the time of every site's latest event. */
-  public static List<String> notes(Map<String, Long> latestTimes) {
+  /** Those that lag, given the time of every site's latest event. */
+  static Map<String, Long> among(Map<String, Long> latestTimes) {
     if (latestTimes.isEmpty()) {
-      return List.of();
+      return Map.of();
     }
     long usual = latestTimes.values().stream().sorted().toList().get(latestTimes.size() / 2);
-    return latestTimes.entrySet().stream()
-        .filter(site -> site.getValue() < usual - LAG_SECONDS)
+    return Maps.filterValues(latestTimes, time -> time < usual - LAG_SECONDS);
+  }
+
+  /** A sentence for each of those. */
+  public static List<String> notes(Map<String, Long> latestTimes) {
+    return among(latestTimes).entrySet().stream()
         .map(
             site ->
                 "The events of site %s stop in %s, over 30 days before most sites' do. What happened there since counts as not having happened."

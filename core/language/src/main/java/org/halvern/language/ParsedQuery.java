@@ -1,6 +1,7 @@
 package org.halvern.language;
 
 import com.google.common.base.Suppliers;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,6 +24,7 @@ public final class ParsedQuery {
   private final List<Stage> stages;
   private final Map<String, Selector> writtenCodes = new LinkedHashMap<>();
   private final Set<String> tagValues = new LinkedHashSet<>();
+  private final IdentityHashMap<Selector, Selector> readings = new IdentityHashMap<>();
   private final boolean usesVocabulary;
   private final Supplier<DataChecks> dataChecks;
 
@@ -59,6 +61,7 @@ public final class ParsedQuery {
   }
 
   private void noteWritten(Selector part, Selector codes) {
+    readings.put(part, codes);
     switch (part) {
       case Selector.Code code -> writtenCodes.put(code.text(), codes);
       case Selector.Prefix prefix -> writtenCodes.putIfAbsent(prefix.text() + "*", codes);
@@ -153,5 +156,10 @@ public final class ParsedQuery {
   /** Of a query that is expanded, or needs no vocabulary. */
   public DataChecks dataChecks() {
     return dataChecks.get();
+  }
+
+  /** Of a query that is expanded, or needs no vocabulary. */
+  public CodeUses codeUses() {
+    return CodeUses.of(analysis.cohort(), readings);
   }
 }

@@ -19,7 +19,13 @@ final class Sensitivity {
   private boolean toTimes;
   private boolean toEnds;
   private boolean toOmopBirths;
+  private boolean toBirths;
   private boolean toAbsence;
+  private final List<Selector> missed = new ArrayList<>();
+
+  /** Whether the part that is being visited counts by what it lacks. */
+  private boolean inAbsence;
+
   private final List<Selector> spans = new ArrayList<>();
 
   private final List<Selector> byConcept = new ArrayList<>();
@@ -41,6 +47,15 @@ final class Sensitivity {
   /** For each count of distinct concepts, the events that it may count. */
   List<Selector> countedByConcept() {
     return byConcept;
+  }
+
+  boolean toBirths() {
+    return toBirths;
+  }
+
+  /** The selectors under a negation or a LAST, and those that end periods. */
+  List<Selector> missed() {
+    return missed;
   }
 
   boolean toOmopBirths() {
@@ -73,7 +88,7 @@ final class Sensitivity {
       case Cohort.Union(List<Cohort> branches) -> branches.forEach(this::visit);
       case Cohort.Intersection(List<Cohort> included, List<Cohort> excluded) -> {
         included.forEach(this::visit);
-        excluded.forEach(this::visit);
+        under(true, () -> excluded.forEach(this::visit));
         toAbsence |= !excluded.isEmpty();
       }
     }
@@ -81,11 +96,15 @@ final class Sensitivity {
 
   private void visit(Pattern pattern) {
     switch (pattern) {
-      case Pattern.Each _, Pattern.Births _ -> {}
-      case Pattern.Edge edge -> picks(edge.first());
+      case Pattern.Each each -> reads(each.selector(), false);
+      case Pattern.Births _ -> {}
+      case Pattern.Edge edge -> {
+        picks(edge.first());
+        reads(edge.of(), !edge.first());
+      }
       case Pattern.Picked picked -> {
         picks(picked.first());
-        visit(picked.of());
+        under(!picked.first(), () -> visit(picked.of()));
       }
       case Pattern.Periods periods -> {
         toTimes = true;
@@ -109,24 +128,33 @@ final class Sensitivity {
     switch (exit) {
       case Exit.Offset offset -> toEnds |= offset.from() == Anchor.END;
       case Exit.SpanEnd(Pattern of) -> visitSpans(of);
-      case Exit.Next(Pattern term) -> visit(term);
+      case Exit.Next(Pattern term) -> under(true, () -> visit(term));
     }
   }
 
   private void visit(Guard guard) {
     toEnds |= guard.readsEnd();
     switch (guard) {
-      case Guard.Age age -> toOmopBirths |= age.births().equals(Guard.Age.BIRTH_IN_OMOP);
+      case Guard.Age age -> {
+        toBirths = true;
+        toOmopBirths |= age.births().equals(Guard.Age.BIRTH_IN_OMOP);
+      }
       case Guard.Timed timed -> toTimes |= timed.relative();
-      case Guard.Around around -> counts(around.count());
-      case Guard.Between between -> counts(between.count());
+      case Guard.Around around -> {
+        counts(around.count());
+        reads(around.term(), !around.count().atLeast());
+      }
+      case Guard.Between between -> {
+        counts(between.count());
+        reads(between.term(), !between.count().atLeast());
+      }
       case Guard.Intervening between -> {
         counts(between.count());
-        visit(between.term());
+        under(!between.count().atLeast(), () -> visit(between.term()));
       }
       case Guard.Counted counted -> {
         counts(counted.count());
-        visit(counted.term());
+        under(!counted.count().atLeast(), () -> visit(counted.term()));
         if (counted.tally() == Guard.Tally.CONCEPTS) {
           byConcept.add(new Selector.AnyOf(Patterns.heads(counted.term()).toList()));
         }
@@ -136,7 +164,7 @@ final class Sensitivity {
       case Guard.During during -> visitSpans(during.spans());
       case Guard.Some(Guard.Count count, List<Guard> guards) -> {
         toAbsence |= !count.atLeast();
-        guards.forEach(this::visit);
+        under(!count.atLeast(), () -> guards.forEach(this::visit));
       }
     }
   }
@@ -145,6 +173,7 @@ final class Sensitivity {
     toTimes = true;
     if (pattern instanceof Pattern.Each(Selector selector)) {
       toEnds = true;
+      reads(selector, false);
       if (!(selector instanceof Selector.Written)) {
         spans.add(selector);
       }
@@ -152,6 +181,19 @@ final class Sensitivity {
       any.branches().forEach(this::visitSpans);
     } else {
       visit(pattern);
+    }
+  }
+
+  private void under(boolean absence, Runnable visit) {
+    boolean outer = inAbsence;
+    inAbsence |= absence;
+    visit.run();
+    inAbsence = outer;
+  }
+
+  private void reads(Selector selector, boolean absence) {
+    if (absence || inAbsence) {
+      missed.add(selector);
     }
   }
 

@@ -19,6 +19,7 @@ import org.halvern.storage.read.CodeRange;
 import org.halvern.storage.read.CommonSeries;
 import org.halvern.storage.read.EventFilter;
 import org.halvern.storage.read.EventHash;
+import org.halvern.storage.read.EventsByCode;
 import org.halvern.storage.read.ReadCache;
 import org.halvern.storage.read.SegmentView;
 import org.halvern.storage.read.StoreSelection;
@@ -110,6 +111,11 @@ public final class StoreView implements Timelines, AutoCloseable {
   /** Passes on each code that has a live event, once. */
   public void forEachCode(Consumer<CodeUsage> action) {
     new CodeListing(layers.segments, layers.tails).forEach(action);
+  }
+
+  /** Reads every live event, so it is for work in the background. */
+  public void visitEventsByCode(CodeVisitor visitor) {
+    new EventsByCode(visitor).visit(layers);
   }
 
   /** The same instance for every view of one store. */

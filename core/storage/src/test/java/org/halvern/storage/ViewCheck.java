@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,7 @@ final class ViewCheck {
                 .filter(time -> time <= now)
                 .max()
                 .orElse(-Times.FOREVER));
+    checkEventsByCode(view, live);
     Map<String, Long> patientsByCode = new LinkedHashMap<>();
     view.forEachCode(
         usage -> assertThat(patientsByCode.put(usage.code(), usage.patients())).isNull());
@@ -80,6 +82,32 @@ final class ViewCheck {
       checkCommon(view, live, selector, new Threshold(2 + i, 2 * i, live.size()));
       checkSelector(view, live, selector, data);
     }
+  }
+
+  private static void checkEventsByCode(StoreView view, List<Event> live) {
+    List<String> visited = new ArrayList<>();
+    Set<String> codes = new HashSet<>();
+    List<String> ofCode = new ArrayList<>();
+    view.visitEventsByCode(
+        new CodeVisitor() {
+          @Override
+          public void event(int patient, long time) {
+            ofCode.add(view.patients().nameOf(patient) + " " + time + " ");
+          }
+
+          @Override
+          public void endCode(String code) {
+            assertThat(codes.add(code)).isTrue();
+            ofCode.forEach(event -> visited.add(event + code));
+            ofCode.clear();
+          }
+        });
+    assertThat(visited.stream().sorted().toList())
+        .isEqualTo(
+            live.stream()
+                .map(event -> event.patient() + " " + event.time() + " " + event.code())
+                .sorted()
+                .toList());
   }
 
   private static void checkCommon(

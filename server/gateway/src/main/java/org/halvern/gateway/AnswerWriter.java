@@ -32,10 +32,13 @@ record AnswerWriter(QueryBody request, QueryResult answer, Asker asker, JsonGene
     if (request.attrition()) {
       attrition();
     }
+    List<String> notes = AnswerNotes.of(request, answer, asker);
     if (request.breakdown()) {
-      new Breakdown(answer).write(disclosure(), json);
+      var breakdown = new Breakdown(answer);
+      breakdown.write(disclosure(), json);
+      notes.addAll(breakdown.notes(disclosure()));
     }
-    context();
+    context(notes);
   }
 
   private void complete() throws IOException {
@@ -69,18 +72,18 @@ record AnswerWriter(QueryBody request, QueryResult answer, Asker asker, JsonGene
       count("maxCount", bounds.most());
     }
     count("reachableCount", disclosure().count(tallies.cohort()));
-    context();
+    context(AnswerNotes.of(request, answer, asker));
     if (request.members() && asker.seesCertainMembers()) {
       members("certainMembers");
     }
   }
 
-  private void context() throws IOException {
+  private void context(List<String> notes) throws IOException {
     if (disclosure().blurs()) {
       json.writeBooleanField("blurred", true);
       json.writeBooleanField("smallCountsHidden", true);
     }
-    strings("notes", answer.query().dataChecks().notes(answer.census()));
+    strings("notes", notes);
     json.writeStringField("reading", answer.query().reading());
     json.writeObjectFieldStart("snapshot");
     json.writeStringField("id", answer.snapshot().id());

@@ -120,7 +120,10 @@ class DataChecksTest {
         .asString()
         .contains("strictly above 3 times \"high\"");
     assertThat(notes("\"A\" > 2 TIMES \"high\"", sites)).isEmpty();
-    assertThat(notes("\"A\" > 3 TIMES \"low\"", sites)).isEmpty();
+    assertThat(notes("\"A\" > 3 TIMES \"low\"", sites))
+        .singleElement()
+        .asString()
+        .contains("no number in the tag \"low\"");
   }
 
   @Test

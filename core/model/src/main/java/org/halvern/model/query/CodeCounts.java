@@ -60,33 +60,44 @@ public final class CodeCounts {
 
   private BitSet placesOf(List<Selector> selectors) {
     BitSet places = new BitSet();
-    Set<Selector> seen = Sets.newIdentityHashSet();
-    selectors.forEach(selector -> mark(selector, seen, places));
+    forEachRange(codes, selectors, places::set);
     return places;
   }
 
-  private void mark(Selector selector, Set<Selector> seen, BitSet places) {
+  /** Takes the places from one up to another. */
+  public interface RangeSink {
+    void accept(int from, int to);
+  }
+
+  /** Passes on the places of the codes of which the selectors may accept an event, some twice. */
+  public static void forEachRange(SortedNames sorted, List<Selector> selectors, RangeSink sink) {
+    Set<Selector> seen = Sets.newIdentityHashSet();
+    selectors.forEach(selector -> visit(sorted, selector, seen, sink));
+  }
+
+  private static void visit(
+      SortedNames codes, Selector selector, Set<Selector> seen, RangeSink sink) {
     switch (selector) {
       case Selector.Named named -> {
         int found = codes.search(named.text());
         int from = found < 0 ? ~found : found;
-        places.set(
+        sink.accept(
             from,
             named instanceof Selector.Prefix
-                ? endOfPrefix(named.text(), from)
+                ? endOfPrefix(codes, named.text(), from)
                 : from + (found < 0 ? 0 : 1));
       }
       case Selector.Under _ -> throw new IllegalArgumentException("UNDER is not expanded");
-      case Selector.Except except -> mark(except.accepted(), seen, places);
+      case Selector.Except except -> visit(codes, except.accepted(), seen, sink);
       default -> {
         if (seen.add(selector)) {
-          Selectors.childrenOf(selector).forEach(child -> mark(child, seen, places));
+          Selectors.childrenOf(selector).forEach(child -> visit(codes, child, seen, sink));
         }
       }
     }
   }
 
-  private int endOfPrefix(String prefix, int from) {
+  private static int endOfPrefix(SortedNames codes, String prefix, int from) {
     List<String> rest = codes.subList(from, codes.size());
     return from
         + ~Collections.binarySearch(rest, prefix, (code, _) -> code.startsWith(prefix) ? -1 : 1);

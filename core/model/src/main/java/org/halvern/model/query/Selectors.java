@@ -50,6 +50,15 @@ public final class Selectors {
     parts.add(selector);
   }
 
+  /**
+   * The codes, prefixes and UNDERs of a selector with no filters, but for "*", which names none.
+   */
+  public static List<Selector> namedIn(Selector bare) {
+    return partsOf(List.of(bare)).stream()
+        .filter(part -> !(part instanceof Selector.AnyOf) && !part.equals(new Selector.Prefix("")))
+        .toList();
+  }
+
   /** The selectors that this one is made of. */
   public static List<Selector> childrenOf(Selector selector) {
     return switch (selector) {

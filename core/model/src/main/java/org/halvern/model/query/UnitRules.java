@@ -62,7 +62,7 @@ public final class UnitRules {
     String subject = subject(stored.values());
     String example = Selectors.quote(Collections.max(stored.keySet()));
     if (comparison.unit() instanceof Selector.Unit.Unstated) {
-      return cutShort || stored.keySet().stream().map(Units::canonical).distinct().count() > 1
+      return cutShort || areMixed(stored.keySet())
           ? Optional.of(
               "%s stored in several units: %s. Write the unit after the number, such as %s, or write ANY UNIT there to compare them all."
                   .formatted(subject, list(stored.keySet()), example))
@@ -81,6 +81,11 @@ public final class UnitRules {
         : Optional.empty();
   }
 
+  /** Whether they are more than spellings of one unit. */
+  public static boolean areMixed(Collection<String> units) {
+    return units.stream().map(Units::canonical).distinct().count() > 1;
+  }
+
   /** Texts in quotes and in order, for a message. */
   public static String list(Collection<String> units) {
     return units.stream().sorted().limit(UNITS_SHOWN).map(UnitRules::shown).collect(joining(", "))
@@ -91,7 +96,8 @@ public final class UnitRules {
     return Selectors.quote(unit) + (unit.isEmpty() ? " (none)" : "");
   }
 
-  private static String subject(Collection<String> codes) {
+  /** Some of the codes, and the verb for them. */
+  public static String subject(Collection<String> codes) {
     TreeSet<String> distinct = new TreeSet<>(codes);
     String first = Selectors.quote(distinct.first());
     return distinct.size() == 1

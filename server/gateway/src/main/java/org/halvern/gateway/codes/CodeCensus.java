@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.halvern.gateway.notes.NetworkTrends;
 import org.halvern.ledger.Snapshots;
 import org.halvern.match.merge.SiteTotals;
 import org.halvern.model.Refusal;
@@ -43,15 +44,24 @@ public final class CodeCensus implements KnownTotals, AutoCloseable {
   /** One site may fill half of it, so that its free text does not crowd the others' codes out. */
   private static final long HEAP_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 8, 1 << 30);
 
+  /** The totals of a network with no more rows than this are renewed in a fraction of a second. */
+  private static final long MOST_ROWS_AWAITED = 1_000_000;
+
   /** A sum, and the sites whose part in it is absent or out of date. */
   public record Count(NetworkCodes codes, Set<String> missingSites) {}
 
   private record Sum(
-      NetworkCodes codes, Map<String, SiteVersion> versions, long listedCodes, Deadline reuse) {}
+      NetworkCodes codes,
+      NetworkTrends trends,
+      Map<String, SiteVersion> versions,
+      long listedCodes,
+      Deadline reuse) {}
 
   private final PublishedTotals published;
   private final Thread follower;
-  private volatile Sum sum = new Sum(NetworkCodes.NONE, Map.of(), 0, Deadline.now());
+  private final WaitAllowance waits = new WaitAllowance();
+  private volatile Sum sum =
+      new Sum(NetworkCodes.NONE, NetworkTrends.NONE, Map.of(), 0, Deadline.now());
   private CompletableFuture<?> summing = CompletableFuture.completedFuture(true);
 
   /** {@code onNewest} is given the newest snapshot every few seconds, and must not block. */
@@ -91,6 +101,23 @@ public final class CodeCensus implements KnownTotals, AutoCloseable {
     return sum.codes;
   }
 
+  @Override
+  public NetworkTrends trendsFor(Snapshot snapshot, Duration left) {
+    if (rowsChanged(snapshot.sites()) <= MOST_ROWS_AWAITED
+        && !sum.versions.equals(snapshot.sites())) {
+      Duration wait = waits.take(left.dividedBy(4));
+      long start = System.nanoTime();
+      try {
+        if (wait.isPositive()) {
+          at(snapshot, wait);
+        }
+      } finally {
+        waits.giveBack(wait.toNanos() - (System.nanoTime() - start));
+      }
+    }
+    return sum.trends;
+  }
+
   /** Waits this long for the sites and as long again for the sum, then returns what it has. */
   public Count at(Snapshot snapshot, Duration mostWait) {
     Set<String> missing = new TreeSet<>(published.renew(snapshot, mostWait));
@@ -117,13 +144,19 @@ public final class CodeCensus implements KnownTotals, AutoCloseable {
     return published.held().values().stream().mapToLong(PublishedTotals.Held::codeCount).sum();
   }
 
+  private long sitesWithTrends() {
+    return published.held().values().stream().filter(PublishedTotals.Held::hasTrends).count();
+  }
+
   private Map<String, SiteVersion> heldVersions() {
     return Map.copyOf(Maps.transformValues(published.held(), PublishedTotals.Held::version));
   }
 
   private boolean isOutdated(Snapshot snapshot) {
     Sum last = sum;
-    return (!heldVersions().equals(last.versions) || listedCodes() != last.listedCodes)
+    return (!heldVersions().equals(last.versions)
+            || listedCodes() != last.listedCodes
+            || sitesWithTrends() != last.trends.siteCount())
         && (last.reuse.passed() || isFarBehind(snapshot));
   }
 
@@ -156,7 +189,15 @@ public final class CodeCensus implements KnownTotals, AutoCloseable {
     long listedCodes = listedCodes();
     CodeTotals totals = new CodeTotals(HEAP_BYTES);
     totals.addAll(published.held().keySet(), published::read);
-    sum = new Sum(totals.sum(), totals.versions(), listedCodes, Deadline.after(reuse()));
+    NetworkCodes codes = totals.sum();
+    var trends =
+        new NetworkTrends(
+            codes.table.codes,
+            place -> codes.table.usage(place).patients(),
+            totals.versions().keySet(),
+            published::read,
+            HEAP_BYTES / 4);
+    sum = new Sum(codes, trends, totals.versions(), listedCodes, Deadline.after(reuse()));
   }
 
   @Override

@@ -50,7 +50,7 @@ final class PublishedTotals {
       Comparator.comparingLong(PublishedTotals::epochOf).thenComparingLong(Snapshot::sequence);
 
   /** What is kept of a site. */
-  record Held(TotalsReuse reuse, int codeCount) {
+  record Held(TotalsReuse reuse, int codeCount, boolean hasTrends) {
     SiteVersion version() {
       return reuse.listed();
     }
@@ -67,7 +67,10 @@ final class PublishedTotals {
   /** For each site whose list is being renewed, until when the old one will do. */
   private final Map<String, Deadline> graces = new ConcurrentHashMap<>();
 
-  /** Saved lists that lack codes for which there may now be room. They are fetched again. */
+  /**
+   * Saved lists that lack codes for which there may now be room, or that a release without trends
+   * saved. They are fetched again.
+   */
   private final Set<String> cutShort = ConcurrentHashMap.newKeySet();
 
   private final Semaphore places = new Semaphore(SITES_AT_ONCE);
@@ -86,7 +89,9 @@ final class PublishedTotals {
     for (String site : folder.sites()) {
       Optional<Totals> saved = folder.read(site);
       saved.ifPresentOrElse(totals -> note(site, totals), () -> folder.delete(site));
-      saved.filter(totals -> totals.getUnlistedPatients() > 0).ifPresent(_ -> cutShort.add(site));
+      saved
+          .filter(totals -> totals.getUnlistedPatients() > 0 || totals.getTrends().isEmpty())
+          .ifPresent(_ -> cutShort.add(site));
     }
   }
 
@@ -250,6 +255,7 @@ final class PublishedTotals {
         site,
         new Held(
             TotalsReuse.of(totals, Duration.ofMillis(totals.getReuseMillis())),
-            totals.getCodeCount()));
+            totals.getCodeCount(),
+            !totals.getTrends().isEmpty()));
   }
 }

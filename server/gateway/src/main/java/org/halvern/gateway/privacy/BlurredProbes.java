@@ -31,8 +31,11 @@ public final class BlurredProbes {
   }
 
   private Selector events(Selector probe) {
-    return filterOf(probe)
-        .<Selector>map(filter -> filter.on(bare.of(filter.of())))
+    return Probes.LackingTag.in(probe)
+        .map(
+            tag ->
+                new Probes.LackingTag(bare.of(tag.of()), tag.key(), tag.onlyValued()).asSelector())
+        .or(() -> filterOf(probe).map(filter -> filter.on(bare.of(filter.of()))))
         .orElseGet(() -> bare.of(probe));
   }
 

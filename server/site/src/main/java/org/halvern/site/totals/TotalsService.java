@@ -1,6 +1,8 @@
 package org.halvern.site.totals;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.halvern.model.Refusal;
@@ -19,6 +21,9 @@ import org.halvern.storage.StoreView;
 /** Lists a replica's codes for gateways, on one thread. */
 public final class TotalsService implements AutoCloseable {
   private static final Duration MOST_WAIT_FOR_VERSION = Duration.ofSeconds(1);
+
+  /** Those of some 100,000 codes. They travel in one message with the list of codes. */
+  private static final long MOST_TREND_BYTES = 6 << 20;
 
   private final String site;
   private final SiteViews views;
@@ -51,12 +56,16 @@ public final class TotalsService implements AutoCloseable {
   private Totals list(SiteVersion version, long heapBytes) {
     try (StoreView view = views.open(version, MOST_WAIT_FOR_VERSION)) {
       long waitingRows = views.rowsWaitingAt(version);
+      ByteString trends =
+          TrendListing.of(
+              view, Instant.now().getEpochSecond(), Math.min(heapBytes / 8, MOST_TREND_BYTES));
       CommonestCodes codes = new CommonestCodes(heapBytes);
       codes.addAll(view);
       return codes
           .totals()
           .setVersion(SiteCalls.encode(version))
           .setWaitingRows(waitingRows)
+          .setTrends(trends)
           .build();
     } catch (CorruptStoreException e) {
       views.reportDamage(e);

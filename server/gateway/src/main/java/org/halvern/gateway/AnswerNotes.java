@@ -1,0 +1,41 @@
+package org.halvern.gateway;
+
+import com.google.common.collect.Maps;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.halvern.gateway.notes.NetworkTrends;
+import org.halvern.gateway.notes.TotalsNotes;
+import org.halvern.language.DataChecks;
+import org.halvern.model.query.Census;
+import org.halvern.node.summaries.Trends;
+
+/**
+ * Gathers an answer's notes: from the sites' replies, from their totals, and from its definition.
+ */
+final class AnswerNotes {
+  private AnswerNotes() {}
+
+  static List<String> of(QueryBody request, QueryResult answer, Asker asker) {
+    DataChecks checks = answer.query().dataChecks();
+    Census census = answer.census();
+    List<String> notes = new ArrayList<>(checks.notes(census));
+    Duration left =
+        answer.isComplete()
+            ? request.timeout().minusMillis(answer.timing().totalMillis())
+            : Duration.ZERO;
+    NetworkTrends trends = asker.totals().trendsFor(answer.snapshot(), left);
+    Map<String, Integer> told = Maps.transformValues(checks.laggingSites(census), Trends::monthOf);
+    notes.addAll(
+        new TotalsNotes(
+                trends,
+                answer.snapshot(),
+                asker.disclosure().threshold(),
+                answer.query().codeUses())
+            .sentences(told, request.breakdown(), Instant.now().getEpochSecond()));
+    request.atlas().ifPresent(atlas -> notes.addAll(atlas.notes()));
+    return notes;
+  }
+}

@@ -1,0 +1,143 @@
+package org.halvern.site.totals;
+
+import static org.halvern.model.Times.SECONDS_PER_DAY;
+
+import com.carrotsearch.hppc.IntIntHashMap;
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import org.halvern.model.Times;
+import org.halvern.node.summaries.FutureEvents;
+import org.halvern.node.summaries.SiteTrends;
+import org.halvern.node.summaries.Trend;
+import org.halvern.node.summaries.Trends;
+import org.halvern.storage.CodeVisitor;
+import org.halvern.storage.StoreView;
+
+/** Sums a view's events by code and month, and keeps of each code only what notes need. */
+final class TrendListing implements CodeVisitor {
+  /** Births and the like are dated at birth, and deaths may come from a registry. */
+  private static final String NO_SIGN_OF_A_FEED = "PERSON:";
+
+  /** Looking up a day's month is several times faster than working it out. */
+  private static final int DAYS_LOOKED_UP = 50_000;
+
+  private final long future;
+  private final int[] monthsOfDaysAgo = new int[DAYS_LOOKED_UP];
+  private final MonthlyTotals ofCode;
+  private final MonthlyTotals ofSite;
+  private final Commonest trends;
+  private final Commonest futures;
+
+  /** For each patient, the number of the last code that they had, or 0. */
+  private final int[] lastCodes;
+
+  /** By patient, of this code. */
+  private IntIntHashMap lastFutureDays = new IntIntHashMap();
+
+  private int codeNumber = 1;
+  private int patientsOfCode;
+
+  /**
+   * A {@link SiteTrends}, encoded.
+   *
+   * @param mostBytes for the codes, of which the rarest are left out
+   */
+  static ByteString of(StoreView view, long now, long mostBytes) {
+    var listing = new TrendListing(view.patients().nextNumber(), now, mostBytes);
+    view.visitEventsByCode(listing);
+    int patients = (int) Arrays.stream(listing.lastCodes).filter(code -> code != 0).count();
+    SiteTrends rest =
+        SiteTrends.newBuilder()
+            .setSite(listing.ofSite.ofSite().setPatients(patients))
+            .setMostUnlistedPatients(listing.trends.mostDropped)
+            .setBirths(BirthListing.of(view))
+            .build();
+    return rest.toByteString().concat(listing.trends.joined()).concat(listing.futures.joined());
+  }
+
+  private TrendListing(int patients, long now, long mostBytes) {
+    future = Times.startOfFuture(now);
+    Arrays.setAll(monthsOfDaysAgo, days -> Trends.monthOf(future - 1 - days * SECONDS_PER_DAY));
+    ofCode = new MonthlyTotals(monthsOfDaysAgo[0]);
+    ofSite = new MonthlyTotals(monthsOfDaysAgo[0]);
+    lastCodes = new int[patients];
+    futures = new Commonest(mostBytes / 4);
+    trends = new Commonest(mostBytes - mostBytes / 4);
+  }
+
+  @Override
+  public void event(int patient, long time) {
+    patientsOfCode += lastCodes[patient] == codeNumber ? 0 : 1;
+    lastCodes[patient] = codeNumber;
+    if (time < future) {
+      int daysAgo = (int) ((future - 1 - time) / SECONDS_PER_DAY);
+      ofCode.add(
+          daysAgo < DAYS_LOOKED_UP ? monthsOfDaysAgo[daysAgo] : Trends.monthOf(time), patient);
+    } else if (lastFutureDays.size() < Trends.LARGEST_CROWD
+        || lastFutureDays.containsKey(patient)) {
+      int day = (int) (time / SECONDS_PER_DAY);
+      lastFutureDays.put(patient, Math.max(day, lastFutureDays.get(patient)));
+    }
+  }
+
+  @Override
+  public void endCode(String code) {
+    if (trends.wants(patientsOfCode)) {
+      Trend.Builder trend = ofCode.ofCode().setCode(code).setPatients(patientsOfCode);
+      trends.add(patientsOfCode, SiteTrends.newBuilder().addCodes(trend));
+    }
+    if (!lastFutureDays.isEmpty()) {
+      int[] days = Arrays.stream(lastFutureDays.values().toArray()).sorted().toArray();
+      FutureEvents.Builder events =
+          FutureEvents.newBuilder()
+              .setCode(code)
+              .setPatients(days.length)
+              .setLastDayOfAll(days[0])
+              .setLastDayOfAny(days[days.length - 1]);
+      futures.add(patientsOfCode, SiteTrends.newBuilder().addFuture(events));
+      lastFutureDays = new IntIntHashMap();
+    }
+    if (!code.startsWith(NO_SIGN_OF_A_FEED)) {
+      ofSite.addAll(ofCode);
+    }
+    ofCode.clear();
+    patientsOfCode = 0;
+    codeNumber++;
+  }
+
+  /** Encoded lists of one code, which join into one list. It drops the rarest that do not fit. */
+  private static final class Commonest {
+    private record Kept(int patients, ByteString list) {}
+
+    private final Queue<Kept> kept = new PriorityQueue<>(Comparator.comparingInt(Kept::patients));
+    private long freeBytes;
+    private int mostDropped;
+
+    Commonest(long bytes) {
+      freeBytes = bytes;
+    }
+
+    boolean wants(int patients) {
+      return patients > mostDropped;
+    }
+
+    void add(int patients, SiteTrends.Builder list) {
+      var next = new Kept(patients, list.build().toByteString());
+      kept.add(next);
+      freeBytes -= next.list.size();
+      while (freeBytes < 0) {
+        Kept rarest = kept.remove();
+        freeBytes += rarest.list.size();
+        mostDropped = Math.max(mostDropped, rarest.patients);
+      }
+    }
+
+    ByteString joined() {
+      return ByteString.copyFrom(
+          ByteString.copyFrom(kept.stream().map(Kept::list).toList()).asReadOnlyByteBuffer());
+    }
+  }
+}

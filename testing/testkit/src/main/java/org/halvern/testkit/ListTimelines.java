@@ -23,6 +23,7 @@ import org.halvern.model.Timelines;
 import org.halvern.model.Times;
 import org.halvern.model.query.Comparison;
 import org.halvern.model.query.Selector;
+import org.halvern.model.query.Selectors;
 import org.halvern.model.query.Threshold;
 
 /** A site's events in plain lists, by local patient number. */
@@ -53,6 +54,17 @@ public final class ListTimelines implements Timelines {
     return select(selector, Event::localDate);
   }
 
+  /** An enum's hash, and so a filter's, differs from run to run. */
+  private static int steadyHash(Selector selector) {
+    return switch (selector) {
+      case Selector.Named named -> named.text().hashCode();
+      default ->
+          Selectors.childrenOf(selector).stream()
+              .mapToInt(ListTimelines::steadyHash)
+              .reduce(1, (hash, next) -> 31 * hash + next);
+    };
+  }
+
   private Selection select(Selector selector, ToLongFunction<Event> time) {
     return new Selection() {
       @Override
@@ -60,7 +72,7 @@ public final class ListTimelines implements Timelines {
         // Estimates only steer the work, so these are wild, and differ between sites.
         // At half of them all codes are rare, which takes other shortcuts than any common one does.
         long count = isAllRare ? 0 : events().count();
-        boolean isCommon = (selector.hashCode() + count) * 0x9E3779B97F4A7C15L >= 0;
+        boolean isCommon = (steadyHash(selector) + count) * 0x9E3779B97F4A7C15L >= 0;
         return count % 2 == 0 ? (isCommon ? 2 : 1) : patients.size() * (isCommon ? 100L : 1L);
       }
 

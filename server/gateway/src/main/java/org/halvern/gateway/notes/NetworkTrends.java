@@ -14,9 +14,9 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
+import org.halvern.model.NameList;
 import org.halvern.model.SiteVersion;
 import org.halvern.model.Snapshot;
-import org.halvern.model.NameList;
 import org.halvern.model.SortedNames;
 import org.halvern.model.query.CodeCounts;
 import org.halvern.model.query.Selector;
@@ -35,7 +35,8 @@ import org.halvern.node.summaries.Trend;
  */
 public final class NetworkTrends {
   public static final NetworkTrends NONE =
-      new NetworkTrends(new SortedNames(new NameList(), new int[0]), _ -> 0, Set.of(), _ -> Optional.empty(), 0);
+      new NetworkTrends(
+          new SortedNames(new NameList(), new int[0]), _ -> 0, Set.of(), _ -> Optional.empty(), 0);
 
   /** As {@link FutureEvents}, at the site that has the most such patients. */
   record Future(String site, int patients, int lastDayOfAll, int lastDayOfAny) {}

@@ -62,7 +62,6 @@
       <groupId>at.yawk.lz4</groupId>
       <artifactId>lz4-java</artifactId>
       <version>1.11.0</version>
-      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>org.halvern</groupId>

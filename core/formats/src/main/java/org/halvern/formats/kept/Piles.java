@@ -15,6 +15,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import net.jpountz.lz4.LZ4CompressorWithLength;
+import net.jpountz.lz4.LZ4DecompressorWithLength;
+import net.jpountz.lz4.LZ4Factory;
 import org.halvern.formats.dataset.Spool;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +48,12 @@ public final class Piles implements Closeable {
 
   private static final int MAX_PILES = 512;
   private static final int BLOCK_BYTES = 1 << 14;
+
+  // In plain Java, so that no library need be unpacked.
+  private static final LZ4CompressorWithLength SHRINK =
+      new LZ4CompressorWithLength(LZ4Factory.safeInstance().fastCompressor());
+  private static final LZ4DecompressorWithLength EXPAND =
+      new LZ4DecompressorWithLength(LZ4Factory.safeInstance().safeDecompressor());
 
   private final int depth;
   private final @Nullable Writer[] writers;
@@ -141,7 +150,7 @@ public final class Piles implements Closeable {
       out.writeUInt32NoTag(row.length);
       out.writeRawBytes(row.pile, row.start, row.length);
       if (last.size() >= BLOCK_BYTES) {
-        ByteBuffer block = ByteBuffer.wrap(takeLast());
+        ByteBuffer block = ByteBuffer.wrap(SHRINK.compress(takeLast()));
         offsetsAndSizes.add(file().position(), block.remaining());
         while (block.hasRemaining()) {
           file().write(block);
@@ -191,7 +200,7 @@ public final class Piles implements Closeable {
           throw new EOFException("a temporary file was cut short");
         }
       }
-      return buffer.array();
+      return EXPAND.decompress(buffer.array());
     }
   }
 }

@@ -60,7 +60,8 @@ class BackupTest {
     assertThat(query("OLDER").expect(ExitCode.INCOMPLETE).json().path("missingSites").toString())
         .isEqualTo("[\"a\"]");
 
-    CLUSTER.run("accept-loss", "--site", "a").succeeded();
+    assertThat(CLUSTER.run("accept-loss", "--site", "a").succeeded().err())
+        .contains("erased after the backup");
     CLUSTER.run("up").succeeded();
 
     assertThat(members("OLDER")).containsExactlyInAnyOrder("kept", "other");

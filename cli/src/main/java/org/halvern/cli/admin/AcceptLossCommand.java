@@ -11,9 +11,14 @@ import picocli.CommandLine.Option;
     description = {
       "Gives up the writes that a site restored from an older backup has lost.",
       "The site gets a new version and serves again. Every replica must be running, and it is refused"
-          + " if one of them still has those writes."
+          + " if one of them still has those writes.",
+      AcceptLossCommand.ERASED_RETURN
     })
 public final class AcceptLossCommand extends LedgerCommand {
+  static final String ERASED_RETURN =
+      "Patients who were erased after the backup was made come back with it, as do events that were"
+          + " retracted since. Unload those sources, and send those retractions, again.";
+
   @Option(names = "--site", required = true, paramLabel = "S", description = "The restored site.")
   private String site = "";
 
@@ -27,6 +32,7 @@ public final class AcceptLossCommand extends LedgerCommand {
               site, now.path("version").asLong());
       return ExitCode.DONE;
     }
+    err().println("Warning: " + ERASED_RETURN);
     if (!now.path("reported").asBoolean()) {
       out()
           .printf("The loss is accepted. Site %s gets a new version once it has a leader.%n", site);

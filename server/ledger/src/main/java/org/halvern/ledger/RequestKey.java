@@ -2,6 +2,7 @@ package org.halvern.ledger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Strings;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -9,6 +10,7 @@ import io.javalin.http.Context;
 import java.util.List;
 import java.util.UUID;
 import org.halvern.ledger.wire.Command;
+import org.halvern.model.Refusal;
 import org.halvern.node.http.HttpServer;
 
 /**
@@ -22,6 +24,18 @@ public record RequestKey(String text) {
   public static RequestKey of(Context request) {
     String sent = request.header(HEADER);
     return sent == null || sent.isEmpty() ? fresh() : new RequestKey(sent);
+  }
+
+  /** For an act whose late copy would destroy what a later one has made. */
+  public static RequestKey required(Context request) {
+    if (Strings.isNullOrEmpty(request.header(HEADER))) {
+      throw new Refusal(
+          Refusal.Kind.BAD_INPUT,
+          ("give this request a header %s with a new random value, and keep that for every retry,"
+                  + " so that a late copy cannot undo a later act")
+              .formatted(HEADER));
+    }
+    return of(request);
   }
 
   public static RequestKey fresh() {

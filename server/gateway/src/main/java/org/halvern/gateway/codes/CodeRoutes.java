@@ -197,7 +197,7 @@ public final class CodeRoutes {
           request,
           200,
           vocabularies.load(
-              RequestBody.open(request, VocabularyFile.MAX_BYTES), RequestKey.of(request)));
+              RequestBody.open(request, VocabularyFile.MAX_BYTES), RequestKey.required(request)));
     } finally {
       loading.release();
     }

@@ -172,7 +172,7 @@ final class AdminRoutes {
   }
 
   private void release(Context request, Principal who) {
-    admin.under(RequestKey.of(request)).release(who.name(), request.pathParam("snapshot"));
+    admin.under(RequestKey.required(request)).release(who.name(), request.pathParam("snapshot"));
     Json.send(request, 200, Map.of("released", request.pathParam("snapshot")));
   }
 

@@ -48,6 +48,22 @@ record HeardReplicas(
             && seats(site).filter(all -> all.isQuorum(vouching)).isPresent());
   }
 
+  /** What to start so that a restarted ledger, which these sites hold up, can elect. */
+  String adviceOn(List<String> awaitedSites, List<String> silentLedgerNodes) {
+    List<String> up = awaitedSites.stream().filter(this::areAllUp).toList();
+    String need =
+        up.isEmpty()
+            ? "or most replicas of the sites " + awaitedSites
+            : "since a former replica of the sites " + up + " may know more than the present ones";
+    return "after a restart it needs every ledger node, "
+        + need
+        + (silentLedgerNodes.isEmpty() ? "" : "; start " + String.join(", ", silentLedgerNodes));
+  }
+
+  private boolean areAllUp(String site) {
+    return heard.keySet().containsAll(cluster.replicas(site));
+  }
+
   private boolean meetEveryQuorum(String site, Set<String> nodes) {
     return areMost(site, nodes) && seatsOrAll(site).meetsEveryQuorum(nodes);
   }

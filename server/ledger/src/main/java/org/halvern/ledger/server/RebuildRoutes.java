@@ -80,6 +80,7 @@ record RebuildRoutes(
           Refusal.Kind.BAD_INPUT,
           "a rebuild voids every issued token; to go on, give \"voidTokens\": true");
     }
+    RequestKey key = RequestKey.required(request);
     if (!replica.isLeader() || reviewer.isDue()) {
       throw new Refusal(Refusal.Kind.UNAVAILABLE, node.self().name() + " does not lead the ledger");
     }
@@ -100,7 +101,7 @@ record RebuildRoutes(
             sites);
     Result result =
         reviewer.commit(
-            RequestKey.of(request)
+            key
                 .putOn(Command.newBuilder(), act)
                 .setRebuild(Rebuild.newBuilder().setHighestEpoch(highestEpoch).addAllSites(sites))
                 .addAudit(trail.entryFor(act)));

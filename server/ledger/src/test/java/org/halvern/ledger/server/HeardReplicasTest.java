@@ -38,6 +38,20 @@ class HeardReplicasTest {
         .isTrue();
   }
 
+  @Test
+  void theAdviceNamesTheLedgerNodeAndNoReplicaThatIsUp() throws IOException {
+    ClusterConfig cluster = LoopbackLayout.plan(List.of("a"), 3, 3, 1);
+    HeardReplicas heard =
+        new HeardReplicas(
+            cluster,
+            Maps.toMap(cluster.nodes(), _ -> Testimony.getDefaultInstance()),
+            _ -> List.of("a-1", "a-2", "replaced", "a-3"));
+
+    assertThat(heard.adviceOn(List.of("a"), List.of("ledger-3")))
+        .endsWith("; start ledger-3")
+        .doesNotContain("most replicas");
+  }
+
   private static List<String> unheardSites(ClusterConfig cluster, Set<String> answered) {
     HeardReplicas heard =
         new HeardReplicas(

@@ -90,6 +90,22 @@ class RepeatedActsTest {
     assertThat(read("tokens").findValuesAsText("state")).containsExactly("revoked");
   }
 
+  @Test
+  void aReleaseOrARebuildWithoutAKeyIsRefused() throws IOException {
+    String pin = "/v1/admin/pins/" + cluster.newest().id();
+    RequestKey none = new RequestKey("");
+    send("ledger-1", "PUT", pin, "{}", key);
+
+    assertThat(
+            List.of(
+                cluster.http("ledger-1", "DELETE", pin, "", none),
+                cluster.http(
+                    cluster.leader(), "POST", "/v1/admin/rebuild", "{\"voidTokens\": true}", none)))
+        .allMatch(reply -> reply.statusCode() == 400 && reply.body().contains(RequestKey.HEADER));
+    assertThat(read("ledger").path("pins")).hasSize(1);
+    assertThat(read("ledger").path("epoch").asInt()).isZero();
+  }
+
   private JsonNode read(String what) throws IOException {
     return send("ledger-1", "GET", "/v1/admin/" + what, "", RequestKey.fresh());
   }

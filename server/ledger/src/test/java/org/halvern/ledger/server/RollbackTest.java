@@ -96,7 +96,7 @@ class RollbackTest {
       cluster.restart(pair.get(0));
       cluster.restart(pair.get(1));
 
-      awaitProblem(cluster, pair, "most replicas of the sites [silent]");
+      awaitProblem(cluster, pair, "most replicas of the sites [silent]; start " + leader);
       cluster.restart("silent-1");
       cluster.leader();
       assertThat(cluster.newest().sites()).containsOnlyKeys("silent");

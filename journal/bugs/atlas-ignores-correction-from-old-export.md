@@ -8,5 +8,5 @@
 - **What the fix broke,** as a model testing it found. A row whose id has changed was compared as this release reads it, so a correction lost a unit that 0.2.0 had never read. The command now sends the mark of the old reading (`SupersededIds`). And the next revision clashed with a part that waited, which stopped the load; that correction is now left to a later load.
 - **Not taken.** Changing a stored correction under its own revision: a load removes only its source's rows, which is what keeps corrections safe from it.
 - **Cost.** A request with such a correction takes one more log entry, and two look-ups for each; not measured. An `Original` of an OMOP row has up to 125 more characters. The sender of a correction that the reload has raised must pass over one revision, and gets 409 otherwise.
-- **What no fix reaches.** A correction that 0.2.0 stored, whose row no later load has: nothing is left that says what it changed. The case `atlas-correction-without-its-row` is marked for it.
+- **What no fix reaches.** A correction that 0.2.0 stored, whose row no later load has: nothing is left that says what it changed. Queries that read it are [refused](unclear-corrections-were-silent.md).
 - **Test.** The cases `atlas-correction-of-old-export`, `atlas-correction-stored-stale` and `atlas-correction-of-reread-row`, `CorrectedRowsTest.staleTagsStayWhileAPartHasTheNextRevision`, and `DerivedTagsTest`. It was also seen on a cluster that 0.2.0 had loaded and corrected.

@@ -170,7 +170,7 @@ class ArchitectureTest {
     String api =
         "BatchOutcome|BulkWriter|CodeUsage|CodeVisitor|CorruptStoreException|EventBatch|EventStore|FrozenStore|MemoryLimit"
             + "|NewestRows|PatientNumbers|PatientTable|PreparedBulk|Removal|Restated|SourceRows"
-            + "|StoreOptions|StoreStats|StoreView";
+            + "|StoreOptions|StoreStats|StoreView|WatchedCorrections";
     noClasses()
         .that()
         .resideOutsideOfPackage("org.halvern.storage..")

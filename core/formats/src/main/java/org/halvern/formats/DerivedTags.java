@@ -214,8 +214,37 @@ public final class DerivedTags {
     return isRowOfLastRelease(tags) ? markOf(byDates(with(row, tags))) : "";
   }
 
-  /** The correction as it would be stored had its export had this {@link #markOfOldExport}. */
+  /**
+   * The correction as it would be stored had its export had this {@link #markOfOldExport}. It stays
+   * undated if its date {@link #isUnclear}.
+   */
   public static Event asCorrectionOf(String mark, Event correction) {
+    Event fresh = asMeant(mark, correction);
+    if (!isUnclear(mark, correction)) {
+      return fresh;
+    }
+    var tags = new TreeMap<>(fresh.details().tags());
+    tags.put(AsWritten.DATE, AsWritten.NONE);
+    return with(fresh, tags);
+  }
+
+  /**
+   * Whether it says that its row has no date, and has another than the mark. Its sender may mean
+   * that date, or a load may have moved the row since the export.
+   */
+  public static boolean isUnclear(String mark, Event correction) {
+    return !AsWritten.isDated(correction) && AsWritten.isDated(asMeant(mark, correction));
+  }
+
+  /** Whether they are a row's of release 0.2, and outrank its date, end or value. */
+  public static boolean outrankWithoutMark(Map<String, String> tags) {
+    return !tags.containsKey(NewerTags.HAS_IDS)
+        && isRowOfLastRelease(tags)
+        && AsWritten.OWN_FIELDS.stream().anyMatch(tags::containsKey);
+  }
+
+  /** As {@link #asCorrectionOf}, if every field that differs from the mark was changed by hand. */
+  public static Event asMeant(String mark, Event correction) {
     return mayLackItsMark(correction)
         ? with(correction, freshTags(byDates(correction), mark))
         : correction;

@@ -20,6 +20,9 @@ public final class AsWritten {
   public static final String VALUE = "written_value";
   public static final String DAYS_SUPPLY = "days_supply";
 
+  /** The tags that are read in place of an event's own date, end and value. */
+  public static final Set<String> OWN_FIELDS = Set.of(DATE, END, VALUE);
+
   /** The tags that hold a concept's code. Each has another for its id: see {@link #idOf}. */
   public static final Set<String> CONCEPT_TAGS =
       Set.of(

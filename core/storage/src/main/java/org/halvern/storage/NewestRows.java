@@ -54,8 +54,8 @@ public final class NewestRows implements AutoCloseable {
     }
   }
 
-  private final StoreHead.Pin pin;
-  private final PatientTable patients;
+  final StoreHead.Pin pin;
+  final PatientTable patients;
   private final CopiedIds copiedIds = new CopiedIds();
   private final Map<RowSource, Integer> sizes = new HashMap<>();
 

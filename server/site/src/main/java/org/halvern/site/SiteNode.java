@@ -26,11 +26,13 @@ import org.halvern.site.http.BackupRoute;
 import org.halvern.site.http.ExportRoute;
 import org.halvern.site.http.WriteRoutes;
 import org.halvern.site.query.SiteQueries;
+import org.halvern.site.query.UnclearReads;
 import org.halvern.site.state.Contents;
 import org.halvern.site.state.Folders;
 import org.halvern.site.state.SiteState;
 import org.halvern.site.state.SiteViews;
 import org.halvern.site.state.StoreFaults;
+import org.halvern.site.state.UnclearCorrections;
 import org.halvern.site.totals.TotalsService;
 import org.halvern.site.write.BulkLoader;
 import org.halvern.site.write.Eraser;
@@ -99,7 +101,10 @@ public final class SiteNode implements AutoCloseable {
 
     siblings.serve();
     writer.serve();
-    queries = SiteQueries.serve(node, views, largeWork);
+    var unclear = new UnclearCorrections();
+    queries =
+        SiteQueries.serve(
+            node, views, largeWork, new UnclearReads(node.self().requireSite(), state, unclear));
     totals = new TotalsService(node, views);
     new WriteRoutes(
             node,
@@ -122,6 +127,7 @@ public final class SiteNode implements AutoCloseable {
             reporter,
             memory,
             new SiteProbe(node, replica, ledger, views, state),
+            unclear,
             chores);
     node.reportStatus(status::get);
     status.addGaugesTo(node.metrics());

@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import org.halvern.model.Event;
 import org.halvern.model.Refusal;
 import org.halvern.node.NodeStatus;
 import org.halvern.node.Problem;
@@ -22,6 +24,7 @@ import org.halvern.replication.ReplicaStatus;
 import org.halvern.site.state.Contents;
 import org.halvern.site.state.SiteNotes;
 import org.halvern.site.state.SiteState;
+import org.halvern.site.state.UnclearCorrections;
 import org.halvern.site.write.Reporter;
 import org.halvern.site.write.StoreMemory;
 import org.halvern.storage.CorruptStoreException;
@@ -34,9 +37,11 @@ record SiteStatus(
     Reporter reporter,
     StoreMemory memory,
     SiteProbe probe,
+    UnclearCorrections unclear,
     List<Chore> chores) {
   private static final Duration OLD_PART = Duration.ofHours(1);
   private static final int NAMED_PARTS = 3;
+  private static final int NAMED_CORRECTIONS = 100;
 
   NodeStatus get() {
     ReplicaStatus member = replica.status();
@@ -57,6 +62,9 @@ record SiteStatus(
       read(contents -> oldParts(contents.notes()))
           .flatMap(problem -> problem)
           .ifPresent(problems::add);
+      read(contents -> unclear.in(contents, Long.MAX_VALUE))
+          .filter(corrections -> !corrections.isEmpty())
+          .ifPresent(corrections -> problems.add(toSendAgain(corrections)));
     }
     read(_ -> memory.problem()).flatMap(problem -> problem).ifPresent(problems::add);
     chores.forEach(chore -> chore.problem().ifPresent(problems::add));
@@ -82,6 +90,21 @@ record SiteStatus(
                 Problem.Cause.OTHER,
                 "of %d waiting corrections, these have waited over an hour, or since an upgrade: %s. Send their other parts, or withdraw them"
                     .formatted(notes.waitingCount(), String.join(", ", old))));
+  }
+
+  private static Problem toSendAgain(List<Event> corrections) {
+    return new Problem(
+        Problem.Cause.OTHER,
+        ("corrections from release 0.2.0 have written_ tags that may hide what they changed, so"
+                + " ATLAS definitions that read them are refused. Send each again with a higher"
+                + " revision: without those tags, or with has_ids=no added if they still hold."
+                + " Their ids (%d in all): %s")
+            .formatted(
+                corrections.size(),
+                corrections.stream()
+                    .limit(NAMED_CORRECTIONS)
+                    .map(Event::id)
+                    .collect(Collectors.joining(", "))));
   }
 
   void addGaugesTo(MeterRegistry metrics) {

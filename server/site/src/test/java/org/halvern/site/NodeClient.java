@@ -18,10 +18,12 @@ import java.net.http.HttpResponse;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Function;
 import org.halvern.formats.EventStream;
 import org.halvern.formats.source.LoadOrder;
 import org.halvern.model.Event;
+import org.halvern.node.http.HttpServer;
 import org.halvern.node.http.Json;
 
 /** Plain HTTP to one node. Unlike the product's client, it never retries and never fails over. */
@@ -141,7 +143,8 @@ record NodeClient(HttpClient http, URI url, String token) {
     HttpRequest request =
         HttpRequest.newBuilder(url.resolve(path))
             .header("Authorization", "Bearer " + token)
-            .header(header, value)
+            .header(HttpServer.KEY_HEADER, UUID.randomUUID().toString())
+            .setHeader(header, value)
             .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
             .build();
     try {

@@ -101,8 +101,7 @@ record RebuildRoutes(
             sites);
     Result result =
         reviewer.commit(
-            key
-                .putOn(Command.newBuilder(), act)
+            key.putOn(Command.newBuilder(), act)
                 .setRebuild(Rebuild.newBuilder().setHighestEpoch(highestEpoch).addAllSites(sites))
                 .addAudit(trail.entryFor(act)));
     if (result.hasRefused()) {

@@ -50,7 +50,7 @@ public final class SiteQueries implements AutoCloseable {
 
   private final String site;
   private final SiteViews views;
-  private final SiteMatcher matcher = new SiteMatcher();
+  private final SiteMatcher matcher;
 
   /** By store, which a restore replaces. */
   private final Cache<PatientTable, SitePatients> ranks =
@@ -75,7 +75,9 @@ public final class SiteQueries implements AutoCloseable {
   private final Counter calls;
   private final Counter seconds;
 
-  private SiteQueries(NodeContext node, SiteViews views, MemoryBudget largeWork) {
+  private SiteQueries(
+      NodeContext node, SiteViews views, MemoryBudget largeWork, SiteMatcher.PlanCheck check) {
+    this.matcher = new SiteMatcher(check);
     this.budget =
         new MemoryBudget(MEMORY_BYTES, "this replica is short of memory", Optional.empty())
             .within(largeWork);
@@ -92,8 +94,9 @@ public final class SiteQueries implements AutoCloseable {
                 NodeThreads.repeatable(working::report), interval, interval, MILLISECONDS);
   }
 
-  public static SiteQueries serve(NodeContext node, SiteViews views, MemoryBudget largeWork) {
-    SiteQueries queries = new SiteQueries(node, views, largeWork);
+  public static SiteQueries serve(
+      NodeContext node, SiteViews views, MemoryBudget largeWork, SiteMatcher.PlanCheck check) {
+    SiteQueries queries = new SiteQueries(node, views, largeWork, check);
     node.rpcServer()
         .handle(
             SiteCalls.PING,

@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.halvern.formats.DerivedTags;
 import org.halvern.formats.source.Original;
+import org.halvern.model.AsWritten;
 import org.halvern.model.Event;
+import org.halvern.model.Refusal;
 
 /**
  * Finds what a correction from an export of release 0.2 has changed. It compares with the data
@@ -31,7 +33,31 @@ final class StaleTags {
                 .flatMap(row -> Original.in(row).stream())
                 .map(Original::mark))
         .findFirst()
-        .map(mark -> DerivedTags.asCorrectionOf(mark, sent))
+        .map(mark -> fresh(sent, mark, known.get(sent.id())))
         .orElse(sent);
+  }
+
+  private static Event fresh(Event sent, String mark, List<Event> known) {
+    if (!DerivedTags.isUnclear(mark, sent)) {
+      return DerivedTags.asCorrectionOf(mark, sent);
+    }
+    // A repeat or a late copy of what an earlier release took must stay harmless.
+    Event taken =
+        known.stream()
+            .filter(row -> row.revision() >= sent.revision())
+            .findFirst()
+            .orElseThrow(() -> unclear(sent));
+    return AsWritten.isDated(taken)
+        ? DerivedTags.asMeant(mark, sent)
+        : DerivedTags.asCorrectionOf(mark, sent);
+  }
+
+  private static Refusal unclear(Event sent) {
+    return new Refusal(
+        Refusal.Kind.CONFLICT,
+        ("event %s has the tag written_date=none and another date than the site's row, which a"
+                + " load may have moved. If that date is its true one, drop the tag. If it has"
+                + " none, make the correction from a new export")
+            .formatted(sent.id()));
   }
 }

@@ -25,7 +25,7 @@ FEATURES = [
     *("error-codes", "private-certain-members", "blurring", "further-counts", "can-be-finished"),
 ]
 """What the first release lacks. `details` are ends, tags and bounds, `spans` are `END OF` and `DURING`, `waits` is
-`waitMs`, and `further-counts` are `maxCount` and `reachableCount`. Every release up to 0.3.0 lacks `can-be-finished`."""
+`waitMs`, and `further-counts` are `maxCount` and `reachableCount`. Releases up to 0.3.0 lack `can-be-finished`."""
 
 Json = dict[str, Any]
 

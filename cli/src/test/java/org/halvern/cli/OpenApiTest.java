@@ -21,6 +21,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.zip.GZIPOutputStream;
 import org.halvern.cli.cluster.Bootstrap;
 import org.halvern.cli.cluster.NodeMain;
@@ -234,6 +235,9 @@ class OpenApiTest {
     JsonNode operation = description.get("paths").get(path).get(method.toLowerCase(Locale.ROOT));
     called.add(role + " " + method + " " + path);
     var request = to(role, target).header("Authorization", "Bearer " + token);
+    if (operation.path("parameters").toString().contains("RequiredIdempotencyKey")) {
+      request.header("Idempotency-Key", UUID.randomUUID().toString());
+    }
     assertThat(operation.has("requestBody")).as(target).isEqualTo(body != null);
     byte[] sent = new byte[0];
     if (body != null) {

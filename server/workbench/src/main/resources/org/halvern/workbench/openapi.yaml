@@ -190,7 +190,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: loadVocabulary
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      parameters: [{$ref: "#/components/parameters/RequiredIdempotencyKey"}]
       summary: Replace the vocabulary with a file that `halvern vocabulary` makes.
       tags: [gateway]
       requestBody: {required: true, content: {application/vnd.halvern.vocabulary+gzip: {}}}
@@ -649,7 +649,7 @@ paths:
   /v1/admin/rebuild:
     post:
       operationId: rebuildLedger
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      parameters: [{$ref: "#/components/parameters/RequiredIdempotencyKey"}]
       summary: Start a new epoch, in which every site reports again and every issued token is void. Only the leader takes it.
       tags: [ledger]
       requestBody:
@@ -716,7 +716,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: releaseSnapshot
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}]
+      parameters: [{$ref: "#/components/parameters/RequiredIdempotencyKey"}]
       summary: Undo a pin.
       tags: [ledger]
       responses:
@@ -944,6 +944,12 @@ components:
       in: header
       description: New for each request, and the same for its retries, which then get the first result and change nothing.
       schema: {type: string}
+    RequiredIdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      required: true
+      description: New for each request, and the same for its retries, so that a late copy cannot undo a later act.
+      schema: {type: string, minLength: 1}
     Site: {name: site, in: path, required: true, schema: {type: string}}
   responses:
     Error:

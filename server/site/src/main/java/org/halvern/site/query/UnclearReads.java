@@ -53,7 +53,7 @@ public record UnclearReads(String site, SiteState state, UnclearCorrections uncl
   /** Which of some events a selector may accept, whatever their dates, ends and values are. */
   private static final class Reach {
     private final ImmutableListMultimap<String, Event> byCode;
-    private final Map<Selector, Collection<Event>> ofLists = new IdentityHashMap<>();
+    private final IdentityHashMap<Selector, Collection<Event>> ofLists = new IdentityHashMap<>();
 
     Reach(List<Event> events) {
       byCode = Multimaps.index(events, Event::code);

@@ -2,7 +2,7 @@
 
 import unittest
 
-from historycheck.history import AuditTrail, Command, Fault, LedgerLoss, TokenUse, UnnamedExport
+from historycheck.history import Answer, AuditTrail, Command, Fault, LedgerLoss, TokenUse, UnnamedExport
 
 from .story import GROUPS, Story, event, plants
 
@@ -161,6 +161,15 @@ def a_site_with_no_correction_is_missing_with_an_unconfirmed_one(story: Story, p
     body = story.ask_without_b(0, 0, [], 0).body
     body.update(canBeFinished=True, missingSites=["a", "b"])
     del body["undeterminedCount"]
+
+
+@plants(Planted, "stays-available", faults_known=True)
+def issued_tokens_are_refused_though_half_of_the_sites_are_up(story: Story, planted: bool) -> None:
+    story.fault("down", GROUPS["ledger"], 1)
+    story.fault("down", GROUPS["b"] + ([] if planted else GROUPS["a"]), 30)
+    story.now += 15
+    story.refuse_query(503)
+    story.history.all(Answer)[-1].body["error"] = "the ledger has restarted, and trusts issued tokens once…"
 
 
 @plants(Planted, "finishes")

@@ -135,7 +135,7 @@ class AvailabilityJudge:
         """A query with `waitMs` is not refused, and gives a site up only if that is still away when the wait ends."""
         if not self._has_ledger(answer):
             return
-        if answer.status == 503 and "snapshot" not in answer.body:
+        if self._is_refused_without_cause(answer):
             yield Finding("stays-available", answer.start, f"{_outcome(answer)}, though the ledger was up")
         missing, wait_end = answer.body.get("missingSites", []), answer.start + answer.wait_ms / 1000
         if any(self._may_be_lost(site, answer) or is_leaving(self._history, [site], answer.end) for site in missing):
@@ -159,7 +159,7 @@ class AvailabilityJudge:
         seconds, deadline, what = answer.end - answer.start, answer.timeout_ms / 1000, _outcome(answer)
         if not self._has_ledger(answer):
             return
-        if answer.status == 503 and "snapshot" not in answer.body:
+        if self._is_refused_without_cause(answer):
             yield Finding("stays-available", answer.start, f"{what}, though the ledger was up")
         for site in answer.body.get("missingSites", []):
             if site not in self._sites or self._may_be_lost(site, answer) or self._may_wait(site, answer):
@@ -171,6 +171,14 @@ class AvailabilityJudge:
                 yield Finding("survivor-serves", answer.start, f"{what}, though a replica of {site} had that version")
             elif all(fault.effect == "slow" for fault in faults) and seconds < deadline - TRANSIT_SECONDS:
                 yield Finding("waits-for-slow", answer.start, f"{what}, though {site} was only slow")
+
+    def _is_refused_without_cause(self, answer: Answer) -> bool:
+        """A restarted ledger trusts issued tokens only once it has heard from half of the sites."""
+        unheard = (self._outages.may_be_unconfirmed(site, answer.start, answer.end) for site in self._sites)
+        is_refused = answer.status == 503 and "snapshot" not in answer.body
+        return is_refused and not (
+            "trusts issued tokens" in answer.body.get("error", "") and 2 * sum(unheard) > len(self._sites)
+        )
 
     def _may_be_lost(self, site: str, answer: Answer) -> bool:
         after_loss = self._loss is not None and self._loss.start < answer.end
